@@ -1,0 +1,2 @@
+find_package(benchmark REQUIRED)
+twinrender_add_subdirectories()

@@ -1,0 +1,29 @@
+# Builds every .cpp file below the calling directory into the static library twinrender_<name>.
+# The remaining arguments are the libraries that it links.
+function(twinrender_add_module name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(twinrender_${name} STATIC ${sources})
+  target_include_directories(twinrender_${name} PUBLIC
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(twinrender_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds every .cpp file in the calling directory into the GoogleTest program <name>_test.
+# The remaining arguments are the libraries that it links.
+function(twinrender_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()
+
+# Adds each subdirectory of the calling directory that has a CMakeLists.txt.
+function(twinrender_add_subdirectories)
+  file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(list_file ${list_files})
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()

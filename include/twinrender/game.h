@@ -1,0 +1,149 @@
+// The interfaces that a game implements. The service knows no game rules: it replicates entities, and passes inputs
+// and frames as opaque bytes.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+
+#include "twinrender/types.h"
+
+namespace twinrender {
+
+/// An avatar has the id of its session. Every other entity has game_entity_bit set.
+using EntityId = std::uint64_t;
+inline constexpr EntityId game_entity_bit = EntityId{1} << 63U;
+
+struct WorldPosition {
+  std::int32_t east_cm = 0;
+  std::int32_t north_cm = 0;
+
+  bool operator==(const WorldPosition&) const = default;
+};
+
+struct WorldVelocity {
+  std::int16_t east_cm_per_s = 0;
+  std::int16_t north_cm_per_s = 0;
+
+  bool operator==(const WorldVelocity&) const = default;
+};
+
+/// The unit of logical state. The service reads only id and position.
+struct Entity {
+  EntityId id = 0;
+  WorldPosition position;
+  WorldVelocity velocity;
+  std::uint32_t kind = 0;
+  Tick position_tick = 0;  ///< When the entity was at position. A renderer extrapolates from it with velocity.
+  std::array<std::uint8_t, 32> data{};
+
+  bool operator==(const Entity&) const = default;
+};
+
+/// All logical state of the game. The service snapshots, hashes and replicates it.
+/// A returned pointer is valid until the next change.
+class World {
+ public:
+  virtual ~World() = default;
+
+  [[nodiscard]] virtual Tick get_tick() const = 0;
+  [[nodiscard]] virtual const Entity* find_entity(EntityId id) const = 0;
+  /// Returns up to count_max entities within range_cm of center, ordered by distance, then by id.
+  [[nodiscard]] virtual std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
+                                                                std::size_t count_max) const = 0;
+  /// Creates or replaces the entity with entity.id.
+  virtual void put_entity(const Entity& entity) = 0;
+  /// Has no effect on an avatar, which lasts as long as its session.
+  virtual void remove_entity(EntityId id) = 0;
+  /// Replaces the entity's timer. GameLogic::handle_timer runs once, in the first later log entry at or after tick.
+  virtual void set_timer(EntityId id, Tick tick) = 0;
+};
+
+/// The game rules. Every logic node runs them, so they are deterministic, keep no state outside World and do not
+/// throw. Payloads come from players and may be malformed.
+class GameLogic {
+ public:
+  virtual ~GameLogic() = default;
+
+  /// Returns the new session's avatar. The service sets its id and adds it to the world.
+  virtual Entity open_session(World& world, SessionId session_id, ByteView join_payload) const = 0;
+  virtual void apply_input(World& world, SessionId session_id, ByteView payload) const = 0;
+  virtual void handle_timer(World& world, EntityId id) const = 0;
+  /// The service removes the avatar afterwards.
+  virtual void close_session(World& world, SessionId session_id) const = 0;
+};
+
+/// The input of one frame. It depends only on logical state and pose, so it is equal on both twins.
+struct Scene {
+  Tick tick = 0;
+  Tick state_tick = 0;  ///< Last committed tick applied. The frame is predicted if it is below tick.
+  ViewPose pose;
+  const Entity* avatar = nullptr;
+  /// The nearest entities in view range, without the avatar, in unspecified order.
+  std::span<const Entity* const> entities;
+};
+
+/// One session's renderer. It may keep temporal state, such as exposure, that converges when two renderers get the
+/// same scenes. Calls come from one thread, and ticks may be skipped.
+class Renderer {
+ public:
+  virtual ~Renderer() = default;
+
+  /// False while assets load. No frame is requested until it is true.
+  [[nodiscard]] virtual bool is_ready() const { return true; }
+  /// Advances temporal state by one tick without rasterizing. A twin warms up through it: first with the client's
+  /// recent poses and no entities, then with GameProfile::warmup_tick_count live scenes.
+  virtual void advance(const Scene& scene) = 0;
+  /// Advances temporal state by one tick and writes FrameFormat::get_frame_size() bytes to frame.
+  virtual void render(const Scene& scene, MutableByteView frame) = 0;
+};
+
+/// Compresses frames, each independently of the others. One object serves all sessions of one thread.
+class FrameCodec {
+ public:
+  virtual ~FrameCodec() = default;
+
+  [[nodiscard]] virtual std::size_t get_encoded_size_max() const = 0;
+  /// Returns the number of bytes written to encoded, which has get_encoded_size_max() bytes.
+  virtual std::size_t encode(ByteView frame, MutableByteView encoded) = 0;
+  /// Returns false if encoded is malformed.
+  [[nodiscard]] virtual bool decode(ByteView encoded, MutableByteView frame) = 0;
+};
+
+struct GameProfile {
+  std::string name;
+  /// Equal on builds whose frames match. An edge refuses a client with another value before any overlap.
+  std::uint64_t compatibility_id = 0;
+  FrameFormat frame_format;
+  std::int32_t view_range_cm = 15'000;
+  std::uint32_t visible_entity_count_max = 64;
+  /// Live ticks that a twin passes to Renderer::advance before it rasterizes.
+  std::uint32_t warmup_tick_count = 0;
+};
+
+struct RendererSettings {
+  std::string site_id;
+  /// Units of additional rendering work per frame, for load tests. One unit takes roughly 1 µs.
+  std::uint32_t extra_cost = 0;
+  /// Name of a defect to render, for tests of the similarity gate. Empty for none.
+  std::string defect;
+};
+
+/// Everything that the service needs from a game. All functions are thread-safe.
+class Game {
+ public:
+  virtual ~Game() = default;
+
+  [[nodiscard]] virtual const GameProfile& get_profile() const = 0;
+  [[nodiscard]] virtual const GameLogic& get_logic() const = 0;
+  /// Throws std::invalid_argument if settings.defect is unknown.
+  [[nodiscard]] virtual std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const = 0;
+  /// An empty name selects the game's default. Throws std::invalid_argument if name is unknown.
+  [[nodiscard]] virtual std::unique_ptr<FrameCodec> create_codec(const std::string& name) const = 0;
+
+  /// The payloads that simulated players send. A move payload is also their join payload.
+  [[nodiscard]] virtual Bytes encode_move(WorldPosition position, WorldVelocity velocity) const = 0;
+  [[nodiscard]] virtual Bytes encode_tap(const ViewPose& pose) const = 0;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+
+#include "client/client_events.h"
+#include "client/client_settings.h"
+#include "protocol/environment.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct PresentedFrame {
+  ByteView pixels;
+  Tick tick = 0;
+  Tick state_tick = 0;
+  StreamEpoch epoch = 0;
+  std::string_view site_id;
+  InputSequence input_sequence = 0;
+  std::uint32_t input_digest = 0;
+  std::uint64_t state_hash = 0;
+  ViewPose pose;
+  TimePoint pose_time;  ///< The time passed to set_pose() with pose.
+  TimePoint receive_time;
+};
+
+/// One refresh during an overlap or the transition after it. An absent frame is empty.
+struct OverlapSnapshot {
+  Tick tick = 0;
+  ByteView source;
+  ByteView twin;
+  ByteView displayed;
+  std::optional<SimilarityScores> scores;
+  std::uint32_t matched_frame_count = 0;
+  bool has_switched = false;
+};
+
+enum class InputStatus : std::uint8_t { queued, queue_full, payload_too_large, session_closed };
+
+struct InputResult {
+  InputStatus status{};
+  InputSequence sequence = 0;  ///< Set if status is queued.
+};
+
+enum class HandoverPhase : std::uint8_t { idle, requested, warming, matching, switched };
+
+struct ClientStatus {
+  HandoverPhase phase = HandoverPhase::idle;
+  std::string_view serving_site_id;      ///< Empty before the first frame.
+  std::string_view destination_site_id;  ///< Empty if phase is idle or switched.
+  std::size_t pending_input_count = 0;
+  std::uint64_t rejected_datagram_count = 0;  ///< Malformed, unauthenticated or replayed.
+  /// Ticks skipped or repeated to follow the tick clock's drift against the display.
+  std::uint64_t drift_correction_count = 0;
+};
+
+/// One player's connection, without I/O. It joins after the first set_position(). Calls come from one thread, with a
+/// time that never decreases.
+class Client {
+ public:
+  /// Clients of one thread may share codec.
+  Client(ClientSettings settings, FrameCodec& codec, DatagramSender& sender, RandomSource& random);
+  ~Client();
+
+  InputResult send_input(TimePoint now, ByteView payload);
+  /// Sets the latest pose. handle_timeout() assigns it to a tick, so the freshest pose is set just before that call.
+  void set_pose(TimePoint now, const ViewPose& pose);
+  void set_position(TimePoint now, GeoPosition position);
+  void set_refresh_interval(Duration refresh_interval);
+
+  /// Decrypts in place.
+  void handle_datagram(TimePoint now, MutableByteView datagram);
+  void handle_timeout(TimePoint now);
+  /// May change with every other call.
+  [[nodiscard]] TimePoint get_deadline() const;
+
+  /// Call it once per refresh, at most 1 ms before display_time or as late as the application can. Returns the new
+  /// frame for that refresh, decoded into pixels, or nothing if the previous image stays. pixels has
+  /// FrameFormat::get_frame_size() bytes.
+  [[nodiscard]] std::optional<PresentedFrame> get_frame(TimePoint now, TimePoint display_time, MutableByteView pixels);
+
+  [[nodiscard]] std::optional<ClientEvent> poll_event();
+  /// Ends the session and reports every unfinished attempt.
+  void close(TimePoint now);
+
+  [[nodiscard]] ClientStatus get_status() const;
+  /// observer is called from get_frame(), for diagnostics.
+  void set_overlap_observer(std::function<void(const OverlapSnapshot&)> observer);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinrender

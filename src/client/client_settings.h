@@ -1,0 +1,39 @@
+#pragma once
+
+#include "client/selection/site_selector.h"
+#include "imaging/similarity.h"
+#include "protocol/handover.h"
+#include "protocol/planted_bugs.h"
+#include "protocol/token.h"
+
+namespace twinrender {
+
+/// The behavior that a scenario or an application may tune.
+struct ClientTuning {
+  HandoverStrategy strategy = HandoverStrategy::gated;
+  SelectionPolicy selection_policy = SelectionPolicy::predictive;
+  SimilarityThresholds thresholds;
+  /// Requests a frame again when it is overdue. See journal/loss-recovery.md.
+  bool is_retransmission_enabled = true;
+  /// Raises the number of parity datagrams with the measured loss. See journal/loss-recovery.md.
+  bool is_adaptive_parity_enabled = true;
+  /// Renders this much earlier from a twin request until 1 s after the switch. It bridges a radio blackout of that
+  /// length and raises pose age by as much, so it is off; turn it on where radio handovers coincide with site
+  /// changes. See journal/loss-recovery.md.
+  Duration handover_extra_lead{};
+};
+
+struct ClientSettings {
+  SessionCredentials credentials;
+  /// The sites known at the start. The serving edge sends changes.
+  std::shared_ptr<const SiteList> sites;
+  Bytes join_payload;
+  std::uint64_t compatibility_id = 0;
+  FrameFormat frame_format;
+  Duration refresh_interval = tick_period;
+  ClientTuning tuning;
+  std::uint64_t first_packet_number = 0;
+  PlantedBug planted_bug = PlantedBug::none;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "protocol/planted_bugs.h"
+#include "protocol/site.h"
+#include "protocol/token.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+inline constexpr std::size_t worker_count_max = 64;
+
+struct EdgeSettings {
+  SiteDescriptor site;
+  /// Caps sessions plus twins.
+  std::uint32_t max_sessions = 1000;
+  std::size_t worker_count = 1;
+  /// Caps the projected busy share of the workers.
+  double utilization_max = 0.95;
+  /// false admits every request, to reproduce an arrival burst's overload. It gains nothing in production.
+  /// See journal/admission.md.
+  bool is_admission_enabled = true;
+  std::vector<TokenKey> token_keys;
+  std::size_t feed_node_count = 0;
+  std::size_t preferred_feed_index = 0;
+  std::string codec_name;
+  std::uint32_t render_extra_cost = 0;
+  /// A RendererSettings::defect, or "hidden_state" to corrupt the replica outside the view. For tests of the gate.
+  std::string defect;
+  PlantedBug planted_bug = PlantedBug::none;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,70 @@
+// The rows of a history. Times are microseconds of scenario time.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/handover.h"
+
+namespace twinrender {
+
+struct FrameRecord {
+  std::int64_t display_us = 0;
+  std::int64_t received_us = 0;
+  std::int64_t pose_us = 0;
+  Tick tick = 0;
+  Tick state_tick = 0;
+  std::string_view site_id;
+  StreamEpoch stream_epoch = 0;
+  InputSequence input_sequence = 0;
+  std::uint32_t input_digest = 0;
+};
+
+enum class InputKind : std::uint8_t { tap, move };
+
+struct HandoverRecord {
+  AttemptKind kind{};  ///< handover or recovery.
+  std::string source_site_id;
+  std::string destination_site_id;
+  std::int64_t start_us = 0;
+  std::optional<std::int64_t> switch_us;
+  std::int64_t end_us = 0;
+  AttemptOutcome outcome{};
+  std::string reason;
+  std::uint32_t matched_frames = 0;
+  std::optional<double> flicker;
+  std::uint32_t extra_frames = 0;
+};
+
+struct FaultRecord {
+  std::string action;
+  std::string target;
+  std::int64_t start_us = 0;
+  std::optional<std::int64_t> end_us;
+};
+
+struct SiteLoadRecord {
+  std::string site_id;
+  std::int64_t time_us = 0;
+  std::uint32_t peak_instance_count = 0;
+  double utilization = 0;
+};
+
+/// Receives what the players of one thread observe. player_index indexes Scenario::players. One player's calls are in
+/// time order, except that a handover is recorded after its window.
+class HistorySink {
+ public:
+  virtual ~HistorySink() = default;
+
+  virtual void record_input(std::size_t player_index, InputSequence sequence, InputKind kind, ByteView payload,
+                            std::int64_t created_us) = 0;
+  virtual void record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick tick,
+                                      std::int64_t ack_us) = 0;
+  virtual void record_frame(std::size_t player_index, const FrameRecord& frame) = 0;
+  virtual void record_handover(std::size_t player_index, const HandoverRecord& handover) = 0;
+  virtual void record_join_refusal(std::size_t player_index, std::int64_t time_us) = 0;
+  /// The player's last call.
+  virtual void record_leave(std::size_t player_index) = 0;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "twinrender/types.h"
+
+namespace twinrender {
+
+/// Differences are absolute, in 8-bit levels. The defaults suit a lossless codec.
+struct SimilarityThresholds {
+  float mean_luma_difference_max = 1.5F;
+  float block_luma_difference_max = 4;    ///< Of 4x4 px block means. It also applies to alpha.
+  float block_chroma_difference_max = 3;  ///< Of 4x4 px block means.
+  float window_ssim_min = 0.95F;          ///< Of 8x8 px windows at stride 4.
+};
+
+struct SimilarityScores {
+  float mean_luma_difference = 0;
+  float block_luma_difference_max = 0;
+  float block_chroma_difference_max = 0;
+  float window_ssim_min = 1;
+
+  [[nodiscard]] bool meets(const SimilarityThresholds& thresholds) const;
+};
+
+[[nodiscard]] SimilarityScores compare_frames(const FrameFormat& format, ByteView source, ByteView twin);
+
+}  // namespace twinrender

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "logic/consensus/disk.h"
+#include "protocol/planted_bugs.h"
+#include "protocol/time.h"
+
+namespace twinrender {
+
+/// Nonzero.
+using NodeId = std::uint64_t;
+
+struct Member {
+  NodeId id = 0;
+  std::string address;  ///< host:port. Opaque to the state machines.
+  bool is_voter = true;
+
+  bool operator==(const Member&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.id, self.address, self.is_voter); }
+};
+
+class PeerSender {
+ public:
+  virtual ~PeerSender() = default;
+  /// May lose, duplicate or reorder messages. It never blocks and never calls back.
+  virtual void send_to_peer(const Member& peer, Bytes message) = 0;
+};
+
+class ReplicatedStateMachine {
+ public:
+  virtual ~ReplicatedStateMachine() = default;
+  /// Receives each committed entry once, in log order.
+  virtual void apply_entry(TimePoint now, ByteView entry) = 0;
+  [[nodiscard]] virtual Bytes save_snapshot() const = 0;
+  virtual void restore_snapshot(ByteView snapshot) = 0;
+};
+
+struct ConsensusSettings {
+  NodeId node_id = 0;
+  /// The members in the configuration file. A node with an empty disk asks them for the current membership.
+  std::vector<Member> seed_members;
+  /// The operator's statement that the cluster is new, with seed_members as its first membership. It has no effect on
+  /// a disk that holds a log.
+  bool should_bootstrap = false;
+  std::uint64_t snapshot_interval_entry_count = 1800;
+  std::uint32_t random_seed = 0;
+  PlantedBug planted_bug = PlantedBug::none;
+};
+
+struct ConsensusStatus {
+  std::uint64_t term = 0;
+  NodeId leader_id = 0;  ///< 0 if unknown.
+  /// This node leads and has applied every entry of earlier terms, so it accepts submit_entry().
+  bool is_ready_leader = false;
+  /// The rejoin gate has opened and the recovery position is applied. Until then the node answers no edge.
+  bool is_caught_up = false;
+  std::uint64_t applied_index = 0;
+  std::uint64_t last_index = 0;
+};
+
+/// One member of the Raft group, without I/O: the log, snapshots, the rejoin gate and membership changes.
+class Consensus {
+ public:
+  /// Loads disk, and may call state_machine before it returns. random_seed must differ between starts.
+  Consensus(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,
+            ReplicatedStateMachine& state_machine);
+  ~Consensus();
+
+  void handle_message(TimePoint now, NodeId sender_id, ByteView message);
+  void handle_disk_completion(TimePoint now, const DiskCompletion& completion);
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const;
+
+  /// Returns false if this node cannot append now. An appended entry may still be lost before it commits.
+  bool submit_entry(TimePoint now, Bytes entry);
+  /// Moves the membership one step towards including member: a new voter first catches up as a learner. Repeat the
+  /// call on the leader until get_members() shows the result. Returns the reason if the change is not permitted.
+  std::optional<std::string> add_member(TimePoint now, const Member& member);
+  std::optional<std::string> remove_member(TimePoint now, NodeId id);
+  /// Passes leadership to another voter, before a planned stop.
+  void transfer_leadership(TimePoint now);
+
+  [[nodiscard]] ConsensusStatus get_status() const;
+  /// Returns the committed membership.
+  [[nodiscard]] const std::vector<Member>& get_members() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "logic/consensus/consensus.h"
+#include "protocol/commands.h"
+#include "protocol/environment.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct LogicSettings {
+  ConsensusSettings consensus;
+  /// The tick of a new cluster's first entry.
+  Tick first_tick = 1;
+};
+
+struct LogicStatistics {
+  Tick applied_tick = 0;
+  std::size_t session_count = 0;
+  std::size_t instance_count = 0;
+  std::size_t entity_count = 0;
+  std::size_t subscribed_edge_count = 0;
+  std::uint64_t applied_input_count = 0;
+  std::uint64_t dropped_command_count = 0;
+  std::uint64_t malformed_message_count = 0;
+  std::uint64_t feed_byte_count = 0;
+  std::uint64_t feed_snapshot_count = 0;
+};
+
+/// One logic node, without I/O. As leader it seals one entry per tick. In every role it applies the log, feeds the
+/// edges that subscribe to it and forwards their commands.
+class LogicNode {
+ public:
+  LogicNode(TimePoint now, const LogicSettings& settings, const Game& game, Disk& disk, PeerSender& peers,
+            MessageSender& edges);
+  ~LogicNode();
+
+  void handle_peer_message(TimePoint now, NodeId sender_id, ByteView message);
+  /// A connection exists from its first message until handle_edge_disconnect(). Its id is never reused.
+  void handle_edge_message(TimePoint now, ConnectionId connection_id, ByteView message);
+  void handle_edge_disconnect(ConnectionId connection_id);
+  void handle_disk_completion(TimePoint now, const DiskCompletion& completion);
+  void handle_timeout(TimePoint now);
+  /// May change with every other call.
+  [[nodiscard]] TimePoint get_deadline() const;
+
+  /// Submits an operator's command. It may be lost, like an edge's.
+  void submit_command(TimePoint now, Command command);
+  [[nodiscard]] Consensus& get_consensus();
+  [[nodiscard]] const SiteList& get_sites() const;
+  [[nodiscard]] LogicStatistics get_statistics() const;
+  /// Returns the times from sealing to commit of the entries that this node sealed since the last call. It retains a
+  /// bounded number.
+  [[nodiscard]] std::vector<Duration> take_commit_latencies();
+  /// Hashes the whole replicated state. Nodes with equal applied_tick return equal values.
+  [[nodiscard]] std::uint64_t compute_state_hash() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,87 @@
+// The encrypted envelope of every datagram between client and edge.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/commands.h"
+#include "protocol/environment.h"
+#include "protocol/time.h"
+#include "protocol/token.h"
+
+namespace twinrender {
+
+inline constexpr std::size_t datagram_size_max = 1200;
+
+enum class DatagramType : std::uint8_t { handshake_request = 1, handshake_reply, uplink, downlink };
+
+/// The clear, authenticated prefix of every datagram. session_id and epoch identify the connection, not the address.
+struct DatagramHeader {
+  DatagramType type{};
+  /// The edge worker that receives the datagram; 0 in a handshake. The kernel steers by this byte.
+  std::uint8_t worker_index = 0;
+  SessionId session_id = 0;
+  StreamEpoch epoch = 0;  ///< 0 in a handshake.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.type, self.worker_index, self.session_id, self.epoch);
+  }
+};
+
+inline constexpr std::size_t worker_index_offset = 1;
+/// Header, 8-byte packet number and 16-byte tag.
+inline constexpr std::size_t stream_overhead_size = 14 + 8 + 16;
+inline constexpr std::size_t stream_plaintext_size_max = datagram_size_max - stream_overhead_size;
+
+/// Returns nothing if datagram is too short or too long, or has an unknown type. The header is not yet authenticated.
+[[nodiscard]] std::optional<DatagramHeader> parse_datagram_header(ByteView datagram);
+
+/// Handshake datagrams carry the token in clear and are sealed under the session key with a random nonce. A request
+/// and a reply with plaintexts of equal size have equal size.
+[[nodiscard]] Bytes seal_handshake(DatagramType type, const SessionCredentials& credentials, ByteView plaintext,
+                                   RandomSource& random);
+[[nodiscard]] std::optional<SessionToken> parse_handshake_token(ByteView datagram);
+/// Returns the plaintext, or nothing if datagram is not authentic or its header and token name different sessions.
+[[nodiscard]] std::optional<Bytes> open_handshake(const SecretKey& session_key, ByteView datagram);
+
+/// Proves that a client receives at an address: only the edge that holds secret can compute it.
+[[nodiscard]] std::uint64_t compute_address_cookie(const SecretKey& secret, const Address& address,
+                                                   SessionId session_id, Duration issue_time);
+
+/// Names one render instance. The edge draws nonce at admission, so that a replayed request cannot repeat a key.
+struct StreamIdentity {
+  SessionId session_id = 0;
+  StreamEpoch epoch = 0;
+  std::uint8_t worker_index = 0;
+  BootId boot_id = 0;
+  std::array<std::uint8_t, 16> nonce{};
+};
+
+struct OpenedDatagram {
+  ByteView plaintext;
+  std::uint64_t packet_number = 0;
+  /// No authentic datagram had a higher packet number. Only such a datagram may start an address change.
+  bool is_newest = false;
+};
+
+/// AES-GCM with one key per direction, packet numbers as nonces, and a replay window.
+class StreamCipher {
+ public:
+  /// send_type is uplink at the client and downlink at the edge.
+  StreamCipher(const SecretKey& session_key, const StreamIdentity& identity, DatagramType send_type,
+               std::uint64_t first_packet_number = 0);
+  StreamCipher(StreamCipher&&) noexcept;
+  StreamCipher& operator=(StreamCipher&&) noexcept;
+  ~StreamCipher();
+
+  /// Appends one datagram of plaintext.size() + stream_overhead_size bytes to output.
+  void seal(ByteView plaintext, Bytes& output);
+  /// Decrypts in place. Returns nothing for a forged, replayed or too old datagram.
+  [[nodiscard]] std::optional<OpenedDatagram> open(MutableByteView datagram);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace twinrender

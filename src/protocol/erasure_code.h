@@ -1,0 +1,42 @@
+// Systematic Reed-Solomon coding of one frame. Any data_count distinct shards restore it.
+#pragma once
+
+#include "twinrender/types.h"
+
+namespace twinrender {
+
+inline constexpr std::size_t data_shard_count_max = 200;
+/// Shards with an index from data_count up to this are parity.
+inline constexpr std::size_t shard_count_max = 255;
+
+/// Divides a payload into the fewest shards of equal size.
+struct ShardLayout {
+  std::size_t data_count = 0;
+  std::size_t shard_size = 0;
+};
+
+/// Requires 0 < payload_size <= data_shard_count_max * shard_size_max.
+[[nodiscard]] ShardLayout get_shard_layout(std::size_t payload_size, std::size_t shard_size_max);
+
+/// Fills parity with consecutive parity shards, starting at shard index first_index >= layout.data_count. data is the
+/// payload padded to data_count * shard_size bytes. A shard does not depend on how many others are computed.
+void encode_parity(const ShardLayout& layout, ByteView data, std::size_t first_index, MutableByteView parity);
+
+/// Collects the shards of one payload. It keeps its buffers across reset().
+class ShardAssembler {
+ public:
+  void reset(std::size_t payload_size, const ShardLayout& layout);
+  /// Ignores a duplicate, a shard of the wrong size, and any shard once is_complete().
+  void add_shard(std::size_t index, ByteView shard);
+  [[nodiscard]] bool is_complete() const { return layout_.data_count > 0 && received_count_ == layout_.data_count; }
+  /// Requires is_complete().
+  [[nodiscard]] ByteView get_payload() const { return ByteView(data_).first(payload_size_); }
+
+ private:
+  ShardLayout layout_;
+  std::size_t payload_size_ = 0;
+  std::size_t received_count_ = 0;
+  Bytes data_;
+};
+
+}  // namespace twinrender

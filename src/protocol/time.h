@@ -1,0 +1,33 @@
+#pragma once
+
+#include <chrono>
+
+#include "twinrender/types.h"
+
+namespace twinrender {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+/// A reading of one node's monotonic clock, real or simulated. Readings of different nodes are not comparable.
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+inline constexpr TimePoint never = TimePoint::max();
+/// Precedes every clock reading, and can be subtracted from one without overflow.
+inline constexpr TimePoint distant_past{Duration::min() / 4};
+
+/// Returns the length of tick_count ticks, rounded up to whole nanoseconds.
+constexpr Duration get_tick_duration(std::int64_t tick_count) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<std::int64_t, std::ratio<1, ticks_per_second>>(tick_count));
+}
+
+/// Returns the number of whole ticks in duration, rounded down.
+constexpr std::int64_t count_ticks(Duration duration) {
+  return std::chrono::floor<std::chrono::duration<std::int64_t, std::ratio<1, ticks_per_second>>>(duration).count();
+}
+
+inline constexpr Duration tick_period = get_tick_duration(1);
+
+/// A frame's tick exceeds its state tick by at most this.
+inline constexpr Tick prediction_tick_count_max = 30;
+
+}  // namespace twinrender

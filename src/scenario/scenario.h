@@ -1,0 +1,128 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "client/client_settings.h"
+#include "protocol/site.h"
+
+namespace twinrender {
+
+struct ScenarioSite {
+  std::string id;
+  GeoPosition position;
+  std::uint32_t max_sessions = 0;
+  double backhaul_ms = 0;
+  /// Optional columns. See EdgeSettings.
+  std::optional<std::uint32_t> worker_count;
+  std::uint32_t render_extra_cost = 0;
+  std::string defect;
+};
+
+struct Waypoint {
+  double time_s = 0;
+  PlanePosition position;  ///< In Scenario::get_projection().
+};
+
+struct TapInterval {
+  double start_s = 0;
+  double end_s = 0;
+  double taps_per_s = 0;
+};
+
+struct ScenarioPlayer {
+  std::string id;
+  std::vector<Waypoint> waypoints;  ///< Not empty, in time order.
+  std::vector<TapInterval> taps;
+
+  /// Interpolates linearly, and clamps time_s to the first and last waypoint.
+  [[nodiscard]] PlanePosition get_position(double time_s) const;
+};
+
+/// An emulated radio link, in each direction, shared by a player's streams.
+struct LinkParameters {
+  double base_delay_ms = 3;
+  double delay_per_km_ms = 3;
+  double jitter_ms = 1;
+  double loss_percent = 0.1;
+  double loss_burst_packets = 1;
+  double duplicate_percent = 0;
+  double position_noise_m = 5;
+  /// Share of position samples that are displaced by position_outlier_m in a random direction.
+  double position_outlier_percent = 0;
+  double position_outlier_m = 250;
+  /// 0 is unlimited. Otherwise datagrams wait in a drop-tail queue of queue_packets.
+  double bandwidth_kbit_per_s = 0;
+  double queue_packets = 32;
+  /// Larger UDP payloads are dropped silently.
+  double payload_bytes_max = 1200;
+  /// The link drops everything for this long when the nearest site changes, as in a radio handover.
+  double handover_blackout_ms = 0;
+};
+
+struct LinkEvent {
+  double start_s = 0;
+  double end_s = 0;
+  std::optional<std::vector<std::size_t>> player_indexes;  ///< Sorted. Absent means all.
+  std::optional<std::vector<std::size_t>> site_indexes;    ///< Sorted. Absent means all.
+  std::vector<std::pair<double LinkParameters::*, double>> overrides;
+};
+
+enum class FaultAction : std::uint8_t {
+  kill,
+  pause,
+  isolate,
+  restart_empty_disk,
+  restart_old_disk,
+  drain,
+  throttle_feed,  ///< Limits an edge's feed to Fault::feed_kbit_per_s.
+  restart,        ///< SIGTERM, so an edge drains and a leader steps down; a new process starts once it has exited.
+};
+inline constexpr std::array<std::string_view, 8> fault_action_names{
+    "kill", "pause", "isolate", "restart_empty_disk", "restart_old_disk", "drain", "throttle_feed", "restart"};
+
+enum class FaultTarget : std::uint8_t {
+  edge_site,  ///< edge:SITE_ID
+  handover_source,
+  handover_destination,
+  logic_leader,
+  logic_follower,
+  logic_all,
+  logic_node,  ///< logic:N, counted from 1
+};
+
+struct Fault {
+  double at_s = 0;
+  FaultAction action{};
+  FaultTarget target{};
+  std::size_t target_index = 0;  ///< Of the site or the logic node, from 0.
+  std::optional<double> duration_s;
+  double feed_kbit_per_s = 0;
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 0;
+  double duration_s = 0;
+  double warmup_s = 0;
+  std::size_t logic_voters = 3;
+  std::size_t logic_learners = 0;
+  std::vector<ScenarioSite> sites;  ///< Not empty.
+  std::vector<ScenarioPlayer> players;
+  LinkParameters link;
+  std::vector<LinkEvent> link_events;
+  std::vector<Fault> faults;
+
+  /// The optional [client] table.
+  ClientTuning client;
+  /// The optional [edge] table. See EdgeSettings.
+  std::string codec_name;
+  bool is_admission_enabled = true;
+
+  [[nodiscard]] Projection get_projection() const { return Projection(sites.front().position); }
+};
+
+/// Reads the TOML file and the tables that it names. Throws InputError with the file, line and cause.
+[[nodiscard]] Scenario load_scenario(const std::filesystem::path& path);
+
+}  // namespace twinrender
