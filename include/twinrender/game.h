@@ -119,6 +119,8 @@ struct GameProfile {
   std::uint32_t visible_entity_count_max = 64;
   /// Live ticks that a twin passes to Renderer::advance before it rasterizes.
   std::uint32_t warmup_tick_count = 0;
+  /// Admission assumes this CPU time per frame until the edge has measured it.
+  std::uint32_t expected_frame_cost_us = 20;
 };
 
 struct RendererSettings {

@@ -66,6 +66,8 @@ class Client {
   void set_pose(TimePoint now, const ViewPose& pose);
   void set_position(TimePoint now, GeoPosition position);
   void set_refresh_interval(Duration refresh_interval);
+  /// Replaces credentials that are about to expire. Returns false if they name another session.
+  bool set_credentials(const SessionCredentials& credentials);
 
   /// Decrypts in place.
   void handle_datagram(TimePoint now, MutableByteView datagram);

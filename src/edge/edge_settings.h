@@ -8,6 +8,7 @@
 namespace twinrender {
 
 inline constexpr std::size_t worker_count_max = 64;
+inline constexpr std::string_view hidden_state_defect = "hidden_state";
 
 struct EdgeSettings {
   SiteDescriptor site;

@@ -39,9 +39,10 @@ enum class AttemptReason : std::uint8_t {
   twin_silent,
   twin_ended,
   source_returned,
+  link_congested,
   session_closed,
 };
-inline constexpr std::array<std::string_view, 19> attempt_reason_names{
+inline constexpr std::array<std::string_view, 20> attempt_reason_names{
     "closer_site",       "source_draining",
     "source_silent",     "source_lagging",
     "first_instance",    "no_capacity",
@@ -50,7 +51,7 @@ inline constexpr std::array<std::string_view, 19> attempt_reason_names{
     "stale_request",     "no_reply",
     "state_mismatch",    "similarity_below_threshold",
     "twin_late",         "twin_silent",
-    "twin_ended",        "source_returned",
+    "twin_ended",        "source_returned", "link_congested",
     "session_closed"};
 
 /// Returns "unknown" for a value outside names, which a peer may send.

@@ -1,0 +1,86 @@
+#include "edge/admission_control.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace twinrender {
+namespace {
+
+constexpr double averaging_time_s = 1;
+/// The weight of the expected cost against the first measurements.
+constexpr double prior_frame_count = 30;
+/// The share of the capacity that joins and ordinary handovers leave free. Exchanges between full sites may use its
+/// lower half, and only recoveries its upper half.
+constexpr double headroom_share = 0.04;
+constexpr double overload_utilization = 0.98;
+/// A worker is filled to this share before the next one starts, because each active worker pays for its wake-ups.
+constexpr double packing_utilization = 0.5;
+
+double get_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(const EdgeSettings& settings, const GameProfile& profile)
+    : max_sessions_(settings.max_sessions),
+      worker_count_(static_cast<double>(settings.worker_count)),
+      utilization_max_(settings.utilization_max),
+      is_enabled_(settings.is_admission_enabled),
+      busy_s_(prior_frame_count * 1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost)),
+      frame_count_(prior_frame_count) {
+  update_capacity();
+}
+
+void AdmissionControl::record_work(Duration interval, Duration busy_time, std::uint64_t frame_count) {
+  const double retained_share = std::exp(-get_seconds(interval) / averaging_time_s);
+  const double utilization = std::min(1.0, get_seconds(busy_time) / get_seconds(interval) / worker_count_);
+  utilization_ = std::lerp(utilization, utilization_, retained_share);
+  if (frame_count > 0) {
+    busy_s_ = busy_s_ * retained_share + get_seconds(busy_time);
+    frame_count_ = frame_count_ * retained_share + static_cast<double>(frame_count);
+    update_capacity();
+  }
+}
+
+double AdmissionControl::get_session_cost() const { return busy_s_ / frame_count_ * ticks_per_second; }
+
+void AdmissionControl::update_capacity() {
+  const double affordable_count = std::max(1.0, utilization_max_ * worker_count_ / get_session_cost());
+  capacity_ = is_enabled_ ? static_cast<std::uint32_t>(std::min<double>(max_sessions_, affordable_count))
+                          : std::numeric_limits<std::int32_t>::max();
+}
+
+std::uint32_t AdmissionControl::get_limit(AttemptKind kind) const {
+  if (kind == AttemptKind::recovery || capacity_ <= 1) {
+    return capacity_;
+  }
+  return capacity_ - std::max(1U, static_cast<std::uint32_t>(std::lround(capacity_ * headroom_share)));
+}
+
+std::uint8_t AdmissionControl::get_pressure(std::size_t instance_count) const {
+  const auto excess = static_cast<std::int64_t>(instance_count) - get_limit(AttemptKind::handover);
+  return static_cast<std::uint8_t>(std::clamp<std::int64_t>(excess + 1, 0, std::numeric_limits<std::uint8_t>::max()));
+}
+
+bool AdmissionControl::can_admit(AttemptKind kind, std::uint8_t source_pressure, std::size_t instance_count) const {
+  if (instance_count < get_limit(kind)) {
+    return true;
+  }
+  // A handover from a site that is at least as full makes room there, so two full sites do not block each other.
+  const std::uint32_t exchange_limit = capacity_ - (capacity_ - get_limit(AttemptKind::handover)) / 2;
+  return kind == AttemptKind::handover && source_pressure >= get_pressure(instance_count) &&
+         instance_count < exchange_limit;
+}
+
+bool AdmissionControl::is_overloaded() const { return is_enabled_ && utilization_ > overload_utilization; }
+
+std::size_t AdmissionControl::choose_worker(std::span<const std::uint32_t> instance_counts) const {
+  const double packed_count = packing_utilization / get_session_cost();
+  auto worker = std::ranges::find_if(instance_counts, [&](std::uint32_t count) { return count + 1 <= packed_count; });
+  if (worker == instance_counts.end()) {
+    worker = std::ranges::min_element(instance_counts);
+  }
+  return static_cast<std::size_t>(worker - instance_counts.begin());
+}
+
+}  // namespace twinrender

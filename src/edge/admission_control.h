@@ -1,0 +1,45 @@
+#pragma once
+
+#include "edge/edge_settings.h"
+#include "protocol/handover.h"
+
+namespace twinrender {
+
+/// Decides how many instances a site holds, from max_sessions and the measured cost of a frame. Every instance counts
+/// as a full session from its reservation on, so a burst between two measurements cannot overload the site.
+class AdmissionControl {
+ public:
+  AdmissionControl(const EdgeSettings& settings, const GameProfile& profile);
+
+  /// Adds the workers' totals of one measurement interval.
+  void record_work(Duration interval, Duration busy_time, std::uint64_t frame_count);
+
+  /// Returns the instance count at which even recoveries are refused.
+  [[nodiscard]] std::uint32_t get_capacity() const { return capacity_; }
+  /// Returns the instance count at which requests of kind are refused.
+  [[nodiscard]] std::uint32_t get_limit(AttemptKind kind) const;
+  /// See StreamStatus::pressure.
+  [[nodiscard]] std::uint8_t get_pressure(std::size_t instance_count) const;
+  [[nodiscard]] bool can_admit(AttemptKind kind, std::uint8_t source_pressure, std::size_t instance_count) const;
+  /// True while the workers have no slack, so that twins must yield to served sessions.
+  [[nodiscard]] bool is_overloaded() const;
+  /// Returns the worker for a new instance, given each worker's instance count.
+  [[nodiscard]] std::size_t choose_worker(std::span<const std::uint32_t> instance_counts) const;
+
+ private:
+  /// Returns the share of one worker that one session takes.
+  [[nodiscard]] double get_session_cost() const;
+  void update_capacity();
+
+  std::uint32_t max_sessions_;
+  double worker_count_;
+  double utilization_max_;
+  bool is_enabled_;
+  /// Exponentially decayed totals, whose ratio is the cost of a frame.
+  double busy_s_;
+  double frame_count_;
+  double utilization_ = 0;
+  std::uint32_t capacity_ = 0;
+};
+
+}  // namespace twinrender

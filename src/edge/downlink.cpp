@@ -1,0 +1,134 @@
+#include "edge/downlink.h"
+
+#include "protocol/erasure_code.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t retained_frame_count = 6;
+/// A resend follows a burst of losses, which may still be going on.
+constexpr std::size_t resend_extra_shard_count = 8;
+constexpr Duration challenge_interval = 25ms;
+
+}  // namespace
+
+Downlink::Downlink(const InstanceRecord& record, WorkerContext& context)
+    : context_(context),
+      record_(record),
+      cipher_(record.session_key, record.identity, DatagramType::downlink),
+      address_(record.address) {}
+
+std::optional<ByteView> Downlink::open(TimePoint now, const Address& source, MutableByteView datagram) {
+  const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
+  if (!opened) {
+    return std::nullopt;
+  }
+  if (opened->is_newest && source != address_) {
+    validate_path(now, source, datagram.size());
+  }
+  return opened->plaintext;
+}
+
+void Downlink::validate_path(TimePoint now, const Address& address, std::size_t received_size) {
+  if (!validation_ || validation_->address != address) {
+    validation_ = {address,
+                   compute_address_cookie(context_.cookie_secret, address, record_.identity.session_id,
+                                          now.time_since_epoch()),
+                   distant_past};
+  }
+  if (now - validation_->send_time >= challenge_interval) {
+    seal_message(PathChallenge{validation_->challenge});
+    if (context_.datagrams.size() <= received_size) {
+      validation_->send_time = now;
+      flush(address, context_.datagrams.size());
+    }
+    context_.datagrams.clear();
+  }
+}
+
+void Downlink::handle_challenge(const PathChallenge& challenge) {
+  if (validation_ && validation_->challenge == challenge.value) {
+    address_ = validation_->address;
+    validation_.reset();
+  }
+}
+
+void Downlink::set_loss_protection(std::size_t parity_count, bool may_request_resend) {
+  parity_count_ = std::min(parity_count, parity_count_max);
+  retained_frames_.resize(may_request_resend ? retained_frame_count : 0);
+}
+
+void Downlink::send_message(const DownlinkMessage& message) {
+  seal_message(message);
+  flush(address_, context_.datagrams.size());
+}
+
+void Downlink::send_encoded_message(ByteView plaintext) {
+  cipher_.seal(plaintext, context_.datagrams);
+  flush(address_, context_.datagrams.size());
+}
+
+void Downlink::send_frame(Tick tick, MutableByteView buffer, std::size_t payload_size) {
+  const ShardLayout layout = get_shard_layout(payload_size, shard_size_max);
+  const MutableByteView padded_payload = buffer.first(layout.data_count * layout.shard_size);
+  std::ranges::fill(padded_payload.subspan(payload_size), 0);
+  const FrameShard header{.tick = tick,
+                          .payload_size = static_cast<std::uint32_t>(payload_size),
+                          .shard_count = static_cast<std::uint8_t>(layout.data_count + parity_count_)};
+  send_shards(header, padded_payload, 0, header.shard_count);
+  if (!retained_frames_.empty()) {
+    RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
+    retained.header = header;
+    retained.padded_payload.assign(padded_payload.begin(), padded_payload.end());
+    retained.is_resent = false;
+  }
+}
+
+void Downlink::resend_frame(Tick tick) {
+  if (retained_frames_.empty()) {
+    return;
+  }
+  RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
+  if (retained.header.tick != tick || retained.padded_payload.empty() || std::exchange(retained.is_resent, true)) {
+    return;
+  }
+  const std::size_t first_index = retained.header.shard_count;
+  const std::size_t count =
+      get_shard_layout(retained.header.payload_size, shard_size_max).data_count + resend_extra_shard_count;
+  send_shards(retained.header, retained.padded_payload, first_index, std::min(first_index + count, shard_count_max));
+  context_.counters.retransmitted_frames.add(1);
+}
+
+void Downlink::send_shards(FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index) {
+  const ShardLayout layout = get_shard_layout(header.payload_size, shard_size_max);
+  const std::size_t first_parity_index = std::max(first_index, layout.data_count);
+  const std::size_t parity_size = (end_index - first_parity_index) * layout.shard_size;
+  context_.parity.resize(std::max(context_.parity.size(), parity_size));
+  const MutableByteView parity = MutableByteView(context_.parity).first(parity_size);
+  if (!parity.empty()) {
+    encode_parity(layout, padded_payload, first_parity_index, parity);
+  }
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    header.index = static_cast<std::uint8_t>(index);
+    header.data = index < layout.data_count
+                      ? padded_payload.subspan(index * layout.shard_size, layout.shard_size)
+                      : parity.subspan((index - first_parity_index) * layout.shard_size, layout.shard_size);
+    seal_message(header);
+  }
+  flush(address_, context_.datagrams.size() / (end_index - first_index));
+}
+
+void Downlink::seal_message(const DownlinkMessage& message) {
+  context_.plaintext.clear();
+  WireWriter{context_.plaintext}(message);
+  cipher_.seal(context_.plaintext, context_.datagrams);
+}
+
+void Downlink::flush(const Address& address, std::size_t segment_size) {
+  context_.sender.send_segments(address, context_.datagrams, segment_size);
+  context_.counters.sent_bytes.add(context_.datagrams.size());
+  context_.datagrams.clear();
+}
+
+}  // namespace twinrender

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "edge/instance_record.h"
+#include "edge/worker_context.h"
+
+namespace twinrender {
+
+/// One instance's encrypted path to its client: frame shards, retransmissions and address changes.
+class Downlink {
+ public:
+  Downlink(const InstanceRecord& record, WorkerContext& context);
+
+  /// Authenticates and decrypts datagram. If it came from a new address, it starts to validate that address.
+  [[nodiscard]] std::optional<ByteView> open(TimePoint now, const Address& source, MutableByteView datagram);
+  void handle_challenge(const PathChallenge& challenge);
+  void set_loss_protection(std::size_t parity_count, bool may_request_resend);
+
+  void send_message(const DownlinkMessage& message);
+  void send_encoded_message(ByteView plaintext);
+  /// buffer starts with payload_size bytes of payload, and has data_shard_count_max more bytes for padding.
+  void send_frame(Tick tick, MutableByteView buffer, std::size_t payload_size);
+  /// Sends new parity shards of a recent frame, enough to restore it even if every earlier shard was lost.
+  void resend_frame(Tick tick);
+
+ private:
+  struct RetainedFrame {
+    FrameShard header;
+    Bytes padded_payload;
+    bool is_resent = false;
+  };
+  struct PathValidation {
+    Address address;
+    std::uint64_t challenge = 0;
+    TimePoint send_time;
+  };
+
+  void validate_path(TimePoint now, const Address& address, std::size_t received_size);
+  void send_shards(FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index);
+  void seal_message(const DownlinkMessage& message);
+  void flush(const Address& address, std::size_t segment_size);
+
+  WorkerContext& context_;
+  const InstanceRecord& record_;
+  StreamCipher cipher_;
+  Address address_;
+  std::optional<PathValidation> validation_;
+  std::size_t parity_count_ = 0;
+  /// Indexed by tick modulo size. Empty unless the client may request a resend.
+  std::vector<RetainedFrame> retained_frames_;
+};
+
+}  // namespace twinrender

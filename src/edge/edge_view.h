@@ -1,0 +1,53 @@
+#pragma once
+
+#include "edge/replica/world_version.h"
+#include "protocol/tick_clock.h"
+
+namespace twinrender {
+
+struct EncodedSiteUpdate {
+  std::uint32_t checksum = 0;
+  Bytes message;
+};
+
+/// The committed state from which one tick is rendered.
+struct StateAtTick {
+  const WorldVersion* version = nullptr;
+  Tick state_tick = 0;
+};
+
+/// What the workers know of their site. Each published copy is immutable.
+struct EdgeView {
+  /// The latest versions, oldest first. Clients render a tick at different times, so several are in use at once.
+  std::vector<WorldVersionPointer> versions;
+  TickClock clock;
+  Duration feed_delay{};
+  std::uint32_t instance_count = 0;
+  std::uint8_t pressure = 0;
+  std::shared_ptr<const EncodedSiteUpdate> site_update;
+
+  [[nodiscard]] Tick get_state_tick() const { return versions.empty() ? 0 : versions.back()->get_tick(); }
+
+  [[nodiscard]] const SessionView* find_session(SessionId session_id) const {
+    return versions.empty() ? nullptr : versions.back()->find_session(session_id);
+  }
+
+  /// Returns the latest state at or before tick, or nothing if none is within the prediction bound.
+  [[nodiscard]] std::optional<StateAtTick> find_state(Tick tick) const {
+    for (std::size_t index = versions.size(); index-- > 0;) {
+      const WorldVersion& version = *versions[index];
+      if (version.get_tick() <= tick) {
+        const bool is_in_empty_range =
+            index + 1 < versions.size() && versions[index + 1]->get_previous_tick() == version.get_tick();
+        const Tick state_tick = is_in_empty_range ? tick : version.get_tick();
+        if (tick - state_tick <= prediction_tick_count_max) {
+          return StateAtTick{&version, state_tick};
+        }
+        break;
+      }
+    }
+    return std::nullopt;
+  }
+};
+
+}  // namespace twinrender

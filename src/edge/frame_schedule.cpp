@@ -1,0 +1,87 @@
+#include "edge/frame_schedule.h"
+
+#include "edge/edge_node.h"
+
+namespace twinrender {
+namespace {
+
+/// An instance falls silent this many ticks after its last pose, so that a client notices a broken uplink.
+constexpr Tick unrequested_tick_count_max = 12;
+/// The client's downlink margin lets a frame that leaves this late still arrive in time.
+constexpr Duration lateness_max = 12ms;
+/// A state that trails by this many ticks will not arrive before the deadline, so waiting only loses margin.
+constexpr Tick stalled_state_tick_count = 3;
+constexpr Duration render_budget_max = 1s;
+/// Bounds the distance of a tick from the first one of its timeline, so that time arithmetic cannot overflow.
+constexpr Tick timeline_tick_count_max = Tick{1} << 32U;
+
+}  // namespace
+
+bool PendingFrame::is_due(TimePoint now, Tick state_tick) const {
+  return now + edge_poll_interval / 2 >= deadline ||
+         (has_pose && (state_tick >= tick || tick - state_tick >= stalled_state_tick_count));
+}
+
+void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update) {
+  const bool is_newer_timeline = !timeline_id_ || static_cast<std::int8_t>(update.timeline_id - *timeline_id_) > 0;
+  if (is_newer_timeline) {
+    timeline_id_ = update.timeline_id;
+    origin_deadline_.reset();
+    origin_tick_ = update.tick;
+    // A correction by one refresh keeps the pending tick. A cold restart of the logic tier moves ticks far back.
+    if (update.tick < next_tick_) {
+      poses_ = {};
+      newest_pose_tick_ = 0;
+    }
+    if (update.tick < next_tick_ || next_tick_ == 0) {
+      next_tick_ = std::max(update.tick, rendered_tick_ + 1);
+    }
+  }
+  if (update.timeline_id != timeline_id_ || update.tick - origin_tick_ > timeline_tick_count_max) {
+    return;
+  }
+  const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
+  origin_deadline_.add_sample(now,
+                              now + budget - get_tick_duration(static_cast<std::int64_t>(update.tick - origin_tick_)));
+  if (NamedPose& entry = poses_[update.tick % poses_.size()]; update.tick >= entry.tick) {
+    entry = {update.tick, update.pose};
+  }
+  newest_pose_tick_ = std::max(newest_pose_tick_, update.tick);
+  next_tick_ = std::max(next_tick_, newest_pose_tick_ - std::min<Tick>(newest_pose_tick_, poses_.size() - 1));
+}
+
+TimePoint FrameSchedule::get_deadline(Tick tick) const {
+  return origin_deadline_.get_value() + get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_));
+}
+
+PendingFrame FrameSchedule::get_pending_frame() const {
+  if (!timeline_id_ || next_tick_ - std::min(next_tick_, newest_pose_tick_) > unrequested_tick_count_max) {
+    return {};
+  }
+  return {get_deadline(next_tick_), next_tick_, newest_pose_tick_ >= next_tick_};
+}
+
+void FrameSchedule::skip_late_ticks(TimePoint now) {
+  // The newest requested tick is rendered even if late: after a rise in path delay, a late frame beats none.
+  while (next_tick_ != newest_pose_tick_ && get_pending_frame().deadline < now - lateness_max) {
+    ++next_tick_;
+  }
+}
+
+const PoseSample& FrameSchedule::get_pose() const {
+  for (Tick age = 0; age < poses_.size() && age < next_tick_; ++age) {
+    if (const NamedPose& entry = poses_[(next_tick_ - age) % poses_.size()]; entry.tick == next_tick_ - age) {
+      return entry.sample;
+    }
+  }
+  return poses_[newest_pose_tick_ % poses_.size()].sample;
+}
+
+void FrameSchedule::finish_tick(bool is_rendered) {
+  if (is_rendered) {
+    rendered_tick_ = next_tick_;
+  }
+  ++next_tick_;
+}
+
+}  // namespace twinrender

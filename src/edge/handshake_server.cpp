@@ -1,0 +1,60 @@
+#include "edge/handshake_server.h"
+
+#include "protocol/errors.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+/// Far shorter than a closed session's tombstone, so a delayed request cannot reopen the session.
+constexpr Duration cookie_lifetime = 3s;
+
+}  // namespace
+
+HandshakeServer::HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
+                                 RandomSource& random)
+    : token_keys_(std::move(token_keys)),
+      handler_(handler),
+      sender_(sender),
+      random_(random),
+      cookie_secret_(random.draw<SecretKey>()) {}
+
+bool HandshakeServer::is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
+                                      const AddressCookie& cookie) const {
+  return cookie.issue_time >= now.time_since_epoch() - cookie_lifetime &&
+         cookie.value == compute_address_cookie(cookie_secret_, source, session_id, cookie.issue_time);
+}
+
+bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  const std::optional<SessionToken> token = parse_handshake_token(datagram);
+  const auto session_key = token && now_unix_s_ ? derive_session_key(token_keys_, *token, *now_unix_s_) : std::nullopt;
+  const std::optional<Bytes> plaintext = session_key ? open_handshake(*session_key, datagram) : std::nullopt;
+  if (!plaintext || plaintext->size() < handshake_plaintext_size) {
+    return false;
+  }
+  const SessionCredentials credentials{*token, *session_key};
+  HandshakeReply reply{.prefix = *decode_message<HandshakePrefix>(*plaintext)};
+
+  // The reply to another version carries this edge's version, which the client reports as incompatible.
+  if (std::exchange(reply.prefix.version, client_protocol_version) == client_protocol_version) {
+    std::optional<HandshakeRequest> request = decode_message<HandshakeRequest>(*plaintext);
+    if (!request) {
+      return false;
+    }
+    if (request->attach && is_cookie_valid(now, source, token->session_id, request->attach->cookie)) {
+      const StreamEpoch epoch = request->attach->epoch;
+      reply.attach = {epoch, handler_.admit(now, credentials, source, std::move(*request->attach))};
+    }
+    reply.status = handler_.get_site_status(now);
+    const Duration issue_time = now.time_since_epoch();
+    reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token->session_id, issue_time)};
+  }
+
+  const Bytes encoded = encode_message(reply);
+  check_invariant(encoded.size() <= handshake_plaintext_size, "reply_size={} exceeds handshake_plaintext_size={}",
+                  encoded.size(), handshake_plaintext_size);
+  sender_.send_datagram(source, seal_handshake(DatagramType::handshake_reply, credentials, encoded, random_));
+  return true;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/datagram.h"
+#include "protocol/handshake_messages.h"
+
+namespace twinrender {
+
+/// The site's decisions that a handshake needs.
+class AdmissionHandler {
+ public:
+  virtual ~AdmissionHandler() = default;
+
+  /// The caller sets the cookie.
+  [[nodiscard]] virtual SiteStatus get_site_status(TimePoint now) const = 0;
+  /// The client has proved that it holds credentials and receives at address.
+  virtual std::variant<Admission, Refusal> admit(TimePoint now, const SessionCredentials& credentials,
+                                                 const Address& address, AttachRequest request) = 0;
+};
+
+/// Authenticates handshake requests, validates their addresses and answers them. It keeps no state per client.
+class HandshakeServer {
+ public:
+  HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
+                  RandomSource& random);
+
+  void set_token_keys(std::vector<TokenKey> token_keys) { token_keys_ = std::move(token_keys); }
+  void set_wall_clock(std::int64_t now_unix_s) { now_unix_s_ = now_unix_s; }
+  [[nodiscard]] const SecretKey& get_cookie_secret() const { return cookie_secret_; }
+
+  /// Returns false, and sends nothing, if datagram is malformed or not authentic.
+  bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+
+ private:
+  [[nodiscard]] bool is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
+                                     const AddressCookie& cookie) const;
+
+  std::vector<TokenKey> token_keys_;
+  AdmissionHandler& handler_;
+  DatagramSender& sender_;
+  RandomSource& random_;
+  /// Random for each start, so a request from before a restart is not admitted after it.
+  SecretKey cookie_secret_;
+  std::optional<std::int64_t> now_unix_s_;
+};
+
+}  // namespace twinrender

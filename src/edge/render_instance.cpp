@@ -1,0 +1,191 @@
+#include "edge/render_instance.h"
+
+#include "protocol/overloaded.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+/// A served instance outlasts a tunnel of a few seconds. A reservation returns quickly.
+constexpr Duration granted_lease = 6s;
+constexpr Duration reserved_lease = 1s;
+/// A twin is granted before the gate can have seen enough matching frames.
+constexpr std::uint64_t ungranted_frame_count = 4;
+/// A twin waits this many ticks for the pose history, then warms up without it.
+constexpr std::uint32_t pose_history_wait_tick_count = 30;
+constexpr Duration site_update_interval = 500ms;
+
+/// Adds with wraparound, since a client's timestamp may hold any value.
+Duration add_wrapping(Duration first, Duration second) {
+  return Duration(static_cast<std::uint64_t>(first.count()) + static_cast<std::uint64_t>(second.count()));
+}
+
+}  // namespace
+
+RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> record, WorkerContext& context)
+    : context_(context),
+      record_(std::move(record)),
+      downlink_(*record_, context),
+      renderer_(context.game.create_renderer(context.renderer_settings)),
+      input_forwarder_(now),
+      receive_time_(now) {}
+
+bool RenderInstance::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
+  const std::optional<ByteView> plaintext = downlink_.open(now, source, datagram);
+  std::optional<UplinkMessage> message = plaintext ? decode_message<UplinkMessage>(*plaintext) : std::nullopt;
+  if (!message) {
+    return false;
+  }
+  receive_time_ = now;
+  bool is_valid = true;
+  std::visit(Overloaded{
+                 [&](const StreamUpdate& update) { is_valid = handle_update(now, update); },
+                 [&](PoseHistory& history) {
+                   is_valid = history.poses.size() <= pose_history_count_max;
+                   if (is_valid && !std::exchange(has_pose_history_, true) && frame_count_ == 0) {
+                     pose_history_ = std::move(history.poses);
+                   }
+                 },
+                 [&](const ResendRequest& request) { downlink_.resend_frame(request.tick); },
+                 [&](const StreamRelease& release) { handle_release(release); },
+                 [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
+                 [&](AttemptSummary& summary) {
+                   if (std::exchange(reported_epoch_, summary.epoch) != summary.epoch) {
+                     context_.exchange.reported_attempts.push({get_identity().session_id, std::move(summary)});
+                   }
+                 },
+             },
+             *message);
+  return is_valid;
+}
+
+bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
+  if (update.role > StreamRole::handing_over || update.inputs.size() > inputs_per_update_max ||
+      std::ranges::any_of(update.inputs, [](ByteView payload) { return payload.size() > input_payload_size_max; })) {
+    return false;
+  }
+  // A reordered update does not turn a displayed instance back into a twin.
+  if (update.role != record_->role && (update.role >= StreamRole::displayed || !record_->is_displayed())) {
+    record_->role = update.role;
+  }
+  echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
+  confirmed_sequence_ = std::max(confirmed_sequence_, update.confirmed_sequence);
+  schedule_.add_update(now, update);
+  downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
+  input_forwarder_.forward(now, get_identity().session_id, update, context_);
+
+  const EncodedSiteUpdate* site_update = context_.view->site_update.get();
+  if (site_update != nullptr && site_update->checksum != update.site_update_checksum && record_->is_displayed() &&
+      now >= next_site_update_time_) {
+    downlink_.send_encoded_message(site_update->message);
+    next_site_update_time_ = now + site_update_interval;
+  }
+  return true;
+}
+
+void RenderInstance::handle_release(const StreamRelease& release) {
+  if (release.should_close_session && !record_->has_ended()) {
+    context_.exchange.commands.push(CloseCommand{get_identity().session_id, get_identity().epoch});
+  }
+  record_->end(AttemptReason::twin_ended);
+}
+
+void RenderInstance::run_tick(TimePoint now) {
+  schedule_.skip_late_ticks(now);
+  const PendingFrame pending = schedule_.get_pending_frame();
+  if (!pending.is_due(now, context_.view->get_state_tick())) {
+    return;
+  }
+  const bool is_rendered = !record_->has_ended() && render_frame(now, pending.tick);
+  if (!is_rendered && !record_->has_ended()) {
+    downlink_.send_message(get_status(now));
+  }
+  schedule_.finish_tick(is_rendered);
+}
+
+bool RenderInstance::render_frame(TimePoint now, Tick tick) {
+  const std::optional<StateAtTick> state = context_.view->find_state(tick);
+  const SessionView* session = state ? state->version->find_session(get_identity().session_id) : nullptr;
+  if (session == nullptr || std::ranges::count(session->epochs, get_identity().epoch) == 0 || !renderer_->is_ready()) {
+    return false;
+  }
+  const PoseSample& pose = schedule_.get_pose();
+  const std::uint64_t state_hash =
+      state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
+  const Scene scene{tick, state->state_tick, pose.pose, &session->avatar, context_.entities};
+  if (frame_count_ == 0 && warm_up(scene)) {
+    return false;
+  }
+  renderer_->render(scene, context_.pixels);
+  const bool should_grant = ++frame_count_ > ungranted_frame_count || record_->role != StreamRole::twin;
+  send_frame(now, {tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose,
+                   should_grant && record_->try_grant()});
+  context_.counters.rendered_frames.add(1);
+  context_.counters.predicted_frames.add(state->state_tick < tick ? 1 : 0);
+  return true;
+}
+
+bool RenderInstance::warm_up(const Scene& scene) {
+  Scene past{.tick = scene.tick - std::min(scene.tick, pose_history_.size() * pose_history_stride),
+             .avatar = scene.avatar};
+  for (const ViewPose& pose : std::exchange(pose_history_, {})) {
+    past.pose = pose;
+    for (Tick repeat = 0; repeat < pose_history_stride && past.tick < scene.tick; ++repeat, ++past.tick) {
+      past.state_tick = past.tick;
+      renderer_->advance(past);
+    }
+  }
+  const std::uint32_t required_count =
+      std::max(context_.game.get_profile().warmup_tick_count, has_pose_history_ ? 0 : pose_history_wait_tick_count);
+  if (record_->role != StreamRole::twin || warmup_tick_count_ >= required_count) {
+    return false;
+  }
+  renderer_->advance(scene);
+  ++warmup_tick_count_;
+  return true;
+}
+
+void RenderInstance::send_frame(TimePoint now, const FrameHeader& header) {
+  Bytes& prefix = context_.plaintext;
+  prefix.clear();
+  WireWriter{prefix}(header, get_status(now));
+  const MutableByteView payload = context_.payload;
+  std::ranges::copy(prefix, payload.begin());
+  const std::size_t image_size =
+      context_.codec->encode(context_.pixels, payload.subspan(prefix.size(), context_.codec->get_encoded_size_max()));
+  downlink_.send_frame(header.tick, payload, prefix.size() + image_size);
+}
+
+StreamStatus RenderInstance::get_status(TimePoint now) const {
+  const EdgeView& view = *context_.view;
+  StreamStatus status{.echoed_time = add_wrapping(echo_offset_, now.time_since_epoch()),
+                      .clock = view.clock.read(now),
+                      .state_tick = view.get_state_tick(),
+                      .feed_delay = view.feed_delay,
+                      .site_instance_count = view.instance_count,
+                      .pressure = view.pressure,
+                      .has_pose_history = has_pose_history_,
+                      .should_leave = record_->should_leave};
+  const SessionView* session = view.find_session(get_identity().session_id);
+  if (session != nullptr && session->input_sequence > confirmed_sequence_) {
+    const std::span<const Tick> retained(session->unconfirmed_ticks);
+    const auto ticks = retained.last(std::min(retained.size(), session->input_sequence - confirmed_sequence_));
+    status.first_acknowledged_sequence = session->input_sequence - ticks.size() + 1;
+    status.acknowledged_ticks.assign(ticks.begin(), ticks.begin() + std::min(ticks.size(), acknowledgements_per_status_max));
+  }
+  return status;
+}
+
+bool RenderInstance::check_end(TimePoint now) {
+  const Duration lease = record_->state == InstanceState::granted ? granted_lease : reserved_lease;
+  if (now - receive_time_ > lease && context_.planted_bug != PlantedBug::no_lease_expiry) {
+    record_->end(AttemptReason::twin_ended);
+  }
+  if (!record_->has_ended()) {
+    return false;
+  }
+  downlink_.send_message(StreamEnd{record_->end_reason});
+  return true;
+}
+
+}  // namespace twinrender

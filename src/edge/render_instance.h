@@ -1,0 +1,55 @@
+#pragma once
+
+#include "edge/downlink.h"
+#include "edge/frame_schedule.h"
+#include "edge/input_forwarder.h"
+
+namespace twinrender {
+
+/// One renderer of one session, source or twin. Only its worker's thread uses it.
+class RenderInstance {
+ public:
+  RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> record, WorkerContext& context);
+
+  /// Returns false if datagram is malformed, forged or replayed.
+  bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
+  [[nodiscard]] PendingFrame get_pending_frame() const { return schedule_.get_pending_frame(); }
+  /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.
+  void run_tick(TimePoint now);
+  /// Ends the instance if its lease has expired. Returns true, after telling the client, once it has ended.
+  bool check_end(TimePoint now);
+
+  [[nodiscard]] const StreamIdentity& get_identity() const { return record_->identity; }
+
+ private:
+  bool handle_update(TimePoint now, const StreamUpdate& update);
+  void handle_release(const StreamRelease& release);
+  /// Returns false if tick has no frame: the instance has no state for it, or is still warming up.
+  bool render_frame(TimePoint now, Tick tick);
+  /// Returns true if scene only advanced the renderer's temporal state.
+  bool warm_up(const Scene& scene);
+  void send_frame(TimePoint now, const FrameHeader& header);
+  [[nodiscard]] StreamStatus get_status(TimePoint now) const;
+
+  WorkerContext& context_;
+  std::shared_ptr<InstanceRecord> record_;
+  Downlink downlink_;
+  std::unique_ptr<Renderer> renderer_;
+  VisibilityCache visibility_cache_;
+  InputForwarder input_forwarder_;
+
+  TimePoint receive_time_;
+  /// The client's clock minus the local one, as of the latest update and without the uplink delay.
+  Duration echo_offset_{};
+  InputSequence confirmed_sequence_ = 0;
+  TimePoint next_site_update_time_ = distant_past;
+  StreamEpoch reported_epoch_ = 0;
+
+  bool has_pose_history_ = false;
+  std::vector<ViewPose> pose_history_;  ///< Empty again once replayed.
+  std::uint32_t warmup_tick_count_ = 0;
+  std::uint64_t frame_count_ = 0;
+  FrameSchedule schedule_;
+};
+
+}  // namespace twinrender

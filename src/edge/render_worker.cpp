@@ -1,0 +1,112 @@
+#include "edge/render_worker.h"
+
+#include "protocol/erasure_code.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration end_check_interval = 50ms;
+
+}  // namespace
+
+RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const SecretKey& cookie_secret,
+                           DatagramSender& sender, WorkerExchange& exchange)
+    : context_{.game = game,
+               .renderer_settings = {settings.site.id, settings.render_extra_cost,
+                                     settings.defect == hidden_state_defect ? "" : settings.defect},
+               .planted_bug = settings.planted_bug,
+               .cookie_secret = cookie_secret,
+               .sender = sender,
+               .exchange = exchange,
+               .codec = game.create_codec(settings.codec_name),
+               .view = exchange.get_view()},
+      // Admission bounds the number of records.
+      new_records_(std::numeric_limits<std::size_t>::max()) {
+  const std::size_t payload_size_max = frame_prefix_size_max + context_.codec->get_encoded_size_max();
+  if (payload_size_max > data_shard_count_max * shard_size_max) {
+    throw InputError(fmt::format("the codec's frames take up to {} bytes, but the transport carries at most {}",
+                                 payload_size_max, data_shard_count_max * shard_size_max));
+  }
+  context_.pixels.resize(game.get_profile().frame_format.get_frame_size());
+  context_.payload.resize(payload_size_max + data_shard_count_max);
+  // Rejects invalid renderer settings at start-up instead of at the first admission.
+  std::ignore = game.create_renderer(context_.renderer_settings);
+}
+
+void RenderWorker::synchronize(TimePoint now) {
+  synchronize_time_ = now;
+  context_.view = context_.exchange.get_view();
+  for (std::shared_ptr<InstanceRecord>& record : new_records_.take_all()) {
+    const Key key{record->identity.session_id, record->identity.epoch};
+    // A replayed request can admit an epoch again before its ended instance has been removed here.
+    if (const auto previous = indexes_.find(key); previous != indexes_.end()) {
+      remove_instance(previous->second);
+    }
+    indexes_[key] = instances_.size();
+    instances_.push_back(std::make_unique<RenderInstance>(now, std::move(record), context_));
+    pending_frames_.emplace_back();
+  }
+}
+
+void RenderWorker::remove_instance(std::size_t index) {
+  const auto get_key = [&](std::size_t position) {
+    const StreamIdentity& identity = instances_[position]->get_identity();
+    return Key{identity.session_id, identity.epoch};
+  };
+  indexes_[get_key(instances_.size() - 1)] = index;
+  indexes_.erase(get_key(index));
+  std::swap(instances_[index], instances_.back());
+  pending_frames_[index] = pending_frames_.back();
+  instances_.pop_back();
+  pending_frames_.pop_back();
+}
+
+bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header,
+                                   MutableByteView datagram) {
+  if (now - synchronize_time_ >= edge_poll_interval / 4) {
+    synchronize(now);
+  }
+  const auto entry = indexes_.find(Key{header.session_id, header.epoch});
+  if (entry == indexes_.end()) {
+    return false;
+  }
+  RenderInstance& instance = *instances_[entry->second];
+  const bool is_valid = instance.handle_datagram(now, source, datagram);
+  pending_frames_[entry->second] = instance.get_pending_frame();
+  return is_valid;
+}
+
+std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
+  synchronize(now);
+  if (now >= next_end_check_time_) {
+    next_end_check_time_ = now + end_check_interval;
+    for (std::size_t index = instances_.size(); index-- > 0;) {
+      if (instances_[index]->check_end(now)) {
+        remove_instance(index);
+      }
+    }
+  }
+
+  const Tick state_tick = context_.view->get_state_tick();
+  std::size_t frame_count = 0;
+  // An instance that has fallen behind has another tick due at once, hence the outer loop.
+  do {
+    due_frames_.clear();
+    for (std::size_t index = 0; index < pending_frames_.size(); ++index) {
+      if (pending_frames_[index].is_due(now, state_tick)) {
+        due_frames_.emplace_back(pending_frames_[index].deadline, index);
+      }
+    }
+    const std::size_t count = std::min(due_frames_.size(), frame_count_max - frame_count);
+    std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(count));
+    for (const auto& [deadline, index] : std::span(due_frames_).first(count)) {
+      instances_[index]->run_tick(now);
+      pending_frames_[index] = instances_[index]->get_pending_frame();
+    }
+    frame_count += count;
+  } while (!due_frames_.empty() && frame_count < frame_count_max);
+  return frame_count;
+}
+
+}  // namespace twinrender

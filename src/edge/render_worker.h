@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "edge/render_instance.h"
+
+namespace twinrender {
+
+/// Runs the instances of one thread by earliest deadline.
+class RenderWorker {
+ public:
+  RenderWorker(const EdgeSettings& settings, const Game& game, const SecretKey& cookie_secret, DatagramSender& sender,
+               WorkerExchange& exchange);
+
+  /// May be called from any thread.
+  void add_instance(std::shared_ptr<InstanceRecord> record) { new_records_.push(std::move(record)); }
+  [[nodiscard]] WorkerCounters& get_counters() { return context_.counters; }
+
+  /// Returns false if datagram names no instance of this worker or is invalid.
+  bool handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header, MutableByteView datagram);
+  /// See EdgeNode::poll_worker().
+  std::size_t poll(TimePoint now, std::size_t frame_count_max);
+
+ private:
+  using Key = std::pair<SessionId, StreamEpoch>;
+
+  void synchronize(TimePoint now);
+  void remove_instance(std::size_t index);
+
+  WorkerContext context_;
+  Mailbox<std::shared_ptr<InstanceRecord>> new_records_;
+  /// instances_ and pending_frames_ are parallel.
+  std::vector<std::unique_ptr<RenderInstance>> instances_;
+  std::vector<PendingFrame> pending_frames_;
+  absl::flat_hash_map<Key, std::size_t> indexes_;
+  std::vector<std::pair<TimePoint, std::size_t>> due_frames_;
+  TimePoint synchronize_time_ = distant_past;
+  TimePoint next_end_check_time_ = distant_past;
+};
+
+}  // namespace twinrender

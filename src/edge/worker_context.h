@@ -1,0 +1,100 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <utility>
+
+#include "edge/edge_node.h"
+#include "edge/edge_view.h"
+
+namespace twinrender {
+
+/// Passes values between threads. A value pushed beyond size_max is dropped.
+template <typename Value>
+class Mailbox {
+ public:
+  explicit Mailbox(std::size_t size_max) : size_max_(size_max) {}
+
+  void push(Value value) {
+    const std::scoped_lock lock(mutex_);
+    if (values_.size() < size_max_) {
+      values_.push_back(std::move(value));
+    }
+  }
+
+  [[nodiscard]] std::vector<Value> take_all() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(values_, {});
+  }
+
+ private:
+  std::size_t size_max_;
+  std::mutex mutex_;
+  std::vector<Value> values_;
+};
+
+/// What the workers and the site's control thread exchange.
+class WorkerExchange {
+ public:
+  void publish_view(const EdgeView& view) {
+    auto copy = std::make_shared<const EdgeView>(view);
+    const std::scoped_lock lock(view_mutex_);
+    view_.swap(copy);
+  }
+
+  [[nodiscard]] std::shared_ptr<const EdgeView> get_view() const {
+    const std::scoped_lock lock(view_mutex_);
+    return view_;
+  }
+
+  /// A dropped command is repeated like a lost one.
+  Mailbox<Command> commands{65'536};
+  Mailbox<ReportedAttempt> reported_attempts{8192};
+
+ private:
+  mutable std::mutex view_mutex_;
+  std::shared_ptr<const EdgeView> view_ = std::make_shared<const EdgeView>();
+};
+
+/// Written by one thread and read by any.
+class Counter {
+ public:
+  void add(std::uint64_t amount) { value_.store(get_value() + amount, std::memory_order_relaxed); }
+  [[nodiscard]] std::uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<std::uint64_t> value_ = 0;
+};
+
+struct WorkerCounters {
+  Counter busy_ns;
+  Counter rendered_frames;
+  Counter predicted_frames;
+  Counter retransmitted_frames;
+  Counter sent_bytes;
+  Counter rejected_datagrams;
+  Counter rate_limited_inputs;
+};
+
+/// What the instances of one worker share. Only that worker's thread uses it.
+struct WorkerContext {
+  const Game& game;
+  const RendererSettings renderer_settings;
+  const PlantedBug planted_bug;
+  const SecretKey& cookie_secret;
+  DatagramSender& sender;
+  WorkerExchange& exchange;
+  std::unique_ptr<FrameCodec> codec;
+  std::shared_ptr<const EdgeView> view;
+  WorkerCounters counters;
+
+  /// Scratch buffers, so that a frame allocates nothing.
+  std::vector<const Entity*> entities;
+  Bytes pixels;
+  Bytes payload;
+  Bytes parity;
+  Bytes plaintext;
+  Bytes datagrams;
+};
+
+}  // namespace twinrender

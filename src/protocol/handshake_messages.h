@@ -1,0 +1,104 @@
+// The plaintexts of handshake datagrams. A client probes a site, then asks it to attach a render instance.
+#pragma once
+
+#include "protocol/commands.h"
+#include "protocol/handover.h"
+#include "protocol/tick_clock.h"
+
+namespace twinrender {
+
+/// Rises only with a change that appending fields cannot express.
+inline constexpr std::uint16_t client_protocol_version = 1;
+
+/// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
+inline constexpr std::size_t handshake_plaintext_size = 128;
+
+struct AddressCookie {
+  Duration issue_time{};
+  std::uint64_t value = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.issue_time, self.value); }
+};
+
+/// The same in every protocol version. A reply repeats the request's tag and send_time.
+struct HandshakePrefix {
+  std::uint16_t version = client_protocol_version;
+  std::uint32_t tag = 0;
+  Duration send_time{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.version, self.tag, self.send_time); }
+};
+
+/// Idempotent for one epoch.
+struct AttachRequest {
+  AddressCookie cookie;
+  StreamEpoch epoch = 0;
+  StreamEpoch source_epoch = 0;
+  AttemptKind kind{};
+  std::uint64_t compatibility_id = 0;
+  /// The source's StreamStatus::pressure, which lets two full sites exchange players.
+  std::uint8_t source_pressure = 0;
+  std::optional<Bytes> join_payload;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.cookie, self.epoch, self.source_epoch, self.kind, self.compatibility_id, self.source_pressure,
+          self.join_payload);
+  }
+};
+
+/// A probe if attach is absent.
+struct HandshakeRequest {
+  HandshakePrefix prefix;
+  std::optional<AttachRequest> attach;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.attach); }
+};
+
+struct SiteStatus {
+  AddressCookie cookie;
+  TickClockReading clock;
+  Tick state_tick = 0;
+  Duration feed_delay{};  ///< Typical time from the sealing of a tick to its arrival at the edge.
+  /// Why the site would refuse every request.
+  std::optional<AttemptReason> unavailability;
+  std::uint32_t join_spare_count = 0;
+  std::uint32_t recovery_spare_count = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
+          self.recovery_spare_count);
+  }
+};
+
+struct Admission {
+  BootId boot_id = 0;
+  std::uint8_t worker_index = 0;
+  std::array<std::uint8_t, 16> nonce{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.boot_id, self.worker_index, self.nonce); }
+};
+
+struct Refusal {
+  AttemptReason reason{};
+  Duration retry_delay{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.reason, self.retry_delay); }
+};
+
+struct AttachReply {
+  StreamEpoch epoch = 0;
+  std::variant<Admission, Refusal> decision;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.decision); }
+};
+
+struct HandshakeReply {
+  HandshakePrefix prefix;
+  SiteStatus status;
+  /// Absent for a probe, and for a request with an invalid cookie, which the client repeats with status.cookie.
+  std::optional<AttachReply> attach;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.status, self.attach); }
+};
+
+}  // namespace twinrender

@@ -1,0 +1,160 @@
+// The plaintexts of the datagrams between a client and one render instance.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/datagram.h"
+#include "protocol/handover.h"
+#include "protocol/tick_clock.h"
+
+namespace twinrender {
+
+inline constexpr std::size_t inputs_per_update_max = 32;
+inline constexpr std::size_t acknowledgements_per_status_max = 32;
+inline constexpr std::size_t parity_count_max = 8;
+inline constexpr std::size_t pose_history_count_max = 60;
+inline constexpr Tick pose_history_stride = 2;
+
+/// What an instance is to its client.
+enum class StreamRole : std::uint8_t {
+  twin,           ///< Warms up, then renders for the gate.
+  replacement,    ///< Renders at once, since no working stream is displayed.
+  displayed,      ///< The chosen stream.
+  handing_over,   ///< The chosen stream, while a twin exists.
+};
+
+struct PoseSample {
+  ViewPose pose;
+  Duration sample_time{};  ///< On the client's clock.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.pose, self.sample_time); }
+};
+
+/// Sent once per tick. It asks for the frame of tick and renews the instance's lease.
+struct StreamUpdate {
+  Duration send_time{};
+  StreamRole role{};
+  /// Changes whenever the client maps ticks to other display times.
+  std::uint8_t timeline_id = 0;
+  Tick tick = 0;
+  PoseSample pose;
+  /// The frame must leave the edge at most this long after the earliest possible arrival of this update.
+  Duration render_budget{};
+  std::uint8_t parity_count = 0;
+  bool may_request_resend = false;
+  std::uint32_t site_update_checksum = 0;  ///< Of the last SiteUpdate received.
+  InputSequence confirmed_sequence = 0;
+  /// The unacknowledged inputs, starting at confirmed_sequence + 1.
+  absl::InlinedVector<ByteView, 4> inputs;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.send_time, self.role, self.timeline_id, self.tick, self.pose, self.render_budget, self.parity_count,
+          self.may_request_resend, self.site_update_checksum, self.confirmed_sequence, self.inputs);
+  }
+};
+
+/// The client's recent poses, oldest first and pose_history_stride ticks apart, from which a twin warms up.
+struct PoseHistory {
+  std::vector<ViewPose> poses;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.poses); }
+};
+
+struct ResendRequest {
+  Tick tick = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.tick); }
+};
+
+struct StreamRelease {
+  bool should_close_session = false;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.should_close_session); }
+};
+
+/// The edge sends it to a client's new address and streams there once the client has returned it.
+struct PathChallenge {
+  std::uint64_t value = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.value); }
+};
+
+using UplinkMessage =
+    std::variant<StreamUpdate, PoseHistory, ResendRequest, StreamRelease, PathChallenge, AttemptSummary>;
+
+/// Part of every frame, and sent alone for a tick without a frame.
+struct StreamStatus {
+  /// The latest StreamUpdate::send_time plus the time that the edge has held it.
+  Duration echoed_time{};
+  TickClockReading clock;
+  Tick state_tick = 0;
+  Duration feed_delay{};
+  std::uint32_t site_instance_count = 0;
+  /// 0 if the site has room for a handover. Otherwise 1 plus its instances above that limit.
+  std::uint8_t pressure = 0;
+  bool has_pose_history = false;
+  bool should_leave = false;
+  /// The committed ticks of the inputs from first_acknowledged_sequence on.
+  InputSequence first_acknowledged_sequence = 0;
+  absl::InlinedVector<Tick, 4> acknowledged_ticks;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.echoed_time, self.clock, self.state_tick, self.feed_delay, self.site_instance_count, self.pressure,
+          self.has_pose_history, self.should_leave, self.first_acknowledged_sequence, self.acknowledged_ticks);
+  }
+};
+
+struct FrameHeader {
+  Tick tick = 0;
+  Tick state_tick = 0;
+  std::uint64_t state_hash = 0;
+  InputSequence input_sequence = 0;
+  std::uint32_t input_digest = 0;
+  PoseSample pose;
+  /// The edge treats the instance as served and no longer drops it under pressure.
+  bool is_granted = false;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.tick, self.state_tick, self.state_hash, self.input_sequence, self.input_digest, self.pose,
+          self.is_granted);
+  }
+};
+
+/// A frame's payload is a FrameHeader, a StreamStatus and the encoded image. It travels as erasure-coded shards.
+struct FrameShard {
+  Tick tick = 0;
+  std::uint32_t payload_size = 0;
+  std::uint8_t index = 0;
+  std::uint8_t shard_count = 0;  ///< Data and parity shards of the first transmission.
+  ByteView data;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.tick, self.payload_size, self.index, self.shard_count, self.data);
+  }
+};
+
+/// The variant index, the fixed fields of FrameShard and the length of its data take 17 bytes.
+inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 17;
+/// Bounds FrameHeader plus StreamStatus.
+inline constexpr std::size_t frame_prefix_size_max = 512;
+
+/// The complete list of the sites closer to center than radius_m.
+struct SiteUpdate {
+  std::uint32_t checksum = 0;
+  GeoPosition center;
+  double radius_m = 0;
+  SiteList sites;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.checksum, self.center, self.radius_m, self.sites); }
+};
+
+/// The instance's last message.
+struct StreamEnd {
+  AttemptReason reason{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.reason); }
+};
+
+using DownlinkMessage = std::variant<FrameShard, StreamStatus, SiteUpdate, PathChallenge, StreamEnd>;
+
+}  // namespace twinrender
