@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <variant>
 
 #include "protocol/handover.h"
@@ -31,5 +32,30 @@ struct SessionExpired {};
 struct SitesChanged {};
 
 using ClientEvent = std::variant<InputAcknowledged, AttemptFinished, JoinRefused, SessionExpired, SitesChanged>;
+
+/// Discards the oldest event if the application leaves more than event_count_max unread.
+class EventQueue {
+ public:
+  static constexpr std::size_t event_count_max = 4096;
+
+  void push(ClientEvent event) {
+    if (events_.size() == event_count_max) {
+      events_.pop_front();
+    }
+    events_.push_back(std::move(event));
+  }
+
+  [[nodiscard]] std::optional<ClientEvent> pop() {
+    if (events_.empty()) {
+      return std::nullopt;
+    }
+    std::optional<ClientEvent> event = std::move(events_.front());
+    events_.pop_front();
+    return event;
+  }
+
+ private:
+  std::deque<ClientEvent> events_;
+};
 
 }  // namespace twinrender

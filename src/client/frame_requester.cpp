@@ -1,0 +1,92 @@
+#include "client/frame_requester.h"
+
+namespace twinrender {
+namespace {
+
+/// The margin of a resend covers the edge's poll interval and the jitter of both directions.
+constexpr Duration resend_margin = 9ms;
+/// After a stall the client names at most this many overdue ticks.
+constexpr Tick backlog_tick_count_max = 4;
+/// A larger step back is a restart of the tick clock, not a correction of the timeline.
+constexpr Tick correction_tick_count_max = 12;
+constexpr Tick pose_history_interval_tick_count = 3;
+
+}  // namespace
+
+TimePoint FrameRequester::send_requests(TimePoint now) {
+  const PresentationTimeline& timeline = context_.timeline;
+  Duration round_trip{};
+  for (const Stream* stream : streams_.get_streams()) {
+    round_trip = std::max(round_trip, stream != nullptr ? stream->get_round_trip() : Duration{});
+  }
+  const Duration lead = context_.link.get_pose_lead(now, round_trip, timeline.get_latch_time()) +
+                        (streams_.is_in_handover() ? context_.settings.tuning.handover_extra_lead : Duration{});
+
+  const Tick due_tick = timeline.get_tick_at_deadline(now + lead);
+  Tick& requested_tick = streams_.requested_tick;
+  if (std::exchange(timeline_id_, timeline.get_id()) != timeline.get_id() &&
+      requested_tick > due_tick + correction_tick_count_max) {
+    requested_tick = 0;
+  }
+  // Ticks that can no longer make their refresh are passed over, but the newest one always goes out.
+  const Tick hopeless_tick = std::max(timeline.get_tick_at_deadline(now + round_trip),
+                                      due_tick - std::min(due_tick, backlog_tick_count_max));
+  requested_tick = std::max(requested_tick, std::min(hopeless_tick, due_tick - std::min<Tick>(due_tick, 1)));
+  while (requested_tick < due_tick) {
+    ++requested_tick;
+    send_updates(now, lead);
+  }
+  const TimePoint update_time = timeline.get_arrival_deadline(requested_tick + 1) - lead;
+  return context_.link.should_request_resends(now) ? std::min(update_time, request_resends(now, round_trip))
+                                                   : update_time;
+}
+
+void FrameRequester::send_updates(TimePoint now, Duration lead) {
+  const Tick tick = streams_.requested_tick;
+  const LinkEstimator& link = context_.link;
+  UplinkMessage message = StreamUpdate{.send_time = now.time_since_epoch(),
+                                       .timeline_id = timeline_id_,
+                                       .tick = tick,
+                                       .pose = poses_.assign_pose(tick),
+                                       .parity_count = link.get_parity_count(now, streams_.is_in_handover()),
+                                       .may_request_resend = link.should_request_resends(now)};
+  auto& update = std::get<StreamUpdate>(message);
+  context_.inputs.fill_update(update);
+  for (Stream* stream : streams_.get_streams()) {
+    if (stream == nullptr) {
+      continue;
+    }
+    const Duration round_trip = stream->get_round_trip();
+    const Duration downlink_margin = std::min(link.get_downlink_margin(), (lead - round_trip) / 2);
+    update.role = get_role(*stream);
+    update.render_budget = context_.timeline.get_arrival_deadline(tick) - now - round_trip - downlink_margin;
+    update.site_update_checksum = stream->get_site_update_checksum();
+    const bool needs_history = update.role < StreamRole::displayed && !stream->get_status().has_pose_history;
+    if (needs_history && (stream->get_status().state_tick == 0 || tick % pose_history_interval_tick_count == 0)) {
+      stream->send_message(poses_.get_history());
+    }
+    stream->send_message(message);
+  }
+}
+
+StreamRole FrameRequester::get_role(const Stream& stream) const {
+  if (&stream == streams_.serving.get()) {
+    return streams_.get_twin() != nullptr ? StreamRole::handing_over : StreamRole::displayed;
+  }
+  return streams_.attempt->is_urgent ? StreamRole::replacement : StreamRole::twin;
+}
+
+TimePoint FrameRequester::request_resends(TimePoint now, Duration round_trip) {
+  const Duration lead = round_trip + resend_margin;
+  const Tick tick = context_.timeline.get_tick_at_deadline(now + lead);
+  if (std::exchange(resend_checked_tick_, tick) != tick) {
+    for (Stream* stream : streams_.get_streams()) {
+      if (stream != nullptr && stream->get_first_frame() && stream->get_frames().find_frame(tick, tick) == nullptr) {
+        stream->send_repeatedly(ResendRequest{tick});
+      }
+    }
+  }
+  return context_.timeline.get_arrival_deadline(tick + 1) - lead;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "client/attempt.h"
+#include "client/pose_tracker.h"
+
+namespace twinrender {
+
+/// Asks each stream for each tick's frame, with the same pose for both, as late as the slower path allows.
+class FrameRequester {
+ public:
+  FrameRequester(ClientContext& context, StreamSet& streams) : context_(context), streams_(streams) {}
+
+  void set_pose(TimePoint now, const ViewPose& pose) { poses_.set_pose(now, pose); }
+  /// Sends what is due, and returns the time of the next call. Requires a stream.
+  TimePoint send_requests(TimePoint now);
+
+ private:
+  void send_updates(TimePoint now, Duration lead);
+  /// Asks again for frames that are overdue but can still make their refresh. Returns the time of the next check.
+  TimePoint request_resends(TimePoint now, Duration round_trip);
+  [[nodiscard]] StreamRole get_role(const Stream& stream) const;
+
+  ClientContext& context_;
+  StreamSet& streams_;
+  std::uint8_t timeline_id_ = 0;
+  Tick resend_checked_tick_ = 0;
+  PoseTracker poses_;
+};
+
+}  // namespace twinrender

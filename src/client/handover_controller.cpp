@@ -1,0 +1,360 @@
+#include "client/handover_controller.h"
+
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t candidate_count_max = 16;
+constexpr Duration selection_interval = 100ms;
+constexpr Duration handover_probe_timeout = 400ms;
+/// A search is replaced at this age, since the player has moved and sites may have been added.
+constexpr Duration search_lifetime = 5s;
+constexpr Duration request_interval = 35ms;
+constexpr Duration handover_reply_timeout = 300ms;
+constexpr Duration urgent_reply_timeout = 120ms;
+constexpr Duration twin_silence_max = 300ms;
+constexpr Duration urgent_silence_max = 150ms;
+constexpr Duration gate_timeout = get_tick_duration(180);
+/// Outlasts a leader failover, during which no attach commits.
+constexpr Duration first_frame_timeout = 700ms;
+constexpr Duration settling_time = 1s;
+constexpr Duration site_retry_delay = 1s;
+constexpr Duration retry_delay_max = 10s;
+/// A refused recovery asks the same site again this soon, since the player has no picture.
+constexpr Duration recovery_retry_delay = 150ms;
+constexpr Duration join_retry_delay_min = 400ms;
+
+}  // namespace
+
+bool HandoverController::handle_handshake(TimePoint now, ByteView datagram) {
+  const std::optional<Bytes> plaintext = open_handshake(context_.settings.credentials.session_key, datagram);
+  const auto prefix = plaintext ? decode_message<HandshakePrefix>(*plaintext) : std::nullopt;
+  const auto reply = prefix && prefix->version != client_protocol_version
+                         ? HandshakeReply{*prefix, {.unavailability = AttemptReason::incompatible}}
+                         : decode_message<HandshakeReply>(plaintext.value_or(Bytes{}));
+  if (!reply) {
+    return false;
+  }
+  const Candidate* candidate = search_ ? search_->handle_reply(now, *reply) : nullptr;
+  if (candidate == nullptr) {
+    return true;
+  }
+  context_.timeline.add_clock_reading(now, reply->status.clock, candidate->round_trip / 2);
+  if (streams_.serving) {
+    monitor_.record_other_contact(now, reply->status.state_tick, context_.timeline.get_current_tick(now));
+  }
+  if (Attempt* attempt = streams_.attempt.get();
+      attempt != nullptr && !attempt->stream && attempt->destination.tag == candidate->tag) {
+    attempt->destination = *candidate;
+    if (reply->attach && reply->attach->epoch == attempt->request.epoch) {
+      handle_attach_reply(now, *reply->attach);
+    }
+  }
+  supervise(now);
+  return true;
+}
+
+void HandoverController::handle_twin_datagram(TimePoint now) {
+  monitor_.record_other_contact(now, streams_.get_twin()->get_status().state_tick,
+                                context_.timeline.get_current_tick(now));
+}
+
+void HandoverController::supervise(TimePoint now) {
+  if (streams_.settling && now >= streams_.settling->end_time) {
+    finish_settling();
+  }
+  health_ = streams_.serving ? monitor_.assess(now, *streams_.serving, context_.timeline.get_current_tick(now))
+                             : SourceHealth::silent;
+  if (streams_.attempt) {
+    supervise_attempt(now);
+  }
+  if (streams_.attempt || is_closed_) {
+    return;
+  }
+  if (health_ == SourceHealth::healthy) {
+    search_handover(now);
+  } else {
+    search_replacement(now);
+  }
+}
+
+void HandoverController::supervise_attempt(TimePoint now) {
+  Attempt& attempt = *streams_.attempt;
+  const bool is_reconnecting =
+      attempt.summary.kind == AttemptKind::handover && context_.settings.tuning.strategy == HandoverStrategy::reconnect;
+  if (!attempt.is_urgent) {
+    attempt.urgent_time = now;
+  }
+  attempt.is_urgent = has_source_failed() || is_reconnecting || attempt.summary.kind != AttemptKind::handover;
+
+  if (const std::optional<AttemptReason> reason = find_cancellation(now)) {
+    fail_attempt(now, attempt.stream ? AttemptOutcome::cancelled : AttemptOutcome::refused, *reason, std::nullopt);
+  } else if (!attempt.stream && now - attempt.request_time >= request_interval) {
+    send_attach_request(now);
+  }
+}
+
+std::optional<AttemptReason> HandoverController::find_cancellation(TimePoint now) const {
+  const Attempt& attempt = *streams_.attempt;
+  const Duration age = now - attempt.start_time;
+  const Duration path_allowance = 2 * attempt.destination.round_trip;
+  if (attempt.summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy) {
+    return AttemptReason::source_returned;
+  }
+  if (!attempt.stream) {
+    const Duration timeout = attempt.is_urgent ? urgent_reply_timeout : handover_reply_timeout;
+    return age > timeout + path_allowance ? std::optional(AttemptReason::no_reply) : std::nullopt;
+  }
+  const Stream& twin = *attempt.stream;
+  if (twin.get_end_reason()) {
+    return twin.get_end_reason();
+  }
+  if (attempt.gate.get_divergent_tick()) {
+    return AttemptReason::state_mismatch;
+  }
+  const bool is_source_suspect = health_ != SourceHealth::healthy;
+  if (twin.get_silence(now) > (is_source_suspect ? urgent_silence_max : twin_silence_max) + path_allowance) {
+    return AttemptReason::twin_silent;
+  }
+  if (attempt.is_urgent) {
+    return now - attempt.urgent_time > first_frame_timeout + path_allowance
+               ? std::optional(AttemptReason::twin_late)
+               : std::nullopt;
+  }
+  if (streams_.serving->is_congested() && twin.is_congested()) {
+    return AttemptReason::link_congested;
+  }
+  if (age > gate_timeout) {
+    return attempt.gate.get_last_scores() ? AttemptReason::similarity_below_threshold : AttemptReason::twin_late;
+  }
+  return std::nullopt;
+}
+
+void HandoverController::search_handover(TimePoint now) {
+  if (search_ && search_->get_kind() != AttemptKind::handover) {
+    search_.reset();
+  }
+  if (!search_ && !streams_.settling && now >= next_search_time_) {
+    next_search_time_ = now + selection_interval;
+    context_.timeline.adapt_delay(std::max(streams_.serving->get_required_delay(), destination_delay_));
+    if (auto site = context_.selector.propose_handover(now, streams_.serving->get_status().should_leave)) {
+      search_.emplace(now, context_, AttemptKind::handover, SiteList{std::move(*site)});
+    }
+  }
+  if (!search_) {
+    return;
+  }
+  const Candidate& candidate = search_->get_best_candidate();
+  if (candidate.status && !candidate.status->unavailability) {
+    context_.selector.record_round_trip(candidate.site.id, candidate.round_trip);
+    start_attempt(now, candidate);
+  } else if (candidate.status) {
+    context_.selector.record_refusal(now, candidate.site.id, site_retry_delay);
+    search_.reset();
+  } else if (search_->get_age(now) > handover_probe_timeout) {
+    context_.selector.record_refusal(now, candidate.site.id, 2 * site_retry_delay);
+    search_.reset();
+  } else {
+    search_->send_probes(now);
+  }
+}
+
+void HandoverController::search_replacement(TimePoint now) {
+  const AttemptKind kind = streams_.serving ? AttemptKind::recovery : AttemptKind::join;
+  if (!search_ || search_->get_kind() != kind || search_->get_age(now) > search_lifetime) {
+    search_.reset();
+    SiteList sites = kind == AttemptKind::join && now < next_search_time_
+                         ? SiteList{}
+                         : context_.selector.rank_sites(candidate_count_max);
+    if (sites.empty()) {
+      return;
+    }
+    search_.emplace(now, context_, kind, std::move(sites));
+  }
+  search_->send_probes(now);
+  if (!has_source_failed()) {
+    return;
+  }
+  const std::uint32_t demand_count = streams_.serving && !streams_.serving->get_end_reason()
+                                         ? std::max(1U, streams_.serving->get_status().site_instance_count)
+                                         : 1;
+  const Tick state_tick_min = health_ == SourceHealth::lagging ? monitor_.get_leading_tick() : 0;
+  if (const Candidate* candidate = search_->choose_site(now, demand_count, state_tick_min)) {
+    start_attempt(now, *candidate);
+  } else if (const auto reason = kind == AttemptKind::join ? search_->get_refusal(now) : std::nullopt) {
+    report_join_refusal(now, *reason);
+  }
+}
+
+void HandoverController::report_join_refusal(TimePoint now, AttemptReason reason) {
+  const Duration retry_delay = join_retry_delay_min + join_retry_delay_min * context_.random.draw<std::uint8_t>() / 255;
+  context_.events.push(JoinRefused{reason, retry_delay});
+  next_search_time_ = now + retry_delay;
+  search_.reset();
+}
+
+void HandoverController::start_attempt(TimePoint now, const Candidate& destination) {
+  const ClientSettings& settings = context_.settings;
+  const Stream* source = streams_.serving.get();
+  const AttemptKind kind = search_->get_kind();
+  AttachRequest request{.epoch = ++highest_epoch_,
+                        .source_epoch = source != nullptr ? source->get_epoch() : 0,
+                        .kind = kind,
+                        .compatibility_id = settings.compatibility_id,
+                        .source_pressure = source != nullptr ? source->get_status().pressure : std::uint8_t{0}};
+  if (!context_.is_session_open) {
+    request.join_payload = settings.join_payload;
+  }
+  AttemptSummary summary{.kind = kind,
+                         .reason = source != nullptr && source->get_status().should_leave ? AttemptReason::source_draining
+                                                                                          : AttemptReason::closer_site,
+                         .epoch = request.epoch,
+                         .source_site_id = source != nullptr ? source->get_site().id : "",
+                         .destination_site_id = destination.site.id};
+  streams_.attempt = std::make_unique<Attempt>(Attempt{.destination = destination,
+                                                       .request = std::move(request),
+                                                       .start_time = now,
+                                                       .summary = std::move(summary),
+                                                       .gate = {settings.frame_format, settings.tuning.thresholds},
+                                                       .is_urgent = kind != AttemptKind::handover,
+                                                       .urgent_time = now});
+  send_attach_request(now);
+}
+
+void HandoverController::send_attach_request(TimePoint now) {
+  Attempt& attempt = *streams_.attempt;
+  attempt.request.cookie = attempt.destination.status->cookie;
+  attempt.request_time = now;
+  send_handshake(now, context_, attempt.destination, attempt.request);
+}
+
+void HandoverController::handle_attach_reply(TimePoint now, const AttachReply& reply) {
+  if (const auto* refusal = std::get_if<Refusal>(&reply.decision)) {
+    fail_attempt(now, AttemptOutcome::refused, refusal->reason,
+                 std::clamp(refusal->retry_delay, selection_interval, retry_delay_max));
+    return;
+  }
+  Attempt& attempt = *streams_.attempt;
+  const auto& admission = std::get<Admission>(reply.decision);
+  const StreamIdentity identity{context_.settings.credentials.token.session_id, reply.epoch, admission.worker_index,
+                                admission.boot_id, admission.nonce};
+  attempt.stream =
+      std::make_unique<Stream>(now, context_, attempt.destination.site, identity, attempt.destination.round_trip);
+  attempt.summary.admitted_after = now - attempt.start_time;
+  if (attempt.summary.kind == AttemptKind::handover &&
+      context_.settings.tuning.strategy == HandoverStrategy::reconnect) {
+    streams_.serving->send_repeatedly(StreamRelease{});
+  }
+}
+
+AttemptSummary HandoverController::summarize_attempt(TimePoint now, AttemptOutcome outcome) const {
+  const Attempt& attempt = *streams_.attempt;
+  AttemptSummary summary = attempt.summary;
+  summary.outcome = outcome;
+  summary.ended_after = now - attempt.start_time;
+  summary.matched_frame_count = attempt.gate.get_match_count();
+  summary.divergent_tick = attempt.gate.get_divergent_tick();
+  if (const std::optional<SimilarityScores>& scores = attempt.gate.get_last_scores()) {
+    summary.window_ssim_min = scores->window_ssim_min;
+    summary.mean_luma_difference = scores->mean_luma_difference;
+  }
+  if (const auto first_frame = attempt.stream ? attempt.stream->get_first_frame() : std::nullopt) {
+    summary.first_frame_after = first_frame->receive_time - attempt.start_time;
+    // Both instances render every tick from the twin's first to the last one requested.
+    const bool has_overlap = streams_.serving && streams_.requested_tick >= first_frame->tick && !attempt.is_urgent;
+    summary.extra_frame_count = has_overlap ? static_cast<std::uint32_t>(streams_.requested_tick - first_frame->tick + 1) : 0;
+  }
+  return summary;
+}
+
+void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, AttemptReason reason,
+                                      std::optional<Duration> retry_delay) {
+  AttemptSummary summary = summarize_attempt(now, outcome);
+  summary.reason = reason;
+  const std::unique_ptr<Attempt> attempt = std::move(streams_.attempt);
+  const std::string& site_id = summary.destination_site_id;
+  if (attempt->stream) {
+    attempt->stream->send_repeatedly(StreamRelease{.should_close_session = is_closed_});
+    destination_delay_ = reason == AttemptReason::twin_late || reason == AttemptReason::similarity_below_threshold
+                             ? attempt->stream->get_required_delay()
+                             : Duration{};
+  }
+  report(attempt->start_time, summary);
+
+  if (reason == AttemptReason::session_closed && !std::exchange(is_closed_, true)) {
+    context_.events.push(SessionExpired{});
+  } else if (summary.kind == AttemptKind::handover) {
+    if (retry_delay) {
+      context_.selector.record_refusal(now, site_id, *retry_delay);
+    } else {
+      context_.selector.record_failure(now, site_id);
+    }
+    search_.reset();
+  } else if (reason == AttemptReason::incompatible) {
+    search_->exclude(site_id, never, reason);
+  } else {
+    search_->exclude(site_id, now + (retry_delay ? recovery_retry_delay : site_retry_delay / 2), reason);
+  }
+}
+
+void HandoverController::complete_attempt(TimePoint now, TimePoint display_time, bool has_passed_gate) {
+  if (streams_.settling) {
+    finish_settling();
+  }
+  AttemptSummary summary = summarize_attempt(std::max(now, display_time), AttemptOutcome::completed);
+  const std::unique_ptr<Attempt> attempt = std::move(streams_.attempt);
+  summary.switched_after = display_time - attempt->start_time;
+  const bool is_comparison =
+      summary.kind == AttemptKind::handover && context_.settings.tuning.strategy != HandoverStrategy::gated;
+  if (!streams_.serving) {
+    summary.reason = AttemptReason::first_instance;
+  } else if (!has_passed_gate && !is_comparison) {
+    summary.kind = AttemptKind::recovery;
+    summary.reason = health_ == SourceHealth::lagging ? AttemptReason::source_lagging : AttemptReason::source_silent;
+  }
+  if (streams_.serving) {
+    streams_.serving->send_repeatedly(StreamRelease{});
+  }
+  context_.selector.record_switch(now, summary.destination_site_id);
+  if (summary.kind == AttemptKind::recovery && summary.source_site_id != summary.destination_site_id) {
+    context_.selector.record_failure(now, summary.source_site_id);
+  }
+  streams_.serving = std::move(attempt->stream);
+  streams_.settling = std::make_unique<SettlingSwitch>(
+      SettlingSwitch{attempt->start_time, display_time + settling_time, std::move(summary)});
+  search_.reset();
+  monitor_ = {};
+  health_ = SourceHealth::healthy;
+  destination_delay_ = {};
+}
+
+void HandoverController::finish_settling() {
+  const std::unique_ptr<SettlingSwitch> settling = std::move(streams_.settling);
+  if (settling->transition) {
+    settling->summary.flicker = settling->transition->get_flicker();
+  }
+  report(settling->start_time, settling->summary);
+}
+
+void HandoverController::report(TimePoint start_time, const AttemptSummary& summary) {
+  context_.events.push(AttemptFinished{start_time, summary});
+  if (streams_.serving) {
+    streams_.serving->send_repeatedly(summary);
+  }
+}
+
+void HandoverController::close(TimePoint now) {
+  is_closed_ = true;
+  if (streams_.settling) {
+    finish_settling();
+  }
+  if (streams_.attempt) {
+    fail_attempt(now, AttemptOutcome::abandoned, AttemptReason::session_closed, std::nullopt);
+  }
+  if (streams_.serving) {
+    streams_.serving->send_repeatedly(StreamRelease{.should_close_session = true});
+  }
+}
+
+}  // namespace twinrender

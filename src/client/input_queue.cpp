@@ -1,0 +1,48 @@
+#include "client/input_queue.h"
+
+namespace twinrender {
+namespace {
+
+/// Leaves room for the fixed fields of a StreamUpdate.
+constexpr std::size_t input_bytes_per_update_max = stream_plaintext_size_max - 100;
+constexpr std::size_t length_prefix_size_max = 2;
+
+}  // namespace
+
+std::optional<InputSequence> InputQueue::push(ByteView payload) {
+  if (pending_.size() >= pending_input_count_max) {
+    return std::nullopt;
+  }
+  pending_.emplace_back(payload.begin(), payload.end());
+  return acknowledged_sequence_ + pending_.size();
+}
+
+void InputQueue::fill_update(StreamUpdate& update) const {
+  update.confirmed_sequence = acknowledged_sequence_;
+  std::size_t size = 0;
+  for (const Bytes& payload : pending_) {
+    size += payload.size() + length_prefix_size_max;
+    if (size > input_bytes_per_update_max || update.inputs.size() == inputs_per_update_max) {
+      break;
+    }
+    update.inputs.emplace_back(payload);
+  }
+}
+
+void InputQueue::handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events) {
+  InputSequence sequence = status.first_acknowledged_sequence;
+  for (const Tick tick : status.acknowledged_ticks) {
+    Tick& recent_tick = recent_ticks_[sequence % recent_ticks_.size()];
+    if (sequence == acknowledged_sequence_ + 1 && !pending_.empty()) {
+      pending_.pop_front();
+      acknowledged_sequence_ = sequence;
+      recent_tick = tick;
+      events.push(InputAcknowledged{sequence, tick, now});
+    } else if (acknowledged_sequence_ - sequence < recent_ticks_.size() && std::exchange(recent_tick, tick) != tick) {
+      events.push(InputAcknowledged{sequence, tick, now});
+    }
+    ++sequence;
+  }
+}
+
+}  // namespace twinrender

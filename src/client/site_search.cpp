@@ -1,0 +1,148 @@
+#include "client/site_search.h"
+
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t first_round_site_count = 4;
+constexpr Duration probe_interval = 40ms;
+/// Probing slows down as a search ages, so that an outage causes no storm of probes.
+constexpr int age_per_probe_interval = 4;
+constexpr Duration unanswered_probe_interval_max = 200ms;
+constexpr Duration answered_probe_interval_max = 400ms;
+/// An older status no longer tells whether a site is alive.
+constexpr Duration status_lifetime = 600ms;
+/// A join can afford to wait for a lost probe of the nearest site to be repeated. A recovery cannot.
+constexpr Duration join_reply_timeout = 150ms;
+constexpr Duration recovery_reply_timeout = 30ms;
+constexpr Duration first_round_timeout = 100ms;
+
+}  // namespace
+
+void send_handshake(TimePoint now, ClientContext& context, const Candidate& candidate,
+                    std::optional<AttachRequest> attach) {
+  Bytes plaintext = encode_message(
+      HandshakeRequest{{.tag = candidate.tag, .send_time = now.time_since_epoch()}, std::move(attach)});
+  plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
+  context.sender.send_datagram(
+      candidate.site.address,
+      seal_handshake(DatagramType::handshake_request, context.settings.credentials, plaintext, context.random));
+}
+
+SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, SiteList sites)
+    : context_(context),
+      kind_(kind),
+      start_time_(now),
+      probed_count_(std::min(sites.size(), first_round_site_count)),
+      round_start_time_(now) {
+  for (SiteDescriptor& site : sites) {
+    candidates_.push_back({.site = std::move(site), .tag = ++context.last_handshake_tag});
+  }
+}
+
+const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& reply) {
+  const auto candidate = std::ranges::find(candidates_, reply.prefix.tag, &Candidate::tag);
+  const Duration client_time = now.time_since_epoch();
+  if (candidate == candidates_.end() || reply.prefix.send_time > client_time ||
+      reply.prefix.send_time < client_time - status_lifetime) {
+    return nullptr;
+  }
+  const Duration round_trip = client_time - reply.prefix.send_time;
+  candidate->round_trip = candidate->status ? std::min(candidate->round_trip, round_trip) : round_trip;
+  candidate->status = reply.status;
+  candidate->reply_time = now;
+  if (!std::exchange(has_reply_, true)) {
+    round_start_time_ = now;
+  }
+  return &*candidate;
+}
+
+void SiteSearch::send_probes(TimePoint now) {
+  if (!has_reply_ && get_age(now) > first_round_timeout) {
+    try_widen(now);
+  }
+  for (Candidate& candidate : std::span(candidates_).first(probed_count_)) {
+    if (now >= candidate.next_probe_time) {
+      send_handshake(now, context_, candidate, std::nullopt);
+      candidate.next_probe_time =
+          now + std::clamp(get_age(now) / age_per_probe_interval, probe_interval,
+                           has_reply_ ? answered_probe_interval_max : unanswered_probe_interval_max);
+    }
+  }
+}
+
+void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptReason reason) {
+  for (Candidate& candidate : candidates_) {
+    if (candidate.site.id == site_id) {
+      candidate.excluded_until = until;
+      candidate.exclusion_reason = reason;
+    }
+  }
+}
+
+bool SiteSearch::try_widen(TimePoint now) {
+  if (probed_count_ == candidates_.size()) {
+    return false;
+  }
+  probed_count_ = candidates_.size();
+  round_start_time_ = now;
+  return true;
+}
+
+std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candidate) const {
+  if (now - candidate.reply_time > status_lifetime || now < candidate.excluded_until ||
+      candidate.status->unavailability) {
+    return 0;
+  }
+  return kind_ == AttemptKind::recovery ? candidate.status->recovery_spare_count : candidate.status->join_spare_count;
+}
+
+bool SiteSearch::is_reply_expected(TimePoint now) const {
+  return !has_reply_ ||
+         now - round_start_time_ < (kind_ == AttemptKind::recovery ? recovery_reply_timeout : join_reply_timeout);
+}
+
+const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_count, Tick state_tick_min) {
+  absl::InlinedVector<std::pair<const Candidate*, std::uint32_t>, first_round_site_count> choices;
+  std::uint64_t spare_count = 0;
+  for (const Candidate& candidate : get_probed()) {
+    if (spare_count >= demand_count) {
+      break;
+    }
+    if (!candidate.status && is_reply_expected(now)) {
+      return nullptr;
+    }
+    if (const auto count = get_spare_count(now, candidate); count > 0 && candidate.status->state_tick >= state_tick_min) {
+      choices.emplace_back(&candidate, std::min<std::uint64_t>(count, demand_count - spare_count));
+      spare_count += choices.back().second;
+    }
+  }
+  // Stale sites mean a logic outage, which more distant sites share.
+  const bool is_outage = choices.empty() && std::ranges::any_of(get_probed(), [](const Candidate& candidate) {
+                           return candidate.status && candidate.status->unavailability == AttemptReason::feed_lagging;
+                         }) && get_age(now) < status_lifetime;
+  if (spare_count < demand_count && !is_outage && try_widen(now)) {
+    send_probes(now);
+    return nullptr;
+  }
+  std::uint64_t position = spare_count == 0 ? 0 : context_.random.draw<std::uint64_t>() % spare_count;
+  for (const auto& [candidate, count] : choices) {
+    if (position < count) {
+      return candidate;
+    }
+    position -= count;
+  }
+  return nullptr;
+}
+
+std::optional<AttemptReason> SiteSearch::get_refusal(TimePoint now) const {
+  const auto best = std::ranges::find_if(candidates_, [](const Candidate& site) { return site.status.has_value(); });
+  if (best == candidates_.end() || probed_count_ < candidates_.size() || is_reply_expected(now) ||
+      std::ranges::any_of(candidates_, [&](const Candidate& site) { return get_spare_count(now, site) > 0; })) {
+    return std::nullopt;
+  }
+  return best->status->unavailability.value_or(best->exclusion_reason);
+}
+
+}  // namespace twinrender

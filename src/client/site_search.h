@@ -1,0 +1,64 @@
+#pragma once
+
+#include "client/client_context.h"
+#include "protocol/handshake_messages.h"
+
+namespace twinrender {
+
+/// A site that the client is probing.
+struct Candidate {
+  SiteDescriptor site;
+  std::uint32_t tag = 0;  ///< Identifies the site in replies.
+  std::optional<SiteStatus> status;
+  Duration round_trip{};
+  TimePoint reply_time = distant_past;
+  TimePoint next_probe_time = distant_past;
+  /// The site is passed over until then.
+  TimePoint excluded_until = distant_past;
+  AttemptReason exclusion_reason = AttemptReason::no_capacity;
+};
+
+void send_handshake(TimePoint now, ClientContext& context, const Candidate& candidate,
+                    std::optional<AttachRequest> attach);
+
+/// Probes candidate sites and chooses the one to ask for an instance. A handover has one candidate. A join or a
+/// recovery starts with the nearest few, and probes the others when those lack room or do not answer.
+class SiteSearch {
+ public:
+  /// sites is ordered best first.
+  SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, SiteList sites);
+
+  /// Returns the candidate that sent reply, or null.
+  const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply);
+  void send_probes(TimePoint now);
+  void exclude(const std::string& site_id, TimePoint until, AttemptReason reason);
+
+  /// Returns the site to ask now, or null. demand_count players are looking for a site at the same time: each picks a
+  /// site in proportion to its room, so that they spread in one round without coordination.
+  [[nodiscard]] const Candidate* choose_site(TimePoint now, std::uint32_t demand_count, Tick state_tick_min);
+  /// Returns the best site's reason if sites answer and none has room.
+  [[nodiscard]] std::optional<AttemptReason> get_refusal(TimePoint now) const;
+
+  [[nodiscard]] AttemptKind get_kind() const { return kind_; }
+  [[nodiscard]] const Candidate& get_best_candidate() const { return candidates_.front(); }
+  [[nodiscard]] Duration get_age(TimePoint now) const { return now - start_time_; }
+
+ private:
+  /// Returns 0 for a site that cannot be asked now.
+  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, const Candidate& candidate) const;
+  /// True while a probed site that has not answered may still do so.
+  [[nodiscard]] bool is_reply_expected(TimePoint now) const;
+  [[nodiscard]] std::span<const Candidate> get_probed() const { return std::span(candidates_).first(probed_count_); }
+  bool try_widen(TimePoint now);
+
+  ClientContext& context_;
+  AttemptKind kind_;
+  TimePoint start_time_;
+  std::vector<Candidate> candidates_;
+  std::size_t probed_count_;
+  /// When the latest probed sites were added, or the first reply came, whichever is later.
+  TimePoint round_start_time_;
+  bool has_reply_ = false;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,101 @@
+#include "client/stream.h"
+
+#include "client/site_directory.h"
+#include "protocol/overloaded.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+constexpr int repeat_count = 3;
+constexpr Duration congested_queueing_delay = 20ms;
+constexpr std::uint32_t congested_round_trip_count = 6;
+/// A longer round trip comes from a suspended application or a paused edge.
+constexpr Duration round_trip_max = 500ms;
+
+}  // namespace
+
+Stream::Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const StreamIdentity& identity,
+               Duration round_trip)
+    : context_(context),
+      cipher_(context.settings.credentials.session_key, identity, DatagramType::uplink,
+              context.settings.first_packet_number),
+      frames_(std::min(frame_prefix_size_max + context.codec.get_encoded_size_max(),
+                       data_shard_count_max * shard_size_max)),
+      receive_time_(now),
+      epoch_(identity.epoch),
+      site_(std::move(site)) {
+  round_trip_.add_sample(now, round_trip);
+}
+
+bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
+  const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
+  const auto message = opened ? decode_message<DownlinkMessage>(opened->plaintext) : std::nullopt;
+  if (!message) {
+    return false;
+  }
+  receive_time_ = now;
+  std::visit(Overloaded{
+                 [&](const FrameShard& shard) {
+                   if (const std::optional<StreamStatus> status = frames_.add_shard(now, shard)) {
+                     first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
+                     context_.is_session_open = true;
+                     handle_status(now, *status);
+                   }
+                 },
+                 [&](const StreamStatus& status) { handle_status(now, status); },
+                 [&](const SiteUpdate& update) { handle_site_update(update); },
+                 [&](const PathChallenge& challenge) { send_message(challenge); },
+                 [&](const StreamEnd& end) { end_reason_ = end.reason; },
+             },
+             *message);
+  return true;
+}
+
+void Stream::handle_status(TimePoint now, const StreamStatus& status) {
+  context_.is_session_open = context_.is_session_open || !status.acknowledged_ticks.empty();
+  context_.inputs.handle_acknowledgements(now, status, context_.events);
+  if (status.state_tick >= status_.state_tick) {
+    status_ = status;
+  }
+  const Duration client_time = now.time_since_epoch();
+  if (status.echoed_time <= client_time && status.echoed_time >= client_time - round_trip_max) {
+    const Duration round_trip = client_time - status.echoed_time;
+    round_trip_.add_sample(now, round_trip);
+    const Duration queueing_delay = round_trip - get_round_trip();
+    context_.link.record_queueing_delay(queueing_delay);
+    queued_round_trip_count_ = queueing_delay > congested_queueing_delay ? queued_round_trip_count_ + 1 : 0;
+    context_.timeline.add_clock_reading(now, status.clock, get_round_trip() / 2);
+  }
+}
+
+void Stream::handle_site_update(const SiteUpdate& update) {
+  site_update_checksum_ = update.checksum;
+  if (std::shared_ptr<const SiteList> sites = merge_site_update(*context_.settings.sites, update)) {
+    context_.settings.sites = sites;
+    context_.selector.set_sites(std::move(sites));
+    context_.events.push(SitesChanged{});
+  }
+}
+
+void Stream::send_message(const UplinkMessage& message) {
+  context_.plaintext.clear();
+  WireWriter{context_.plaintext}(message);
+  context_.datagram.clear();
+  cipher_.seal(context_.plaintext, context_.datagram);
+  context_.sender.send_datagram(site_.address, context_.datagram);
+}
+
+void Stream::send_repeatedly(const UplinkMessage& message) {
+  for (int repeat = 0; repeat < repeat_count; ++repeat) {
+    send_message(message);
+  }
+}
+
+bool Stream::is_congested() const { return queued_round_trip_count_ >= congested_round_trip_count; }
+
+Duration Stream::get_required_delay() const {
+  return std::clamp<Duration>(status_.feed_delay, {}, 1s) + get_round_trip() / 2 + context_.link.get_downlink_margin();
+}
+
+}  // namespace twinrender
