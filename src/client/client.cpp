@@ -69,7 +69,9 @@ InputResult Client::send_input(TimePoint /*now*/, ByteView payload) {
   return sequence ? InputResult{InputStatus::queued, *sequence} : InputResult{InputStatus::queue_full};
 }
 
-void Client::set_pose(TimePoint now, const ViewPose& pose) { implementation_->requester.set_pose(now, pose); }
+void Client::set_pose(TimePoint now, const ViewPose& pose) {
+  implementation_->requester.set_pose(now, pose);
+}
 
 void Client::set_position(TimePoint now, GeoPosition position) {
   implementation_->context.selector.add_position(now, position);
@@ -120,9 +122,13 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   return implementation_->presenter.present(now, display_time, pixels);
 }
 
-std::optional<ClientEvent> Client::poll_event() { return implementation_->context.events.pop(); }
+std::optional<ClientEvent> Client::poll_event() {
+  return implementation_->context.events.pop();
+}
 
-void Client::close(TimePoint now) { implementation_->controller.close(now); }
+void Client::close(TimePoint now) {
+  implementation_->controller.close(now);
+}
 
 ClientStatus Client::get_status() const {
   const StreamSet& streams = implementation_->streams;

@@ -118,9 +118,8 @@ std::optional<AttemptReason> HandoverController::find_cancellation(TimePoint now
     return AttemptReason::twin_silent;
   }
   if (attempt.is_urgent) {
-    return now - attempt.urgent_time > first_frame_timeout + path_allowance
-               ? std::optional(AttemptReason::twin_late)
-               : std::nullopt;
+    return now - attempt.urgent_time > first_frame_timeout + path_allowance ? std::optional(AttemptReason::twin_late)
+                                                                            : std::nullopt;
   }
   if (streams_.serving->is_congested() && twin.is_congested()) {
     return AttemptReason::link_congested;
@@ -207,8 +206,9 @@ void HandoverController::start_attempt(TimePoint now, const Candidate& destinati
     request.join_payload = settings.join_payload;
   }
   AttemptSummary summary{.kind = kind,
-                         .reason = source != nullptr && source->get_status().should_leave ? AttemptReason::source_draining
-                                                                                          : AttemptReason::closer_site,
+                         .reason = source != nullptr && source->get_status().should_leave
+                                       ? AttemptReason::source_draining
+                                       : AttemptReason::closer_site,
                          .epoch = request.epoch,
                          .source_site_id = source != nullptr ? source->get_site().id : "",
                          .destination_site_id = destination.site.id};
@@ -263,7 +263,8 @@ AttemptSummary HandoverController::summarize_attempt(TimePoint now, AttemptOutco
     summary.first_frame_after = first_frame->receive_time - attempt.start_time;
     // Both instances render every tick from the twin's first to the last one requested.
     const bool has_overlap = streams_.serving && streams_.requested_tick >= first_frame->tick && !attempt.is_urgent;
-    summary.extra_frame_count = has_overlap ? static_cast<std::uint32_t>(streams_.requested_tick - first_frame->tick + 1) : 0;
+    summary.extra_frame_count =
+        has_overlap ? static_cast<std::uint32_t>(streams_.requested_tick - first_frame->tick + 1) : 0;
   }
   return summary;
 }

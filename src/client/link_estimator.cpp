@@ -28,7 +28,8 @@ constexpr Duration loss_memory = 20s;
 }  // namespace
 
 void LinkEstimator::record_queueing_delay(Duration queueing_delay) {
-  mean_queueing_delay_ += (std::min(queueing_delay, queueing_delay_max) - mean_queueing_delay_) / averaging_sample_count;
+  mean_queueing_delay_ +=
+      (std::min(queueing_delay, queueing_delay_max) - mean_queueing_delay_) / averaging_sample_count;
 }
 
 void LinkEstimator::record_frame(TimePoint now, std::size_t missing_shard_count) {
@@ -37,7 +38,9 @@ void LinkEstimator::record_frame(TimePoint now, std::size_t missing_shard_count)
   }
 }
 
-bool LinkEstimator::is_lossy(TimePoint now) const { return now - burst_time_ < loss_memory; }
+bool LinkEstimator::is_lossy(TimePoint now) const {
+  return now - burst_time_ < loss_memory;
+}
 
 Duration LinkEstimator::get_jitter_margin() const {
   return margin_per_queueing_delay * std::max(mean_queueing_delay_ - base_queueing_delay, Duration{});
@@ -50,7 +53,9 @@ Duration LinkEstimator::get_pose_lead(TimePoint now, Duration round_trip, Durati
   return std::max(std::min(preferred_lead, bounded_lead), round_trip + margin_min + get_jitter_margin() / 2);
 }
 
-Duration LinkEstimator::get_downlink_margin() const { return (base_margin + get_jitter_margin()) * 9 / 20; }
+Duration LinkEstimator::get_downlink_margin() const {
+  return (base_margin + get_jitter_margin()) * 9 / 20;
+}
 
 std::uint8_t LinkEstimator::get_parity_count(TimePoint now, bool is_in_handover) const {
   if (!tuning_.is_adaptive_parity_enabled || !is_lossy(now)) {

@@ -75,7 +75,8 @@ const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time
   }
   const HandoverStrategy strategy = context_.settings.tuning.strategy;
   const bool has_passed_gate = attempt.gate.is_open(displayed_tick_) && frame->header.tick == due_tick;
-  const bool may_bypass_gate = (attempt.is_urgent && !attempt.gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
+  const bool may_bypass_gate =
+      (attempt.is_urgent && !attempt.gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
   if (context_.settings.planted_bug == PlantedBug::switch_to_older_tick && has_passed_gate) {
     frame = attempt.stream->get_frames().find_frame(0, displayed_tick_);
   }
@@ -93,7 +94,8 @@ const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time
 
 std::optional<Transition> Presenter::create_hard_cut(const ReceivedFrame* source_frame, ByteView twin_pixels) {
   Bytes& source_pixels = streams_.attempt->source_pixels;
-  if (source_pixels.empty() || (source_frame != nullptr && !context_.codec.decode(source_frame->image, source_pixels))) {
+  if (source_pixels.empty() ||
+      (source_frame != nullptr && !context_.codec.decode(source_frame->image, source_pixels))) {
     return std::nullopt;
   }
   return Transition(context_.settings.frame_format, source_pixels, twin_pixels, false);

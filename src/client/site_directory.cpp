@@ -13,7 +13,8 @@ std::shared_ptr<const SiteList> merge_site_update(const SiteList& sites, const S
     return is_covered(site) && std::ranges::find(update.sites, site) == update.sites.end();
   };
   const auto is_added = [&](const SiteDescriptor& site) { return std::ranges::find(sites, site) == sites.end(); };
-  if (update.sites.empty() || (std::ranges::none_of(sites, is_removed) && std::ranges::none_of(update.sites, is_added))) {
+  if (update.sites.empty() ||
+      (std::ranges::none_of(sites, is_removed) && std::ranges::none_of(update.sites, is_added))) {
     return nullptr;
   }
   auto merged = std::make_shared<SiteList>(update.sites);

@@ -22,8 +22,8 @@ constexpr Duration first_round_timeout = 100ms;
 
 void send_handshake(TimePoint now, ClientContext& context, const Candidate& candidate,
                     std::optional<AttachRequest> attach) {
-  Bytes plaintext = encode_message(
-      HandshakeRequest{{.tag = candidate.tag, .send_time = now.time_since_epoch()}, std::move(attach)});
+  Bytes plaintext =
+      encode_message(HandshakeRequest{{.tag = candidate.tag, .send_time = now.time_since_epoch()}, std::move(attach)});
   plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
   context.sender.send_datagram(
       candidate.site.address,
@@ -113,15 +113,20 @@ const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_cou
     if (!candidate.status && is_reply_expected(now)) {
       return nullptr;
     }
-    if (const auto count = get_spare_count(now, candidate); count > 0 && candidate.status->state_tick >= state_tick_min) {
+    if (const auto count = get_spare_count(now, candidate);
+        count > 0 && candidate.status->state_tick >= state_tick_min) {
       choices.emplace_back(&candidate, std::min<std::uint64_t>(count, demand_count - spare_count));
       spare_count += choices.back().second;
     }
   }
   // Stale sites mean a logic outage, which more distant sites share.
-  const bool is_outage = choices.empty() && std::ranges::any_of(get_probed(), [](const Candidate& candidate) {
-                           return candidate.status && candidate.status->unavailability == AttemptReason::feed_lagging;
-                         }) && get_age(now) < status_lifetime;
+  const bool is_outage =
+      choices.empty() &&
+      std::ranges::any_of(get_probed(),
+                          [](const Candidate& candidate) {
+                            return candidate.status && candidate.status->unavailability == AttemptReason::feed_lagging;
+                          }) &&
+      get_age(now) < status_lifetime;
   if (spare_count < demand_count && !is_outage && try_widen(now)) {
     send_probes(now);
     return nullptr;

@@ -50,7 +50,8 @@ SourceHealth SourceMonitor::assess(TimePoint now, const Stream& source, Tick cur
   if (lead_ && state_tick >= lead_->state_tick) {
     lead_.reset();
   }
-  if (!lead_ && other_state_tick_ >= state_tick + (is_far_behind ? failed_lead_tick_count : slow_feed_lead_tick_count)) {
+  if (!lead_ &&
+      other_state_tick_ >= state_tick + (is_far_behind ? failed_lead_tick_count : slow_feed_lead_tick_count)) {
     lead_ = {now, other_state_tick_};
   }
   const Duration timeout = has_seen_outage_ ? outage_catch_up_timeout : catch_up_timeout;

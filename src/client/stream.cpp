@@ -92,7 +92,9 @@ void Stream::send_repeatedly(const UplinkMessage& message) {
   }
 }
 
-bool Stream::is_congested() const { return queued_round_trip_count_ >= congested_round_trip_count; }
+bool Stream::is_congested() const {
+  return queued_round_trip_count_ >= congested_round_trip_count;
+}
 
 Duration Stream::get_required_delay() const {
   return std::clamp<Duration>(status_.feed_delay, {}, 1s) + get_round_trip() / 2 + context_.link.get_downlink_margin();

@@ -17,7 +17,9 @@ constexpr double overload_utilization = 0.98;
 /// A worker is filled to this share before the next one starts, because each active worker pays for its wake-ups.
 constexpr double packing_utilization = 0.5;
 
-double get_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+double get_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
 
 }  // namespace
 
@@ -42,7 +44,9 @@ void AdmissionControl::record_work(Duration interval, Duration busy_time, std::u
   }
 }
 
-double AdmissionControl::get_session_cost() const { return busy_s_ / frame_count_ * ticks_per_second; }
+double AdmissionControl::get_session_cost() const {
+  return busy_s_ / frame_count_ * ticks_per_second;
+}
 
 void AdmissionControl::update_capacity() {
   const double affordable_count = std::max(1.0, utilization_max_ * worker_count_ / get_session_cost());
@@ -72,7 +76,9 @@ bool AdmissionControl::can_admit(AttemptKind kind, std::uint8_t source_pressure,
          instance_count < exchange_limit;
 }
 
-bool AdmissionControl::is_overloaded() const { return is_enabled_ && utilization_ > overload_utilization; }
+bool AdmissionControl::is_overloaded() const {
+  return is_enabled_ && utilization_ > overload_utilization;
+}
 
 std::size_t AdmissionControl::choose_worker(std::span<const std::uint32_t> instance_counts) const {
   const double packed_count = packing_utilization / get_session_cost();

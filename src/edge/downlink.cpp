@@ -32,10 +32,10 @@ std::optional<ByteView> Downlink::open(TimePoint now, const Address& source, Mut
 
 void Downlink::validate_path(TimePoint now, const Address& address, std::size_t received_size) {
   if (!validation_ || validation_->address != address) {
-    validation_ = {address,
-                   compute_address_cookie(context_.cookie_secret, address, record_.identity.session_id,
-                                          now.time_since_epoch()),
-                   distant_past};
+    validation_ = {
+        address,
+        compute_address_cookie(context_.cookie_secret, address, record_.identity.session_id, now.time_since_epoch()),
+        distant_past};
   }
   if (now - validation_->send_time >= challenge_interval) {
     seal_message(PathChallenge{validation_->challenge});

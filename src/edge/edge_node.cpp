@@ -65,7 +65,8 @@ class EdgeNode::Implementation final : public AdmissionHandler {
       view_.clock = feed_.get_clock();
       view_.feed_delay = feed_.get_typical_delay();
       view_.instance_count = static_cast<std::uint32_t>(table_.get_size());
-      view_.pressure = drain_rate_ ? std::numeric_limits<std::uint8_t>::max() : admission_.get_pressure(table_.get_size());
+      view_.pressure =
+          drain_rate_ ? std::numeric_limits<std::uint8_t>::max() : admission_.get_pressure(table_.get_size());
       exchange_.publish_view(view_);
     }
   }
@@ -122,7 +123,8 @@ class EdgeNode::Implementation final : public AdmissionHandler {
     admission_.record_work(interval, Duration(busy_ns - std::exchange(measured_busy_ns_, busy_ns)),
                            frame_count - std::exchange(measured_frame_count_, frame_count));
     if (!view_.versions.empty()) {
-      lagging_share_ = std::lerp(lagging_share_, get_feed_lag(now) > twin_feed_lag_max ? 1.0 : 0.0, lagging_share_weight);
+      lagging_share_ =
+          std::lerp(lagging_share_, get_feed_lag(now) > twin_feed_lag_max ? 1.0 : 0.0, lagging_share_weight);
     }
     if (admission_.is_overloaded()) {
       table_.drop_newest_twin();
@@ -247,9 +249,13 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
 
 EdgeNode::~EdgeNode() = default;
 
-FeedClient& EdgeNode::get_feed() { return implementation_->feed_; }
+FeedClient& EdgeNode::get_feed() {
+  return implementation_->feed_;
+}
 
-void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) { implementation_->poll(now, now_unix_s); }
+void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
+  implementation_->poll(now, now_unix_s);
+}
 
 void EdgeNode::handle_datagram(std::size_t worker_index, TimePoint now, const Address& source,
                                MutableByteView datagram) {
@@ -274,14 +280,18 @@ void EdgeNode::record_busy_time(std::size_t worker_index, Duration busy_time) {
   implementation_->workers_[worker_index]->get_counters().busy_ns.add(std::min(busy_time, busy_time_max).count());
 }
 
-void EdgeNode::start_drain(double sessions_per_s) { implementation_->drain_rate_ = sessions_per_s; }
+void EdgeNode::start_drain(double sessions_per_s) {
+  implementation_->drain_rate_ = sessions_per_s;
+}
 
 void EdgeNode::cancel_drain() {
   implementation_->drain_rate_.reset();
   implementation_->table_.cancel_departures();
 }
 
-void EdgeNode::set_migrations_paused(bool is_paused) { implementation_->are_migrations_paused_ = is_paused; }
+void EdgeNode::set_migrations_paused(bool is_paused) {
+  implementation_->are_migrations_paused_ = is_paused;
+}
 
 void EdgeNode::set_token_keys(std::vector<TokenKey> keys) {
   implementation_->handshake_server_.set_token_keys(std::move(keys));

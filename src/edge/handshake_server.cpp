@@ -1,5 +1,7 @@
 #include "edge/handshake_server.h"
 
+#include <utility>
+
 #include "protocol/errors.h"
 #include "protocol/wire.h"
 

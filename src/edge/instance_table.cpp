@@ -25,7 +25,8 @@ StreamEpoch InstanceTable::get_highest_epoch(SessionId session_id) const {
 }
 
 void InstanceTable::remove_superseded(SessionId session_id, StreamEpoch source_epoch) {
-  for (auto entry = entries_.lower_bound({session_id, 0}); entry != entries_.end() && entry->first.first == session_id;) {
+  for (auto entry = entries_.lower_bound({session_id, 0});
+       entry != entries_.end() && entry->first.first == session_id;) {
     entry = entry->first.second == source_epoch ? std::next(entry) : remove(entry);
   }
 }

@@ -171,7 +171,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
     const std::span<const Tick> retained(session->unconfirmed_ticks);
     const auto ticks = retained.last(std::min(retained.size(), session->input_sequence - confirmed_sequence_));
     status.first_acknowledged_sequence = session->input_sequence - ticks.size() + 1;
-    status.acknowledged_ticks.assign(ticks.begin(), ticks.begin() + std::min(ticks.size(), acknowledgements_per_status_max));
+    status.acknowledged_ticks.assign(ticks.begin(),
+                                     ticks.begin() + std::min(ticks.size(), acknowledgements_per_status_max));
   }
   return status;
 }

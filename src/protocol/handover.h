@@ -51,8 +51,8 @@ inline constexpr std::array<std::string_view, 20> attempt_reason_names{
     "stale_request",     "no_reply",
     "state_mismatch",    "similarity_below_threshold",
     "twin_late",         "twin_silent",
-    "twin_ended",        "source_returned", "link_congested",
-    "session_closed"};
+    "twin_ended",        "source_returned",
+    "link_congested",    "session_closed"};
 
 /// Returns "unknown" for a value outside names, which a peer may send.
 template <typename Enum, std::size_t count>

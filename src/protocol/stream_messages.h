@@ -17,10 +17,10 @@ inline constexpr Tick pose_history_stride = 2;
 
 /// What an instance is to its client.
 enum class StreamRole : std::uint8_t {
-  twin,           ///< Warms up, then renders for the gate.
-  replacement,    ///< Renders at once, since no working stream is displayed.
-  displayed,      ///< The chosen stream.
-  handing_over,   ///< The chosen stream, while a twin exists.
+  twin,          ///< Warms up, then renders for the gate.
+  replacement,   ///< Renders at once, since no working stream is displayed.
+  displayed,     ///< The chosen stream.
+  handing_over,  ///< The chosen stream, while a twin exists.
 };
 
 struct PoseSample {
