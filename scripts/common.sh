@@ -1,0 +1,78 @@
+# shellcheck shell=bash
+# Sourced by the other scripts: changes to the repository root and defines the installation and build steps.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+readonly raft_version=0.22.1
+
+run_as_root() {
+  if ((EUID == 0)); then
+    "$@"
+  else
+    sudo "$@"
+  fi
+}
+
+run_apt_get() {
+  run_as_root env DEBIAN_FRONTEND=noninteractive apt-get --yes -qq --no-install-recommends "$@"
+}
+
+# Prints the version of the package $1, or nothing if it is not installed.
+get_installed_version() {
+  { dpkg-query --show --showformat '${db:Status-Status} ${Version}\n' "$1" 2>/dev/null || true; } |
+    sed -n 's/^installed //p'
+}
+
+# Prints the URIs from which the system takes Debian 12. It requires package lists.
+list_bookworm_mirrors() {
+  # shellcheck disable=SC2016  # apt-get expands $(REPO_URI).
+  apt-get indextargets --format '$(REPO_URI)' 'Codename: bookworm' 'Label: Debian' | sort --unique
+}
+
+# Debian 12 has libraft 0.15, which lacks safety fixes and raft_step().
+install_raft() {
+  if [[ "$(get_installed_version libraft-dev)" == "$raft_version"* ]]; then
+    return
+  fi
+  echo "Installing libraft $raft_version from bookworm-backports"
+  run_apt_get update
+  if ! apt-get indextargets | grep --line-regexp 'Codename: bookworm-backports' >/dev/null; then
+    local mirrors
+    mapfile -t mirrors < <(list_bookworm_mirrors)
+    if ((${#mirrors[@]} == 0)); then
+      echo "error: the APT sources name no mirror of Debian 12 (bookworm)" >&2
+      exit 1
+    fi
+    echo "deb ${mirrors[0]} bookworm-backports main" |
+      run_as_root tee /etc/apt/sources.list.d/bookworm-backports.list >/dev/null
+    run_apt_get update
+  fi
+  run_apt_get install libraft-dev/bookworm-backports libraft0/bookworm-backports
+}
+
+# Installs libraft and the missing packages of the list files in the arguments, which have one name per line.
+install_dependencies() {
+  local package missing_packages=()
+  while read -r package; do
+    if [[ -z "$(get_installed_version "$package")" ]]; then
+      missing_packages+=("$package")
+    fi
+  done < <(grep --no-filename --invert-match --extended-regexp '^\s*(#|$)' "$@")
+  if ((${#missing_packages[@]} > 0)); then
+    echo "Installing ${missing_packages[*]}"
+    run_apt_get update
+    run_apt_get install "${missing_packages[@]}"
+  fi
+  install_raft
+}
+
+# Configures build/release with TWINRENDER_BUILD_TESTS=$1.
+configure_build() {
+  cmake --preset release --log-level=WARNING "-DTWINRENDER_BUILD_TESTS=$1"
+}
+
+# Builds the target $1 with one compiler process per core.
+build_target() {
+  cmake --build build/release --parallel "$(nproc)" --target "$1"
+}

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Builds the program, plays a rush hour that suits 2 cores on a local cluster and prints the report.
+
+# shellcheck source=scripts/common.sh
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+
+readonly program=build/release/bin/twinrender
+readonly output_directory=out/demo
+
+scripts/build.sh
+rm -rf "$output_directory"
+"$program" scenario generate rush-hour --players 100 --seed 1 --output "$output_directory/scenario"
+"$program" run "$output_directory/scenario/scenario.toml" --output "$output_directory" --history \
+  --picture "$output_directory/handover.png"

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Installs the missing Debian 12 packages and runs the formatter's check and every linter.
+
+# shellcheck source=scripts/common.sh
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+
+# Prints the null-terminated paths of the source files whose names match the extended regular expression $1.
+list_files() {
+  find . \( -path ./build -o -path ./out -o -path ./.git \) -prune -o \
+    -type f -regextype posix-extended -regex ".*/($1)" -print0 | sort --zero-terminated
+}
+
+install_dependencies scripts/packages.txt scripts/test-packages.txt
+configure_build ON
+
+echo "clang-format"
+list_files '.*\.(c|cpp|h)' | xargs --null clang-format-19 --dry-run --Werror
+
+echo "shellcheck"
+list_files '.*\.sh' | xargs --null shellcheck --external-sources .ci/run
+
+echo "flake8 and mypy"
+list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m flake8 --max-line-length 120
+list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m mypy --strict
+
+echo "clang-tidy"
+# The compilation database has warning options that only GCC knows.
+run-clang-tidy-19 -p build/release -j "$(nproc)" -quiet -extra-arg=-Wno-unknown-warning-option
