@@ -1,0 +1,1 @@
+twinrender_add_module(simulator twinrender_protocol)
