@@ -1,0 +1,40 @@
+#include "twinrender/command_line.h"
+
+#include "cli/commands.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+constexpr int failure_status = 1;
+constexpr int invalid_input_status = 2;
+
+void add_commands([[maybe_unused]] CLI::App& app, [[maybe_unused]] CommandContext& context) {
+}
+
+int report_error(const std::exception& error, int exit_status) {
+  fmt::print(stderr, "error: {}\n", error.what());
+  return exit_status;
+}
+
+}  // namespace
+
+int run_command_line(int argc, char** argv, const Game& game) {
+  CLI::App app("Moves live rendering sessions between edge sites without a missed refresh.");
+  app.set_version_flag("--version", fmt::format("twinrender {} ({})", TWINRENDER_VERSION, game.get_profile().name));
+  app.require_subcommand(1);
+  CommandContext context{game};
+  add_commands(app, context);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : invalid_input_status;
+  } catch (const InputError& error) {
+    return report_error(error, invalid_input_status);
+  } catch (const std::exception& error) {
+    return report_error(error, failure_status);
+  }
+  return context.exit_status;
+}
+
+}  // namespace twinrender

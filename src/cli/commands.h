@@ -1,0 +1,18 @@
+// The command groups. Each adds its subcommands to the application, with callbacks that run after parsing.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct CommandContext {
+  const Game& game;
+  /// A callback sets it to fail without an exception. InputError exits with 2, and any other exception with 1.
+  int exit_status = 0;
+};
+
+}  // namespace twinrender

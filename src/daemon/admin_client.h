@@ -1,0 +1,53 @@
+#pragma once
+
+#include <stdexcept>
+
+#include "daemon/node_status.h"
+
+namespace twinrender {
+
+/// The node did not answer, or refused the request. The message names the address and the cause.
+class AdminError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A client of one node's admin API. Each call blocks on a connection of its own, so the object is thread-safe.
+/// Every function except is_ready() throws AdminError.
+class AdminClient {
+ public:
+  /// timeout applies to connecting and to the reply. A paused process accepts connections and never replies.
+  AdminClient(std::string address, std::string secret, Duration timeout = 2s);
+
+  /// Returns false also if the node is unreachable. A draining edge is not ready.
+  [[nodiscard]] bool is_ready() const;
+
+  // Logic nodes.
+  [[nodiscard]] LogicStatus get_logic_status() const;
+  /// Each moves the membership one step, on the leader only. Repeat it until LogicStatus::members shows the result.
+  void add_member(const Member& member) const;
+  void remove_member(NodeId id) const;
+  /// The command may be lost. Repeat it until LogicStatus::sites shows the result.
+  void remove_site(const std::string& site_id) const;
+
+  // Edges.
+  [[nodiscard]] EdgeStatus get_edge_status() const;
+  void start_drain(double sessions_per_s) const;
+  void cancel_drain() const;
+  void set_migrations_paused(bool is_paused) const;
+  /// Makes the edge read its token keys again.
+  void reload_keys() const;
+
+  // Fault injection, which requires ClusterConfig::is_emulation_enabled.
+  /// Stalls all TCP traffic of a logic node or an edge and drops its UDP traffic, except for the admin API.
+  void set_isolated(bool is_isolated) const;
+  /// Limits the rate at which logic nodes send to this edge. 0 removes the limit.
+  void throttle_feed(double kbit_per_s) const;
+
+ private:
+  std::string address_;
+  std::string secret_;
+  Duration timeout_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,68 @@
+// The configuration file that all nodes and operator commands share. docs/configuration.md lists its keys.
+// Every address is "host:port", where host is a name, an IPv4 address or an IPv6 address in brackets.
+#pragma once
+
+#include <filesystem>
+
+#include "edge/edge_settings.h"
+#include "logic/consensus/consensus.h"
+
+namespace twinrender {
+
+struct NodeConfig {
+  /// Where other nodes or clients reach this node: TCP for a logic node, UDP for an edge.
+  std::string address;
+  /// Empty to bind address.
+  std::string bind_address;
+  std::string admin_address;
+  /// A SCHED_FIFO priority from 1 to 99 for the event loop and workers, or 0 for normal scheduling. It protects
+  /// deadlines from other processes on the machine. It is off because it needs CAP_SYS_NICE and lets a saturated node
+  /// starve the machine; turn it on for a node that shares its cores. See journal/node-event-loops.md.
+  int realtime_priority = 0;
+
+  [[nodiscard]] const std::string& get_bind_address() const { return bind_address.empty() ? address : bind_address; }
+};
+
+struct LogicConfig : NodeConfig {
+  NodeId id = 0;
+  bool is_voter = true;
+  std::filesystem::path data_directory;
+  std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
+
+  [[nodiscard]] Member get_member() const { return {id, address, is_voter}; }
+};
+
+struct EdgeConfig : NodeConfig {
+  /// The daemon derives site.address, token_keys, feed_node_count and preferred_feed_index.
+  EdgeSettings settings;
+  /// The logic nodes that may feed this edge, the preferred one first.
+  std::vector<NodeId> feed_node_ids;
+  /// Empty for none.
+  std::filesystem::path load_log_path;
+  /// The drain that SIGTERM starts, and the time after which the edge exits although sessions remain.
+  double drain_sessions_per_s = 100;
+  double drain_timeout_s = 60;
+  /// Emulated one-way delay to the logic tier. Requires ClusterConfig::is_emulation_enabled.
+  double backhaul_ms = 0;
+};
+
+struct ClusterConfig {
+  std::filesystem::path keys_directory;
+  /// Enables backhaul_ms, defect and the fault-injection endpoints, which scenario runs need. It is off because they
+  /// let an administrator's request cut a node off; turn it on in test clusters only. See journal/node-event-loops.md.
+  bool is_emulation_enabled = false;
+  /// The tick of a new cluster's first entry.
+  Tick first_tick = 1;
+  std::vector<LogicConfig> logic_nodes;
+  std::vector<EdgeConfig> edges;
+
+  /// Both throw InputError if there is no such node.
+  [[nodiscard]] const LogicConfig& get_logic_node(NodeId id) const;
+  [[nodiscard]] const EdgeConfig& get_edge(std::string_view site_id) const;
+};
+
+/// Resolves relative paths against the file's directory. Throws InputError with the file, line and cause.
+[[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& path);
+void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
+
+}  // namespace twinrender

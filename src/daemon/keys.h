@@ -1,0 +1,27 @@
+// The keys directory. Every function throws InputError, naming the file, if one is missing or malformed.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "protocol/token.h"
+
+namespace twinrender {
+
+/// Creates a certificate authority, the logic and edge certificates, a token key and the admin secret, all random.
+/// Throws InputError, and changes nothing, if keys_directory already holds one of them.
+void generate_keys(const std::filesystem::path& keys_directory);
+
+/// Returns every token key that an edge accepts. The first is the one that issues tokens.
+[[nodiscard]] std::vector<TokenKey> load_token_keys(const std::filesystem::path& keys_directory);
+[[nodiscard]] std::string load_admin_secret(const std::filesystem::path& keys_directory);
+
+// A rotation has three steps, so that no edge ever sees a valid token whose key it lacks.
+/// Adds a key that edges accept once they reload, and that issues no token yet. Returns its id.
+std::uint32_t add_token_key(const std::filesystem::path& keys_directory);
+/// Makes key_id the issuing key. Call it once every edge has loaded that key.
+void activate_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id);
+/// Removes a key other than the issuing one. Call it once the key's tokens have expired.
+void retire_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id);
+
+}  // namespace twinrender

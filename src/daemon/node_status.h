@@ -1,0 +1,44 @@
+// What a node's admin API reports.
+#pragma once
+
+#include "edge/edge_node.h"
+#include "logic/logic_node.h"
+
+namespace twinrender {
+
+/// Of the recent entries that a node sealed as leader.
+struct CommitLatency {
+  std::uint64_t sample_count = 0;
+  Duration p50{};
+  Duration p99{};
+  Duration p999{};
+  Duration max{};
+};
+
+struct LogicStatus {
+  NodeId id = 0;
+  std::string role;  ///< "leader", "follower", "learner" or "joining".
+  /// The node has caught up and knows a leader.
+  bool is_ready = false;
+  double cpu_seconds = 0;
+  ConsensusStatus consensus;
+  LogicStatistics statistics;
+  CommitLatency commit_latency;
+  std::vector<Member> members;
+  SiteList sites;
+};
+
+struct EdgeStatus {
+  SiteDescriptor site;
+  double cpu_seconds = 0;
+  /// Of the last load sample.
+  double utilization = 0;
+  EdgeStatistics statistics;
+  std::uint64_t dropped_datagram_count = 0;  ///< By the UDP sockets, in either direction.
+  std::vector<NodeId> connected_feed_node_ids;
+  std::vector<std::uint32_t> token_key_ids;
+  /// Oldest first.
+  std::vector<ReportedAttempt> recent_attempts;
+};
+
+}  // namespace twinrender
