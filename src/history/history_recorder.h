@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "history/records.h"
+#include "scenario/scenario.h"
+
+namespace twinrender {
+
+/// Writes frames-NAME.csv, inputs-NAME.csv and handovers-NAME.csv. The calling thread only appends to a batch; a
+/// background thread formats and writes. Use one per thread, each with its own name.
+class HistoryRecorder final : public HistorySink {
+ public:
+  /// Creates history_directory, which is OUTPUT/history. scenario must outlive the recorder.
+  HistoryRecorder(const Scenario& scenario, const std::filesystem::path& history_directory, std::string_view name);
+  ~HistoryRecorder() override;
+
+  void record_input(std::size_t player_index, InputSequence sequence, InputKind kind, ByteView payload,
+                    std::int64_t created_us) override;
+  void record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick tick,
+                              std::int64_t ack_us) override;
+  void record_frame(std::size_t player_index, const FrameRecord& frame) override;
+  void record_handover(std::size_t player_index, const HandoverRecord& handover) override;
+  void record_join_refusal(std::size_t player_index, std::int64_t time_us) override;
+  void record_leave(std::size_t player_index) override;
+
+  /// Writes everything, including the inputs that were never acknowledged, and throws if a write failed.
+  /// It is the last call.
+  void finish();
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,121 @@
+// What remains of a history after the online checks. Times are microseconds of scenario time.
+#pragma once
+
+#include <filesystem>
+
+#include "history/histogram.h"
+#include "history/violations.h"
+#include "protocol/handover.h"
+
+namespace twinrender {
+
+/// A maximal series of frames of one stream with consecutive ticks on consecutive refreshes.
+/// Gaps, switches, skipped ticks and each site's sessions per tick all follow from a player's runs.
+struct FrameRun {
+  std::int64_t first_display_us = 0;
+  std::int64_t last_display_us = 0;
+  Tick first_tick = 0;
+  std::uint32_t frame_count = 0;
+  std::uint32_t site_index = 0;
+  bool starts_epoch = false;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.first_display_us, self.last_display_us, self.first_tick, self.frame_count, self.site_index,
+          self.starts_epoch);
+  }
+};
+
+struct AttemptEntry {
+  AttemptKind kind{};
+  AttemptOutcome outcome{};
+  std::uint32_t source_site_index = 0;
+  std::uint32_t destination_site_index = 0;
+  std::int64_t start_us = 0;
+  std::int64_t end_us = 0;  ///< Of a completed attempt, the switch.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.kind, self.outcome, self.source_site_index, self.destination_site_index, self.start_us, self.end_us);
+  }
+};
+
+struct PlayerSummary {
+  std::uint32_t player_index = 0;
+  std::vector<FrameRun> runs;
+  std::vector<AttemptEntry> attempts;
+  std::vector<std::int64_t> unacknowledged_created_us;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.player_index, self.runs, self.attempts, self.unacknowledged_created_us);
+  }
+};
+
+/// Totals over the frames displayed in one second.
+struct SecondTotals {
+  std::uint64_t frame_count = 0;
+  std::uint64_t predicted_frame_count = 0;
+  std::int64_t pose_age_sum_us = 0;
+  std::uint64_t displayed_tap_count = 0;
+  std::int64_t tap_latency_sum_us = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.frame_count, self.predicted_frame_count, self.pose_age_sum_us, self.displayed_tap_count,
+          self.tap_latency_sum_us);
+  }
+};
+
+struct ReasonCount {
+  AttemptKind kind{};
+  AttemptOutcome outcome{};
+  std::string reason;
+  std::uint64_t count = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.kind, self.outcome, self.reason, self.count); }
+};
+
+/// Measurements of the load generator itself, which fills them in.
+struct LoadGeneratorStatistics {
+  static constexpr Duration lag_resolution = 10us;
+
+  /// How late timers ran, in units of lag_resolution.
+  Histogram lag;
+  /// Datagrams that the kernel dropped because a receive buffer was full.
+  std::uint64_t socket_drop_count = 0;
+
+  void record_lag(Duration lateness) { lag.add(lateness / lag_resolution); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.lag, self.socket_drop_count); }
+};
+
+/// The histograms and reason_counts start at the scenario's warmup_s, except for ack_latency_ms.
+struct HistorySummary {
+  std::vector<PlayerSummary> players;
+  Violations violations;
+  std::uint64_t frame_count = 0;
+  std::uint64_t measured_predicted_frame_count = 0;
+  std::uint64_t tap_count = 0;
+  std::uint64_t join_refusal_count = 0;
+  Histogram pose_age_ms;
+  Histogram tap_latency_ms;
+  Histogram ack_latency_ms;
+  Histogram flicker_thousandths;
+  Histogram extra_frames;
+  std::vector<ReasonCount> reason_counts;  ///< Sorted by kind, outcome and reason.
+  std::vector<SecondTotals> seconds;
+  LoadGeneratorStatistics load_generator;
+
+  void add_reason_count(const ReasonCount& addition);
+  /// Adds the summary of other players of the same scenario.
+  void merge(HistorySummary other);
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.players, self.violations, self.frame_count, self.measured_predicted_frame_count, self.tap_count,
+          self.join_refusal_count, self.pose_age_ms, self.tap_latency_ms, self.ack_latency_ms, self.flicker_thousandths,
+          self.extra_frames, self.reason_counts, self.seconds, self.load_generator);
+  }
+};
+
+/// Writes a compressed, checksummed file, and creates its directory.
+void write_summary(const std::filesystem::path& path, const HistorySummary& summary);
+/// Throws InputError if the file is missing, corrupt or of another version.
+[[nodiscard]] HistorySummary read_summary(const std::filesystem::path& path);
+
+}  // namespace twinrender
