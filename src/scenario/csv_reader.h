@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+struct csv_parser;
+
+namespace twinrender {
+
+inline constexpr std::size_t csv_row_size_max = 65'536;
+
+/// Streams the rows of a UTF-8 table with a header row, in constant memory.
+///
+/// It accepts a byte order mark, any line ending, quoted fields and blank rows. The delimiter is the header's first
+/// comma, semicolon or tab. In a table with semicolons, a real number may have a decimal comma.
+/// Every error is an InputError that names the file, line and cause.
+class CsvReader {
+ public:
+  /// Reads the header. A file above file_size_max bytes is refused before it is read.
+  explicit CsvReader(std::filesystem::path path,
+                     std::uintmax_t file_size_max = std::numeric_limits<std::uintmax_t>::max());
+
+  /// Returns the index of a column. name is in lower case, and matches the header in any case.
+  [[nodiscard]] std::size_t get_column(std::string_view name) const;
+  [[nodiscard]] std::optional<std::size_t> find_column(std::string_view name) const;
+
+  /// Advances to the next row that is not blank. Returns false at the end of the file.
+  bool read_row();
+
+  /// Returns the field byte for byte. The view is valid until the next read_row().
+  [[nodiscard]] std::string_view get_text(std::size_t column) const;
+
+  /// Number is double, std::int64_t, std::uint64_t or std::uint32_t. The bounds are inclusive.
+  template <typename Number>
+  [[nodiscard]] Number get_number(std::size_t column, Number minimum = std::numeric_limits<Number>::lowest(),
+                                  Number maximum = std::numeric_limits<Number>::max()) const;
+
+  /// Like get_number, but returns nothing for an absent column or an empty field.
+  template <typename Number>
+  [[nodiscard]] std::optional<Number> find_number(std::optional<std::size_t> column,
+                                                  Number minimum = std::numeric_limits<Number>::lowest(),
+                                                  Number maximum = std::numeric_limits<Number>::max()) const {
+    return column && !get_text(*column).empty() ? std::optional(get_number(*column, minimum, maximum)) : std::nullopt;
+  }
+
+  /// Returns the line on which the current row starts, from 1.
+  [[nodiscard]] std::size_t get_line_number() const { return row_.line_number; }
+  /// Throws InputError for the current row.
+  [[noreturn]] void throw_error(std::string_view cause) const { throw_error_at(row_.line_number, cause); }
+  [[noreturn]] void throw_error_at(std::size_t line_number, std::string_view cause) const;
+
+ private:
+  struct Row {
+    std::size_t first_field_index = 0;
+    std::size_t field_count = 0;
+    std::size_t line_number = 1;
+  };
+  struct ParserDeleter {
+    void operator()(csv_parser* parser) const;
+  };
+
+  static void handle_field(void* data, std::size_t size, void* reader);
+  static void handle_row_end(int terminator, void* reader);
+  std::string_view read_chunk();
+  void parse_chunk(std::string_view chunk);
+  void discard_complete_rows();
+  void read_header();
+
+  std::filesystem::path path_;
+  std::ifstream file_;
+  std::unique_ptr<csv_parser, ParserDeleter> parser_;
+  std::vector<char> chunk_;
+  bool is_parsed_to_end_ = false;
+  std::size_t bytes_since_row_end_ = 0;
+  int previous_terminator_ = 0;
+
+  /// The fields of the current chunk. Field i is text_[field_offsets_[i], field_offsets_[i + 1]).
+  std::string text_;
+  std::vector<std::size_t> field_offsets_{0};
+  std::vector<Row> complete_rows_;
+  std::size_t next_row_index_ = 0;
+  Row partial_row_;
+  Row row_;
+
+  std::vector<std::string> column_names_;
+  std::size_t header_line_number_ = 1;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,138 @@
+#include "scenario/toml_reader.h"
+
+#include <fmt/format.h>
+#include <fmt/ostream.h>
+
+#include <algorithm>
+
+#include "scenario/input_file.h"
+
+namespace twinrender {
+namespace {
+
+template <typename Value>
+bool is_array_of(const toml::node& node) {
+  return node.is_array() && (node.as_array()->empty() || node.is_homogeneous<Value>());
+}
+
+template <typename Number>
+Number check_range(const TomlReader& reader, std::string_view key, Number value, Number minimum, Number maximum) {
+  if (value >= minimum && value <= maximum) {  // False for NaN.
+    return value;
+  }
+  reader.throw_error(key, fmt::format("{} is {}; expected {} to {}", key, value, minimum, maximum));
+}
+
+}  // namespace
+
+void TomlReader::read_file(const std::filesystem::path& path, const Callback& read) {
+  std::ifstream file = open_input_file(path, toml_file_size_max);
+  toml::table root;
+  try {
+    root = toml::parse(file);
+  } catch (const toml::parse_error& error) {
+    throw InputError(fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+  }
+  TomlReader(path, root).read_all_keys(read);
+}
+
+void TomlReader::read_table(std::string_view key, const Callback& read) {
+  if (const auto* node = find_node(key, [](const toml::node& value) { return value.is_table(); }, "a table")) {
+    TomlReader(path_, *node->as_table()).read_all_keys(read);
+  }
+}
+
+void TomlReader::read_tables(std::string_view key, const Callback& read) {
+  if (const auto* node = find_node(key, is_array_of<toml::table>, fmt::format("tables written as [[{}]]", key))) {
+    for (const toml::node& element : *node->as_array()) {
+      TomlReader(path_, *element.as_table()).read_all_keys(read);
+    }
+  }
+}
+
+std::optional<bool> TomlReader::find_boolean(std::string_view key) {
+  const auto* node = find_node(key, [](const toml::node& value) { return value.is_boolean(); }, "true or false");
+  return node ? node->value<bool>() : std::nullopt;
+}
+
+std::optional<std::int64_t> TomlReader::find_integer(std::string_view key, std::int64_t minimum, std::int64_t maximum) {
+  const auto* node = find_node(key, [](const toml::node& value) { return value.is_integer(); }, "an integer");
+  return node ? std::optional(check_range(*this, key, node->as_integer()->get(), minimum, maximum)) : std::nullopt;
+}
+
+std::optional<double> TomlReader::find_real(std::string_view key, double minimum, double maximum) {
+  const auto* node = find_node(key, [](const toml::node& value) { return value.is_number(); }, "a number");
+  if (!node) {
+    return std::nullopt;
+  }
+  const double value =
+      node->is_integer() ? static_cast<double>(node->as_integer()->get()) : node->as_floating_point()->get();
+  return check_range(*this, key, value, minimum, maximum);
+}
+
+std::optional<std::string> TomlReader::find_string(std::string_view key) {
+  const auto* node = find_node(key, [](const toml::node& value) { return value.is_string(); }, "a string");
+  return node ? node->value<std::string>() : std::nullopt;
+}
+
+std::optional<std::vector<std::string>> TomlReader::find_strings(std::string_view key) {
+  const auto* node = find_node(key, is_array_of<std::string>, "an array of strings");
+  if (!node) {
+    return std::nullopt;
+  }
+  std::vector<std::string> strings;
+  for (const toml::node& element : *node->as_array()) {
+    strings.push_back(element.as_string()->get());
+  }
+  return strings;
+}
+
+std::optional<std::filesystem::path> TomlReader::find_path(std::string_view key) {
+  const std::optional<std::string> text = find_string(key);
+  if (text && text->empty()) {
+    throw_error(key, fmt::format("{} is empty; expected a path", key));
+  }
+  return text ? std::optional(path_.parent_path() / *text) : std::nullopt;
+}
+
+std::optional<std::size_t> TomlReader::find_name_index(std::string_view key, std::span<const std::string_view> names) {
+  const std::optional<std::string> name = find_string(key);
+  if (!name) {
+    return std::nullopt;
+  }
+  const auto match = std::ranges::find(names, *name);
+  if (match == names.end()) {
+    throw_error(key, fmt::format("{} is {:?}; expected one of {}", key, *name, fmt::join(names, ", ")));
+  }
+  return match - names.begin();
+}
+
+void TomlReader::throw_error(std::string_view key, std::string_view cause) const {
+  const toml::node* node = table_.get(key);
+  throw InputError(fmt::format("{}:{}: {}", path_.string(), (node ? *node : table_).source().begin.line, cause));
+}
+
+void TomlReader::throw_missing_key(std::string_view key) const { throw_error(key, fmt::format("missing key {}", key)); }
+
+const toml::node* TomlReader::find_node(std::string_view key, bool (*has_expected_type)(const toml::node&),
+                                        std::string_view type_name) {
+  if (std::ranges::find(known_keys_, key) == known_keys_.end()) {
+    known_keys_.emplace_back(key);
+  }
+  const toml::node* node = table_.get(key);
+  if (node && !has_expected_type(*node)) {
+    throw_error(key, fmt::format("{} has type {}; expected {}", key, fmt::streamed(node->type()), type_name));
+  }
+  return node;
+}
+
+void TomlReader::read_all_keys(const Callback& read) {
+  read(*this);
+  for (const auto& [key, node] : table_) {
+    if (std::ranges::find(known_keys_, key.str()) == known_keys_.end()) {
+      throw_error(key, fmt::format("unknown key {:?}; expected one of {}", key.str(), fmt::join(known_keys_, ", ")));
+    }
+  }
+}
+
+}  // namespace twinrender
