@@ -1,0 +1,290 @@
+#include "runtime/file_disk.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <utility>
+
+#include "protocol/overloaded.h"
+#include "protocol/time.h"
+
+namespace twinrender {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A large file is written and synced in chunks with pauses, so that it never fills the device's queue.
+constexpr std::size_t chunk_size = std::size_t{512} << 10U;
+constexpr Duration chunk_pause = 3ms;
+constexpr std::size_t spare_count_max = 32;
+constexpr std::string_view spare_prefix = ".spare-";
+
+/// An open file or directory. Every failure throws DiskError.
+class File {
+ public:
+  File(fs::path path, int flags) : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0600)) {
+    check_result(descriptor_ >= 0, "open");
+  }
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() { ::close(descriptor_); }
+
+  void write_at(std::size_t offset, ByteView data) const {
+    while (!data.empty()) {
+      const ssize_t size = ::pwrite(descriptor_, data.data(), data.size(), offset);
+      check_result(size > 0, "write");
+      offset += size;
+      data = data.subspan(size);
+    }
+  }
+
+  [[nodiscard]] Bytes read_all() const {
+    Bytes data(fs::file_size(path_));
+    for (std::size_t offset = 0; offset < data.size();) {
+      const ssize_t size = ::pread(descriptor_, data.data() + offset, data.size() - offset, offset);
+      check_result(size > 0, "read");
+      offset += size;
+    }
+    return data;
+  }
+
+  void sync_data() const { check_result(::fdatasync(descriptor_) == 0, "fdatasync"); }
+  void sync_all() const { check_result(::fsync(descriptor_) == 0, "fsync"); }
+  void acquire_lock() const {
+    check_result(::flock(descriptor_, LOCK_EX | LOCK_NB) == 0, "lock (is another process using it?)");
+  }
+
+ private:
+  void check_result(bool is_success, std::string_view action) const {
+    if (!is_success) {
+      const std::string cause = std::generic_category().message(errno);
+      throw DiskError(fmt::format("cannot {} {}: {}", action, path_.string(), cause));
+    }
+  }
+
+  fs::path path_;
+  int descriptor_;
+};
+
+/// Returns the absolute path of directory, whose entry is then durable.
+fs::path create_directory_durably(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) {
+    throw DiskError(fmt::format("cannot create {}: {}", directory.string(), error.message()));
+  }
+  File(directory / "..", O_RDONLY).sync_all();
+  return fs::absolute(directory);
+}
+
+}  // namespace
+
+/// Log files overwrite spare files whose blocks are already allocated, so that fdatasync needs no commit of the file
+/// system's journal. A removed log file becomes a spare. Names that start with a dot are internal.
+class FileDisk::Implementation {
+ public:
+  Implementation(const fs::path& directory, CompletionHandler handle_completion)
+      : path_(create_directory_durably(directory)),
+        directory_(path_, O_RDONLY | O_DIRECTORY),
+        handle_completion_(std::move(handle_completion)) {
+    directory_.acquire_lock();
+    directory_.sync_all();
+    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+      if (entry.path().filename().string().starts_with(spare_prefix)) {
+        spares_.push_back(entry.path());
+      }
+    }
+    if (spares_.empty()) {
+      create_spare(0ms);
+    }
+    for (const DiskQueue queue : {DiskQueue::log, DiskQueue::background}) {
+      threads_.emplace_back([this, queue](const std::stop_token& stop_token) { run_queue(stop_token, queue); });
+    }
+  }
+
+  [[nodiscard]] const fs::path& get_path() const { return path_; }
+
+  void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) {
+    Queue& target = get_queue(queue);
+    {
+      const std::lock_guard lock(mutex_);
+      target.operations.push_back(std::move(operation));
+      target.last_sequence = sequence;
+    }
+    target.condition.notify_one();
+  }
+
+ private:
+  struct Queue {
+    std::vector<DiskOperation> operations;
+    std::uint64_t last_sequence = 0;
+    std::condition_variable_any condition;
+  };
+
+  Queue& get_queue(DiskQueue queue) { return queues_[static_cast<std::size_t>(queue)]; }
+
+  void run_queue(const std::stop_token& stop_token, DiskQueue queue) {
+    Queue& source = get_queue(queue);
+    const auto has_work = [&] {
+      return !source.operations.empty() || (queue == DiskQueue::background && spares_.empty());
+    };
+    DiskCompletion completion{queue};
+    try {
+      std::unique_lock lock(mutex_);
+      while (source.condition.wait(lock, stop_token, has_work) && !stop_token.stop_requested()) {
+        std::vector<DiskOperation> operations = std::exchange(source.operations, {});
+        completion.sequence = source.last_sequence;
+        lock.unlock();
+        if (operations.empty()) {
+          create_spare(chunk_pause);
+        } else {
+          execute_operations(queue, std::move(operations));
+          handle_completion_(completion);
+        }
+        lock.lock();
+      }
+    } catch (const std::runtime_error& error) {
+      // After a failed fsync the kernel may have dropped the dirty pages, so a retry could report a false success.
+      completion.error = error.what();
+      handle_completion_(completion);
+    }
+  }
+
+  void execute_operations(DiskQueue queue, std::vector<DiskOperation> operations) {
+    for (DiskOperation& operation : operations) {
+      std::visit(Overloaded{[&](AppendToFile& append) { append_to_file(append); },
+                            [&](ReplaceFile& replace) { replace_file(path_ / replace.name, *replace.data, queue); },
+                            [&](RemoveFile& remove) { remove_file(remove.name); }},
+                 operation);
+    }
+    if (queue == DiskQueue::log) {
+      sync_log_file();
+    }
+  }
+
+  void append_to_file(const AppendToFile& append) {
+    if (append.name != log_name_) {
+      sync_log_file();
+      open_log_file(append.name);
+    }
+    log_file_->write_at(log_size_, append.data);
+    log_size_ += append.data.size();
+  }
+
+  void sync_log_file() {
+    if (log_file_) {
+      log_file_->write_at(log_size_, std::array<std::uint8_t, append_padding_size>{});
+      log_file_->sync_data();
+    }
+  }
+
+  void open_log_file(const std::string& name) {
+    take_spare(path_ / name);
+    log_file_.emplace(path_ / name, O_WRONLY | O_CREAT);
+    log_name_ = name;
+    log_size_ = 0;
+    directory_.sync_all();
+  }
+
+  void replace_file(const fs::path& path, ByteView data, DiskQueue queue, Duration pause = chunk_pause) {
+    const fs::path temporary_path = path_ / fmt::format(".temporary-{}", static_cast<int>(queue));
+    const File file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+    for (std::size_t offset = 0; offset < data.size(); offset += chunk_size) {
+      std::this_thread::sleep_for(offset == 0 ? 0ms : pause);
+      file.write_at(offset, data.subspan(offset, std::min(chunk_size, data.size() - offset)));
+      file.sync_data();
+    }
+    fs::rename(temporary_path, path);
+    directory_.sync_all();
+  }
+
+  void remove_file(const std::string& name) {
+    const fs::path spare = path_ / fmt::format("{}{}", spare_prefix, name);
+    fs::rename(path_ / name, spare);
+    if (!add_spare(spare)) {
+      fs::remove(spare);
+    }
+  }
+
+  void create_spare(Duration pause) {
+    const fs::path spare = path_ / fmt::format("{}new", spare_prefix);
+    replace_file(spare, Bytes(log_segment_size), DiskQueue::background, pause);
+    add_spare(spare);
+  }
+
+  bool add_spare(const fs::path& spare) {
+    const std::lock_guard lock(mutex_);
+    if (spares_.size() >= spare_count_max) {
+      return false;
+    }
+    spares_.push_back(spare);
+    return true;
+  }
+
+  /// Renames a spare to path if one exists. The spare stays listed until then, so that create_spare() cannot reuse
+  /// its name.
+  void take_spare(const fs::path& path) {
+    std::unique_lock lock(mutex_);
+    if (spares_.empty()) {
+      return;
+    }
+    const fs::path spare = spares_.back();
+    lock.unlock();
+    fs::rename(spare, path);
+    lock.lock();
+    std::erase(spares_, spare);
+    get_queue(DiskQueue::background).condition.notify_one();
+  }
+
+  const fs::path path_;
+  const File directory_;
+  const CompletionHandler handle_completion_;
+
+  std::mutex mutex_;  ///< Guards queues_ and spares_.
+  std::array<Queue, disk_queue_count> queues_;
+  std::vector<fs::path> spares_;
+
+  // Only the log thread uses these.
+  std::optional<File> log_file_;
+  std::string log_name_;
+  std::size_t log_size_ = 0;
+
+  std::vector<std::jthread> threads_;  ///< Last, so that the threads end before the other members.
+};
+
+FileDisk::FileDisk(const fs::path& directory, CompletionHandler handle_completion)
+    : implementation_(std::make_unique<Implementation>(directory, std::move(handle_completion))) {}
+
+FileDisk::~FileDisk() = default;
+
+std::vector<std::string> FileDisk::list_files() const {
+  std::vector<std::string> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(implementation_->get_path())) {
+    if (std::string name = entry.path().filename(); !name.starts_with('.')) {
+      names.push_back(std::move(name));
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+Bytes FileDisk::read_file(const std::string& name) const {
+  // A killed process leaves its unsynced writes in the page cache, where they read as if they were durable.
+  const File file(implementation_->get_path() / name, O_RDONLY);
+  file.sync_data();
+  return file.read_all();
+}
+
+void FileDisk::submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) {
+  implementation_->submit_operation(queue, sequence, std::move(operation));
+}
+
+}  // namespace twinrender

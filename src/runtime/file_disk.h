@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "logic/consensus/disk.h"
+
+namespace twinrender {
+
+/// A data directory of real files, with one thread for each DiskQueue.
+class FileDisk final : public Disk {
+ public:
+  /// Runs on a disk thread. It must post the completion to the thread that owns the node.
+  using CompletionHandler = std::function<void(DiskCompletion)>;
+
+  /// Creates and locks directory. Throws DiskError if that fails or another FileDisk holds the lock.
+  FileDisk(const std::filesystem::path& directory, CompletionHandler handle_completion);
+  /// Waits for the running operations and drops the others.
+  ~FileDisk() override;
+
+  [[nodiscard]] std::vector<std::string> list_files() const override;
+  [[nodiscard]] Bytes read_file(const std::string& name) const override;
+  void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) override;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinrender
