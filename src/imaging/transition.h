@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "twinrender/types.h"
 
 namespace twinrender {
@@ -15,9 +17,33 @@ class Transition {
   [[nodiscard]] float predict_flicker() const;
   /// Turns the twin's frame, ticks_after >= 1 ticks after the pair, into the displayed frame.
   void apply(Tick ticks_after, MutableByteView frame);
-  [[nodiscard]] bool is_finished() const;
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Returns the largest flicker of the frames so far. Above 1 is visible.
-  [[nodiscard]] float get_flicker() const;
+  [[nodiscard]] float get_flicker() const { return flicker_; }
+
+ private:
+  /// One value per 8x8 px block, in luma levels, weighted by opacity.
+  using BlockMeans = std::vector<float>;
+
+  /// Flicker is the change of displayed luma minus twin luma within this many ticks.
+  static constexpr Tick flicker_window_tick_count = 3;
+
+  void fit_correction(ByteView source, ByteView twin);
+  [[nodiscard]] float get_weight(Tick ticks_after) const;
+  [[nodiscard]] float measure_flicker(const BlockMeans& earlier, const BlockMeans& later) const;
+
+  FrameFormat format_;
+  Tick blend_tick_count_;
+  float gain_ = 0;
+  float offset_ = 0;
+  float coverage_ = 1;  ///< Mean opacity of the twin's frame of the pair.
+  BlockMeans pair_residual_;
+  BlockMeans pair_correction_;
+  /// Displayed luma minus twin luma at the most recent ticks, indexed by ticks_after modulo the size.
+  std::array<BlockMeans, flicker_window_tick_count> residuals_;
+  Tick last_ticks_after_ = 0;
+  float flicker_ = 0;
+  bool is_finished_ = false;
 };
 
 }  // namespace twinrender

@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+add_library(twinrender_creatures STATIC ${sources})
+target_include_directories(twinrender_creatures PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/games)
+target_link_libraries(twinrender_creatures PRIVATE twinrender_imaging hwy::hwy)

@@ -1,0 +1,30 @@
+// The per-pixel loops. frame is always one whole frame in frame_format.
+#pragma once
+
+#include "creatures/sprite_atlas.h"
+#include "twinrender/game.h"
+
+namespace twinrender::creatures {
+
+/// Writes every pixel: sky, skyline and the ground as seen from eye.
+void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame);
+
+/// Draws sprites in order. Each must overlap the frame horizontally.
+void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame);
+
+/// Maps scene luma y to display luma y * (gain - curvature * y / 256) / tone_unit, rounded and limited to 255.
+struct ToneCurve {
+  std::uint16_t gain = 0;
+  std::int16_t curvature = 0;
+};
+inline constexpr int tone_unit = 1 << 14;
+
+/// As in temporal anti-aliasing, history may differ from the new luma by at most this many levels. That limits trails
+/// behind moving sprites, and the time that two renderers need to converge.
+inline constexpr int history_difference_max = 12;
+
+/// Blends the luma of frame into history, which retains 75%, and replaces it with the tone-mapped history.
+/// Columns outside [valid_begin, valid_end) have no history.
+void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame);
+
+}  // namespace twinrender::creatures

@@ -1,0 +1,81 @@
+#include "creatures/renderer.h"
+
+#include <cstdlib>
+#include <cstring>
+
+#include "creatures/exposure.h"
+#include "creatures/overlay.h"
+#include "creatures/particles.h"
+#include "creatures/projection.h"
+#include "creatures/raster.h"
+
+namespace twinrender::creatures {
+namespace {
+
+/// One unit of RendererSettings::extra_cost draws the backdrop this many more times.
+constexpr std::uint64_t backdrop_passes_per_cost_unit = 1;
+
+class SceneRenderer final : public Renderer {
+ public:
+  explicit SceneRenderer(const RendererSettings& settings)
+      : backdrop_pass_count_(1 + settings.extra_cost * backdrop_passes_per_cost_unit), exposure_(settings.site_id) {}
+
+  void advance(const Scene& scene) override {
+    update_state(scene);
+    has_history_ = false;
+  }
+
+  void render(const Scene& scene, MutableByteView frame) override {
+    update_state(scene);
+    const Camera camera(scene.pose);
+    for (std::uint64_t pass = 0; pass < backdrop_pass_count_; ++pass) {
+      draw_backdrop(camera, get_eye_position(scene), frame.data());
+    }
+    EntitySprites entity_sprites;
+    draw_sprites(project_entities(scene, entity_sprites), frame.data());
+    Particles::Sprites spark_sprites;
+    draw_sprites(particles_.project(scene.tick, camera, spark_sprites), frame.data());
+    blend_history(camera, frame.data());
+    draw_overlay(scene.tick, get_player_data(*scene.avatar).score, frame.data());
+  }
+
+ private:
+  void update_state(const Scene& scene) {
+    exposure_.advance(Camera(scene.pose));
+    particles_.add_taps(get_player_data(*scene.avatar));
+  }
+
+  /// Reprojects the history to camera and resolves frame against it. Pixels that enter the view have no history.
+  void blend_history(const Camera& camera, std::uint8_t* frame) {
+    const int right = wrap_columns(camera.left - history_camera_.left);
+    const int down = camera.top - history_camera_.top;
+    const int offset = down * frame_width + right;
+    if (!has_history_ || std::abs(right) >= frame_width || std::abs(down) >= frame_height) {
+      std::memcpy(history_.data(), frame, luma_size);
+    } else if (offset != 0) {
+      std::memmove(history_.data() + std::max(-offset, 0), history_.data() + std::max(offset, 0),
+                   luma_size - std::abs(offset));
+      const int new_rows_start = down > 0 ? luma_size - down * frame_width : 0;
+      std::memcpy(history_.data() + new_rows_start, frame + new_rows_start, std::abs(down) * frame_width);
+    }
+    resolve_luma(std::clamp(-right, 0, frame_width), std::clamp(frame_width - right, 0, frame_width),
+                 exposure_.get_tone_curve(), history_.data(), frame);
+    history_camera_ = camera;
+    has_history_ = true;
+  }
+
+  std::uint64_t backdrop_pass_count_;
+  Exposure exposure_;
+  Particles particles_;
+  Camera history_camera_;
+  bool has_history_ = false;
+  alignas(64) std::array<std::uint8_t, luma_size> history_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) {
+  return std::make_unique<SceneRenderer>(settings);
+}
+
+}  // namespace twinrender::creatures

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "creatures/panorama.h"
+
+namespace twinrender::creatures {
+
+inline constexpr int sprite_width_max = 16;
+inline constexpr int sprite_height_max = 24;
+
+enum class Shape : std::uint8_t { player, slime, bird, ghost, spark };
+inline constexpr int shape_count = 5;
+inline constexpr int palette_count = 8;
+
+/// One shape at one size, centered in rows of sprite_width_max palette indices. Index 0 is transparent.
+struct SpriteImage {
+  /// Transparent padding precedes and follows every row, so a load at a horizontal offset clips the image.
+  static constexpr int row_stride = 2 * sprite_width_max;
+  static constexpr int first_row_offset = sprite_width_max;
+
+  int height = 0;
+  Bytes luma_indices;
+  Bytes chroma_indices;  ///< At half resolution.
+};
+
+struct Palette {
+  ShuffleTable y;
+  ShuffleTable u;
+  ShuffleTable v;
+};
+
+struct SpriteAtlas {
+  /// Indexed by shape and by size, which is the height of a player at the same distance.
+  std::array<std::array<SpriteImage, sprite_height_max + 1>, shape_count> images;
+  std::array<Palette, palette_count> palettes;
+};
+
+[[nodiscard]] const SpriteAtlas& get_sprite_atlas();
+
+/// One image to draw. Sprites sort from far to near, and sprites that compare equal look the same.
+struct Sprite {
+  std::uint8_t palette_index = 0;
+  Shape shape{};
+  std::uint8_t size = 0;
+  std::int8_t center_offset = 0;  ///< Columns right of the frame's center.
+  std::int16_t bottom = 0;        ///< The frame row below the image.
+  std::uint16_t nearness = 0;
+};
+
+}  // namespace twinrender::creatures
