@@ -32,6 +32,8 @@ inline constexpr std::size_t worker_index_offset = 1;
 /// Header, 8-byte packet number and 16-byte tag.
 inline constexpr std::size_t stream_overhead_size = 14 + 8 + 16;
 inline constexpr std::size_t stream_plaintext_size_max = datagram_size_max - stream_overhead_size;
+/// A stream changes its key after this many datagrams, within AES-GCM's confidentiality limit (RFC 9001, 6.6).
+inline constexpr std::uint64_t packets_per_key = std::uint64_t{1} << 23U;
 
 /// Returns nothing if datagram is too short or too long, or has an unknown type. The header is not yet authenticated.
 [[nodiscard]] std::optional<DatagramHeader> parse_datagram_header(ByteView datagram);

@@ -1,6 +1,8 @@
 // Systematic Reed-Solomon coding of one frame. Any data_count distinct shards restore it.
 #pragma once
 
+#include <bitset>
+
 #include "twinrender/types.h"
 
 namespace twinrender {
@@ -26,17 +28,22 @@ void encode_parity(const ShardLayout& layout, ByteView data, std::size_t first_i
 class ShardAssembler {
  public:
   void reset(std::size_t payload_size, const ShardLayout& layout);
-  /// Ignores a duplicate, a shard of the wrong size, and any shard once is_complete().
+  /// Ignores a duplicate, a shard with an invalid index or size, and any shard once is_complete().
   void add_shard(std::size_t index, ByteView shard);
   [[nodiscard]] bool is_complete() const { return layout_.data_count > 0 && received_count_ == layout_.data_count; }
   /// Requires is_complete().
   [[nodiscard]] ByteView get_payload() const { return ByteView(data_).first(payload_size_); }
 
  private:
+  void restore_missing_shards();
+
   ShardLayout layout_;
   std::size_t payload_size_ = 0;
   std::size_t received_count_ = 0;
+  std::bitset<shard_count_max> is_received_;
+  /// The data shards, followed by the parity shards in the order of parity_indexes_.
   Bytes data_;
+  std::vector<std::uint8_t> parity_indexes_;
 };
 
 }  // namespace twinrender

@@ -1,0 +1,181 @@
+#include "protocol/datagram.h"
+
+#include <limits>
+
+#include "protocol/aes_gcm.h"
+#include "protocol/errors.h"
+#include "protocol/key_derivation.h"
+#include "protocol/replay_window.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t header_size = 14;
+constexpr std::size_t stream_prefix_size = stream_overhead_size - AesGcm::tag_size;
+/// Header, token and nonce.
+constexpr std::size_t handshake_prefix_size = header_size + 20 + sizeof(AesGcm::Nonce);
+
+struct HandshakeEnvelope {
+  DatagramHeader header;
+  SessionToken token;
+  AesGcm::Nonce nonce{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.header, self.token, self.nonce); }
+};
+
+std::optional<HandshakeEnvelope> parse_handshake_envelope(ByteView datagram) {
+  const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+  if (!header || header->type > DatagramType::handshake_reply ||
+      datagram.size() < handshake_prefix_size + AesGcm::tag_size) {
+    return std::nullopt;
+  }
+  const auto envelope = decode_message<HandshakeEnvelope>(datagram);
+  return envelope->token.session_id == header->session_id ? envelope : std::nullopt;
+}
+
+AesGcm create_handshake_cipher(const SecretKey& session_key, DatagramType type) {
+  return AesGcm(derive_key(session_key, "twinrender handshake", type));
+}
+
+AesGcm::Nonce make_stream_nonce(std::uint64_t packet_number) {
+  AesGcm::Nonce nonce{};
+  std::memcpy(nonce.data(), &packet_number, sizeof packet_number);
+  return nonce;
+}
+
+/// The key of one direction for packets_per_key consecutive packet numbers.
+struct StreamKey {
+  StreamKey(const SecretKey& stream_secret, DatagramType type, std::uint64_t packet_number)
+      : generation(packet_number / packets_per_key),
+        cipher(derive_key(stream_secret, "twinrender packet", type, generation)) {}
+
+  [[nodiscard]] bool covers(std::uint64_t packet_number) const { return packet_number / packets_per_key == generation; }
+
+  std::uint64_t generation;
+  AesGcm cipher;
+};
+
+}  // namespace
+
+std::optional<DatagramHeader> parse_datagram_header(ByteView datagram) {
+  if (datagram.size() < stream_overhead_size || datagram.size() > datagram_size_max) {
+    return std::nullopt;
+  }
+  const auto header = decode_message<DatagramHeader>(datagram);
+  const bool is_known_type = header->type >= DatagramType::handshake_request && header->type <= DatagramType::downlink;
+  return is_known_type ? header : std::nullopt;
+}
+
+Bytes seal_handshake(DatagramType type, const SessionCredentials& credentials, ByteView plaintext,
+                     RandomSource& random) {
+  const HandshakeEnvelope envelope{
+      {.type = type, .session_id = credentials.token.session_id}, credentials.token, random.draw<AesGcm::Nonce>()};
+  Bytes datagram = encode_message(envelope);
+  datagram.resize(handshake_prefix_size + plaintext.size() + AesGcm::tag_size);
+  check_invariant(datagram.size() <= datagram_size_max, "handshake_size={} exceeds datagram_size_max={}",
+                  datagram.size(), datagram_size_max);
+  const MutableByteView view = datagram;
+  create_handshake_cipher(credentials.session_key, type)
+      .seal(envelope.nonce, view.first(handshake_prefix_size), plaintext, view.subspan(handshake_prefix_size));
+  return datagram;
+}
+
+std::optional<SessionToken> parse_handshake_token(ByteView datagram) {
+  const std::optional<HandshakeEnvelope> envelope = parse_handshake_envelope(datagram);
+  return envelope ? std::optional(envelope->token) : std::nullopt;
+}
+
+std::optional<Bytes> open_handshake(const SecretKey& session_key, ByteView datagram) {
+  const std::optional<HandshakeEnvelope> envelope = parse_handshake_envelope(datagram);
+  if (!envelope) {
+    return std::nullopt;
+  }
+  Bytes text(datagram.begin() + handshake_prefix_size, datagram.end());
+  if (!create_handshake_cipher(session_key, envelope->header.type)
+           .open(envelope->nonce, datagram.first(handshake_prefix_size), text)) {
+    return std::nullopt;
+  }
+  text.resize(text.size() - AesGcm::tag_size);
+  return text;
+}
+
+std::uint64_t compute_address_cookie(const SecretKey& secret, const Address& address, SessionId session_id,
+                                     Duration issue_time) {
+  return *decode_message<std::uint64_t>(derive_key(secret, "twinrender cookie", address, session_id, issue_time));
+}
+
+struct StreamCipher::State {
+  State(const SecretKey& stream_secret, const DatagramHeader& header, std::uint64_t first_packet_number)
+      : send_header(header),
+        receive_type(header.type == DatagramType::uplink ? DatagramType::downlink : DatagramType::uplink),
+        next_packet_number(first_packet_number),
+        send_key(stream_secret, header.type, first_packet_number),
+        receive_key(stream_secret, receive_type, 0),
+        secret(stream_secret) {}
+
+  DatagramHeader send_header;
+  DatagramType receive_type;
+  std::uint64_t next_packet_number;
+  StreamKey send_key;
+  StreamKey receive_key;
+  ReplayWindow window;
+  SecretKey secret;
+};
+
+StreamCipher::StreamCipher(const SecretKey& session_key, const StreamIdentity& identity, DatagramType send_type,
+                           std::uint64_t first_packet_number)
+    : state_(std::make_unique<State>(
+          derive_key(session_key, "twinrender stream", identity.session_id, identity.epoch, identity.worker_index,
+                     identity.boot_id, identity.nonce),
+          DatagramHeader{send_type, identity.worker_index, identity.session_id, identity.epoch}, first_packet_number)) {
+}
+
+StreamCipher::StreamCipher(StreamCipher&&) noexcept = default;
+StreamCipher& StreamCipher::operator=(StreamCipher&&) noexcept = default;
+StreamCipher::~StreamCipher() = default;
+
+void StreamCipher::seal(ByteView plaintext, Bytes& output) {
+  State& state = *state_;
+  check_invariant(plaintext.size() <= stream_plaintext_size_max, "plaintext_size={} exceeds the maximum of {}",
+                  plaintext.size(), stream_plaintext_size_max);
+  check_invariant(state.next_packet_number < std::numeric_limits<std::uint64_t>::max(),
+                  "session_id={} has exhausted its packet numbers", state.send_header.session_id);
+  const std::uint64_t packet_number = state.next_packet_number++;
+  if (!state.send_key.covers(packet_number)) {
+    state.send_key = StreamKey(state.secret, state.send_header.type, packet_number);
+  }
+  const std::size_t offset = output.size();
+  WireWriter{output}(state.send_header, packet_number);
+  output.resize(offset + plaintext.size() + stream_overhead_size);
+  const MutableByteView datagram = MutableByteView(output).subspan(offset);
+  state.send_key.cipher.seal(make_stream_nonce(packet_number), datagram.first(stream_prefix_size), plaintext,
+                             datagram.subspan(stream_prefix_size));
+}
+
+std::optional<OpenedDatagram> StreamCipher::open(MutableByteView datagram) {
+  State& state = *state_;
+  if (!parse_datagram_header(datagram)) {
+    return std::nullopt;
+  }
+  const std::uint64_t packet_number = *decode_message<std::uint64_t>(datagram.subspan(header_size));
+  if (!state.window.is_acceptable(packet_number)) {
+    return std::nullopt;
+  }
+  // A key of another generation replaces the current one only after it has authenticated the newest datagram.
+  std::optional<StreamKey> other_key;
+  StreamKey& key = state.receive_key.covers(packet_number)
+                       ? state.receive_key
+                       : other_key.emplace(state.secret, state.receive_type, packet_number);
+  const std::optional<ByteView> plaintext = key.cipher.open(
+      make_stream_nonce(packet_number), datagram.first(stream_prefix_size), datagram.subspan(stream_prefix_size));
+  if (!plaintext) {
+    return std::nullopt;
+  }
+  const bool is_newest = state.window.insert(packet_number);
+  if (other_key && is_newest) {
+    state.receive_key = std::move(*other_key);
+  }
+  return OpenedDatagram{*plaintext, packet_number, is_newest};
+}
+
+}  // namespace twinrender

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string_view>
+
+#include "protocol/token.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+
+/// The first 32 bytes of HKDF-Expand with SHA-256 (RFC 5869). secret is uniformly random.
+[[nodiscard]] SecretKey expand_key(const SecretKey& secret, ByteView info);
+
+/// Derives an independent key for each label and each value of fields. Every label has one fixed list of fields.
+[[nodiscard]] SecretKey derive_key(const SecretKey& secret, std::string_view label, const auto&... fields) {
+  Bytes info;
+  info.reserve(64);
+  WireWriter{info}(label, fields...);
+  return expand_key(secret, info);
+}
+
+}  // namespace twinrender

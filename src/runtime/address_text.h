@@ -1,0 +1,35 @@
+// Converts an Address to and from text and the kernel's socket addresses.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <string>
+#include <string_view>
+
+#include "protocol/address.h"
+
+namespace twinrender {
+
+/// Resolves "host:port" or "[ipv6]:port", and prefers IPv4 for a name that has both. It may block on DNS.
+/// Throws InputError with text and the cause.
+[[nodiscard]] Address resolve_address(std::string_view text);
+/// Returns "192.0.2.1:7000" or "[2001:db8::1]:7000".
+[[nodiscard]] std::string format_address(const Address& address);
+/// Returns "192.0.2.1" or "2001:db8::1".
+[[nodiscard]] std::string format_host(const Address& address);
+
+[[nodiscard]] bool is_ipv4(const Address& address);
+/// Returns the local address, with port 0, to bind a socket that sends to peer: 0.0.0.0 or the dual-stack [::].
+[[nodiscard]] Address get_wildcard_address(const Address& peer);
+
+union SocketAddress {
+  sockaddr_in6 ipv6;
+  sockaddr_in ipv4;
+  sockaddr generic;
+};
+
+/// Returns AF_INET for an IPv4 address, so that a host without IPv6 can use it.
+[[nodiscard]] SocketAddress to_socket_address(const Address& address);
+[[nodiscard]] Address from_socket_address(const SocketAddress& address);
+
+}  // namespace twinrender

@@ -1,0 +1,256 @@
+#include "runtime/udp_socket.h"
+
+#include <linux/filter.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstring>
+#include <system_error>
+
+#include "protocol/datagram.h"
+#include "protocol/errors.h"
+#include "runtime/address_text.h"
+
+namespace twinrender {
+namespace {
+
+/// Messages per system call.
+constexpr std::size_t batch_size = 32;
+/// The kernel's limits for one message with UDP_SEGMENT.
+constexpr std::size_t segment_count_max = 64;
+constexpr std::size_t message_size_max = 65'507;
+/// Holds any coalesced message. It is no power of two, so that the buffers of a batch use different cache sets.
+constexpr std::size_t coalesced_buffer_size = 65'536 + 4096 + 64;
+constexpr std::size_t single_buffer_size = 1536;
+/// The kernel lowers it to net.core.rmem_max and net.core.wmem_max.
+constexpr int kernel_buffer_size = 32 << 20;
+
+int check_result(int result, std::string_view operation) {
+  if (result < 0) {
+    throw std::system_error(errno, std::generic_category(), std::string(operation));
+  }
+  return result;
+}
+
+void set_option(int descriptor, int level, int name, const auto& value) {
+  const std::string operation = fmt::format("cannot set UDP socket option level={} name={}", level, name);
+  check_result(setsockopt(descriptor, level, name, &value, sizeof value), operation);
+}
+
+/// The memory that one mmsghdr points to.
+struct MessageSlot {
+  SocketAddress address{};
+  iovec data{};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control{};
+  std::size_t offset = 0;  ///< Of a queued message in the send buffer.
+  std::size_t datagram_count = 0;
+};
+
+struct MessageBatch {
+  /// Makes the header at index point to its slot.
+  msghdr& prepare_header(std::size_t index) {
+    MessageSlot& slot = slots[index];
+    return headers[index].msg_hdr = {.msg_name = &slot.address,
+                                     .msg_namelen = sizeof slot.address,
+                                     .msg_iov = &slot.data,
+                                     .msg_iovlen = 1,
+                                     .msg_control = slot.control.data(),
+                                     .msg_controllen = slot.control.size()};
+  }
+
+  std::array<mmsghdr, batch_size> headers{};
+  std::array<MessageSlot, batch_size> slots{};
+};
+
+std::size_t get_segment_size(const mmsghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+  int size = message.msg_len;
+  if (control != nullptr && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+    std::memcpy(&size, CMSG_DATA(control), sizeof size);
+  }
+  return size;
+}
+
+void set_segment_size(msghdr& header, std::uint16_t segment_size) {
+  cmsghdr* control = CMSG_FIRSTHDR(&header);
+  *control = {.cmsg_len = CMSG_LEN(sizeof segment_size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+  std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
+}
+
+}  // namespace
+
+struct UdpSocket::State {
+  int descriptor = -1;
+  UdpOptions options;
+  MessageBatch outgoing;
+  std::size_t queued_count = 0;
+  Bytes send_buffer;
+  MessageBatch incoming;
+  /// Uninitialized, so that only the pages that receive data take memory.
+  std::unique_ptr<std::uint8_t[]> receive_buffer;
+  std::atomic<std::uint64_t> send_drop_count = 0;
+  std::atomic<std::uint64_t> truncated_count = 0;
+};
+
+UdpSocket::UdpSocket(int family, UdpOptions options) : state_(std::make_unique<State>()) {
+  const std::size_t buffer_size = options.is_offload_enabled ? coalesced_buffer_size : single_buffer_size;
+  state_->options = options;
+  state_->receive_buffer = std::make_unique_for_overwrite<std::uint8_t[]>(batch_size * buffer_size);
+  for (std::size_t index = 0; index < batch_size; ++index) {
+    state_->incoming.slots[index].data = {&state_->receive_buffer[index * buffer_size], buffer_size};
+    state_->incoming.prepare_header(index);
+  }
+  state_->descriptor =
+      check_result(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot open a UDP socket");
+}
+
+UdpSocket::UdpSocket(const Address& bind_address, UdpOptions options)
+    : UdpSocket(to_socket_address(bind_address).generic.sa_family, options) {
+  if (options.is_offload_enabled) {
+    set_option(state_->descriptor, SOL_UDP, UDP_GRO, 1);
+  }
+  bind_to(bind_address);
+}
+
+UdpSocket::~UdpSocket() {
+  close(state_->descriptor);
+}
+
+void UdpSocket::bind_to(const Address& address) {
+  set_option(state_->descriptor, SOL_SOCKET, SO_RCVBUF, kernel_buffer_size);
+  set_option(state_->descriptor, SOL_SOCKET, SO_SNDBUF, kernel_buffer_size);
+  if (!is_ipv4(address)) {
+    set_option(state_->descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  }
+  const SocketAddress socket_address = to_socket_address(address);
+  const std::string operation = "cannot bind UDP address " + format_address(address);
+  check_result(bind(state_->descriptor, &socket_address.generic, sizeof socket_address), operation);
+}
+
+// The sockets do not use UDP_GRO: it would merge a sender's datagrams for different workers before they are steered.
+std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bind_address, std::size_t socket_count,
+                                                              UdpOptions options) {
+  std::vector<std::unique_ptr<UdpSocket>> sockets;
+  const auto add_socket = [&] {
+    const int family = to_socket_address(bind_address).generic.sa_family;
+    return sockets.emplace_back(std::unique_ptr<UdpSocket>(new UdpSocket(family, options))).get();
+  };
+  // The first socket sets SO_REUSEPORT only after bind(), which therefore fails if another group has the address.
+  UdpSocket* first = add_socket();
+  first->bind_to(bind_address);
+  if (socket_count <= 1) {
+    return sockets;
+  }
+  set_option(first->get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  while (sockets.size() < socket_count) {
+    UdpSocket* next = add_socket();
+    set_option(next->get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+    next->bind_to(first->get_local_address());
+  }
+  // The program returns an index in the order of binding. A load beyond the datagram's end returns 0.
+  std::array<sock_filter, 4> program{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, worker_index_offset),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, static_cast<std::uint32_t>(socket_count), 1, 0),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  set_option(first->get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{program.size(), program.data()});
+  return sockets;
+}
+
+void UdpSocket::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
+  check_invariant(data.empty() || (segment_size > 0 && segment_size <= message_size_max),
+                  "segment_size={} must be from 1 to {}", segment_size, message_size_max);
+  while (!data.empty()) {
+    const std::size_t segment_count =
+        state_->options.is_offload_enabled ? std::min(segment_count_max, message_size_max / segment_size) : 1;
+    const std::size_t size = std::min(data.size(), segment_count * segment_size);
+    queue_message(destination, data.first(size), segment_size);
+    data = data.subspan(size);
+  }
+}
+
+void UdpSocket::queue_message(const Address& destination, ByteView data, std::size_t segment_size) {
+  State& state = *state_;
+  MessageSlot& slot = state.outgoing.slots[state.queued_count];
+  slot.address = to_socket_address(destination);
+  slot.offset = state.send_buffer.size();
+  slot.data.iov_len = data.size();
+  slot.datagram_count = (data.size() + segment_size - 1) / segment_size;
+  state.send_buffer.insert(state.send_buffer.end(), data.begin(), data.end());
+  msghdr& header = state.outgoing.prepare_header(state.queued_count);
+  if (slot.datagram_count > 1) {
+    set_segment_size(header, segment_size);
+  } else {
+    header.msg_controllen = 0;
+  }
+  if (++state.queued_count == batch_size) {
+    flush();
+  }
+}
+
+void UdpSocket::flush() {
+  State& state = *state_;
+  for (MessageSlot& slot : std::span(state.outgoing.slots).first(state.queued_count)) {
+    slot.data.iov_base = &state.send_buffer[slot.offset];
+  }
+  // sendmmsg() stops at a message that fails, and reports the error only if that message is the first.
+  for (std::size_t index = 0; index < state.queued_count;) {
+    const int sent_count = sendmmsg(state.descriptor, &state.outgoing.headers[index], state.queued_count - index, 0);
+    if (sent_count > 0) {
+      index += sent_count;
+    } else {
+      state.send_drop_count += state.outgoing.slots[index++].datagram_count;
+    }
+  }
+  state.queued_count = 0;
+  state.send_buffer.clear();
+}
+
+std::size_t UdpSocket::receive(DatagramHandler handler, std::size_t message_count_max) {
+  MessageBatch& batch = state_->incoming;
+  std::size_t datagram_count = 0;
+  int message_count = batch_size;
+  for (std::size_t total = 0; message_count == batch_size && total < message_count_max; total += batch_size) {
+    message_count = recvmmsg(state_->descriptor, batch.headers.data(), batch_size, 0, nullptr);
+    for (int index = 0; index < message_count; ++index) {
+      const mmsghdr& message = batch.headers[index];
+      MutableByteView data(static_cast<std::uint8_t*>(batch.slots[index].data.iov_base), message.msg_len);
+      if ((message.msg_hdr.msg_flags & MSG_TRUNC) != 0) {
+        ++state_->truncated_count;
+        data = {};
+      }
+      const Address source = from_socket_address(batch.slots[index].address);
+      for (const std::size_t segment_size = get_segment_size(message); !data.empty(); ++datagram_count) {
+        const MutableByteView datagram = data.first(std::min(segment_size, data.size()));
+        data = data.subspan(datagram.size());
+        handler(source, datagram);
+      }
+      batch.prepare_header(index);
+    }
+  }
+  return datagram_count;
+}
+
+Address UdpSocket::get_local_address() const {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  check_result(getsockname(state_->descriptor, &address.generic, &size), "getsockname failed");
+  return from_socket_address(address);
+}
+
+UdpCounters UdpSocket::get_counters() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  check_result(getsockopt(state_->descriptor, SOL_SOCKET, SO_MEMINFO, memory.data(), &size), "SO_MEMINFO failed");
+  return {state_->send_drop_count, state_->truncated_count + memory[SK_MEMINFO_DROPS]};
+}
+
+int UdpSocket::get_descriptor() const {
+  return state_->descriptor;
+}
+
+}  // namespace twinrender

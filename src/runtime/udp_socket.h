@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+
+#include "protocol/environment.h"
+
+namespace twinrender {
+
+struct UdpOptions {
+  /// Uses UDP_SEGMENT and UDP_GRO, so that the datagrams of one send_segments() call pass the kernel's network stack
+  /// once. It is off until the baseline has been recorded. See journal/udp-transport.md.
+  bool is_offload_enabled = false;
+};
+
+/// Totals since the socket was opened.
+struct UdpCounters {
+  /// Datagrams that the kernel refused: its send buffer was full or it had no route.
+  std::uint64_t send_drop_count = 0;
+  /// Messages that were too long, or that the kernel dropped since its receive buffer was full. A message holds
+  /// several datagrams only with offload.
+  std::uint64_t receive_drop_count = 0;
+};
+
+/// A non-blocking UDP socket. Calls come from one thread, except for the const ones.
+class UdpSocket final : public DatagramSender {
+ public:
+  /// datagram is valid during the call. The handler may send, and must not call receive().
+  using DatagramHandler = absl::FunctionRef<void(const Address& source, MutableByteView datagram)>;
+
+  /// Port 0 selects a free port. [::] also serves IPv4. Throws std::system_error, also if the address is in use.
+  explicit UdpSocket(const Address& bind_address, UdpOptions options = {});
+  ~UdpSocket() override;
+
+  /// Opens socket_count sockets on one address. A datagram goes to the socket that its byte at worker_index_offset
+  /// names, or to socket 0 if there is no such socket. Throws like the constructor.
+  [[nodiscard]] static std::vector<std::unique_ptr<UdpSocket>> open_group(const Address& bind_address,
+                                                                          std::size_t socket_count,
+                                                                          UdpOptions options = {});
+
+  /// Queues the datagrams until flush(), or until the queue is full.
+  void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
+  void flush();
+
+  /// Passes the waiting datagrams to handler and returns their number. Under a flood it returns after about
+  /// message_count_max messages, so that the caller keeps its deadlines.
+  std::size_t receive(DatagramHandler handler, std::size_t message_count_max = 1024);
+
+  [[nodiscard]] Address get_local_address() const;
+  [[nodiscard]] UdpCounters get_counters() const;
+  /// For poll().
+  [[nodiscard]] int get_descriptor() const;
+
+ private:
+  struct State;
+
+  /// Opens the socket without binding it.
+  UdpSocket(int family, UdpOptions options);
+  void bind_to(const Address& address);
+  void queue_message(const Address& destination, ByteView data, std::size_t segment_size);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace twinrender
