@@ -1,0 +1,1 @@
+twinrender_add_module(loadgen twinrender_client twinrender_scenario twinrender_udp)

@@ -1,0 +1,28 @@
+#include "loadgen/player_context.h"
+
+namespace twinrender {
+
+PlayerContext::PlayerContext(const Scenario& played_scenario, const Game& played_game,
+                             std::shared_ptr<const SiteList> cluster_sites, HistorySink& history_sink)
+    : scenario(played_scenario),
+      game(played_game),
+      sites(std::move(cluster_sites)),
+      history(history_sink),
+      projection(scenario.get_projection()),
+      codec(game.create_codec(scenario.codec_name)),
+      pixels(game.get_profile().frame_format.get_frame_size()) {
+  for (const SiteDescriptor& site : *sites) {
+    LinkSite& link_site = sites_by_address_[site.address] = {projection.project(site.position)};
+    if (const auto match = std::ranges::find(scenario.sites, site.id, &ScenarioSite::id);
+        match != scenario.sites.end()) {
+      link_site.index = match - scenario.sites.begin();
+    }
+  }
+}
+
+const LinkSite* PlayerContext::find_site(const Address& address) const {
+  const auto entry = sites_by_address_.find(address);
+  return entry == sites_by_address_.end() ? nullptr : &entry->second;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "history/records.h"
+#include "loadgen/delay_queue.h"
+#include "loadgen/emulated_link.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct PlayerCounters {
+  std::uint64_t active_player_count = 0;
+  std::uint64_t frame_count = 0;
+  /// Refreshes without a new frame, after a player's first frame.
+  std::uint64_t missed_refresh_count = 0;
+  std::uint64_t completed_handover_count = 0;
+  /// Datagrams to or from an address that is no site's, and those beyond DelayQueue::datagram_count_max.
+  std::uint64_t discarded_datagram_count = 0;
+  /// Inputs that were not created because a player's backlog was full.
+  std::uint64_t skipped_input_count = 0;
+};
+
+/// What the simulated players of one thread share. The constructor's arguments must outlive it.
+struct PlayerContext {
+  /// cluster_sites are the sites that players can reach. They correspond to the scenario's sites by id.
+  PlayerContext(const Scenario& played_scenario, const Game& played_game, std::shared_ptr<const SiteList> cluster_sites,
+                HistorySink& history_sink);
+
+  /// Returns null if address is no site's.
+  [[nodiscard]] const LinkSite* find_site(const Address& address) const;
+
+  const Scenario& scenario;
+  const Game& game;
+  std::shared_ptr<const SiteList> sites;
+  HistorySink& history;
+  Projection projection;
+  std::unique_ptr<FrameCodec> codec;
+  Bytes pixels;
+  BufferPool buffers;
+  PlayerCounters counters;
+
+ private:
+  struct AddressHash {
+    std::size_t operator()(const Address& address) const { return absl::HashOf(address.ip, address.port); }
+  };
+
+  absl::flat_hash_map<Address, LinkSite, AddressHash> sites_by_address_;
+};
+
+}  // namespace twinrender

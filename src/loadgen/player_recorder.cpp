@@ -1,0 +1,70 @@
+#include "loadgen/player_recorder.h"
+
+namespace twinrender {
+
+std::int64_t PlayerRecorder::to_scenario_us(TimePoint time) const {
+  return std::chrono::floor<std::chrono::microseconds>(time - start_time_).count();
+}
+
+void PlayerRecorder::record_input(TimePoint now, InputSequence sequence, InputKind kind, ByteView payload) {
+  context_.history.record_input(player_index_, sequence, kind, payload, to_scenario_us(now));
+}
+
+void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame) {
+  if (!frame) {
+    context_.counters.missed_refresh_count += has_displayed_frame_ ? 1 : 0;
+    return;
+  }
+  has_displayed_frame_ = true;
+  ++context_.counters.frame_count;
+  context_.history.record_frame(player_index_, {.display_us = to_scenario_us(display_time),
+                                                .received_us = to_scenario_us(frame->receive_time),
+                                                .pose_us = to_scenario_us(frame->pose_time),
+                                                .tick = frame->tick,
+                                                .state_tick = frame->state_tick,
+                                                .site_id = frame->site_id,
+                                                .stream_epoch = frame->epoch,
+                                                .input_sequence = frame->input_sequence,
+                                                .input_digest = frame->input_digest});
+}
+
+void PlayerRecorder::record_event(TimePoint now, const ClientEvent& event) {
+  if (const auto* acknowledgement = std::get_if<InputAcknowledged>(&event)) {
+    context_.history.record_acknowledgement(player_index_, acknowledgement->sequence, acknowledgement->tick,
+                                            to_scenario_us(acknowledgement->time));
+  } else if (const auto* attempt = std::get_if<AttemptFinished>(&event)) {
+    record_attempt(*attempt);
+  } else if (std::holds_alternative<JoinRefused>(event)) {
+    context_.history.record_join_refusal(player_index_, to_scenario_us(now));
+  }
+}
+
+void PlayerRecorder::record_attempt(const AttemptFinished& attempt) {
+  const AttemptSummary& summary = attempt.summary;
+  if (summary.kind == AttemptKind::join) {
+    return;
+  }
+  HandoverRecord record{.kind = summary.kind,
+                        .source_site_id = summary.source_site_id,
+                        .destination_site_id = summary.destination_site_id,
+                        .start_us = to_scenario_us(attempt.start_time),
+                        .end_us = to_scenario_us(attempt.start_time + summary.ended_after),
+                        .outcome = summary.outcome,
+                        .reason = std::string(get_name(summary.reason)),
+                        .matched_frames = summary.matched_frame_count,
+                        .flicker = summary.flicker,
+                        .extra_frames = summary.extra_frame_count};
+  if (summary.switched_after) {
+    record.switch_us = to_scenario_us(attempt.start_time + *summary.switched_after);
+  }
+  if (summary.kind == AttemptKind::handover && summary.outcome == AttemptOutcome::completed) {
+    ++context_.counters.completed_handover_count;
+  }
+  context_.history.record_handover(player_index_, record);
+}
+
+void PlayerRecorder::record_leave() {
+  context_.history.record_leave(player_index_);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/client.h"
+#include "loadgen/player_context.h"
+
+namespace twinrender {
+
+/// Converts what one client reports into history rows and counters.
+class PlayerRecorder {
+ public:
+  /// start_time is scenario time 0 on the client's clock.
+  PlayerRecorder(PlayerContext& context, std::size_t player_index, TimePoint start_time)
+      : context_(context), player_index_(player_index), start_time_(start_time) {}
+
+  void record_input(TimePoint now, InputSequence sequence, InputKind kind, ByteView payload);
+  void record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame);
+  void record_event(TimePoint now, const ClientEvent& event);
+  void record_leave();
+
+ private:
+  void record_attempt(const AttemptFinished& attempt);
+  /// Every time is rounded here and nowhere else, so that equal times stay equal.
+  [[nodiscard]] std::int64_t to_scenario_us(TimePoint time) const;
+
+  PlayerContext& context_;
+  std::size_t player_index_;
+  TimePoint start_time_;
+  bool has_displayed_frame_ = false;
+};
+
+}  // namespace twinrender

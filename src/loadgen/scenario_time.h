@@ -1,0 +1,19 @@
+// Conversions between the seconds of a scenario file and Duration.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/time.h"
+
+namespace twinrender {
+
+constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+/// Saturates at about 30 years, so that the result can be added to a clock reading.
+constexpr Duration from_seconds(double seconds) {
+  return Duration(static_cast<Duration::rep>(std::clamp(seconds, -1e9, 1e9) * 1e9 + 0.5));
+}
+
+}  // namespace twinrender

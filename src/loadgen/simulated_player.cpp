@@ -1,0 +1,242 @@
+#include "loadgen/simulated_player.h"
+
+#include "loadgen/scenario_time.h"
+#include "loadgen/tap_process.h"
+#include "protocol/datagram.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration move_interval = 500ms;
+/// A frame must have arrived this long before its refresh, which leaves time to decode it.
+constexpr Duration decode_time = 50us;
+constexpr std::size_t backlog_input_count_max = 4096;
+
+enum class RandomStream : std::uint8_t { link, head, behavior, client };
+
+SeededRandom create_random(const PlayerContext& context, std::size_t player_index, RandomStream stream) {
+  return SeededRandom(context.scenario.seed, player_index << 8U | static_cast<std::size_t>(stream));
+}
+
+TimePoint get_join_time(const PlayerContext& context, std::size_t player_index, TimePoint start_time) {
+  const double time_s = context.scenario.players[player_index].waypoints.front().time_s;
+  return start_time + from_seconds(std::clamp(time_s, 0.0, context.scenario.duration_s));
+}
+
+template <typename Integer>
+Integer to_centimeters(double meters) {
+  using Limits = std::numeric_limits<Integer>;
+  return static_cast<Integer>(std::clamp<double>(std::round(meters * 100), Limits::min(), Limits::max()));
+}
+
+/// Returns the first time after now on the grid through time.
+TimePoint advance_on_grid(TimePoint time, Duration interval, TimePoint now) {
+  return time + ((now - time) / interval + 1) * interval;
+}
+
+bool is_handshake(ByteView datagram) {
+  return !datagram.empty() && datagram.front() == static_cast<std::uint8_t>(DatagramType::handshake_reply);
+}
+
+}  // namespace
+
+SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_index, PlayerOptions options,
+                                 DatagramSender& sender)
+    : context_(context),
+      sender_(sender),
+      start_time_(options.start_time),
+      link_(context.scenario, player_index, create_random(context, player_index, RandomStream::link)),
+      client_time_(get_join_time(context, player_index, start_time_)),
+      head_(client_time_, create_random(context, player_index, RandomStream::head)),
+      recorder_(context, player_index, start_time_),
+      player_(context.scenario.players[player_index]),
+      random_(create_random(context, player_index, RandomStream::behavior)),
+      client_random_(create_random(context, player_index, RandomStream::client)),
+      options_(std::move(options)) {
+  leave_time_ = start_time_ + from_seconds(std::min(player_.waypoints.back().time_s, context.scenario.duration_s));
+  display_time_ =
+      client_time_ + decode_time + from_seconds(random_.draw_uniform(0, to_seconds(options_.refresh_interval)));
+  move_time_ = client_time_ + from_seconds(random_.draw_uniform(0, to_seconds(move_interval)));
+  update_event_time();
+}
+
+void SimulatedPlayer::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  if (client_ && !has_left_) {
+    transmit(now, LinkDirection::downlink, source, datagram);
+    if (queued_handshake_count_ > 0) {
+      update_event_time();
+    }
+  }
+}
+
+void SimulatedPlayer::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
+  for (std::size_t offset = 0; offset < data.size(); offset += segment_size) {
+    transmit(client_time_, LinkDirection::uplink, destination,
+             data.subspan(offset, std::min(segment_size, data.size() - offset)));
+  }
+}
+
+void SimulatedPlayer::transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram) {
+  DelayQueue& queue = direction == LinkDirection::uplink ? uplink_ : downlink_;
+  const LinkSite* site = context_.find_site(peer);
+  if (site == nullptr || queue.is_full()) {
+    ++context_.counters.discarded_datagram_count;
+    return;
+  }
+  for (const Duration arrival_time : link_.transmit(now - start_time_, direction, *site, datagram.size())) {
+    queue.push({start_time_ + arrival_time, context_.buffers.copy_data(datagram), peer});
+    queued_handshake_count_ += direction == LinkDirection::downlink && is_handshake(datagram) ? 1 : 0;
+  }
+}
+
+// Only a handshake makes the client act at once. Any other datagram waits for the next event and is then delivered with
+// its own arrival time, so that a frame costs two visits to the client's memory instead of one per datagram.
+void SimulatedPlayer::update_event_time() {
+  if (has_left_ || !client_) {
+    event_time_ = has_left_ ? never : client_time_;
+    return;
+  }
+  const TimePoint handshake_time = queued_handshake_count_ > 0 ? downlink_.get_next_time() : never;
+  event_time_ = std::max(client_time_, std::min({client_deadline_, display_time_ - decode_time, move_time_, tap_time_,
+                                                 leave_time_, handshake_time}));
+}
+
+void SimulatedPlayer::handle_timeout(TimePoint now) {
+  while (event_time_ <= now) {
+    if (downlink_.get_next_time() <= event_time_) {
+      deliver_datagram();
+    } else {
+      client_time_ = event_time_;
+      run_event();
+    }
+    if (client_) {
+      while (const std::optional<ClientEvent> event = client_->poll_event()) {
+        recorder_.record_event(client_time_, *event);
+      }
+      client_deadline_ = client_->get_deadline();
+    }
+    if (has_left_) {
+      recorder_.record_leave();
+    }
+    update_event_time();
+  }
+  while (uplink_.get_next_time() <= now) {
+    DelayedDatagram datagram = uplink_.pop();
+    sender_.send_datagram(datagram.peer, datagram.data);
+    context_.buffers.release_buffer(std::move(datagram.data));
+  }
+}
+
+void SimulatedPlayer::deliver_datagram() {
+  DelayedDatagram datagram = downlink_.pop();
+  queued_handshake_count_ -= is_handshake(datagram.data) ? 1 : 0;
+  client_time_ = std::max(client_time_, datagram.arrival_time);
+  client_->handle_datagram(client_time_, datagram.data);
+  context_.buffers.release_buffer(std::move(datagram.data));
+}
+
+void SimulatedPlayer::run_event() {
+  const TimePoint now = client_time_;
+  if (now >= leave_time_) {
+    leave();
+  } else if (!client_) {
+    join();
+  } else if (now >= move_time_) {
+    const PlanePosition position = link_.measure_position(now - start_time_);
+    client_->set_position(now, context_.projection.unproject(position));
+    create_input(InputKind::move, encode_move(position));
+    move_time_ = advance_on_grid(move_time_, move_interval, now);
+  } else if (now >= tap_time_) {
+    create_input(InputKind::tap, context_.game.encode_tap(head_.get_pose(now)));
+    schedule_tap();
+  } else if (now >= client_deadline_) {
+    send_backlog();
+    client_->set_pose(now, head_.get_pose(now));
+    client_->handle_timeout(now);
+  } else {
+    present_frame();
+  }
+}
+
+void SimulatedPlayer::join() {
+  const GameProfile& profile = context_.game.get_profile();
+  const PlanePosition position = link_.measure_position(client_time_ - start_time_);
+  ClientSettings settings{.credentials = options_.credentials,
+                          .sites = options_.initial_sites ? options_.initial_sites : context_.sites,
+                          .join_payload = encode_move(position),
+                          .compatibility_id = profile.compatibility_id,
+                          .frame_format = profile.frame_format,
+                          .refresh_interval = options_.refresh_interval,
+                          .tuning = context_.scenario.client,
+                          .first_packet_number = options_.first_packet_number,
+                          .planted_bug = options_.planted_bug};
+  DatagramSender& link_sender = *this;
+  client_ = std::make_unique<Client>(std::move(settings), *context_.codec, link_sender, client_random_);
+  client_->set_overlap_observer(std::move(options_.overlap_observer));
+  client_->set_position(client_time_, context_.projection.unproject(position));
+  schedule_tap();
+  ++context_.counters.active_player_count;
+}
+
+void SimulatedPlayer::leave() {
+  has_left_ = true;
+  if (client_) {
+    client_->close(client_time_);
+    --context_.counters.active_player_count;
+  }
+}
+
+void SimulatedPlayer::present_frame() {
+  // A refresh that passed during a suspension shows nothing.
+  if (client_time_ + decode_time <= display_time_) {
+    recorder_.record_refresh(display_time_, client_->get_frame(client_time_, display_time_, context_.pixels));
+  }
+  display_time_ = advance_on_grid(display_time_, options_.refresh_interval, client_time_ + decode_time);
+}
+
+Bytes SimulatedPlayer::encode_move(PlanePosition position) const {
+  const double time_s = to_seconds(client_time_ - start_time_);
+  const double interval_s = to_seconds(move_interval);
+  const PlanePosition previous = player_.get_position(time_s - interval_s);
+  const PlanePosition current = player_.get_position(time_s);
+  return context_.game.encode_move(
+      {to_centimeters<std::int32_t>(position.east_m), to_centimeters<std::int32_t>(position.north_m)},
+      {to_centimeters<std::int16_t>((current.east_m - previous.east_m) / interval_s),
+       to_centimeters<std::int16_t>((current.north_m - previous.north_m) / interval_s)});
+}
+
+void SimulatedPlayer::schedule_tap() {
+  const double tap_s = draw_next_tap_s(player_.taps, to_seconds(client_time_ - start_time_), random_);
+  tap_time_ = std::max(client_time_ + 1ns, start_time_ + from_seconds(tap_s));
+}
+
+void SimulatedPlayer::create_input(InputKind kind, Bytes payload) {
+  if (backlog_.size() == backlog_input_count_max) {
+    ++context_.counters.skipped_input_count;
+    return;
+  }
+  recorder_.record_input(client_time_, ++input_count_, kind, payload);
+  backlog_.push_back(std::move(payload));
+  send_backlog();
+}
+
+void SimulatedPlayer::send_backlog() {
+  auto payload = backlog_.begin();
+  while (payload != backlog_.end() && client_->send_input(client_time_, *payload).status == InputStatus::queued) {
+    ++payload;
+  }
+  backlog_.erase(backlog_.begin(), payload);
+}
+
+void SimulatedPlayer::suspend_until(TimePoint resume_time) {
+  client_time_ = std::max(client_time_, resume_time);
+  update_event_time();
+}
+
+void SimulatedPlayer::leave_at(TimePoint now) {
+  leave_time_ = std::min(leave_time_, now);
+  client_time_ = client_ ? client_time_ : std::min(client_time_, now);
+  update_event_time();
+}
+
+}  // namespace twinrender

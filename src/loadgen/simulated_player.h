@@ -1,0 +1,92 @@
+#pragma once
+
+#include "loadgen/head_motion.h"
+#include "loadgen/player_recorder.h"
+
+namespace twinrender {
+
+struct PlayerOptions {
+  SessionCredentials credentials;
+  /// Scenario time 0 on the player's clock.
+  TimePoint start_time;
+  Duration refresh_interval = tick_period;
+  std::uint64_t first_packet_number = 0;
+  PlantedBug planted_bug = PlantedBug::none;
+  /// The sites that the client knows when it joins. Null means PlayerContext::sites.
+  std::shared_ptr<const SiteList> initial_sites;
+  /// See Client::set_overlap_observer().
+  std::function<void(const OverlapSnapshot&)> overlap_observer;
+};
+
+/// Plays one ScenarioPlayer with the real Client behind an EmulatedLink, without I/O. Its behavior depends only on
+/// Scenario::seed, player_index and the calls. Calls come from one thread, with a time that never decreases.
+///
+/// The client sees each event at its scheduled time, however late handle_timeout() runs. A late host therefore delays
+/// only what it sends and what it passes to handle_datagram(), and can never improve a figure.
+class SimulatedPlayer final : private DatagramSender {
+ public:
+  /// sender receives each uplink datagram once it has passed the link.
+  SimulatedPlayer(PlayerContext& context, std::size_t player_index, PlayerOptions options, DatagramSender& sender);
+
+  /// datagram enters the downlink at now. May advance the deadline.
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+  void handle_timeout(TimePoint now);
+  /// Returns never once is_finished().
+  [[nodiscard]] TimePoint get_deadline() const { return std::min(event_time_, uplink_.get_next_time()); }
+
+  /// Suspends the application: nothing calls the client before resume_time, and datagrams wait in its socket.
+  void suspend_until(TimePoint resume_time);
+  /// Leaves at now, if that is before the scenario says so.
+  void leave_at(TimePoint now);
+
+  /// The player has left, and its last datagram has passed the link.
+  [[nodiscard]] bool is_finished() const { return get_deadline() == never; }
+  /// Returns null before the player has joined.
+  [[nodiscard]] Client* get_client() { return client_.get(); }
+
+ private:
+  void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
+  void transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram);
+
+  void update_event_time();
+  void run_event();
+  void deliver_datagram();
+  void join();
+  void leave();
+  void present_frame();
+  [[nodiscard]] Bytes encode_move(PlanePosition position) const;
+  void schedule_tap();
+  void create_input(InputKind kind, Bytes payload);
+  void send_backlog();
+
+  // The members that every datagram and timeout uses come first, to share cache lines.
+  PlayerContext& context_;
+  DatagramSender& sender_;
+  TimePoint start_time_;
+  TimePoint event_time_ = never;  ///< Of the next event that calls the client.
+  DelayQueue uplink_;
+  DelayQueue downlink_;
+  std::size_t queued_handshake_count_ = 0;
+  bool has_left_ = false;
+  EmulatedLink link_;
+
+  std::unique_ptr<Client> client_;
+  TimePoint client_time_;  ///< The client's next call is not before this.
+  TimePoint client_deadline_ = never;
+  TimePoint display_time_;
+  TimePoint move_time_;
+  TimePoint tap_time_ = never;
+  TimePoint leave_time_;
+  HeadMotion head_;
+  PlayerRecorder recorder_;
+  /// The inputs that the client has refused so far, oldest first.
+  std::vector<Bytes> backlog_;
+  InputSequence input_count_ = 0;
+
+  const ScenarioPlayer& player_;
+  SeededRandom random_;
+  SeededRandom client_random_;
+  PlayerOptions options_;
+};
+
+}  // namespace twinrender
