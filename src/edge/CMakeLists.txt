@@ -1,0 +1,1 @@
+twinrender_add_module(edge twinrender_protocol twinrender_world)

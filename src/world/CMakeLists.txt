@@ -1,0 +1,1 @@
+twinrender_add_module(world twinrender_protocol hwy::hwy absl::btree)

@@ -1,8 +1,9 @@
 #pragma once
 
-#include "edge/replica/world_version.h"
+#include <utility>
+
+#include "edge/replica/feed_timing.h"
 #include "protocol/environment.h"
-#include "protocol/tick_clock.h"
 
 namespace twinrender {
 
@@ -11,7 +12,7 @@ struct FeedClientSettings {
   /// Connection ids are the indexes of the configured feed nodes, from 0 to feed_node_count - 1.
   std::size_t feed_node_count = 0;
   std::size_t preferred_feed_index = 0;
-  /// Corrupts an entity outside every view frustum in this edge's replica, for tests of the state hash.
+  /// Corrupts a byte of each entity that the bundled game does not render, for tests of the state hash.
   bool should_corrupt_hidden_state = false;
 };
 
@@ -28,33 +29,73 @@ struct FeedStatistics {
   std::uint64_t snapshot_count = 0;
   std::uint64_t failover_count = 0;
   std::uint64_t malformed_message_count = 0;
+  std::uint64_t dropped_command_count = 0;
 };
 
 /// An edge's side of the feed, without I/O. It subscribes on one feed node, keeps the others on standby, maintains the
 /// world replica and estimates the tick clock.
+///
+/// To change nodes it subscribes on a candidate and keeps the active subscription until the candidate has delivered.
+/// Both build equal versions, so either may supply a tick.
 class FeedClient {
  public:
   FeedClient(const FeedClientSettings& settings, const GameProfile& profile, MessageSender& sender);
-  ~FeedClient();
 
   void handle_connect(TimePoint now, ConnectionId connection_id);
   void handle_disconnect(TimePoint now, ConnectionId connection_id);
   void handle_message(TimePoint now, ConnectionId connection_id, ByteView message);
 
   /// Queues command until the next poll(). It may be lost.
-  void submit_command(Command command);
+  void submit_command(const Command& command);
   /// Sends the queued commands in one message and runs the timers. The host calls it every 5 ms or more often.
   void poll(TimePoint now);
-  [[nodiscard]] FeedOutput take_output();
+  [[nodiscard]] FeedOutput take_output() { return std::exchange(output_, {}); }
 
-  [[nodiscard]] const TickClock& get_clock() const;
+  [[nodiscard]] const TickClock& get_clock() const { return timing_.get_clock(); }
   /// Returns the typical time from the sealing of a tick to its arrival here. Stalls and failovers barely move it.
-  [[nodiscard]] Duration get_typical_delay() const;
-  [[nodiscard]] FeedStatistics get_statistics() const;
+  [[nodiscard]] Duration get_typical_delay() const { return timing_.get_typical_delay(); }
+  [[nodiscard]] FeedStatistics get_statistics() const { return statistics_; }
+  /// Returns the connection that supplies the ticks, if any.
+  [[nodiscard]] std::optional<ConnectionId> get_active_connection() const { return active_id_; }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void handle_update(TimePoint now, ConnectionId connection_id, const FeedUpdate& update);
+  void publish_states(TimePoint now);
+  [[nodiscard]] bool should_promote_candidate(TimePoint now);
+  [[nodiscard]] bool is_active_late(TimePoint now) const;
+  [[nodiscard]] bool is_active_healthy(TimePoint now) const;
+  void update_candidate(TimePoint now);
+  [[nodiscard]] std::optional<ConnectionId> choose_replacement(TimePoint now) const;
+  [[nodiscard]] bool should_return_to_preferred(TimePoint now);
+  void start_candidate(TimePoint now, ConnectionId connection_id);
+  void end_subscription(ConnectionId connection_id);
+  [[nodiscard]] std::optional<ConnectionId> find_most_advanced(TimePoint now,
+                                                               std::optional<ConnectionId> excluded_id) const;
+  void send_requests(TimePoint now);
+
+  FeedClientSettings settings_;
+  std::int32_t view_range_cm_;
+  MessageSender& sender_;
+  WorldVersion empty_world_;
+  /// Indexed by connection id, and empty while disconnected.
+  std::vector<std::optional<FeedConnection>> connections_;
+  FeedTiming timing_;
+
+  std::optional<ConnectionId> active_id_;
+  std::optional<ConnectionId> candidate_id_;
+  SubscriptionId last_subscription_id_ = 0;
+  TimePoint candidate_start_time_ = distant_past;
+  /// The least time between the starts of two candidates.
+  Duration candidate_backoff_{};
+  TimePoint healthy_time_ = distant_past;
+  TimePoint unhealthy_time_ = distant_past;
+  TimePoint preferred_unhealthy_time_ = distant_past;
+
+  Tick published_tick_ = 0;
+  std::shared_ptr<const SiteList> published_sites_;
+  Bytes commands_;
+  FeedOutput output_;
+  FeedStatistics statistics_;
 };
 
 }  // namespace twinrender

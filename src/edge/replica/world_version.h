@@ -1,47 +1,80 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
 
-#include "protocol/commands.h"
-#include "twinrender/game.h"
+#include "protocol/feed_messages.h"
+#include "world/nearest_entities.h"
 
 namespace twinrender {
 
-/// A session with at least one instance on this edge, as of one tick.
-struct SessionView {
+/// A session with at least one instance on this edge, as of one tick. The edge computes its InputProgress from the
+/// inputs in the feed, starting from the session's snapshot.
+struct SessionView : InputProgress {
   /// The live instances on this edge.
   absl::InlinedVector<StreamEpoch, 2> epochs;
-  /// The edge computes these two from the inputs in the feed, starting from the session's snapshot.
-  InputSequence input_sequence = 0;
-  std::uint32_t input_digest = 0;
-  /// The ticks of the last inputs, ending with input_sequence, which the client has not confirmed.
-  absl::InlinedVector<Tick, 4> unconfirmed_ticks;
   Entity avatar;
 };
 
 /// An instance's scratch state for visibility queries. It affects their speed, never their result.
-struct VisibilityCache {};
+struct VisibilityCache {
+  SquaredDistance distance_hint = 0;
+};
+
+class WorldVersion;
+using WorldVersionPointer = std::shared_ptr<const WorldVersion>;
 
 /// The part of the committed world that this edge's sessions can see, at one tick. It is immutable, so worker threads
-/// share it without locks.
+/// share it without locks. Consecutive versions share the cells that did not change.
 class WorldVersion {
  public:
-  [[nodiscard]] Tick get_tick() const;
+  /// Creates the empty world, to which a snapshot applies. should_corrupt_entities flips a bit in the last data byte of
+  /// every entity that this version and its successors receive.
+  explicit WorldVersion(const GameProfile& profile, bool should_corrupt_entities = false);
+
+  /// Returns the next version, or null if update is malformed or inconsistent with this one.
+  [[nodiscard]] WorldVersionPointer apply_update(const FeedUpdate& update) const;
+
+  [[nodiscard]] Tick get_tick() const { return tick_; }
   /// Returns the tick of the preceding log entry. The ticks between the two are committed and empty.
-  [[nodiscard]] Tick get_previous_tick() const;
-  [[nodiscard]] const SessionView* find_session(SessionId session_id) const;
+  [[nodiscard]] Tick get_previous_tick() const { return previous_tick_; }
+  [[nodiscard]] const SessionView* find_session(SessionId session_id) const {
+    const auto [index, is_found] = search_id(session_ids_, session_id);
+    return is_found ? &sessions_[index] : nullptr;
+  }
   /// Returns every live instance on this edge, in ascending order.
   [[nodiscard]] std::vector<std::pair<SessionId, StreamEpoch>> list_instances() const;
+  [[nodiscard]] std::size_t get_cell_count() const { return cells_.size(); }
 
   /// Replaces entities with the nearest ones in view range, by stored position with ties broken by id, in unspecified
   /// order and without the avatar. Returns the state hash, which covers the session's inputs and every cell in view
   /// range and not the tick. Both depend only on logical state.
   std::uint64_t collect_visible_entities(const SessionView& session, VisibilityCache& cache,
                                          std::vector<const Entity*>& entities) const;
-};
 
-using WorldVersionPointer = std::shared_ptr<const WorldVersion>;
+ private:
+  /// A cell that is not empty. source repeats its array addresses, which saves a query one cache miss per cell.
+  struct CellSlot {
+    std::uint64_t hash = 0;
+    NearestEntityQuery::Source source{};
+    std::shared_ptr<const Cell> cell;
+  };
+
+  [[nodiscard]] bool apply_cell_change(const CellChange& change);
+  void apply_input(const FeedInput& input);
+  [[nodiscard]] bool apply_session_snapshot(const SessionSnapshot& snapshot);
+
+  Grid grid_;
+  std::uint32_t visible_entity_count_max_;
+  std::uint8_t corruption_mask_;
+  Tick tick_ = 0;
+  Tick previous_tick_ = 0;
+  absl::flat_hash_map<CellKey, CellSlot> cells_;
+  /// Ascending, and parallel to sessions_.
+  std::vector<SessionId> session_ids_;
+  std::vector<SessionView> sessions_;
+};
 
 }  // namespace twinrender

@@ -1,0 +1,108 @@
+#include "edge/replica/feed_connection.h"
+
+#include "world/site_table.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration acknowledgement_interval = 50ms;
+/// A new connection measures its round trip with this many pings in quick succession.
+constexpr std::uint64_t initial_pong_count = 6;
+constexpr Duration initial_ping_interval = 10ms;
+/// Beyond the round trip.
+constexpr Duration pong_timeout = 60ms;
+constexpr std::size_t pending_state_count_max = prediction_tick_count_max;
+/// About 70 years of ticks. A larger value would overflow time arithmetic.
+constexpr Tick tick_max = Tick{1} << 37U;
+
+bool is_valid_time(const TickClockReading& clock, Tick tick) {
+  return tick <= tick_max && clock.tick_time >= 0s && clock.tick_time <= get_tick_duration(tick_max);
+}
+
+}  // namespace
+
+void FeedConnection::set_subscription(SubscriptionId subscription_id) {
+  subscription_id_ = subscription_id;
+  state_ = {};
+  pending_states_.clear();
+}
+
+bool FeedConnection::handle_pong(TimePoint now, const FeedPong& pong) {
+  const TimePoint ping_time(pong.ping_time);
+  if (ping_time > ping_time_ || ping_time <= distant_past || !is_valid_time(pong.clock, pong.applied_tick)) {
+    return false;
+  }
+  round_trip_.add_sample(now, now - ping_time);
+  unanswered_ping_time_ = ping_time == ping_time_ ? never : ping_time;
+  ++pong_count_;
+  earlier_applied_tick_ = applied_tick_;
+  record_response(now, pong.clock, pong.applied_tick);
+  return true;
+}
+
+bool FeedConnection::handle_update(TimePoint now, const FeedUpdate& update, const WorldVersion& empty_world) {
+  if (!is_valid_time(update.clock, update.tick)) {
+    return false;
+  }
+  record_response(now, update.clock, update.tick);
+  if (subscription_id_ == 0 || update.subscription_id != subscription_id_) {
+    return true;
+  }
+  const WorldVersion* base = update.is_snapshot ? &empty_world : state_.version.get();
+  state_.version = base != nullptr ? base->apply_update(update) : nullptr;
+  if (!state_.version) {
+    return false;
+  }
+  if (update.is_snapshot || !update.site_changes.empty()) {
+    SiteList sites = update.is_snapshot ? SiteList{} : *state_.sites;
+    for (const SiteChange& change : update.site_changes) {
+      apply_site_change(sites, change);
+    }
+    state_.sites = std::make_shared<const SiteList>(std::move(sites));
+  }
+  if (pending_states_.size() == pending_state_count_max) {
+    pending_states_.pop_front();
+  }
+  pending_states_.push_back(state_);
+  return true;
+}
+
+void FeedConnection::record_response(TimePoint now, const TickClockReading& clock, Tick applied_tick) {
+  receive_time_ = now;
+  applied_tick_ = applied_tick;
+  clock_.add_reading(now, clock, 0s);
+}
+
+std::optional<FeedRequest> FeedConnection::take_request(TimePoint now, Duration ping_interval, bool has_commands) {
+  const bool is_measuring = pong_count_ < initial_pong_count && unanswered_ping_time_ == never;
+  const bool is_ping_due = now - ping_time_ >= (is_measuring ? initial_ping_interval : ping_interval);
+  const bool is_acknowledgement_due =
+      acknowledged_update_count_ != received_update_count_ && now - request_time_ >= acknowledgement_interval;
+  if (!has_commands && !is_ping_due && !is_acknowledgement_due && requested_subscription_id_ == subscription_id_) {
+    return std::nullopt;
+  }
+  request_time_ = now;
+  requested_subscription_id_ = subscription_id_;
+  acknowledged_update_count_ = received_update_count_;
+  FeedRequest request{.subscription_id = subscription_id_, .received_update_count = received_update_count_};
+  if (is_ping_due) {
+    ping_time_ = now;
+    unanswered_ping_time_ = std::min(unanswered_ping_time_, now);
+    request.ping_time = now.time_since_epoch();
+  }
+  return request;
+}
+
+Duration FeedConnection::get_path_delay() const {
+  return round_trip_.has_value() ? round_trip_.get_value() / 2 : Duration{};
+}
+
+bool FeedConnection::is_responsive(TimePoint now) const {
+  return pong_count_ > 0 && unanswered_ping_time_ >= now - round_trip_.get_value() - pong_timeout;
+}
+
+TickClockReading FeedConnection::read_clock(TimePoint now) const {
+  return pong_count_ > 0 ? clock_.read(now) : TickClockReading{};
+}
+
+}  // namespace twinrender

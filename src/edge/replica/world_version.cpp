@@ -1,0 +1,130 @@
+#include "edge/replica/world_version.h"
+
+#include "world/entity_records.h"
+#include "world/state_hash.h"
+
+namespace twinrender {
+
+WorldVersion::WorldVersion(const GameProfile& profile, bool should_corrupt_entities)
+    : grid_(profile.view_range_cm),
+      visible_entity_count_max_(profile.visible_entity_count_max),
+      corruption_mask_(should_corrupt_entities ? 1 : 0) {}
+
+WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
+  if (update.tick <= update.previous_tick || (!update.is_snapshot && update.previous_tick != tick_)) {
+    return nullptr;
+  }
+  const auto next = std::make_shared<WorldVersion>(*this);
+  next->tick_ = update.tick;
+  next->previous_tick_ = update.previous_tick;
+
+  bool is_consistent = true;
+  const bool are_cells_valid = visit_records<CellChange>(update.cell_changes, [&](const CellChange& change, ByteView) {
+    is_consistent = is_consistent && next->apply_cell_change(change);
+  });
+  for (const CellKey key : update.dropped_cell_keys) {
+    next->cells_.erase(key);
+  }
+  const bool are_inputs_valid =
+      visit_records<FeedInput>(update.inputs, [&](const FeedInput& input, ByteView) { next->apply_input(input); });
+  for (const SessionSnapshot& snapshot : update.sessions) {
+    is_consistent = is_consistent && next->apply_session_snapshot(snapshot);
+  }
+  return is_consistent && are_cells_valid && are_inputs_valid ? next : nullptr;
+}
+
+bool WorldVersion::apply_cell_change(const CellChange& change) {
+  CellSlot& slot = cells_[change.cell_key];
+  auto cell = slot.cell ? std::make_shared<Cell>(*slot.cell) : std::make_shared<Cell>();
+  const auto subtract_hash = [&](EntityId id) {
+    if (const Entity* entity = cell->find_entity(id)) {
+      slot.hash -= hash_entity(*entity);
+    }
+  };
+  for (const EntityId id : change.removed_ids) {
+    subtract_hash(id);
+    cell->remove_entity(id);
+  }
+  bool are_positions_valid = true;
+  const bool is_complete = visit_entity_records(change.entities, [&](Entity& entity) {
+    are_positions_valid = are_positions_valid && grid_.get_cell_key(entity.position) == change.cell_key;
+    entity.data.back() ^= corruption_mask_;
+    subtract_hash(entity.id);
+    slot.hash += hash_entity(entity);
+    cell->put_entity(grid_, entity);
+    if (const auto [index, is_found] = search_id(session_ids_, entity.id); is_found) {
+      sessions_[index].avatar = entity;
+    }
+  });
+  if (cell->get_entities().empty()) {
+    cells_.erase(change.cell_key);
+  } else {
+    slot.source = NearestEntityQuery::make_source(*cell, 0);
+    slot.cell = std::move(cell);
+  }
+  return is_complete && are_positions_valid;
+}
+
+void WorldVersion::apply_input(const FeedInput& input) {
+  if (const auto [index, is_found] = search_id(session_ids_, input.session_id); is_found) {
+    sessions_[index].append_input(tick_, std::min<std::size_t>(input.unconfirmed_count, pending_input_count_max),
+                                  input.payload);
+  }
+}
+
+bool WorldVersion::apply_session_snapshot(const SessionSnapshot& snapshot) {
+  const auto [index, is_found] = search_id(session_ids_, snapshot.session_id);
+  if (snapshot.epochs.empty()) {
+    if (is_found) {
+      session_ids_.erase(session_ids_.begin() + index);
+      sessions_.erase(sessions_.begin() + index);
+    }
+    return true;
+  }
+  const auto slot = cells_.find(snapshot.avatar_cell_key);
+  const Entity* avatar = slot == cells_.end() ? nullptr : slot->second.cell->find_entity(snapshot.session_id);
+  if (avatar == nullptr || snapshot.inputs.unconfirmed_ticks.size() > snapshot.inputs.input_sequence) {
+    return false;
+  }
+  SessionView session{snapshot.inputs, snapshot.epochs, *avatar};
+  if (is_found) {
+    sessions_[index] = std::move(session);
+  } else {
+    session_ids_.insert(session_ids_.begin() + index, snapshot.session_id);
+    sessions_.insert(sessions_.begin() + index, std::move(session));
+  }
+  return true;
+}
+
+std::vector<std::pair<SessionId, StreamEpoch>> WorldVersion::list_instances() const {
+  std::vector<std::pair<SessionId, StreamEpoch>> instances;
+  for (const SessionView& session : sessions_) {
+    for (const StreamEpoch epoch : session.epochs) {
+      instances.emplace_back(session.avatar.id, epoch);
+    }
+  }
+  return instances;
+}
+
+std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session, VisibilityCache& cache,
+                                                     std::vector<const Entity*>& entities) const {
+  const Entity& avatar = session.avatar;
+  NearestEntityQuery query(grid_, avatar.position, grid_.get_view_range_cm(), visible_entity_count_max_);
+  std::uint64_t entity_hash = 0;
+  grid_.visit_neighborhood(avatar.position, [&](CellKey key, SquaredDistance distance_min) {
+    const auto entry = cells_.find(key);
+    if (entry == cells_.end()) {
+      return;
+    }
+    const CellSlot& slot = entry->second;
+    entity_hash += slot.hash;
+    query.add_source({slot.source.entities, slot.source.positions, slot.source.entity_count, distance_min});
+    if (const Entity* own_entity = distance_min == 0 ? slot.cell->find_entity(avatar.id) : nullptr) {
+      query.exclude_entity(own_entity - slot.source.entities);
+    }
+  });
+  cache.distance_hint = query.select(cache.distance_hint, entities);
+  return extend_hash(extend_hash(extend_hash(entity_hash, avatar.id), session.input_sequence), session.input_digest);
+}
+
+}  // namespace twinrender

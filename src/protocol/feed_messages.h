@@ -1,0 +1,139 @@
+// The messages between an edge and a logic node. docs/feed.md describes the protocol.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "protocol/commands.h"
+#include "protocol/input_digest.h"
+#include "protocol/tick_clock.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+
+inline constexpr std::uint8_t feed_protocol_version = 1;
+
+/// Rises with each subscription of an edge process. 0 means none.
+using SubscriptionId = std::uint32_t;
+
+/// Every message from an edge. It restates the connection's whole state, so a node needs no handshake.
+struct FeedRequest {
+  std::uint8_t protocol_version = feed_protocol_version;
+  std::int32_t view_range_cm = 0;  ///< Defines the grid, so it must equal the node's.
+  BootId boot_id = 0;
+  /// A new nonzero value requests a snapshot and the ticks after it.
+  SubscriptionId subscription_id = 0;
+  /// Acknowledges the FeedUpdates of this connection, of all its subscriptions.
+  std::uint64_t received_update_count = 0;
+  std::optional<Duration> ping_time;
+  ByteView commands;  ///< Command records.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
+          self.ping_time, self.commands);
+  }
+};
+
+struct FeedPong {
+  Duration ping_time{};
+  TickClockReading clock;
+  Tick applied_tick = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.ping_time, self.clock, self.applied_tick); }
+};
+
+/// The effect of a session's inputs so far. The logic tier and the edges compute it alike.
+struct InputProgress {
+  InputSequence input_sequence = 0;
+  std::uint32_t input_digest = 0;
+  /// The ticks of the last inputs, ending with input_sequence, which the client has not confirmed.
+  absl::InlinedVector<Tick, 4> unconfirmed_ticks;
+
+  /// Records the next input, and retains the ticks of at most the last unconfirmed_count inputs.
+  void append_input(Tick tick, std::size_t unconfirmed_count, ByteView payload) {
+    input_digest = update_input_digest(input_digest, ++input_sequence, tick, payload);
+    unconfirmed_ticks.push_back(tick);
+    unconfirmed_ticks.erase(unconfirmed_ticks.begin(),
+                            unconfirmed_ticks.end() - std::min(unconfirmed_count, unconfirmed_ticks.size()));
+  }
+
+  bool operator==(const InputProgress&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.input_sequence, self.input_digest, self.unconfirmed_ticks);
+  }
+};
+
+/// A session's next input.
+struct FeedInput {
+  SessionId session_id = 0;
+  std::uint16_t unconfirmed_count = 0;  ///< Including this input.
+  ByteView payload;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.unconfirmed_count, self.payload); }
+};
+
+/// The changes of one cell. A cell that the edge does not hold counts as empty.
+struct CellChange {
+  std::uint64_t cell_key = 0;
+  absl::InlinedVector<std::uint64_t, 4> removed_ids;
+  ByteView entities;  ///< The new and changed entities, each as the bytes of its struct.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.cell_key, self.removed_ids, self.entities); }
+};
+
+/// A session at the end of a tick in which its instances on the edge changed.
+struct SessionSnapshot {
+  SessionId session_id = 0;
+  absl::InlinedVector<StreamEpoch, 2> epochs;  ///< Ascending. Empty if the session has left the edge.
+  InputProgress inputs;
+  std::uint64_t avatar_cell_key = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.session_id, self.epochs, self.inputs, self.avatar_cell_key);
+  }
+};
+
+/// A change of the site directory.
+using SiteChange = std::variant<RegisterSiteCommand, RemoveSiteCommand>;
+
+/// One log entry's effect on an edge's replica. The fields apply in their order here.
+struct FeedUpdate {
+  SubscriptionId subscription_id = 0;
+  TickClockReading clock;
+  Tick tick = 0;
+  Tick previous_tick = 0;    ///< Of the preceding log entry, also in a snapshot.
+  bool is_snapshot = false;  ///< The update applies to an empty replica and an empty site directory.
+  ByteView cell_changes;     ///< CellChange records.
+  std::vector<std::uint64_t> dropped_cell_keys;
+  ByteView inputs;  ///< FeedInput records. Those of a session that the edge does not hold yet are ignored.
+  std::vector<SessionSnapshot> sessions;
+  std::vector<AttachRejection> rejections;
+  std::vector<SiteChange> site_changes;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
+          self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes);
+  }
+};
+
+using FeedResponse = std::variant<FeedPong, FeedUpdate>;
+
+/// Calls visit(Record&, ByteView encoding) for each of the concatenated records. Returns false, after the records
+/// before it, at the first one that is malformed.
+template <typename Record>
+[[nodiscard]] bool visit_records(ByteView records, auto&& visit) {
+  Record record;
+  while (!records.empty()) {
+    WireReader reader(records);
+    reader(record);
+    if (!reader.is_valid()) {
+      return false;
+    }
+    visit(record, records.first(records.size() - reader.get_remainder().size()));
+    records = reader.get_remainder();
+  }
+  return true;
+}
+
+}  // namespace twinrender
