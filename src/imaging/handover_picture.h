@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "imaging/rgb_image.h"
 #include "imaging/similarity.h"
 
 namespace twinrender {
@@ -20,8 +21,12 @@ struct HandoverPictureRow {
   bool has_switched = false;
 };
 
-/// Writes a PNG contact sheet of the source, twin and displayed frames at selected ticks, with their scores. rows are
-/// the refreshes of one handover in tick order. Throws std::runtime_error if rows is empty or path cannot be written.
+/// Returns a contact sheet of the source, twin and displayed frames at selected ticks, with their scores. rows are the
+/// refreshes of one handover in tick order. Throws std::runtime_error if rows is empty.
+[[nodiscard]] RgbImage render_handover_picture(const FrameFormat& format, std::span<const HandoverPictureRow> rows,
+                                               std::string_view caption);
+
+/// Writes that contact sheet as a PNG file. Throws std::runtime_error if rows is empty or path cannot be written.
 void write_handover_picture(const std::filesystem::path& path, const FrameFormat& format,
                             std::span<const HandoverPictureRow> rows, std::string_view caption);
 
