@@ -1,0 +1,1 @@
+twinrender_add_module(history twinrender_scenario ZLIB::ZLIB nlohmann_json::nlohmann_json absl::strings)

@@ -38,8 +38,9 @@ class HistoryChecker final : public HistorySink {
 
   Player& get_player(std::size_t player_index);
   std::uint32_t get_site_index(std::string_view site_id);
-  SecondTotals& get_second(std::int64_t time_us);
+  void check_succession(const Player& player, const FrameRecord& frame);
   void append_frame(Player& player, const FrameRecord& frame);
+  void measure_frame(const FrameRecord& frame);
 
   const Scenario& scenario_;
   double warmup_us_;

@@ -7,7 +7,7 @@
 
 namespace twinrender {
 
-/// Writes frames-NAME.csv, inputs-NAME.csv and handovers-NAME.csv. The calling thread only appends to a batch; a
+/// Writes TABLE-NAME.csv for frames, inputs, handovers and join_refusals. The caller only appends to a batch; a
 /// background thread formats and writes. Use one per thread, each with its own name.
 class HistoryRecorder final : public HistorySink {
  public:
@@ -29,7 +29,7 @@ class HistoryRecorder final : public HistorySink {
   void finish();
 
  private:
-  struct Implementation;
+  class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
 

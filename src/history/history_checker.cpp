@@ -1,0 +1,190 @@
+#include "history/history_checker.h"
+
+#include "history/definitions.h"
+#include "history/input_verifier.h"
+
+namespace twinrender {
+namespace {
+
+constexpr double grid_tolerance_us = 50;
+constexpr std::uint32_t matched_frame_count_min = 6;
+/// Keeps an infinite flicker countable.
+constexpr double flicker_max = 1e6;
+
+bool is_on_grid(double interval_us, std::int64_t refresh_count) {
+  return std::abs(interval_us - static_cast<double>(refresh_count) * refresh_interval_us) <= grid_tolerance_us;
+}
+
+}  // namespace
+
+struct HistoryChecker::Player {
+  /// Ends with the latest frame. It is empty before the first.
+  FrameRun run;
+  Tick state_tick = 0;
+  StreamEpoch stream_epoch = 0;
+  std::string_view site_id;
+  InputVerifier inputs;
+  std::string_view id;
+  PlayerSummary summary;
+
+  [[nodiscard]] Tick get_tick() const { return run.first_tick + run.frame_count - 1; }
+};
+
+HistoryChecker::HistoryChecker(const Scenario& scenario)
+    : scenario_(scenario), warmup_us_(scenario.warmup_s * second_us), players_(scenario.players.size()) {
+  for (std::uint32_t site_index = 0; site_index < scenario.sites.size(); ++site_index) {
+    site_indexes_.emplace(scenario.sites[site_index].id, site_index);
+  }
+  summary_.seconds.resize(count_seconds(scenario));
+}
+
+HistoryChecker::~HistoryChecker() = default;
+
+HistoryChecker::Player& HistoryChecker::get_player(std::size_t player_index) {
+  std::unique_ptr<Player>& player = players_.at(player_index);
+  if (!player) [[unlikely]] {
+    const std::string& id = scenario_.players[player_index].id;
+    player = std::make_unique<Player>(Player{.inputs = {id, warmup_us_, summary_},
+                                             .id = id,
+                                             .summary = {.player_index = static_cast<std::uint32_t>(player_index)}});
+  }
+  return *player;
+}
+
+std::uint32_t HistoryChecker::get_site_index(std::string_view site_id) {
+  if (const auto site = site_indexes_.find(site_id); site != site_indexes_.end()) {
+    return site->second;
+  }
+  summary_.violations.add(Promise::history, "site_id=\"{}\" is not in the scenario", site_id);
+  return 0;
+}
+
+void HistoryChecker::record_input(std::size_t player_index, InputSequence sequence, InputKind kind, ByteView payload,
+                                  std::int64_t created_us) {
+  get_player(player_index).inputs.record_input(sequence, kind, payload, created_us);
+}
+
+void HistoryChecker::record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick tick,
+                                            std::int64_t ack_us) {
+  get_player(player_index).inputs.record_acknowledgement(sequence, tick, ack_us);
+}
+
+void HistoryChecker::record_frame(std::size_t player_index, const FrameRecord& frame) {
+  Player& player = get_player(player_index);
+  if (frame.received_us > frame.display_us) {
+    summary_.violations.add(Promise::frames, "{}: tick={} has received_us={} after display_us={}", player.id,
+                            frame.tick, frame.received_us, frame.display_us);
+  } else if (frame.state_tick > frame.tick || frame.tick - frame.state_tick > prediction_tick_count_max) {
+    summary_.violations.add(Promise::frames, "{}: tick={} has state_tick={}, expected 0 to {} below it", player.id,
+                            frame.tick, frame.state_tick, prediction_tick_count_max);
+  }
+  append_frame(player, frame);
+  player.inputs.record_frame(frame);
+  measure_frame(frame);
+}
+
+void HistoryChecker::check_succession(const Player& player, const FrameRecord& frame) {
+  const auto interval_us = static_cast<double>(frame.display_us - player.run.last_display_us);
+  if (!is_on_grid(interval_us, std::max<std::int64_t>(1, count_refreshes(interval_us)))) {
+    summary_.violations.add(Promise::frames, "{}: display_us={} is off the 60 Hz grid of display_us={}", player.id,
+                            frame.display_us, player.run.last_display_us);
+  }
+  if (frame.tick <= player.get_tick() || frame.state_tick < player.state_tick) {
+    summary_.violations.add(Promise::order, "{}: tick={} state_tick={} at display_us={} follows tick={} state_tick={}",
+                            player.id, frame.tick, frame.state_tick, frame.display_us, player.get_tick(),
+                            player.state_tick);
+  }
+  if (frame.stream_epoch < player.stream_epoch ||
+      (frame.stream_epoch == player.stream_epoch && frame.site_id != player.site_id)) {
+    summary_.violations.add(Promise::order, "{}: tick={} from {} with stream_epoch={} follows {} with stream_epoch={}",
+                            player.id, frame.tick, frame.site_id, frame.stream_epoch, player.site_id,
+                            player.stream_epoch);
+  }
+}
+
+void HistoryChecker::append_frame(Player& player, const FrameRecord& frame) {
+  FrameRun& run = player.run;
+  const bool is_first = run.frame_count == 0;
+  const bool continues_run = !is_first && frame.tick == player.get_tick() + 1 &&
+                             frame.state_tick >= player.state_tick && frame.stream_epoch == player.stream_epoch &&
+                             frame.site_id == player.site_id &&
+                             is_on_grid(static_cast<double>(frame.display_us - run.last_display_us), 1);
+  if (!continues_run) [[unlikely]] {
+    if (!is_first) {
+      check_succession(player, frame);
+      player.summary.runs.push_back(run);
+    }
+    run = {.first_display_us = frame.display_us,
+           .first_tick = frame.tick,
+           .site_index = get_site_index(frame.site_id),
+           .starts_epoch = is_first || frame.stream_epoch > player.stream_epoch};
+    player.stream_epoch = frame.stream_epoch;
+    player.site_id = scenario_.sites[run.site_index].id;
+  }
+  run.last_display_us = frame.display_us;
+  ++run.frame_count;
+  player.state_tick = frame.state_tick;
+}
+
+void HistoryChecker::measure_frame(const FrameRecord& frame) {
+  const std::chrono::microseconds pose_age(frame.display_us - frame.pose_us);
+  const int predicted_count = frame.state_tick < frame.tick ? 1 : 0;
+  SecondTotals& totals = get_timeline_entry(summary_.seconds, frame.display_us);
+  ++summary_.frame_count;
+  ++totals.frame_count;
+  totals.predicted_frame_count += predicted_count;
+  totals.pose_age_sum_us += pose_age.count();
+  if (static_cast<double>(frame.display_us) >= warmup_us_) {
+    summary_.measured_predicted_frame_count += predicted_count;
+    summary_.pose_age_ms.add(ceil<std::chrono::milliseconds>(pose_age).count());
+  }
+}
+
+void HistoryChecker::record_handover(std::size_t player_index, const HandoverRecord& handover) {
+  Player& player = get_player(player_index);
+  const bool is_completed = handover.outcome == AttemptOutcome::completed;
+  const bool is_gated_switch = is_completed && handover.kind == AttemptKind::handover;
+  const std::int64_t end_us = is_completed ? handover.switch_us.value_or(handover.end_us) : handover.end_us;
+  player.summary.attempts.push_back({handover.kind, handover.outcome, get_site_index(handover.source_site_id),
+                                     get_site_index(handover.destination_site_id), handover.start_us, end_us});
+  if (is_gated_switch && handover.matched_frames < matched_frame_count_min) {
+    summary_.violations.add(Promise::gate, "{}: switch_us={} has matched_frames={}, expected at least {}", player.id,
+                            end_us, handover.matched_frames, matched_frame_count_min);
+  }
+  if (static_cast<double>(handover.start_us) < warmup_us_) {
+    return;
+  }
+  summary_.add_reason_count({handover.kind, handover.outcome, handover.reason, 1});
+  if (is_gated_switch) {
+    summary_.extra_frames.add(handover.extra_frames);
+  }
+  if (is_gated_switch && handover.flicker) {
+    summary_.flicker_thousandths.add(std::llround(round_decimal(std::fmin(*handover.flicker, flicker_max), 3) * 1000));
+  }
+}
+
+void HistoryChecker::record_join_refusal(std::size_t /*player_index*/, std::int64_t /*time_us*/) {
+  ++summary_.join_refusal_count;
+}
+
+void HistoryChecker::record_leave(std::size_t player_index) {
+  Player& player = get_player(player_index);
+  if (player.run.frame_count > 0) {
+    player.summary.runs.push_back(player.run);
+  }
+  player.summary.unacknowledged_created_us = player.inputs.finish();
+  std::ranges::stable_sort(player.summary.attempts, {}, &AttemptEntry::start_us);
+  summary_.players.push_back(std::move(player.summary));
+  players_[player_index].reset();
+}
+
+HistorySummary HistoryChecker::finish() {
+  for (std::size_t player_index = 0; player_index < players_.size(); ++player_index) {
+    if (players_[player_index]) {
+      record_leave(player_index);
+    }
+  }
+  return std::move(summary_);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,142 @@
+#include "history/history_replay.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include "history/csv_fields.h"
+#include "history/history_checker.h"
+#include "history/history_tables.h"
+
+namespace twinrender {
+namespace {
+
+/// Feeds the players' tables to a sink, one file at a time.
+class TableReplayer {
+ public:
+  TableReplayer(const Scenario& scenario, HistorySink& sink) : sink_(sink) {
+    for (std::size_t player_index = 0; player_index < scenario.players.size(); ++player_index) {
+      player_indexes_.emplace(scenario.players[player_index].id, player_index);
+    }
+  }
+
+  void replay_inputs(CsvReader reader) {
+    const auto [player_id, sequence_column, kind, payload_hex, created_us, ack_us, ack_tick] =
+        get_columns(reader, "player_id", "sequence", "kind", "payload_hex", "created_us", "ack_us", "ack_tick");
+    while (reader.read_row()) {
+      const std::size_t player_index = get_player_index(reader, player_id);
+      const auto sequence = reader.get_number<InputSequence>(sequence_column);
+      if (const std::optional<std::int64_t> time_us = find_time_us(reader, created_us)) {
+        sink_.record_input(player_index, sequence, get_enum<InputKind>(reader, kind, input_kind_names),
+                           get_hex_bytes(reader, payload_hex), *time_us);
+      }
+      if (const std::optional<Tick> tick = reader.find_number<Tick>(ack_tick)) {
+        sink_.record_acknowledgement(player_index, sequence, *tick, get_time_us(reader, ack_us));
+      }
+    }
+  }
+
+  void replay_frames(CsvReader reader) {
+    const auto [player_id, display_us, received_us, pose_us, tick, state_tick, site_id, epoch, sequence, digest] =
+        get_columns(reader, "player_id", "display_us", "received_us", "pose_us", "tick", "state_tick", "site_id",
+                    "stream_epoch", "input_sequence", "input_digest");
+    while (reader.read_row()) {
+      sink_.record_frame(
+          get_player_index(reader, player_id),
+          {get_time_us(reader, display_us), get_time_us(reader, received_us), get_time_us(reader, pose_us),
+           reader.get_number<Tick>(tick), reader.get_number<Tick>(state_tick), reader.get_text(site_id),
+           reader.get_number<StreamEpoch>(epoch), reader.get_number<InputSequence>(sequence),
+           reader.get_number<std::uint32_t>(digest)});
+    }
+  }
+
+  void replay_handovers(CsvReader reader) {
+    const auto [player_id, kind, source, destination, start_us, switch_us, end_us, outcome, reason, matched, flicker] =
+        get_columns(reader, "player_id", "kind", "source_site_id", "destination_site_id", "start_us", "switch_us",
+                    "end_us", "outcome", "reason", "matched_frames", "flicker");
+    const std::optional<std::size_t> extra_frames = reader.find_column("extra_frames");
+    while (reader.read_row()) {
+      sink_.record_handover(
+          get_player_index(reader, player_id),
+          {get_enum<AttemptKind>(reader, kind, attempt_kind_names), std::string(reader.get_text(source)),
+           std::string(reader.get_text(destination)), get_time_us(reader, start_us), find_time_us(reader, switch_us),
+           get_time_us(reader, end_us), get_enum<AttemptOutcome>(reader, outcome, attempt_outcome_names),
+           std::string(reader.get_text(reason)), reader.find_number<std::uint32_t>(matched).value_or(0),
+           reader.find_number<double>(flicker), reader.find_number<std::uint32_t>(extra_frames).value_or(0)});
+    }
+  }
+
+  void replay_join_refusals(CsvReader reader) {
+    const auto [player_id, time_us] = get_columns(reader, "player_id", "time_us");
+    while (reader.read_row()) {
+      sink_.record_join_refusal(get_player_index(reader, player_id), get_time_us(reader, time_us));
+    }
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_player_index(const CsvReader& reader, std::size_t column) const {
+    const auto player = player_indexes_.find(reader.get_text(column));
+    if (player == player_indexes_.end()) {
+      reader.throw_error(fmt::format("player_id \"{}\" is not in the scenario", reader.get_text(column)));
+    }
+    return player->second;
+  }
+
+  static Bytes get_hex_bytes(const CsvReader& reader, std::size_t column) {
+    const std::string text(reader.get_text(column));
+    if (text.size() % 2 != 0 || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
+      reader.throw_error(fmt::format("\"{}\" is not an even number of hexadecimal digits", text));
+    }
+    const std::string bytes = absl::HexStringToBytes(text);
+    return {bytes.begin(), bytes.end()};
+  }
+
+  HistorySink& sink_;
+  absl::flat_hash_map<std::string_view, std::size_t> player_indexes_;
+};
+
+}  // namespace
+
+Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesystem::path& history_directory) {
+  Violations missing_tables;
+  const auto list_table = [&](std::string_view table) {
+    std::vector<std::filesystem::path> paths = list_files(history_directory, table, ".csv");
+    if (paths.empty()) {
+      missing_tables.add(Promise::history, "table {} is missing from {}", table, history_directory.string());
+    }
+    return paths;
+  };
+
+  HistoryChecker checker(scenario);
+  TableReplayer replayer(scenario, checker);
+  // The checker needs each input before the frames that include it.
+  for (const std::filesystem::path& path : list_table("inputs")) {
+    replayer.replay_inputs(CsvReader(path));
+  }
+  for (const std::filesystem::path& path : list_table("frames")) {
+    replayer.replay_frames(CsvReader(path));
+  }
+  for (const std::filesystem::path& path : list_table("handovers")) {
+    replayer.replay_handovers(CsvReader(path));
+  }
+  for (const std::filesystem::path& path : list_files(history_directory, "join_refusals", ".csv")) {
+    replayer.replay_join_refusals(CsvReader(path));
+  }
+  // A player that left before its first frame may have no rows.
+  for (std::size_t player_index = 0; player_index < scenario.players.size(); ++player_index) {
+    checker.record_leave(player_index);
+  }
+
+  std::vector<FaultRecord> faults;
+  for (const std::filesystem::path& path : list_table("faults")) {
+    std::ranges::move(read_faults(path), std::back_inserter(faults));
+  }
+  std::vector<SiteLoadRecord> site_loads;
+  for (const std::filesystem::path& path : list_table("site_load")) {
+    std::ranges::move(read_site_loads(path), std::back_inserter(site_loads));
+  }
+  HistorySummary summary = checker.finish();
+  summary.violations.merge(missing_tables);
+  return evaluate_history(scenario, summary, faults, site_loads);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,214 @@
+#include "history/player_evaluator.h"
+
+#include <set>
+
+#include "history/definitions.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::int64_t return_interval_us = 10 * second_us;
+constexpr std::int64_t burst_window_us = 30 * second_us;
+/// A player's last frame may precede its leave by this much.
+constexpr double leave_tolerance_us = 3 * refresh_interval_us;
+
+double get_freeze_us(const TimeInterval& gap) {
+  return gap.get_length_us() - refresh_interval_us;
+}
+
+/// Returns the most entries of times_us, which is sorted, in any burst_window_us.
+std::size_t count_largest_burst(const std::vector<std::int64_t>& times_us) {
+  std::ptrdiff_t largest_count = 0;
+  for (auto first = times_us.begin(); first != times_us.end(); ++first) {
+    largest_count = std::max(largest_count, std::lower_bound(first, times_us.end(), *first + burst_window_us) - first);
+  }
+  return largest_count;
+}
+
+}  // namespace
+
+PlayerEvaluator::PlayerEvaluator(const Scenario& scenario, std::span<const FaultRecord> faults, Violations& violations)
+    : scenario_(scenario),
+      warmup_us_(scenario.warmup_s * second_us),
+      schedule_(scenario, faults),
+      overdue_counter_(scenario),
+      violations_(violations) {
+  for (const char* name : {"missed_refreshes", "gap_max_ms", "handover_completed", "handover_cancelled",
+                           "handover_refused", "recovery_completed"}) {
+    totals_.timelines[name].resize(count_seconds(scenario));
+  }
+}
+
+void PlayerEvaluator::evaluate_player(const PlayerSummary& player) {
+  evaluate_gaps(player);
+  check_acknowledgements(player);
+  check_attempt_records(player);
+  evaluate_attempts(player);
+  totals_.overdue_count += overdue_counter_.count_overdue_handovers(player);
+}
+
+void PlayerEvaluator::evaluate_gaps(const PlayerSummary& player) {
+  const std::vector<FrameRun>& runs = player.runs;
+  const double leave_us = get_leave_us(scenario_, get_route(player));
+  const TimeInterval join{get_join_us(get_route(player)),
+                          runs.empty() ? leave_us : static_cast<double>(runs.front().first_display_us)};
+  totals_.join_times_ms.push_back(join.get_length_us() / 1000);
+  check_gap(player, std::nullopt, join);
+
+  gaps_.clear();
+  for (std::size_t index = 1; index < runs.size(); ++index) {
+    const FrameRun& previous = runs[index - 1];
+    const FrameRun& run = runs[index];
+    const Tick expected_tick = previous.first_tick + previous.frame_count;
+    if (count_refreshes(static_cast<double>(run.first_display_us - previous.last_display_us)) > 1) {
+      add_gap(player, previous, static_cast<double>(run.first_display_us));
+    } else if (run.first_tick > expected_tick) {
+      totals_.skipped_tick_count += run.first_tick - expected_tick;
+    }
+  }
+  if (!runs.empty() && leave_us - static_cast<double>(runs.back().last_display_us) > leave_tolerance_us) {
+    add_gap(player, runs.back(), leave_us);
+  }
+}
+
+GapCause PlayerEvaluator::check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index,
+                                    const TimeInterval& gap) {
+  const GapExplanation explanation = schedule_.explain_gap(player.player_index, site_index, gap);
+  if (gap.end_us > explanation.resume_deadline_us) {
+    violations_.add(Promise::recovery, "{}: no frame from {:.0f} us ({}) to {:.0f} us, expected one by {:.0f} us",
+                    get_route(player).id, gap.start_us, site_index ? scenario_.sites[*site_index].id : "join",
+                    gap.end_us, explanation.resume_deadline_us);
+  }
+  return explanation.cause;
+}
+
+void PlayerEvaluator::add_gap(const PlayerSummary& player, const FrameRun& preceding_run, double end_us) {
+  const std::int64_t start_us = preceding_run.last_display_us;
+  const TimeInterval interval{static_cast<double>(start_us), end_us};
+  const GapCause cause = check_gap(player, preceding_run.site_index, interval);
+  const double length_ms = interval.get_length_us() / 1000;
+  const std::int64_t missed_count = count_refreshes(get_freeze_us(interval));
+  gaps_.push_back({interval, cause});
+  if (cause == GapCause::outage) {
+    totals_.outage_gaps_ms.push_back(length_ms);
+  } else if (cause == GapCause::edge_fault) {
+    totals_.recovery_times_ms.push_back(length_ms);
+  } else if (interval.start_us >= warmup_us_) {
+    totals_.missed_refresh_count += missed_count;
+  }
+  get_timeline_entry(totals_.timelines["missed_refreshes"], start_us) += static_cast<double>(missed_count);
+  double& gap_max_ms = get_timeline_entry(totals_.timelines["gap_max_ms"], start_us);
+  gap_max_ms = std::max(gap_max_ms, length_ms);
+}
+
+void PlayerEvaluator::check_acknowledgements(const PlayerSummary& player) {
+  const double cutoff_us =
+      schedule_.get_acknowledgement_cutoff_us(player.player_index, get_leave_us(scenario_, get_route(player)));
+  for (const std::int64_t created_us : player.unacknowledged_created_us) {
+    if (static_cast<double>(created_us) < cutoff_us) {
+      violations_.add(Promise::inputs, "{}: the input with created_us={} was never acknowledged", get_route(player).id,
+                      created_us);
+    }
+  }
+}
+
+void PlayerEvaluator::check_attempt_records(const PlayerSummary& player) {
+  const ScenarioPlayer& route = get_route(player);
+  std::set<std::pair<std::int64_t, std::uint32_t>> recorded_switches;
+  for (const AttemptEntry& attempt : player.attempts) {
+    if (attempt.outcome == AttemptOutcome::completed) {
+      recorded_switches.emplace(attempt.end_us, attempt.destination_site_index);
+    } else if (attempt.outcome == AttemptOutcome::abandoned &&
+               static_cast<double>(attempt.end_us) < get_leave_us(scenario_, route) - in_flight_us) {
+      violations_.add(Promise::history, "{}: an attempt was abandoned at end_us={}, before the player left", route.id,
+                      attempt.end_us);
+    }
+  }
+  for (std::size_t index = 1; index < player.runs.size(); ++index) {
+    const FrameRun& run = player.runs[index];
+    if (run.starts_epoch && recorded_switches.erase({run.first_display_us, run.site_index}) == 0) {
+      violations_.add(Promise::history, "{}: the switch to {} at display_us={} has no completed attempt", route.id,
+                      scenario_.sites[run.site_index].id, run.first_display_us);
+    }
+  }
+  for (const auto& [switch_us, site_index] : recorded_switches) {
+    violations_.add(Promise::history, "{}: no frame starts an epoch from {} at switch_us={}", route.id,
+                    scenario_.sites[site_index].id, switch_us);
+  }
+}
+
+void PlayerEvaluator::evaluate_attempts(const PlayerSummary& player) {
+  std::vector<std::int64_t> request_times_us;
+  std::vector<std::int64_t> switch_times_us;
+  std::map<std::uint32_t, std::int64_t> departures_us;
+  for (const AttemptEntry& attempt : player.attempts) {
+    const auto timeline =
+        totals_.timelines.find(fmt::format("{}_{}", get_name(attempt.kind), get_name(attempt.outcome)));
+    if (timeline != totals_.timelines.end()) {
+      ++get_timeline_entry(timeline->second, attempt.end_us);
+    }
+    if (static_cast<double>(attempt.start_us) < warmup_us_) {
+      continue;
+    }
+    if (attempt.kind != AttemptKind::handover) {
+      evaluate_recovery(attempt);
+      continue;
+    }
+    evaluate_handover(attempt);
+    request_times_us.push_back(attempt.start_us);
+    if (attempt.outcome == AttemptOutcome::completed) {
+      switch_times_us.push_back(attempt.end_us);
+      const auto departure = departures_us.find(attempt.destination_site_index);
+      if (departure != departures_us.end() && attempt.end_us - departure->second < return_interval_us) {
+        ++totals_.return_count;
+      }
+      departures_us[attempt.source_site_index] = attempt.end_us;
+    }
+  }
+  std::ranges::sort(switch_times_us);
+  totals_.handover_burst_max = std::max(totals_.handover_burst_max, count_largest_burst(switch_times_us));
+  totals_.attempt_burst_max = std::max(totals_.attempt_burst_max, count_largest_burst(request_times_us));
+}
+
+void PlayerEvaluator::evaluate_handover(const AttemptEntry& attempt) {
+  TimeInterval window{static_cast<double>(attempt.start_us), static_cast<double>(attempt.end_us)};
+  if (attempt.outcome == AttemptOutcome::completed) {
+    totals_.overlaps_ms.push_back(window.get_length_us() / 1000);
+    window.end_us += second_us;
+    totals_.completed_freezes_ms.push_back(get_longest_freeze_ms(window, false));
+    totals_.unfiltered_completed_freezes_ms.push_back(get_longest_freeze_ms(window, true));
+  } else if (attempt.outcome == AttemptOutcome::cancelled) {
+    totals_.cancelled_freezes_ms.push_back(get_longest_freeze_ms(window, false));
+  } else {
+    totals_.refused_count += attempt.outcome == AttemptOutcome::refused ? 1 : 0;
+    return;
+  }
+  totals_.unfiltered_attempt_freezes_ms.push_back(get_longest_freeze_ms(window, true));
+}
+
+void PlayerEvaluator::evaluate_recovery(const AttemptEntry& attempt) {
+  if (attempt.kind != AttemptKind::recovery || attempt.outcome != AttemptOutcome::completed) {
+    return;
+  }
+  ++totals_.ungated_switch_count;
+  const auto switch_us = static_cast<double>(attempt.end_us);
+  totals_.unfiltered_attempt_freezes_ms.push_back(
+      get_longest_freeze_ms({static_cast<double>(attempt.start_us), switch_us + second_us}, true));
+  for (const Gap& gap : gaps_) {
+    if (gap.cause == GapCause::none && gap.interval.end_us == switch_us) {
+      totals_.unexplained_recovery_freezes_ms.push_back(get_freeze_us(gap.interval) / 1000);
+    }
+  }
+}
+
+double PlayerEvaluator::get_longest_freeze_ms(const TimeInterval& window, bool includes_explained_gaps) const {
+  double freeze_us = 0;
+  for (const Gap& gap : gaps_) {
+    if (gap.interval.overlaps(window) && (includes_explained_gaps || gap.cause == GapCause::none)) {
+      freeze_us = std::max(freeze_us, get_freeze_us(gap.interval));
+    }
+  }
+  return freeze_us / 1000;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,121 @@
+#include "history/report_format.h"
+
+#include <fmt/format.h>
+
+#include "history/definitions.h"
+
+namespace twinrender {
+namespace {
+
+ReportJson format_distribution(const Distribution& distribution) {
+  ReportJson bins = ReportJson::array();
+  for (const Histogram::Bin& bin : distribution.histogram.get_bins()) {
+    bins.push_back(
+        {format_json_number(round_decimal(static_cast<double>(bin.value) * distribution.scale, 3)), bin.count});
+  }
+  return bins;
+}
+
+std::string format_text_number(std::optional<double> value) {
+  return value ? fmt::format("{}", *value) : "-";
+}
+
+std::string serialize_value(const ReportJson& value, std::size_t indent_size) {
+  const bool has_objects = value.is_array() && !value.empty() && value.front().is_object();
+  if (value.empty() || (!value.is_object() && !has_objects)) {
+    return value.dump(-1, ' ', false, ReportJson::error_handler_t::replace);
+  }
+  std::vector<std::string> lines;
+  for (const auto& item : value.items()) {
+    const std::string prefix = has_objects ? "" : serialize_value(item.key(), 0) + ": ";
+    lines.push_back(std::string(indent_size + 2, ' ') + prefix + serialize_value(item.value(), indent_size + 2));
+  }
+  return fmt::format("{}\n{}\n{}{}", has_objects ? '[' : '{', fmt::join(lines, ",\n"), std::string(indent_size, ' '),
+                     has_objects ? ']' : '}');
+}
+
+}  // namespace
+
+ReportJson format_json_number(std::optional<double> value) {
+  if (!value) {
+    return nullptr;
+  }
+  const std::int64_t integer = std::llrint(*value);
+  return static_cast<double>(integer) == *value ? ReportJson(integer) : ReportJson(*value);
+}
+
+ReportJson format_evaluation_json(const Evaluation& evaluation) {
+  ReportJson report{{"have_promises_held", evaluation.violations.is_empty()},
+                    {"have_guards_passed", evaluation.have_guards_passed()}};
+  for (const Figure& figure : evaluation.figures) {
+    report[figure.name] = format_json_number(figure.value);
+  }
+  report["violations"] = ReportJson::object();
+  for (const Promise promise : evaluation.violations.get_violated_promises()) {
+    const Violations::Entry& entry = evaluation.violations.get_entry(promise);
+    report["violations"][get_enum_name(promise_names, promise)] = {{"count", entry.count},
+                                                                   {"examples", entry.examples}};
+  }
+  for (const GuardResult& guard : evaluation.guards) {
+    report["guards"][guard.figure_name] = {{"value", format_json_number(guard.value)},
+                                           {guard.is_upper_limit ? "max" : "min", format_json_number(guard.limit)},
+                                           {"has_passed", guard.has_passed}};
+  }
+  report["attempts"] = ReportJson::object();
+  for (const ReasonCount& entry : evaluation.reason_counts) {
+    report["attempts"][get_name(entry.kind)][get_name(entry.outcome)][entry.reason] = entry.count;
+  }
+  for (const auto& [name, distribution] : evaluation.distributions) {
+    report["distributions"][name] = format_distribution(distribution);
+  }
+  for (const auto& [name, values] : evaluation.timelines) {
+    for (const double value : values) {
+      report["timelines"][name].push_back(format_json_number(round_decimal(value, 3)));
+    }
+  }
+  return report;
+}
+
+std::string serialize_report(const ReportJson& report) {
+  return serialize_value(report, 0) + '\n';
+}
+
+std::string format_figures_text(const Evaluation& evaluation) {
+  const auto format_line = [&](std::string_view label, std::string_view pattern, const auto&... names) {
+    return fmt::format("{:<17}{}\n", label,
+                       fmt::format(fmt::runtime(pattern), format_text_number(evaluation.get_figure(names))...));
+  };
+  std::string text = format_line("Handover freeze", "p99 {} ms, p99.9 {} ms, p99 with nothing excluded {} ms",
+                                 "freeze_p99_ms", "freeze_p999_ms", "freeze_nothing_excluded_p99_ms");
+  text += format_line("Handovers", "{} completed ({}/s), {} cancelled, {} refused", "handover_count", "handovers_per_s",
+                      "handover_cancelled_count", "handover_refused_count");
+  text += format_line("Overlap", "p50 {} ms, p99 {} ms; extra frames p50 {}, p99 {}", "overlap_p50_ms",
+                      "overlap_p99_ms", "extra_frames_p50", "extra_frames_p99");
+  text += format_line("Recoveries", "{}, p99 {} ms, max {} ms; {} gaps in outages", "recovery_count", "recovery_p99_ms",
+                      "recovery_max_ms", "outage_gap_count");
+  text += format_line("Players", "{} frames, {} taps, join p99 {} ms, {} join refusals", "frames_displayed",
+                      "tap_count", "join_time_p99_ms", "join_refusal_count");
+  for (const ReasonCount& entry : evaluation.reason_counts) {
+    text += fmt::format("{:<17}{} {} {}: {}\n", &entry == evaluation.reason_counts.data() ? "Attempts" : "",
+                        get_name(entry.kind), get_name(entry.outcome), entry.reason, entry.count);
+  }
+  text += "Guards, which apply at the reference link without faults or overload\n";
+  for (const GuardResult& guard : evaluation.guards) {
+    const std::string_view result = guard.has_passed ? "pass" : (guard.value ? "FAIL" : "not measured");
+    text += fmt::format("  {:<28}{:>9} {} {:<6}{}\n", guard.figure_name, format_text_number(guard.value),
+                        guard.is_upper_limit ? "<=" : ">=", guard.limit, result);
+  }
+  return text;
+}
+
+std::string format_verdict_text(const Violations& violations) {
+  std::string text = violations.is_empty() ? "All promises held.\n" : "";
+  for (const Promise promise : violations.get_violated_promises()) {
+    const Violations::Entry& entry = violations.get_entry(promise);
+    text += fmt::format("VIOLATED: {} (count {})\n  {}\n", get_enum_name(promise_names, promise), entry.count,
+                        fmt::join(entry.examples, "\n  "));
+  }
+  return text;
+}
+
+}  // namespace twinrender
