@@ -1,4 +1,4 @@
-// Conversions between the seconds of a scenario file and Duration.
+// Arithmetic on scenario time, which a scenario file gives in seconds.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +14,11 @@ constexpr double to_seconds(Duration duration) {
 /// Saturates at about 30 years, so that the result can be added to a clock reading.
 constexpr Duration from_seconds(double seconds) {
   return Duration(static_cast<Duration::rep>(std::clamp(seconds, -1e9, 1e9) * 1e9 + 0.5));
+}
+
+/// Returns the first time after now on the grid through time. Requires time <= now.
+constexpr TimePoint advance_on_grid(TimePoint time, Duration interval, TimePoint now) {
+  return time + ((now - time) / interval + 1) * interval;
 }
 
 }  // namespace twinrender

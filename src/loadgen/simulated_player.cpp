@@ -18,20 +18,10 @@ SeededRandom create_random(const PlayerContext& context, std::size_t player_inde
   return SeededRandom(context.scenario.seed, player_index << 8U | static_cast<std::size_t>(stream));
 }
 
-TimePoint get_join_time(const PlayerContext& context, std::size_t player_index, TimePoint start_time) {
-  const double time_s = context.scenario.players[player_index].waypoints.front().time_s;
-  return start_time + from_seconds(std::clamp(time_s, 0.0, context.scenario.duration_s));
-}
-
 template <typename Integer>
 Integer to_centimeters(double meters) {
   using Limits = std::numeric_limits<Integer>;
   return static_cast<Integer>(std::clamp<double>(std::round(meters * 100), Limits::min(), Limits::max()));
-}
-
-/// Returns the first time after now on the grid through time.
-TimePoint advance_on_grid(TimePoint time, Duration interval, TimePoint now) {
-  return time + ((now - time) / interval + 1) * interval;
 }
 
 bool is_handshake(ByteView datagram) {
@@ -40,13 +30,18 @@ bool is_handshake(ByteView datagram) {
 
 }  // namespace
 
+TimePoint get_join_time(const Scenario& scenario, std::size_t player_index, TimePoint start_time) {
+  const double time_s = scenario.players[player_index].waypoints.front().time_s;
+  return start_time + from_seconds(std::clamp(time_s, 0.0, scenario.duration_s));
+}
+
 SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_index, PlayerOptions options,
                                  DatagramSender& sender)
     : context_(context),
       sender_(sender),
       start_time_(options.start_time),
       link_(context.scenario, player_index, create_random(context, player_index, RandomStream::link)),
-      client_time_(get_join_time(context, player_index, start_time_)),
+      client_time_(get_join_time(context.scenario, player_index, start_time_)),
       head_(client_time_, create_random(context, player_index, RandomStream::head)),
       recorder_(context, player_index, start_time_),
       player_(context.scenario.players[player_index]),

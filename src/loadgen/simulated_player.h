@@ -18,6 +18,9 @@ struct PlayerOptions {
   std::function<void(const OverlapSnapshot&)> overlap_observer;
 };
 
+/// start_time is scenario time 0.
+[[nodiscard]] TimePoint get_join_time(const Scenario& scenario, std::size_t player_index, TimePoint start_time);
+
 /// Plays one ScenarioPlayer with the real Client behind an EmulatedLink, without I/O. Its behavior depends only on
 /// Scenario::seed, player_index and the calls. Calls come from one thread, with a time that never decreases.
 ///

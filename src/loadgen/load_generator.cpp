@@ -1,0 +1,180 @@
+#include "loadgen/load_generator.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <sched.h>
+
+#include <deque>
+#include <fstream>
+#include <future>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "history/history_checker.h"
+#include "history/history_recorder.h"
+#include "history/history_tee.h"
+#include "loadgen/player_worker.h"
+#include "loadgen/scenario_time.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// Keeps a thread below half load, so that it catches up quickly after a stall.
+constexpr std::size_t players_per_thread = 500;
+/// Covers the start of the threads.
+constexpr Duration start_delay = 200ms;
+constexpr Duration token_margin = 1h;
+
+std::size_t choose_thread_count(std::size_t player_count) {
+  cpu_set_t cores;
+  check_invariant(sched_getaffinity(0, sizeof cores, &cores) == 0, "sched_getaffinity failed with errno={}", errno);
+  return std::clamp<std::size_t>((player_count + players_per_thread - 1) / players_per_thread, 1, CPU_COUNT(&cores));
+}
+
+/// A running PlayerWorker with its history sinks. The destructor makes the players leave.
+class WorkerThread {
+ public:
+  WorkerThread(const PlayerWorkerSettings& worker_settings, const LoadGeneratorSettings& settings,
+               std::size_t thread_index, std::vector<std::size_t> player_indexes)
+      : checker_(worker_settings.scenario) {
+    HistorySink* history = &checker_;
+    if (settings.is_history_enabled) {
+      recorder_.emplace(worker_settings.scenario, settings.output_directory / "history",
+                        fmt::format("{}-{}", settings.name, thread_index));
+      history = &tee_.emplace(checker_, *recorder_);
+    }
+    worker_.emplace(worker_settings, std::move(player_indexes), *history);
+    std::packaged_task<LoadGeneratorStatistics(std::stop_token)> task(
+        std::bind_front(&PlayerWorker::play_scenario, &*worker_));
+    result_ = task.get_future();
+    thread_ = std::jthread(std::move(task));
+  }
+
+  [[nodiscard]] bool wait_until_finished(TimePoint deadline) const {
+    return result_.wait_until(deadline) == std::future_status::ready;
+  }
+  void request_stop() { thread_.request_stop(); }
+  [[nodiscard]] WorkerProgress take_progress() { return worker_->take_progress(); }
+
+  /// Rethrows the worker's exception.
+  [[nodiscard]] HistorySummary finish_history() {
+    LoadGeneratorStatistics statistics = result_.get();
+    if (recorder_) {
+      recorder_->finish();
+    }
+    HistorySummary summary = checker_.finish();
+    summary.load_generator = std::move(statistics);
+    return summary;
+  }
+
+ private:
+  HistoryChecker checker_;
+  std::optional<HistoryRecorder> recorder_;
+  std::optional<HistoryTee> tee_;
+  std::optional<PlayerWorker> worker_;
+  std::future<LoadGeneratorStatistics> result_;
+  std::jthread thread_;
+};
+
+std::string format_progress(Duration scenario_time, std::deque<WorkerThread>& threads) {
+  nlohmann::ordered_json line{{"time_s", std::round(to_seconds(scenario_time))}};
+  const auto add_count = [&](const char* key, std::uint64_t count) { line[key] = line.value(key, 0UL) + count; };
+  Duration lag_max{};
+  for (WorkerThread& thread : threads) {
+    const WorkerProgress progress = thread.take_progress();
+    add_count("active_players", progress.counters.active_player_count);
+    add_count("frames_displayed", progress.counters.frame_count);
+    add_count("missed_refreshes", progress.counters.missed_refresh_count);
+    add_count("completed_handovers", progress.counters.completed_handover_count);
+    add_count("skipped_inputs", progress.counters.skipped_input_count);
+    add_count("discarded_datagrams", progress.counters.discarded_datagram_count);
+    add_count("socket_drops", progress.socket_drop_count);
+    lag_max = std::max(lag_max, progress.lag_max);
+  }
+  line["lag_max_ms"] = static_cast<double>(lag_max / 1us) / 1000;
+  return line.dump();
+}
+
+void supervise_threads(const LoadGeneratorSettings& settings, TimePoint start_time, std::deque<WorkerThread>& threads) {
+  TimePoint report_time = start_time + 1s;
+  for (const WorkerThread& thread : threads) {
+    while (!thread.wait_until_finished(std::min<TimePoint>(report_time, Clock::now() + 100ms))) {
+      if (settings.should_stop()) {
+        std::ranges::for_each(threads, &WorkerThread::request_stop);
+      }
+      if (const TimePoint now = Clock::now(); now >= report_time) {
+        settings.report_progress(format_progress(now - start_time, threads));
+        report_time = advance_on_grid(report_time, 1s, now);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void run_load_generator(const Scenario& scenario, const Game& game, const LoadGeneratorSettings& settings) {
+  using std::chrono::system_clock;
+  const system_clock::time_point start_time = settings.start_time.value_or(system_clock::now() + start_delay);
+  OverlapRecorder overlap_recorder;
+  const PlayerWorkerSettings worker_settings{
+      .scenario = scenario,
+      .game = game,
+      .sites = std::make_shared<const SiteList>(settings.sites),
+      .token_key = settings.token_key,
+      .token_expiry_unix_s = system_clock::to_time_t(start_time + from_seconds(scenario.duration_s) + token_margin),
+      .start_time = Clock::now() + (start_time - system_clock::now()),
+      .overlap_recorder = settings.picture_path.empty() ? nullptr : &overlap_recorder};
+
+  const std::vector<std::size_t>& player_indexes = settings.player_indexes;
+  const std::size_t thread_count =
+      settings.thread_count > 0 ? settings.thread_count : choose_thread_count(player_indexes.size());
+  std::deque<WorkerThread> threads;
+  for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
+    std::vector<std::size_t> share;
+    for (std::size_t position = thread_index; position < player_indexes.size(); position += thread_count) {
+      share.push_back(player_indexes[position]);
+    }
+    threads.emplace_back(worker_settings, settings, thread_index, std::move(share));
+  }
+  supervise_threads(settings, worker_settings.start_time, threads);
+
+  HistorySummary summary;
+  for (WorkerThread& thread : threads) {
+    summary.merge(thread.finish_history());
+  }
+  write_summary(settings.output_directory / "summaries" / (settings.name + ".bin"), summary);
+  if (const auto recording = overlap_recorder.get_recording()) {
+    write_handover_picture(settings.picture_path, game.get_profile().frame_format, recording->rows,
+                           "Handover of player " + scenario.players[recording->player_index].id);
+  } else if (!settings.picture_path.empty()) {
+    fmt::print(stderr, "warning: no handover was recorded, so {} is not written\n", settings.picture_path.string());
+  }
+}
+
+std::vector<std::size_t> read_player_indexes(const std::filesystem::path& path, std::size_t player_count) {
+  std::ifstream file(path);
+  if (!file) {
+    throw InputError(fmt::format("{}: cannot open the file", path.string()));
+  }
+  std::vector<std::size_t> player_indexes;
+  std::vector<bool> is_listed(player_count);
+  std::string line;
+  for (std::size_t line_number = 1; std::getline(file, line); ++line_number) {
+    if (absl::StripAsciiWhitespace(line).empty()) {
+      continue;
+    }
+    std::size_t index = 0;
+    if (!absl::SimpleAtoi(line, &index) || index >= player_count || is_listed[index]) {
+      throw InputError(fmt::format("{}:{}: a player index must be a unique integer below player_count={}",
+                                   path.string(), line_number, player_count));
+    }
+    is_listed[index] = true;
+    player_indexes.push_back(index);
+  }
+  return player_indexes;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "protocol/token.h"
+#include "scenario/scenario.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct LoadGeneratorSettings {
+  /// The cluster's sites. Not empty.
+  SiteList sites;
+  TokenKey token_key;
+  std::vector<std::size_t> player_indexes;
+  /// Receives summaries/NAME.bin, and the files under history/ if is_history_enabled.
+  std::filesystem::path output_directory;
+  std::string name;
+  bool is_history_enabled = false;
+  /// 0 chooses it from the number of players and the available cores.
+  std::size_t thread_count = 0;
+  /// Empty for no picture.
+  std::filesystem::path picture_path;
+  /// Scenario time 0, which load generators on several machines share. Absent means at once.
+  std::optional<std::chrono::system_clock::time_point> start_time;
+  /// Receives one line of JSON per second.
+  std::function<void(const std::string&)> report_progress;
+  /// Polled ten times a second. Once it returns true, every player leaves.
+  std::function<bool()> should_stop;
+};
+
+/// Plays the scenario against a running cluster, and returns once the output is written.
+void run_load_generator(const Scenario& scenario, const Game& game, const LoadGeneratorSettings& settings);
+
+/// Reads one index into Scenario::players per line. Throws InputError with the line and cause.
+[[nodiscard]] std::vector<std::size_t> read_player_indexes(const std::filesystem::path& path, std::size_t player_count);
+
+}  // namespace twinrender

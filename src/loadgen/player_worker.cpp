@@ -1,0 +1,138 @@
+#include "loadgen/player_worker.h"
+
+#include <thread>
+
+#include "protocol/datagram.h"
+#include "runtime/address_text.h"
+#include "runtime/system_random.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// A shorter interval adds less delay to each datagram, and costs more wake-ups.
+constexpr Duration poll_interval = 1ms;
+/// At this ratio a receive buffer of 4 MiB outlasts a stall of about 50 ms.
+constexpr std::size_t players_per_socket = 256;
+constexpr std::size_t socket_count_max = 16;
+
+}  // namespace
+
+PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std::size_t> player_indexes,
+                           HistorySink& history)
+    : settings_(settings),
+      context_(settings.scenario, settings.game, settings.sites, history),
+      player_indexes_(std::move(player_indexes)),
+      // Random, since a cluster never reopens a closed session.
+      first_session_id_((SystemRandom().draw<SessionId>() >> 2U) + 1),
+      timers_(player_indexes_.size(), Clock::now()) {
+  std::ranges::stable_sort(player_indexes_, {}, [&](std::size_t player_index) {
+    return settings.scenario.players[player_index].waypoints.front().time_s;
+  });
+  const auto ipv6_site = std::ranges::find_if_not(*settings.sites, is_ipv4, &SiteDescriptor::address);
+  const SiteDescriptor& peer = ipv6_site != settings.sites->end() ? *ipv6_site : settings.sites->front();
+  while (sockets_.size() < std::min(player_indexes_.size() / players_per_socket + 1, socket_count_max)) {
+    sockets_.push_back(std::make_unique<UdpSocket>(get_wildcard_address(peer.address)));
+  }
+}
+
+LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_token) {
+  while (finished_count_ < player_indexes_.size()) {
+    const TimePoint poll_time = Clock::now();
+    if (stop_token.stop_requested()) {
+      remove_players(poll_time);
+    }
+    create_players(poll_time);
+    for (const auto& socket : sockets_) {
+      socket->receive([this](const Address& source, MutableByteView datagram) { handle_datagram(source, datagram); });
+    }
+    timers_.expire_timers(Clock::now(), [this](std::uint32_t slot_index) { handle_timer(slot_index); });
+    for (const auto& socket : sockets_) {
+      socket->flush();
+    }
+    {
+      const std::scoped_lock lock(progress_mutex_);
+      progress_.counters = context_.counters;
+      progress_.lag_max = std::max(progress_.lag_max, std::exchange(lag_max_, {}));
+    }
+    std::this_thread::sleep_until(poll_time + poll_interval);
+  }
+  statistics_.socket_drop_count = count_socket_drops();
+  return statistics_;
+}
+
+void PlayerWorker::create_players(TimePoint now) {
+  while (players_.size() < player_indexes_.size()) {
+    const std::uint32_t slot_index = players_.size();
+    const std::size_t player_index = player_indexes_[slot_index];
+    if (get_join_time(settings_.scenario, player_index, settings_.start_time) > now + poll_interval) {
+      return;
+    }
+    PlayerOptions options{.credentials = issue_credentials(settings_.token_key, first_session_id_ + slot_index,
+                                                           settings_.token_expiry_unix_s),
+                          .start_time = settings_.start_time};
+    if (OverlapRecorder* recorder = settings_.overlap_recorder) {
+      options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
+    }
+    UdpSocket& socket = *sockets_[slot_index % sockets_.size()];
+    players_.push_back(std::make_unique<SimulatedPlayer>(context_, player_index, std::move(options), socket));
+    timers_.schedule(slot_index, players_.back()->get_deadline());
+  }
+}
+
+void PlayerWorker::remove_players(TimePoint now) {
+  player_indexes_.resize(players_.size());
+  for (const auto& player : players_) {
+    if (player) {
+      player->leave_at(now);
+    }
+  }
+}
+
+void PlayerWorker::handle_datagram(const Address& source, ByteView datagram) {
+  const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+  if (!header || header->session_id - first_session_id_ >= players_.size()) {
+    ++context_.counters.discarded_datagram_count;
+    return;
+  }
+  const std::uint32_t slot_index = header->session_id - first_session_id_;
+  if (SimulatedPlayer* player = players_[slot_index].get()) {
+    // The clock is read after the datagram, so a late worker makes it arrive later and never earlier.
+    player->handle_datagram(Clock::now(), source, datagram);
+    timers_.schedule(slot_index, player->get_deadline());
+  }
+}
+
+void PlayerWorker::handle_timer(std::uint32_t slot_index) {
+  SimulatedPlayer& player = *players_[slot_index];
+  if (const TimePoint now = Clock::now(); player.get_deadline() <= now) {
+    const Duration lag = now - player.get_deadline();
+    statistics_.record_lag(lag);
+    lag_max_ = std::max(lag_max_, lag);
+    player.handle_timeout(now);
+  }
+  if (player.is_finished()) {
+    players_[slot_index].reset();
+    ++finished_count_;
+  } else {
+    timers_.schedule(slot_index, player.get_deadline());
+  }
+}
+
+std::uint64_t PlayerWorker::count_socket_drops() const {
+  std::uint64_t drop_count = 0;
+  for (const auto& socket : sockets_) {
+    const UdpCounters counters = socket->get_counters();
+    drop_count += counters.receive_drop_count + counters.send_drop_count;
+  }
+  return drop_count;
+}
+
+WorkerProgress PlayerWorker::take_progress() {
+  const std::uint64_t socket_drop_count = count_socket_drops();
+  const std::scoped_lock lock(progress_mutex_);
+  return {progress_.counters, socket_drop_count, std::exchange(progress_.lag_max, {})};
+}
+
+}  // namespace twinrender

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <mutex>
+#include <stop_token>
+
+#include "history/summary.h"
+#include "loadgen/overlap_recorder.h"
+#include "loadgen/simulated_player.h"
+#include "loadgen/timer_wheel.h"
+#include "runtime/udp_socket.h"
+
+namespace twinrender {
+
+/// What the workers of one load generator share.
+struct PlayerWorkerSettings {
+  const Scenario& scenario;
+  const Game& game;
+  std::shared_ptr<const SiteList> sites;
+  TokenKey token_key;
+  std::int64_t token_expiry_unix_s = 0;
+  TimePoint start_time;
+  OverlapRecorder* overlap_recorder = nullptr;  ///< Optional.
+};
+
+struct WorkerProgress {
+  PlayerCounters counters;
+  std::uint64_t socket_drop_count = 0;
+  Duration lag_max{};  ///< Since the previous report.
+};
+
+/// Plays some of a scenario's players on one thread, in wall-clock time, over a few shared UDP sockets.
+class PlayerWorker {
+ public:
+  /// settings and history must outlive the worker.
+  PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std::size_t> player_indexes, HistorySink& history);
+
+  /// Returns once every player has left. A stop request makes them leave at once.
+  [[nodiscard]] LoadGeneratorStatistics play_scenario(const std::stop_token& stop_token);
+  /// Thread-safe.
+  [[nodiscard]] WorkerProgress take_progress();
+
+ private:
+  void create_players(TimePoint now);
+  void remove_players(TimePoint now);
+  void handle_datagram(const Address& source, ByteView datagram);
+  void handle_timer(std::uint32_t slot_index);
+  [[nodiscard]] std::uint64_t count_socket_drops() const;
+
+  const PlayerWorkerSettings& settings_;
+  PlayerContext context_;
+  /// In order of joining. A slot index is a position in it, and a session's id is first_session_id_ plus that index.
+  std::vector<std::size_t> player_indexes_;
+  SessionId first_session_id_;
+  std::vector<std::unique_ptr<UdpSocket>> sockets_;
+  /// Grows as players join. An element is null once its player has finished.
+  std::vector<std::unique_ptr<SimulatedPlayer>> players_;
+  std::size_t finished_count_ = 0;
+  TimerWheel timers_;
+  LoadGeneratorStatistics statistics_;
+  Duration lag_max_{};
+
+  std::mutex progress_mutex_;
+  WorkerProgress progress_;
+};
+
+}  // namespace twinrender
