@@ -23,10 +23,21 @@ struct PlanePosition {
   double north_m = 0;
 };
 
+inline PlanePosition operator+(PlanePosition first, PlanePosition second) {
+  return {first.east_m + second.east_m, first.north_m + second.north_m};
+}
+inline PlanePosition operator-(PlanePosition first, PlanePosition second) {
+  return {first.east_m - second.east_m, first.north_m - second.north_m};
+}
+inline PlanePosition operator*(PlanePosition position, double factor) {
+  return {position.east_m * factor, position.north_m * factor};
+}
+inline double get_squared_length(PlanePosition offset) {
+  return offset.east_m * offset.east_m + offset.north_m * offset.north_m;
+}
+
 inline double get_distance_m(PlanePosition first, PlanePosition second) {
-  const double east_m = first.east_m - second.east_m;
-  const double north_m = first.north_m - second.north_m;
-  return std::sqrt(east_m * east_m + north_m * north_m);
+  return std::sqrt(get_squared_length(first - second));
 }
 
 /// Equirectangular projection around an origin, accurate over one city.

@@ -90,6 +90,14 @@ enum class FaultTarget : std::uint8_t {
   logic_all,
   logic_node,  ///< logic:N, counted from 1
 };
+/// The targets that name a role, which is resolved to nodes when the fault starts.
+inline constexpr auto fault_role_names = std::to_array<std::pair<std::string_view, FaultTarget>>({
+    {"edge:handover_source", FaultTarget::handover_source},
+    {"edge:handover_destination", FaultTarget::handover_destination},
+    {"logic:leader", FaultTarget::logic_leader},
+    {"logic:follower", FaultTarget::logic_follower},
+    {"logic:all", FaultTarget::logic_all},
+});
 
 struct Fault {
   double at_s = 0;

@@ -4,12 +4,23 @@
 #include <optional>
 #include <string_view>
 
-#include "protocol/site.h"
-#include "protocol/time.h"
+#include "client/selection/attempt_history.h"
+#include "client/selection/nearby_sites.h"
+#include "client/selection/position_filter.h"
 
 namespace twinrender {
 
-enum class SelectionPolicy : std::uint8_t { predictive, hysteresis, undamped };
+enum class SelectionPolicy : std::uint8_t {
+  /// Compares sites along the player's extrapolated trajectory.
+  predictive,
+  /// Compares sites at the filtered position alone. It makes fewer handovers, but riders stay on farther sites and
+  /// are overdue more often, so it is off. Turn it on where headings are erratic and overlaps are expensive.
+  /// See journal/site-selection.md.
+  hysteresis,
+  /// Takes the site nearest to the latest sample. It reacts soonest, but ping-pongs on every boundary, so it is for
+  /// comparisons only. See journal/site-selection.md.
+  undamped,
+};
 inline constexpr std::array<std::string_view, 3> selection_policy_names{"predictive", "hysteresis", "undamped"};
 
 /// Decides when a player should change site, and to which, from noisy positions and the results of earlier attempts.
@@ -37,6 +48,33 @@ class SiteSelector {
   /// Returns up to count_max sites, best first and regardless of backoff, for a join or a recovery. It is empty
   /// before the first position.
   [[nodiscard]] SiteList rank_sites(std::size_t count_max) const;
+
+ private:
+  /// Where the player is expected at the switch and some seconds later.
+  struct Trajectory {
+    PlanePosition at_switch;
+    PlanePosition at_horizon;
+  };
+
+  [[nodiscard]] Trajectory predict_trajectory(TimePoint now) const;
+  [[nodiscard]] PlanePosition get_position() const;
+  [[nodiscard]] std::optional<PlanePosition> find_site_position(const std::string& site_id) const;
+  [[nodiscard]] bool is_damped(TimePoint now, const SiteRecord* record) const;
+  [[nodiscard]] double get_delay_penalty_m(const SiteRecord* record) const;
+  void update_site_positions();
+
+  SelectionPolicy policy_;
+  std::shared_ptr<const SiteList> sites_;
+  std::optional<Projection> projection_;  ///< Around the first position.
+  PositionFilter filter_;
+  TimePoint position_time_;
+  NearbySiteCache nearby_sites_;
+  AttemptHistory history_;
+
+  std::optional<std::string> serving_site_id_;
+  std::optional<PlanePosition> serving_site_position_;  ///< Absent if the site is not in sites_.
+  TimePoint handover_time_ = distant_past;
+  PlanePosition handover_position_;
 };
 
 }  // namespace twinrender

@@ -1,0 +1,211 @@
+#include "scenario/scenario.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "scenario/scenario_limits.h"
+#include "scenario/scenario_tables.h"
+#include "scenario/toml_reader.h"
+
+namespace twinrender {
+namespace {
+
+using namespace scenario_limits;
+
+constexpr std::int64_t logic_voter_count_max = 9;
+constexpr std::int64_t logic_learner_count_max = 16;
+
+struct LinkKey {
+  std::string_view name;
+  double LinkParameters::* member;
+  double minimum;
+  double maximum;
+};
+
+constexpr auto link_keys = std::to_array<LinkKey>({
+    {"base_delay_ms", &LinkParameters::base_delay_ms, 0, delay_max_ms},
+    {"delay_per_km_ms", &LinkParameters::delay_per_km_ms, 0, delay_max_ms},
+    {"jitter_ms", &LinkParameters::jitter_ms, 0, delay_max_ms},
+    {"loss_percent", &LinkParameters::loss_percent, 0, 100},
+    {"loss_burst_packets", &LinkParameters::loss_burst_packets, 1, 1e6},
+    {"duplicate_percent", &LinkParameters::duplicate_percent, 0, 100},
+    {"position_noise_m", &LinkParameters::position_noise_m, 0, 10'000},
+    {"position_outlier_percent", &LinkParameters::position_outlier_percent, 0, 100},
+    {"position_outlier_m", &LinkParameters::position_outlier_m, 0, 100'000},
+    {"bandwidth_kbit_per_s", &LinkParameters::bandwidth_kbit_per_s, 0, 1e8},
+    {"queue_packets", &LinkParameters::queue_packets, 1, 1e6},
+    {"payload_bytes_max", &LinkParameters::payload_bytes_max, 1, 65'507},
+    {"handover_blackout_ms", &LinkParameters::handover_blackout_ms, 0, delay_max_ms},
+});
+
+std::vector<std::pair<double LinkParameters::*, double>> read_link_values(TomlReader& reader) {
+  std::vector<std::pair<double LinkParameters::*, double>> values;
+  for (const LinkKey& key : link_keys) {
+    if (const std::optional<double> value = reader.find_real(key.name, key.minimum, key.maximum)) {
+      values.emplace_back(key.member, *value);
+    }
+  }
+  return values;
+}
+
+std::size_t get_index(const TomlReader& reader, std::string_view key, const IdentifierIndex& indexes,
+                      const std::string& id) {
+  const auto entry = indexes.find(id);
+  if (entry == indexes.end()) {
+    reader.throw_error(key, fmt::format("{} names the unknown identifier {:?}", key, id));
+  }
+  return entry->second;
+}
+
+std::optional<std::vector<std::size_t>> find_indexes(TomlReader& reader, std::string_view key,
+                                                     const IdentifierIndex& indexes) {
+  const std::optional<std::vector<std::string>> ids = reader.find_strings(key);
+  if (!ids) {
+    return std::nullopt;
+  }
+  std::vector<std::size_t> result;
+  for (const std::string& id : *ids) {
+    result.push_back(get_index(reader, key, indexes, id));
+  }
+  std::ranges::sort(result);
+  return result;
+}
+
+/// Returns the target, and the index of the site or logic node that it names.
+std::pair<FaultTarget, std::size_t> read_fault_target(TomlReader& reader, const Scenario& scenario,
+                                                      const IdentifierIndex& site_indexes) {
+  const std::string text = reader.get_string("target");
+  for (const auto& [name, target] : fault_role_names) {
+    if (text == name) {
+      return {target, 0};
+    }
+  }
+  if (constexpr std::string_view prefix = "edge:"; text.starts_with(prefix)) {
+    return {FaultTarget::edge_site, get_index(reader, "target", site_indexes, text.substr(prefix.size()))};
+  }
+  const std::size_t node_count = scenario.logic_voters + scenario.logic_learners;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    if (text == fmt::format("logic:{}", index + 1)) {
+      return {FaultTarget::logic_node, index};
+    }
+  }
+  reader.throw_error("target",
+                     fmt::format("target is {:?}; expected edge:SITE_ID, edge:handover_source, "
+                                 "edge:handover_destination, logic:leader, logic:follower, logic:all, or logic:1 to "
+                                 "logic:{}",
+                                 text, node_count));
+}
+
+Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierIndex& site_indexes) {
+  Fault fault{.at_s = reader.get_real("at_s", 0, scenario.duration_s),
+              .action = reader.get_enum<FaultAction>("action", fault_action_names),
+              .duration_s = reader.find_real("duration_s", 0, time_max_s)};
+  std::tie(fault.target, fault.target_index) = read_fault_target(reader, scenario, site_indexes);
+
+  const bool targets_edge = fault.target == FaultTarget::edge_site || fault.target == FaultTarget::handover_source ||
+                            fault.target == FaultTarget::handover_destination;
+  if (!targets_edge && (fault.action == FaultAction::drain || fault.action == FaultAction::throttle_feed)) {
+    reader.throw_error("target", fmt::format("action {} needs an edge target, but target is {}",
+                                             reader.get_string("action"), reader.get_string("target")));
+  }
+  if (fault.target == FaultTarget::logic_follower && scenario.logic_voters == 1) {
+    reader.throw_error("target", "target logic:follower needs at least 2 logic_voters, but logic_voters is 1");
+  }
+  if (targets_edge &&
+      (fault.action == FaultAction::restart_empty_disk || fault.action == FaultAction::restart_old_disk)) {
+    fault.action = FaultAction::kill;  // An edge stores nothing on disk.
+  }
+  if (fault.action == FaultAction::throttle_feed) {
+    fault.feed_kbit_per_s = reader.get_real("feed_kbit_per_s", 1, 1e8);
+  }
+  return fault;
+}
+
+void read_client_tuning(TomlReader& reader, ClientTuning& tuning) {
+  const auto read_threshold = [&](std::string_view key, float& threshold, double minimum, double maximum) {
+    threshold = static_cast<float>(reader.find_real(key, minimum, maximum).value_or(threshold));
+  };
+  tuning.strategy = reader.find_enum<HandoverStrategy>("strategy", handover_strategy_names).value_or(tuning.strategy);
+  tuning.selection_policy =
+      reader.find_enum<SelectionPolicy>("selection_policy", selection_policy_names).value_or(tuning.selection_policy);
+  tuning.is_retransmission_enabled = reader.find_boolean("retransmission").value_or(tuning.is_retransmission_enabled);
+  tuning.is_adaptive_parity_enabled =
+      reader.find_boolean("adaptive_parity").value_or(tuning.is_adaptive_parity_enabled);
+  if (const std::optional<double> lead_ms = reader.find_real("handover_extra_lead_ms", 0, 250)) {
+    tuning.handover_extra_lead = std::chrono::round<Duration>(*lead_ms * 1.0ms);
+  }
+  read_threshold("mean_luma_difference_max", tuning.thresholds.mean_luma_difference_max, 0, 255);
+  read_threshold("block_luma_difference_max", tuning.thresholds.block_luma_difference_max, 0, 255);
+  read_threshold("block_chroma_difference_max", tuning.thresholds.block_chroma_difference_max, 0, 255);
+  read_threshold("window_ssim_min", tuning.thresholds.window_ssim_min, -1, 1);
+}
+
+void read_settings(TomlReader& reader, Scenario& scenario) {
+  scenario.name = reader.get_string("name");
+  scenario.seed = reader.get_integer("seed", 0, std::numeric_limits<std::int64_t>::max());
+  scenario.duration_s = reader.get_real("duration_s", 0, time_max_s);
+  scenario.warmup_s = reader.get_real("warmup_s", 0, time_max_s);
+  if (scenario.warmup_s >= scenario.duration_s) {
+    reader.throw_error("warmup_s", fmt::format("warmup_s is {}; expected less than duration_s, which is {}",
+                                               scenario.warmup_s, scenario.duration_s));
+  }
+  scenario.logic_voters = reader.find_integer("logic_voters", 1, logic_voter_count_max).value_or(scenario.logic_voters);
+  scenario.logic_learners = reader.find_integer("logic_learners", 0, logic_learner_count_max).value_or(0);
+  reader.read_table("link", [&](TomlReader& link) {
+    for (const auto& [member, value] : read_link_values(link)) {
+      scenario.link.*member = value;
+    }
+  });
+  reader.read_table("client", [&](TomlReader& client) { read_client_tuning(client, scenario.client); });
+  reader.read_table("edge", [&](TomlReader& edge) {
+    scenario.codec_name = edge.find_string("codec").value_or("");
+    scenario.is_admission_enabled = edge.find_boolean("admission").value_or(true);
+  });
+}
+
+std::filesystem::path get_table_path(TomlReader& reader, std::string_view key) {
+  std::filesystem::path path = reader.get_path(key);
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
+    reader.throw_error(
+        key, fmt::format("cannot read {} {}: {}", key, path.string(), error ? error.message() : "not a regular file"));
+  }
+  return path;
+}
+
+}  // namespace
+
+PlanePosition ScenarioPlayer::get_position(double time_s) const {
+  const auto next = std::ranges::upper_bound(waypoints, time_s, {}, &Waypoint::time_s);
+  if (next == waypoints.begin()) {
+    return next->position;
+  }
+  const Waypoint& previous = *std::prev(next);
+  if (next == waypoints.end()) {
+    return previous.position;
+  }
+  const double fraction = (time_s - previous.time_s) / (next->time_s - previous.time_s);
+  return previous.position + (next->position - previous.position) * fraction;
+}
+
+Scenario load_scenario(const std::filesystem::path& path) {
+  Scenario scenario;
+  TomlReader::read_file(path, [&](TomlReader& reader) {
+    read_settings(reader, scenario);
+    const IdentifierIndex site_indexes = read_sites(get_table_path(reader, "sites_file"), scenario);
+    const IdentifierIndex player_indexes = read_waypoints(get_table_path(reader, "waypoints_file"), scenario);
+    read_taps(get_table_path(reader, "taps_file"), player_indexes, scenario);
+    reader.read_tables("link_events", [&](TomlReader& event) {
+      const double start_s = event.get_real("start_s", 0, scenario.duration_s);
+      scenario.link_events.push_back({start_s, event.get_real("end_s", start_s, time_max_s),
+                                      find_indexes(event, "players", player_indexes),
+                                      find_indexes(event, "sites", site_indexes), read_link_values(event)});
+    });
+    reader.read_tables("faults",
+                       [&](TomlReader& fault) { scenario.faults.push_back(read_fault(fault, scenario, site_indexes)); });
+  });
+  return scenario;
+}
+
+}  // namespace twinrender
