@@ -1,0 +1,72 @@
+#include "client/similarity_gate.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace twinrender {
+namespace {
+
+class SimilarityGateTest : public testing::Test {
+ protected:
+  SimilarityGateTest() { std::iota(pixels.begin(), pixels.end(), 0); }
+
+  /// Compares the next count ticks. change_twin alters each twin frame.
+  void compare_ticks(int count, const std::function<void(FrameHeader&, Bytes&)>& change_twin = {}) {
+    for (int index = 0; index < count; ++index) {
+      ++tick;
+      const FrameHeader source{.tick = tick, .state_tick = tick, .state_hash = tick * 7};
+      FrameHeader twin = source;
+      Bytes twin_pixels = pixels;
+      if (change_twin) {
+        change_twin(twin, twin_pixels);
+      }
+      gate.compare_pair({source, pixels}, {twin, twin_pixels});
+    }
+  }
+
+  static constexpr FrameFormat format{16, 8};
+  SimilarityGate gate{format, {}};
+  Bytes pixels = Bytes(format.get_frame_size());
+  Tick tick = 100;
+};
+
+TEST_F(SimilarityGateTest, OpensAfterSixMatchesAndOnlyForTheLastPair) {
+  compare_ticks(5);
+  EXPECT_FALSE(gate.is_open(tick));
+  compare_ticks(1);
+  EXPECT_TRUE(gate.is_open(tick));
+  EXPECT_FALSE(gate.is_open(tick + 1));
+}
+
+TEST_F(SimilarityGateTest, AMissingTickRestartsTheCount) {
+  compare_ticks(5);
+  ++tick;
+  compare_ticks(5);
+  EXPECT_FALSE(gate.is_open(tick));
+}
+
+TEST_F(SimilarityGateTest, AnotherPoseStateTickOrImageRestartsTheCount) {
+  const std::array<std::function<void(FrameHeader&, Bytes&)>, 3> changes{
+      [](FrameHeader& header, Bytes&) { header.pose.pose.yaw = 1; },
+      [](FrameHeader& header, Bytes&) { header.state_hash = --header.state_tick; },
+      [](FrameHeader&, Bytes& image) { std::ranges::fill(image, 0); }};
+  for (const auto& change : changes) {
+    compare_ticks(6);
+    compare_ticks(1, change);
+    EXPECT_EQ(gate.get_match_count(), 0U);
+    EXPECT_FALSE(gate.is_open(tick));
+  }
+  EXPECT_EQ(gate.get_divergent_tick(), std::nullopt);
+}
+
+TEST_F(SimilarityGateTest, AnUnequalStateHashClosesTheGateForGoodDespiteEqualPixels) {
+  compare_ticks(6);
+  compare_ticks(1, [](FrameHeader& header, Bytes&) { ++header.state_hash; });
+  compare_ticks(20);
+  EXPECT_EQ(gate.get_divergent_tick(), 107U);
+  EXPECT_FALSE(gate.is_open(tick));
+}
+
+}  // namespace
+}  // namespace twinrender

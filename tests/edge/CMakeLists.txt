@@ -1,0 +1,1 @@
+twinrender_add_test(edge twinrender_edge)

@@ -1,0 +1,73 @@
+#include "edge/frame_schedule.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+constexpr TimePoint start_time{100s};
+
+StreamUpdate create_update(Tick tick, std::uint8_t timeline_id = 1) {
+  return {.timeline_id = timeline_id,
+          .tick = tick,
+          .pose = {.pose = {.yaw = static_cast<std::uint16_t>(tick)}},
+          .render_budget = 14ms};
+}
+
+TEST(FrameSchedule, RendersOncePoseAndStateHaveArrived) {
+  FrameSchedule schedule;
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 1000));
+  schedule.add_update(start_time, create_update(500));
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 499));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time, 500));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 14ms, 499));
+}
+
+TEST(FrameSchedule, ALostPoseFallsBackToThePreviousOneAtTheDeadline) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_update(500));
+  schedule.finish_tick(true);
+  const PendingFrame pending = schedule.get_pending_frame();
+  EXPECT_EQ(pending.tick, 501U);
+  EXPECT_EQ(pending.deadline, start_time + 14ms + tick_period);
+  EXPECT_FALSE(pending.is_due(start_time + tick_period, 501));
+  EXPECT_TRUE(pending.is_due(pending.deadline, 501));
+  EXPECT_EQ(schedule.get_pose().pose.yaw, 500);
+}
+
+TEST(FrameSchedule, ADelayedUpdateDoesNotPostponeTheDeadline) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_update(500));
+  schedule.finish_tick(true);
+  schedule.add_update(start_time + tick_period + 9ms, create_update(501));
+  EXPECT_EQ(schedule.get_pending_frame().deadline, start_time + 14ms + tick_period);
+}
+
+TEST(FrameSchedule, FallsSilentWithoutUpdatesAndResumesAtTheCurrentTick) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_update(500));
+  schedule.skip_late_ticks(start_time + 4s);
+  schedule.finish_tick(true);
+  schedule.skip_late_ticks(start_time + 4s);
+  EXPECT_EQ(schedule.get_pending_frame().deadline, never);
+
+  schedule.add_update(start_time + 4s, create_update(740));
+  schedule.skip_late_ticks(start_time + 4s);
+  EXPECT_GE(schedule.get_pending_frame().tick, 739U);
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 4s, 740));
+}
+
+TEST(FrameSchedule, ARestartedTickClockNeverRepeatsARenderedTick) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_update(500));
+  schedule.finish_tick(true);
+  schedule.add_update(start_time + 3s, create_update(680));
+  schedule.add_update(start_time + 3s, create_update(495, 2));
+  EXPECT_EQ(schedule.get_pending_frame().tick, 501U);
+  schedule.add_update(start_time + 3s, create_update(681, 1));
+  EXPECT_EQ(schedule.get_pending_frame().tick, 501U);
+  EXPECT_FALSE(schedule.get_pending_frame().has_pose);
+}
+
+}  // namespace
+}  // namespace twinrender
