@@ -1,0 +1,1 @@
+twinrender_add_module(client twinrender_protocol twinrender_imaging)

@@ -44,13 +44,14 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
 void FrameRequester::send_updates(TimePoint now, Duration lead) {
   const Tick tick = streams_.requested_tick;
   const LinkEstimator& link = context_.link;
-  UplinkMessage message = StreamUpdate{.send_time = now.time_since_epoch(),
-                                       .timeline_id = timeline_id_,
-                                       .tick = tick,
-                                       .pose = poses_.assign_pose(tick),
-                                       .parity_count = link.get_parity_count(now, streams_.is_in_handover()),
-                                       .may_request_resend = link.should_request_resends(now)};
+  UplinkMessage message;
   auto& update = std::get<StreamUpdate>(message);
+  update.send_time = now.time_since_epoch();
+  update.timeline_id = timeline_id_;
+  update.tick = tick;
+  update.pose = poses_.assign_pose(tick);
+  update.parity_count = link.get_parity_count(now, streams_.is_in_handover());
+  update.may_request_resend = link.should_request_resends(now);
   context_.inputs.fill_update(update);
   for (Stream* stream : streams_.get_streams()) {
     if (stream == nullptr) {
