@@ -1,0 +1,7 @@
+foreach(program gate_experiment rendering_benchmark)
+  add_executable(${program} ${program}.cpp)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${program} PRIVATE twinrender_creatures twinrender_imaging)
+endforeach()
+target_link_libraries(gate_experiment PRIVATE fmt::fmt)
+target_link_libraries(rendering_benchmark PRIVATE benchmark::benchmark hwy::hwy)
