@@ -15,3 +15,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 find_library(csv_library csv REQUIRED)
 find_package(Freetype REQUIRED)
+
+# Compile AVX-512 with byte compression, skip SSE4, which gains nothing over SSSE3 here, and fall back to 128-bit
+# emulation instead of single lanes. Highway distrusts that emulation under GCC 12.2, so the tests run every target.
+set(TWINRENDER_HIGHWAY_DEFINITIONS HWY_WANT_AVX3_DL HWY_DISABLED_TARGETS=HWY_SSE4 HWY_BROKEN_EMU128=0)

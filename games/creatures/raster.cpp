@@ -1,74 +1,148 @@
+// Highway compiles this file once per instruction set and selects one at run time.
 #include "creatures/raster.h"
 
-#include <cstring>
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "creatures/raster.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-namespace twinrender::creatures {
+HWY_BEFORE_NAMESPACE();
+namespace twinrender::creatures::HWY_NAMESPACE {
 namespace {
 
-template <int Divisor>
-void draw_indices(const Bytes& indices, int left, int top, int height, const ShuffleTable& palette,
-                  std::uint8_t* plane) {
-  constexpr int width = frame_width / Divisor;
-  for (int row = std::max(top, 0); row < std::min(top + height, frame_height / Divisor); ++row) {
-    for (int column = std::max(left, 0); column < std::min(left + sprite_width_max / Divisor, width); ++column) {
-      const int index = indices[SpriteImage::first_row_offset + (row - top) * SpriteImage::row_stride + column - left];
-      if (index != 0) {
-        plane[row * width + column] = palette[index];
-      }
-    }
+namespace hn = hwy::HWY_NAMESPACE;
+using ByteTag = hn::CappedTag<std::uint8_t, frame_width / 2>;
+using ByteVector = hn::Vec<ByteTag>;
+constexpr ByteTag bytes;
+constexpr int lane_count = hn::MaxLanes(bytes);
+
+HWY_INLINE void copy_row(const std::uint8_t* source, int width, std::uint8_t* destination) {
+  for (int column = 0; column < width; column += lane_count) {
+    hn::StoreU(hn::LoadU(bytes, source + column), bytes, destination + column);
   }
 }
 
-}  // namespace
+HWY_INLINE ByteVector look_up(const ShuffleTable& table, ByteVector indices) {
+  return hn::TableLookupBytes(hn::LoadDup128(bytes, table.data()), indices);
+}
 
 void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame) {
   const Panorama& panorama = get_panorama();
-  const std::uint8_t eye_east = std::int64_t{eye.east_cm} * ground_units_per_m / 100;
-  const std::uint8_t eye_north = std::int64_t{eye.north_cm} * ground_units_per_m / 100;
-  for (int row = camera.top; row < camera.top + frame_height; ++row) {
-    std::uint8_t* luma = frame + (row - camera.top) * frame_width;
-    if (row < horizon_row) {
-      std::memcpy(luma, &panorama.luma[row][camera.left], frame_width);
-      continue;
-    }
-    for (int column = 0; column < frame_width; ++column) {
-      const std::uint8_t east = panorama.ground_east[row][camera.left + column] + eye_east;
-      const std::uint8_t north = panorama.ground_north[row][camera.left + column] + eye_north;
-      luma[column] =
-          panorama.tile_lumas[row][Panorama::east_tile_codes[east / 16] ^ Panorama::north_tile_codes[north / 16]];
+  const int left = camera.left;
+  const int top = camera.top;
+  const ByteVector eye_east = hn::Set(bytes, std::int64_t{eye.east_cm} * ground_units_per_m / 100);
+  const ByteVector eye_north = hn::Set(bytes, std::int64_t{eye.north_cm} * ground_units_per_m / 100);
+  int row = top;
+  for (; row < std::min(horizon_row, top + frame_height); ++row, frame += frame_width) {
+    copy_row(&panorama.luma[row][left], frame_width, frame);
+  }
+  for (; row < top + frame_height; ++row, frame += frame_width) {
+    for (int column = 0; column < frame_width; column += lane_count) {
+      const ByteVector east = hn::LoadU(bytes, &panorama.ground_east[row][left + column]) + eye_east;
+      const ByteVector north = hn::LoadU(bytes, &panorama.ground_north[row][left + column]) + eye_north;
+      const ByteVector tile_types = look_up(Panorama::east_tile_codes, hn::ShiftRight<4>(east)) ^
+                                    look_up(Panorama::north_tile_codes, hn::ShiftRight<4>(north));
+      hn::StoreU(look_up(panorama.tile_lumas[row], tile_types), bytes, frame + column);
     }
   }
-  for (int row = 0; row < frame_height / 2; ++row) {
-    std::uint8_t* u = frame + luma_size + row * frame_width / 2;
-    std::memcpy(u, &panorama.u[camera.top / 2 + row][camera.left / 2], frame_width / 2);
-    std::memcpy(u + chroma_size, &panorama.v[camera.top / 2 + row][camera.left / 2], frame_width / 2);
+  for (row = top / 2; row < (top + frame_height) / 2; ++row, frame += frame_width / 2) {
+    copy_row(&panorama.u[row][left / 2], frame_width / 2, frame);
+    copy_row(&panorama.v[row][left / 2], frame_width / 2, frame + chroma_size);
+  }
+}
+
+/// Draws into each of the consecutive planes, which have 1 / Divisor of the luma resolution, with its own palette.
+template <int Divisor, typename... Palettes>
+HWY_INLINE void draw_indices(const std::uint8_t* indices, int left, int top, int height, std::uint8_t* planes,
+                             Palettes... palettes) {
+  constexpr int width = frame_width / Divisor;
+  constexpr hn::FixedTag<std::uint8_t, sprite_width_max / Divisor> row_tag;
+  const int clipped_left = std::clamp(left, 0, width - sprite_width_max / Divisor);
+  const int first_row = std::max(top, 0);
+  const int end_row = std::min(top + height, frame_height / Divisor);
+  for (int row = first_row; row < end_row; ++row) {
+    const auto row_indices = hn::LoadU(
+        row_tag,
+        indices + (SpriteImage::first_row_offset + (row - top) * SpriteImage::row_stride + clipped_left - left));
+    const auto is_transparent = row_indices == hn::Zero(row_tag);
+    std::uint8_t* pixels = planes + row * width + clipped_left;
+    for (const auto palette : {palettes...}) {
+      const auto colors = hn::TableLookupBytes(palette, row_indices);
+      hn::StoreU(hn::IfThenElse(is_transparent, hn::LoadU(row_tag, pixels), colors), row_tag, pixels);
+      pixels += chroma_size;
+    }
   }
 }
 
 void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {
+  constexpr hn::Full128<std::uint8_t> table_tag;
   const SpriteAtlas& atlas = get_sprite_atlas();
-  for (const Sprite& sprite : sprites) {
+  for (const Sprite sprite : sprites) {
     const SpriteImage& image = atlas.images[static_cast<int>(sprite.shape)][sprite.size];
     const Palette& palette = atlas.palettes[sprite.palette_index];
     const int left = sprite.center_offset + (frame_width - sprite_width_max) / 2;
     const int top = sprite.bottom - image.height;
-    const int chroma_height = (image.height + 1) / 2;
-    draw_indices<1>(image.luma_indices, left, top, image.height, palette.y, frame);
-    draw_indices<2>(image.chroma_indices, left >> 1, top >> 1, chroma_height, palette.u, frame + luma_size);
-    draw_indices<2>(image.chroma_indices, left >> 1, top >> 1, chroma_height, palette.v,
-                    frame + luma_size + chroma_size);
+    draw_indices<1>(image.luma_indices.data(), left, top, image.height, frame, hn::LoadU(table_tag, palette.y.data()));
+    draw_indices<2>(image.chroma_indices.data(), left >> 1, top >> 1, (image.height + 1) / 2, frame + luma_size,
+                    hn::LoadU(table_tag, palette.u.data()), hn::LoadU(table_tag, palette.v.data()));
   }
+}
+
+/// Returns 75% of max(minuend - subtrahend, 0), rounded down so that history reaches a constant scene exactly.
+HWY_INLINE ByteVector retain_excess(ByteVector minuend, ByteVector subtrahend) {
+  const ByteVector excess = hn::SaturatedSub(minuend, subtrahend);
+  return excess - hn::AverageRound(hn::AverageRound(excess, hn::Zero(bytes)), hn::Zero(bytes));
+}
+
+HWY_INLINE ByteVector map_tones(ByteVector luma, ToneCurve curve) {
+  constexpr hn::Repartition<std::uint16_t, ByteTag> words;
+  constexpr hn::RebindToSigned<decltype(words)> signed_words;
+  std::array halves{hn::ShiftLeft<8>(hn::BitCast(words, luma)), hn::BitCast(words, luma) & hn::Set(words, 0xff00)};
+  for (auto& half : halves) {
+    const auto gain_loss =
+        hn::MulHigh(hn::BitCast(signed_words, hn::ShiftRight<1>(half)), hn::Set(signed_words, 2 * curve.curvature));
+    const auto scaled = hn::MulHigh(half, hn::Set(words, curve.gain) - hn::BitCast(words, gain_loss));
+    half = hn::Min(hn::ShiftRight<6>(scaled + hn::Set(words, 32)), hn::Set(words, 255));
+  }
+  return hn::BitCast(bytes, halves[0] | hn::ShiftLeft<8>(halves[1]));
 }
 
 void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame) {
-  for (int index = 0; index < luma_size; ++index) {
-    const int column = index % frame_width;
-    const int limit = column >= valid_begin && column < valid_end ? history_difference_max : 0;
-    const int luma = frame[index] + std::clamp((history[index] - frame[index]) * 3 / 4, -limit, limit);
-    history[index] = luma;
-    const int gain = curve.gain - (curve.curvature * luma >> 8);
-    frame[index] = std::min(((luma * gain >> 8) + 32) >> 6, 255);
+  std::array<std::uint8_t, frame_width> limits{};
+  std::fill(limits.begin() + valid_begin, limits.begin() + valid_end, history_difference_max);
+  for (std::size_t index = 0; index < luma_size; index += lane_count) {
+    const ByteVector limit = hn::LoadU(bytes, &limits[index % frame_width]);
+    const ByteVector previous = hn::LoadU(bytes, history + index);
+    const ByteVector current = hn::LoadU(bytes, frame + index);
+    const ByteVector blended =
+        current + hn::Min(retain_excess(previous, current), limit) - hn::Min(retain_excess(current, previous), limit);
+    hn::StoreU(blended, bytes, history + index);
+    hn::StoreU(map_tones(blended, curve), bytes, frame + index);
   }
 }
 
+}  // namespace
+}  // namespace twinrender::creatures::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace twinrender::creatures {
+
+HWY_EXPORT(draw_backdrop);
+HWY_EXPORT(draw_sprites);
+HWY_EXPORT(resolve_luma);
+
+void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame) {
+  HWY_DYNAMIC_DISPATCH(draw_backdrop)(camera, eye, frame);
+}
+
+void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {
+  HWY_DYNAMIC_DISPATCH(draw_sprites)(sprites, frame);
+}
+
+void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame) {
+  HWY_DYNAMIC_DISPATCH(resolve_luma)(valid_begin, valid_end, curve, history, frame);
+}
+
 }  // namespace twinrender::creatures
+#endif

@@ -13,7 +13,7 @@ namespace twinrender::creatures {
 namespace {
 
 /// One unit of RendererSettings::extra_cost draws the backdrop this many more times.
-constexpr std::uint64_t backdrop_passes_per_cost_unit = 1;
+constexpr std::uint64_t backdrop_passes_per_cost_unit = 4;
 
 class SceneRenderer final : public Renderer {
  public:
