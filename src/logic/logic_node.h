@@ -44,7 +44,7 @@ class LogicNode {
   [[nodiscard]] TimePoint get_deadline() const;
 
   /// Submits an operator's command. It may be lost, like an edge's.
-  void submit_command(TimePoint now, Command command);
+  void submit_command(TimePoint now, const Command& command);
   [[nodiscard]] Consensus& get_consensus();
   [[nodiscard]] const SiteList& get_sites() const;
   [[nodiscard]] LogicStatistics get_statistics() const;

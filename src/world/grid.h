@@ -30,14 +30,18 @@ class Grid {
 
   explicit Grid(std::int32_t view_range_cm) : view_range_cm_(view_range_cm) {
     check_invariant(view_range_cm > 1, "view_range_cm={} must exceed 1", view_range_cm);
-    while ((view_range_cm >> unit_shift_) > cell_size_max * neighborhood_radius) {
+    while (count_range_units() > cell_size_max * neighborhood_radius) {
       ++unit_shift_;
     }
-    cell_size_ = ((view_range_cm >> unit_shift_) + neighborhood_radius - 1) / neighborhood_radius;
+    cell_size_ = (count_range_units() + neighborhood_radius - 1) / neighborhood_radius;
   }
 
   [[nodiscard]] std::int32_t get_view_range_cm() const { return view_range_cm_; }
   [[nodiscard]] SquaredDistance get_cell_area() const { return cell_size_ * cell_size_; }
+  /// Returns true if a neighborhood covers range_cm and its distances are not rounded.
+  [[nodiscard]] bool is_exact_within(std::int32_t range_cm) const {
+    return unit_shift_ == 0 && range_cm <= view_range_cm_;
+  }
 
   /// Requires 0 <= distance_cm <= get_view_range_cm().
   [[nodiscard]] SquaredDistance square_distance(std::int32_t distance_cm) const {
@@ -84,6 +88,9 @@ class Grid {
   };
 
   static CellKey make_key(std::uint32_t column, std::uint32_t row) { return CellKey{column} << 32U | row; }
+
+  /// Returns the view range in grid units, rounded up.
+  [[nodiscard]] std::int32_t count_range_units() const { return ((view_range_cm_ - 1) >> unit_shift_) + 1; }
 
   [[nodiscard]] Coordinate split(std::int32_t coordinate_cm) const {
     const std::int32_t units = coordinate_cm >> unit_shift_;

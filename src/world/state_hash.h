@@ -1,9 +1,9 @@
 // Hashes that are equal across processes, compilers and versions. They detect faults, and do not resist an attacker.
 #pragma once
 
-#include <bit>
+#include <algorithm>
 
-#include "twinrender/game.h"
+#include "world/entity_records.h"
 
 namespace twinrender {
 
@@ -15,14 +15,20 @@ constexpr std::uint64_t extend_hash(std::uint64_t hash, std::uint64_t word) {
   return hash ^ hash >> 31U;
 }
 
-/// The hash of a set of entities is the wrapping sum of these values, so it is incremental and independent of order.
-inline std::uint64_t hash_entity(const Entity& entity) {
-  static_assert(std::has_unique_object_representations_v<Entity>);
-  std::uint64_t hash = 0;
-  for (const std::uint64_t word : std::bit_cast<std::array<std::uint64_t, sizeof(Entity) / 8>>(entity)) {
+inline std::uint64_t hash_bytes(ByteView bytes) {
+  std::uint64_t hash = bytes.size();
+  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof hash) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, &bytes[offset], std::min(sizeof word, bytes.size() - offset));
     hash = extend_hash(hash, word);
   }
   return hash;
+}
+
+/// The hash of a set of entities is the wrapping sum of these values, so it is incremental and independent of order.
+inline std::uint64_t hash_entity(const Entity& entity) {
+  static_assert(std::has_unique_object_representations_v<Entity>);
+  return hash_bytes(view_entity_records({&entity, 1}));
 }
 
 }  // namespace twinrender

@@ -12,7 +12,7 @@ struct FeedClientSettings {
   /// Connection ids are the indexes of the configured feed nodes, from 0 to feed_node_count - 1.
   std::size_t feed_node_count = 0;
   std::size_t preferred_feed_index = 0;
-  /// Corrupts a byte of each entity that the bundled game does not render, for tests of the state hash.
+  /// Corrupts replica bytes that the bundled game does not render, for tests of the state hash.
   bool should_corrupt_hidden_state = false;
 };
 

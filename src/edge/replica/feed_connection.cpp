@@ -12,12 +12,6 @@ constexpr Duration initial_ping_interval = 10ms;
 /// Beyond the round trip.
 constexpr Duration pong_timeout = 60ms;
 constexpr std::size_t pending_state_count_max = prediction_tick_count_max;
-/// About 70 years of ticks. A larger value would overflow time arithmetic.
-constexpr Tick tick_max = Tick{1} << 37U;
-
-bool is_valid_time(const TickClockReading& clock, Tick tick) {
-  return tick <= tick_max && clock.tick_time >= 0s && clock.tick_time <= get_tick_duration(tick_max);
-}
 
 }  // namespace
 
@@ -29,7 +23,8 @@ void FeedConnection::set_subscription(SubscriptionId subscription_id) {
 
 bool FeedConnection::handle_pong(TimePoint now, const FeedPong& pong) {
   const TimePoint ping_time(pong.ping_time);
-  if (ping_time > ping_time_ || ping_time <= distant_past || !is_valid_time(pong.clock, pong.applied_tick)) {
+  if (ping_time > ping_time_ || ping_time <= distant_past || !is_valid_reading(pong.clock) ||
+      pong.applied_tick > tick_max) {
     return false;
   }
   round_trip_.add_sample(now, now - ping_time);
@@ -41,7 +36,7 @@ bool FeedConnection::handle_pong(TimePoint now, const FeedPong& pong) {
 }
 
 bool FeedConnection::handle_update(TimePoint now, const FeedUpdate& update, const WorldVersion& empty_world) {
-  if (!is_valid_time(update.clock, update.tick)) {
+  if (!is_valid_reading(update.clock) || update.tick > tick_max) {
     return false;
   }
   record_response(now, update.clock, update.tick);

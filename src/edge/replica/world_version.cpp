@@ -48,7 +48,7 @@ bool WorldVersion::apply_cell_change(const CellChange& change) {
   bool are_positions_valid = true;
   const bool is_complete = visit_entity_records(change.entities, [&](Entity& entity) {
     are_positions_valid = are_positions_valid && grid_.get_cell_key(entity.position) == change.cell_key;
-    entity.data.back() ^= corruption_mask_;
+    entity.data.back() ^= (entity.id & game_entity_bit) != 0 ? corruption_mask_ : 0;
     subtract_hash(entity.id);
     slot.hash += hash_entity(entity);
     cell->put_entity(grid_, entity);

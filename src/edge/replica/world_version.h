@@ -31,7 +31,7 @@ using WorldVersionPointer = std::shared_ptr<const WorldVersion>;
 class WorldVersion {
  public:
   /// Creates the empty world, to which a snapshot applies. should_corrupt_entities flips a bit in the last data byte of
-  /// every entity that this version and its successors receive.
+  /// every entity, other than an avatar, that this version and its successors receive.
   explicit WorldVersion(const GameProfile& profile, bool should_corrupt_entities = false);
 
   /// Returns the next version, or null if update is malformed or inconsistent with this one.

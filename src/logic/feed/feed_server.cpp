@@ -1,0 +1,116 @@
+#include "logic/feed/feed_server.h"
+
+namespace twinrender {
+
+FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender)
+    : state_(state), clock_(clock), sender_(sender), builder_(state) {}
+
+bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request) {
+  if (request.protocol_version != feed_protocol_version ||
+      request.view_range_cm != state_.get_entities().get_grid().get_view_range_cm()) {
+    return false;
+  }
+  auto entry = connections_.find(connection_id);
+  if (entry == connections_.end()) {
+    entry = connections_.emplace(connection_id, Connection{.boot_id = request.boot_id}).first;
+  }
+  Connection& connection = entry->second;
+  if (request.boot_id != connection.boot_id || request.received_update_count > connection.sent_update_count) {
+    return false;
+  }
+  while (connection.unacknowledged_sizes.size() > connection.sent_update_count - request.received_update_count) {
+    connection.unacknowledged_byte_count -= connection.unacknowledged_sizes.front();
+    connection.unacknowledged_sizes.pop_front();
+  }
+  if (request.subscription_id != connection.subscription_id) {
+    change_subscription(connection, request.subscription_id);
+  }
+  if (request.ping_time && is_enabled_) {
+    const FeedPong pong{*request.ping_time, clock_.read(now), state_.get_tick()};
+    sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
+  }
+  try_start_stream(now, connection_id, connection);
+  return true;
+}
+
+void FeedServer::change_subscription(Connection& connection, SubscriptionId subscription_id) {
+  stop_stream(connection);
+  connection.subscription_id = subscription_id;
+  connection.is_superseded = false;
+  // After a reconnection, this node may not have seen the end of the edge's old connection.
+  for (auto& [other_id, other] : connections_) {
+    if (&other != &connection && other.boot_id == connection.boot_id) {
+      Connection& older = other.subscription_id < subscription_id ? other : connection;
+      older.is_superseded = true;
+      stop_stream(older);
+    }
+  }
+}
+
+void FeedServer::handle_disconnect(ConnectionId connection_id) {
+  if (auto entry = connections_.extract(connection_id)) {
+    stop_stream(entry.mapped());
+  }
+}
+
+void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
+  builder_.add_tick(events);
+  for (auto& [connection_id, connection] : connections_) {
+    if (connection.is_streaming) {
+      send_update(now, connection_id, connection);
+    } else {
+      try_start_stream(now, connection_id, connection);
+    }
+  }
+}
+
+void FeedServer::set_enabled(TimePoint now, bool is_enabled) {
+  if (std::exchange(is_enabled_, is_enabled) == is_enabled) {
+    return;
+  }
+  suspend_subscriptions();
+  for (auto& [connection_id, connection] : connections_) {
+    try_start_stream(now, connection_id, connection);
+  }
+}
+
+void FeedServer::suspend_subscriptions() {
+  for (auto& [connection_id, connection] : connections_) {
+    stop_stream(connection);
+  }
+}
+
+void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection) {
+  if (is_enabled_ && state_.get_tick() != 0 && connection.subscription_id != 0 && !connection.is_superseded &&
+      !connection.is_streaming && connection.unacknowledged_sizes.empty()) {
+    connection.is_streaming = true;
+    builder_.add_edge(connection.boot_id);
+    ++statistics_.snapshot_count;
+    send_update(now, connection_id, connection);
+  }
+}
+
+void FeedServer::stop_stream(Connection& connection) {
+  if (std::exchange(connection.is_streaming, false)) {
+    builder_.remove_edge(connection.boot_id);
+  }
+}
+
+void FeedServer::send_update(TimePoint now, ConnectionId connection_id, Connection& connection) {
+  Bytes message = builder_.take_update(connection.boot_id, connection.subscription_id, clock_.read(now));
+  ++connection.sent_update_count;
+  connection.unacknowledged_sizes.push_back(message.size());
+  connection.unacknowledged_byte_count += message.size();
+  statistics_.byte_count += message.size();
+  sender_.send_message(connection_id, std::move(message));
+  if (connection.unacknowledged_sizes.size() >= unacknowledged_update_count_max ||
+      connection.unacknowledged_byte_count >= unacknowledged_byte_count_max) {
+    stop_stream(connection);
+  }
+}
+
+FeedServerStatistics FeedServer::get_statistics() const {
+  return {builder_.get_edge_count(), statistics_.byte_count, statistics_.snapshot_count};
+}
+
+}  // namespace twinrender

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "logic/feed/update_builder.h"
+#include "protocol/environment.h"
+
+namespace twinrender {
+
+/// An edge with this many updates or bytes unacknowledged gets nothing more until it has acknowledged all, and then a
+/// snapshot. Older ticks than these are beyond the prediction bound anyway.
+inline constexpr std::size_t unacknowledged_update_count_max = prediction_tick_count_max;
+inline constexpr std::size_t unacknowledged_byte_count_max = 16U << 20U;
+
+struct FeedServerStatistics {
+  std::size_t subscribed_edge_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t snapshot_count = 0;
+};
+
+/// A logic node's side of the feed: the edges' connections, their subscriptions and flow control.
+class FeedServer {
+ public:
+  FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender);
+
+  /// Handles everything in request except its commands. Returns false if request is malformed.
+  [[nodiscard]] bool handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request);
+  void handle_disconnect(ConnectionId connection_id);
+  /// Sends the entry that the state has just applied.
+  void send_tick(TimePoint now, const TickEvents& events);
+  /// A disabled server records subscriptions and sends nothing. It starts disabled.
+  void set_enabled(TimePoint now, bool is_enabled);
+  /// Makes every subscription continue with a snapshot. Call it when the state changes other than by an entry.
+  void suspend_subscriptions();
+
+  [[nodiscard]] FeedServerStatistics get_statistics() const;
+
+ private:
+  struct Connection {
+    BootId boot_id = 0;
+    SubscriptionId subscription_id = 0;
+    /// The edge has subscribed again on a newer connection, so subscription_id is not served.
+    bool is_superseded = false;
+    bool is_streaming = false;
+    std::uint64_t sent_update_count = 0;
+    std::deque<std::size_t> unacknowledged_sizes;
+    std::size_t unacknowledged_byte_count = 0;
+  };
+
+  void change_subscription(Connection& connection, SubscriptionId subscription_id);
+  void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
+  void stop_stream(Connection& connection);
+  void send_update(TimePoint now, ConnectionId connection_id, Connection& connection);
+
+  const LogicState& state_;
+  const TickClock& clock_;
+  MessageSender& sender_;
+  UpdateBuilder builder_;
+  std::map<ConnectionId, Connection> connections_;
+  bool is_enabled_ = false;
+  FeedServerStatistics statistics_;
+};
+
+}  // namespace twinrender

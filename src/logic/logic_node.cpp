@@ -1,0 +1,277 @@
+#include "logic/logic_node.h"
+
+#include "logic/feed/feed_server.h"
+#include "logic/logic_clock.h"
+#include "logic/sequencer.h"
+#include "world/state_hash.h"
+
+namespace twinrender {
+namespace {
+
+/// A node holds commands for this long before it forwards them, so that the leader receives few messages.
+constexpr Duration forwarding_delay = 1ms;
+/// Bounds the commands that wait for forwarding, also while there is no leader.
+constexpr std::size_t forwarding_queue_size_max = entry_size_max;
+/// A leader seals nothing while this many of its entries are uncommitted.
+constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
+constexpr std::size_t commit_latency_count_max = 4096;
+
+enum class EnvelopeKind : std::uint8_t { consensus, commands };
+
+struct PeerEnvelope {
+  TickClockReading clock;
+  EnvelopeKind kind = EnvelopeKind::consensus;
+  ByteView body;  ///< A message of Consensus, or Command records.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.clock, self.kind, self.body); }
+};
+
+}  // namespace
+
+class LogicNode::Implementation final : private ReplicatedStateMachine, private PeerSender {
+ public:
+  Implementation(TimePoint now, const LogicSettings& settings, const Game& game, Disk& disk, PeerSender& peers,
+                 MessageSender& edges)
+      : settings_(settings),
+        peers_(peers),
+        now_(now),
+        state_(game.get_profile(), game.get_logic(), settings.consensus.planted_bug),
+        feed_(state_, clock_.get_clock(), edges),
+        consensus_(now, settings.consensus, disk, *this, *this) {
+    advance();
+  }
+
+ private:
+  friend class LogicNode;
+
+  void apply_entry(TimePoint now, ByteView encoding) override {
+    const std::optional<TickEntry> entry = decode_message<TickEntry>(encoding);
+    check_invariant(entry && entry->version == tick_entry_version,
+                    "the entry after tick={} is malformed or its version is not {}", state_.get_tick(),
+                    tick_entry_version);
+    feed_.send_tick(now, state_.apply_entry(*entry));
+    const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(entry->tick) : std::nullopt;
+    if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
+      commit_latencies_.push_back(now - *seal_time);
+    }
+  }
+
+  [[nodiscard]] Bytes save_snapshot() const override { return state_.save_snapshot(); }
+
+  void restore_snapshot(ByteView snapshot) override {
+    feed_.suspend_subscriptions();
+    state_.restore_snapshot(snapshot);
+  }
+
+  void send_to_peer(const Member& peer, Bytes message) override { send(peer, EnvelopeKind::consensus, message); }
+
+  void send(const Member& peer, EnvelopeKind kind, ByteView body) {
+    peers_.send_to_peer(peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body}));
+  }
+
+  void handle_peer_message(NodeId sender_id, ByteView encoding) {
+    const std::optional<PeerEnvelope> message = decode_message<PeerEnvelope>(encoding);
+    if (!message || message->kind > EnvelopeKind::commands || !is_valid_reading(message->clock)) {
+      ++statistics_.malformed_message_count;
+      return;
+    }
+    const NodeId leader_id = consensus_.get_status().leader_id;
+    if (sequencer_) {
+      clock_.supersede_epoch(now_, leader_term_, message->clock.epoch);
+    } else {
+      clock_.add_reading(now_, message->clock, sender_id == leader_id);
+    }
+    if (message->kind == EnvelopeKind::consensus) {
+      consensus_.handle_message(now_, sender_id, message->body);
+    } else if (leader_id == settings_.consensus.node_id) {
+      // Any other node drops them: forwarding them again could form a loop.
+      accept_commands(message->body);
+    }
+  }
+
+  void handle_edge_message(ConnectionId connection_id, ByteView encoding) {
+    const std::optional<FeedRequest> request = decode_message<FeedRequest>(encoding);
+    if (request && feed_.handle_request(now_, connection_id, *request)) {
+      accept_commands(request->commands);
+    } else {
+      ++statistics_.malformed_message_count;
+    }
+  }
+
+  void accept_commands(ByteView commands) {
+    const bool is_complete = visit_records<Command>(commands, [&](const Command& command, ByteView encoding) {
+      if (!is_valid_command(command)) {
+        ++statistics_.malformed_message_count;
+      } else if (!(sequencer_ ? sequencer_->add_command(command, encoding) : try_queue_command(encoding))) {
+        ++statistics_.dropped_command_count;
+      }
+    });
+    statistics_.malformed_message_count += is_complete ? 0 : 1;
+  }
+
+  bool try_queue_command(ByteView encoding) {
+    if (queued_commands_.size() + encoding.size() > forwarding_queue_size_max) {
+      return false;
+    }
+    if (queued_commands_.empty()) {
+      forwarding_time_ = now_ + forwarding_delay;
+    }
+    queued_commands_.insert(queued_commands_.end(), encoding.begin(), encoding.end());
+    return true;
+  }
+
+  /// Follows the consensus state and runs what is due. Every event ends with it.
+  void advance() {
+    const ConsensusStatus status = consensus_.get_status();
+    if (sequencer_ && (status.term != leader_term_ || status.leader_id != settings_.consensus.node_id)) {
+      sequencer_.reset();
+    }
+    if (!sequencer_ && status.is_ready_leader) {
+      start_leading(status.term);
+    }
+    feed_.set_enabled(now_, status.is_caught_up);
+    if (now_ >= get_seal_deadline()) {
+      seal_entry();
+    }
+    if (const Member* leader = now_ >= forwarding_time_ ? find_forwarding_target() : nullptr) {
+      send(*leader, EnvelopeKind::commands, queued_commands_);
+      queued_commands_.clear();
+    }
+  }
+
+  void start_leading(std::uint64_t term) {
+    leader_term_ = term;
+    last_sealed_tick_ = state_.get_tick();
+    // Clients may have displayed predictions of the ticks after the last commit, on the clock that is now lost.
+    const Tick restart_tick =
+        last_sealed_tick_ == 0 ? settings_.first_tick : last_sealed_tick_ + prediction_tick_count_max + 1;
+    const Duration last_tick_time = get_tick_duration(static_cast<std::int64_t>(last_sealed_tick_));
+    clock_.start_leading(now_, term, {state_.get_clock_epoch(), last_tick_time}, restart_tick);
+    sequencer_.emplace(state_, settings_.consensus.planted_bug);
+    accept_commands(std::exchange(queued_commands_, {}));
+  }
+
+  /// Seals the current tick. The ticks that were missed become an empty range.
+  void seal_entry() {
+    const TickClockReading reading = clock_.get_clock().read(now_);
+    last_sealed_tick_ = count_ticks(reading.tick_time);
+    if (sequencer_->get_in_flight_entry_count() < in_flight_entry_count_max &&
+        !consensus_.submit_entry(now_, sequencer_->seal_entry(now_, last_sealed_tick_, reading.epoch))) {
+      sequencer_->discard_last_entry();
+    }
+  }
+
+  [[nodiscard]] TimePoint get_seal_deadline() const {
+    return sequencer_ ? clock_.get_clock().get_seal_time(last_sealed_tick_ + 1) : never;
+  }
+
+  /// Returns the leader, if it is another node and there are commands for it.
+  [[nodiscard]] const Member* find_forwarding_target() const {
+    if (queued_commands_.empty()) {
+      return nullptr;
+    }
+    const std::vector<Member>& members = consensus_.get_members();
+    const auto leader = std::ranges::find(members, consensus_.get_status().leader_id, &Member::id);
+    return leader == members.end() || leader->id == settings_.consensus.node_id ? nullptr : &*leader;
+  }
+
+  /// Runs handle at time now.
+  void process_event(TimePoint now, const auto& handle) {
+    now_ = now;
+    handle();
+    advance();
+  }
+
+  LogicSettings settings_;
+  PeerSender& peers_;
+  TimePoint now_;
+  LogicState state_;
+  LogicClock clock_;
+  FeedServer feed_;
+  LogicStatistics statistics_;
+
+  /// Present from the time at which this node is the ready leader of leader_term_ until it stops leading.
+  std::optional<Sequencer> sequencer_;
+  std::uint64_t leader_term_ = 0;
+  Tick last_sealed_tick_ = 0;
+  std::vector<Duration> commit_latencies_;
+
+  Bytes queued_commands_;
+  TimePoint forwarding_time_ = never;
+
+  /// Last, because its constructor replays the disk into the members above.
+  Consensus consensus_;
+};
+
+LogicNode::LogicNode(TimePoint now, const LogicSettings& settings, const Game& game, Disk& disk, PeerSender& peers,
+                     MessageSender& edges)
+    : implementation_(std::make_unique<Implementation>(now, settings, game, disk, peers, edges)) {}
+
+LogicNode::~LogicNode() = default;
+
+void LogicNode::handle_peer_message(TimePoint now, NodeId sender_id, ByteView message) {
+  implementation_->process_event(now, [&] { implementation_->handle_peer_message(sender_id, message); });
+}
+
+void LogicNode::handle_edge_message(TimePoint now, ConnectionId connection_id, ByteView message) {
+  implementation_->process_event(now, [&] { implementation_->handle_edge_message(connection_id, message); });
+}
+
+void LogicNode::handle_edge_disconnect(ConnectionId connection_id) {
+  implementation_->feed_.handle_disconnect(connection_id);
+}
+
+void LogicNode::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
+  implementation_->process_event(now, [&] { implementation_->consensus_.handle_disk_completion(now, completion); });
+}
+
+void LogicNode::handle_timeout(TimePoint now) {
+  implementation_->process_event(now, [&] {
+    if (now >= implementation_->consensus_.get_deadline()) {
+      implementation_->consensus_.handle_timeout(now);
+    }
+  });
+}
+
+TimePoint LogicNode::get_deadline() const {
+  const Implementation& node = *implementation_;
+  return std::min({node.consensus_.get_deadline(), node.get_seal_deadline(),
+                   node.find_forwarding_target() != nullptr ? node.forwarding_time_ : never});
+}
+
+void LogicNode::submit_command(TimePoint now, const Command& command) {
+  implementation_->process_event(now, [&] { implementation_->accept_commands(encode_message(command)); });
+}
+
+Consensus& LogicNode::get_consensus() {
+  return implementation_->consensus_;
+}
+
+const SiteList& LogicNode::get_sites() const {
+  return implementation_->state_.get_sites();
+}
+
+LogicStatistics LogicNode::get_statistics() const {
+  const LogicState& state = implementation_->state_;
+  const FeedServerStatistics feed = implementation_->feed_.get_statistics();
+  return {.applied_tick = state.get_tick(),
+          .session_count = state.get_sessions().get_session_count(),
+          .instance_count = state.get_sessions().get_instance_count(),
+          .entity_count = state.get_entities().get_entity_count(),
+          .subscribed_edge_count = feed.subscribed_edge_count,
+          .applied_input_count = state.get_applied_input_count(),
+          .dropped_command_count = implementation_->statistics_.dropped_command_count,
+          .malformed_message_count = implementation_->statistics_.malformed_message_count,
+          .feed_byte_count = feed.byte_count,
+          .feed_snapshot_count = feed.snapshot_count};
+}
+
+std::vector<Duration> LogicNode::take_commit_latencies() {
+  return std::exchange(implementation_->commit_latencies_, {});
+}
+
+std::uint64_t LogicNode::compute_state_hash() const {
+  return hash_bytes(implementation_->state_.save_snapshot());
+}
+
+}  // namespace twinrender

@@ -1,0 +1,170 @@
+#include "logic/state/logic_state.h"
+
+#include "protocol/overloaded.h"
+#include "world/site_table.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::uint32_t snapshot_version = 1;
+/// Upper estimates, so that a snapshot's buffer does not grow by copying.
+constexpr std::size_t snapshot_bytes_per_session = 128;
+constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 16;
+
+}  // namespace
+
+LogicState::LogicState(const GameProfile& profile, const GameLogic& logic, PlantedBug planted_bug)
+    : logic_(logic), planted_bug_(planted_bug), entities_(profile.view_range_cm) {}
+
+const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
+  check_invariant(entry.tick > get_tick(), "entry tick={} must exceed applied_tick={}", entry.tick, get_tick());
+  ++entry_number_;
+  previous_tick_ = get_tick();
+  clock_epoch_ = entry.clock_epoch;
+  entities_.begin_tick(entry.tick);
+  events_.inputs.clear();
+  events_.changed_sessions.clear();
+  events_.rejections.clear();
+  events_.site_changes.clear();
+
+  while (const std::optional<EntityId> id = entities_.take_due_timer()) {
+    logic_.handle_timer(entities_, *id);
+  }
+  const bool is_valid = visit_records<Command>(entry.commands, [&](const Command& command, ByteView encoding) {
+    // An input's encoding ends with its payload, and outlives the decoded copy.
+    std::visit(Overloaded{[&](const InputCommand& input) { apply_input(input, encoding.last(input.payload.size())); },
+                          [&](const auto& other) { apply_command(other); }},
+               command);
+  });
+  check_invariant(is_valid, "the entry of tick={} holds a malformed command", entry.tick);
+  for (const SessionId session_id : sessions_.find_expired(entry_number_)) {
+    close_session(*sessions_.find(session_id));
+  }
+  sessions_.discard_tombstones(entry_number_);
+  return events_;
+}
+
+void LogicState::apply_input(const InputCommand& command, ByteView payload) {
+  Session* session = sessions_.find(command.session_id);
+  if (session == nullptr) {
+    return;
+  }
+  const InputSequence next_sequence = session->inputs.input_sequence + 1;
+  if (command.sequence > next_sequence ||
+      (command.sequence < next_sequence && planted_bug_ != PlantedBug::no_input_deduplication)) {
+    return;
+  }
+  const auto unconfirmed_count = static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence);
+  session->inputs.append_input(get_tick(), unconfirmed_count, payload);
+  session->activity_entry_number = entry_number_;
+  ++applied_input_count_;
+  for (const Instance& instance : session->instances) {
+    if (&instance == &session->instances.front() || instance.boot_id != session->instances.front().boot_id) {
+      events_.inputs.push_back({instance.boot_id, {session->id, unconfirmed_count, payload}});
+    }
+  }
+  logic_.apply_input(entities_, session->id, payload);
+}
+
+void LogicState::end_instances(Session& session, const auto& should_end) {
+  InstanceList remaining;
+  for (const Instance& instance : session.instances) {
+    if (should_end(instance)) {
+      events_.changed_sessions.push_back({instance.boot_id, session.id});
+    } else {
+      remaining.push_back(instance);
+    }
+  }
+  if (remaining.size() != session.instances.size()) {
+    sessions_.set_instances(session, remaining);
+  }
+}
+
+void LogicState::apply_command(const AttachCommand& command) {
+  const Instance instance{command.epoch, command.boot_id};
+  Session* session = sessions_.find(command.session_id);
+  if (session == nullptr) {
+    session = open_session(command);
+  } else if (session->has_instance(instance)) {
+    return;
+  }
+  if (session == nullptr || (command.epoch <= session->highest_epoch && planted_bug_ != PlantedBug::no_epoch_check)) {
+    events_.rejections.push_back({command.boot_id, {command.session_id, command.epoch, session == nullptr}});
+    return;
+  }
+  end_instances(*session, [&](const Instance& other) { return other.epoch != command.source_epoch; });
+  InstanceList instances = session->instances;
+  instances.push_back(instance);
+  sessions_.set_instances(*session, instances);
+  session->highest_epoch = std::max(session->highest_epoch, command.epoch);
+  session->activity_entry_number = entry_number_;
+  events_.changed_sessions.push_back({command.boot_id, session->id});
+}
+
+Session* LogicState::open_session(const AttachCommand& command) {
+  if (!command.join_payload || !sessions_.can_open(command.session_id, command.request_tick)) {
+    return nullptr;
+  }
+  Entity avatar = logic_.open_session(entities_, command.session_id, *command.join_payload);
+  avatar.id = command.session_id;
+  entities_.store_entity(avatar);
+  return &sessions_.open(command.session_id);
+}
+
+void LogicState::apply_command(const DetachCommand& command) {
+  if (Session* session = sessions_.find(command.session_id)) {
+    end_instances(*session, [&](const Instance& instance) { return instance.epoch == command.epoch; });
+  }
+}
+
+void LogicState::apply_command(const RenewCommand& command) {
+  if (Session* session = sessions_.find(command.session_id)) {
+    session->activity_entry_number = entry_number_;
+  }
+}
+
+void LogicState::apply_command(const CloseCommand& command) {
+  Session* session = sessions_.find(command.session_id);
+  if (session != nullptr && std::ranges::count(session->instances, command.epoch, &Instance::epoch) > 0) {
+    close_session(*session);
+  }
+}
+
+void LogicState::close_session(Session& session) {
+  end_instances(session, [](const Instance&) { return true; });
+  logic_.close_session(entities_, session.id);
+  entities_.erase_entity(session.id);
+  sessions_.close(session.id, entry_number_, get_tick());
+}
+
+void LogicState::apply_command(const SiteChange& change) {
+  if (apply_site_change(sites_, change)) {
+    events_.site_changes.push_back(change);
+  }
+}
+
+Bytes LogicState::save_snapshot() const {
+  Bytes snapshot;
+  snapshot.reserve(sessions_.get_session_count() * snapshot_bytes_per_session +
+                   entities_.get_entity_count() * snapshot_bytes_per_entity);
+  WireWriter writer(snapshot);
+  writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
+  sessions_.save(writer);
+  entities_.save(writer);
+  return snapshot;
+}
+
+void LogicState::restore_snapshot(ByteView snapshot) {
+  WireReader reader(snapshot);
+  std::uint32_t version = 0;
+  reader(version);
+  check_invariant(version == snapshot_version, "snapshot version={} must be {}", version, snapshot_version);
+  reader(entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
+  sessions_ = {};
+  sessions_.load(reader);
+  entities_ = EntityStore(entities_.get_grid().get_view_range_cm());
+  const bool is_valid = entities_.load(reader);
+  check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
+}
+
+}  // namespace twinrender

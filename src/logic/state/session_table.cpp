@@ -1,0 +1,96 @@
+#include "logic/state/session_table.h"
+
+namespace twinrender {
+
+const Session* SessionTable::find(SessionId session_id) const {
+  const auto entry = session_indexes_.find(session_id);
+  return entry == session_indexes_.end() ? nullptr : &sessions_[entry->second];
+}
+
+Session* SessionTable::find(SessionId session_id) {
+  return const_cast<Session*>(std::as_const(*this).find(session_id));
+}
+
+bool SessionTable::can_open(SessionId session_id, Tick request_tick) const {
+  return request_tick >= request_tick_min_ && !closed_session_ids_.contains(session_id);
+}
+
+Session& SessionTable::open(SessionId session_id) {
+  session_indexes_.emplace(session_id, sessions_.size());
+  Session& session = sessions_.emplace_back();
+  session.id = session_id;
+  return session;
+}
+
+void SessionTable::close(SessionId session_id, std::uint64_t entry_number, Tick tick) {
+  const std::uint32_t index = session_indexes_.at(session_id);
+  set_instances(sessions_[index], {});
+  session_indexes_[sessions_.back().id] = index;
+  session_indexes_.erase(session_id);
+  if (index + 1 < sessions_.size()) {
+    sessions_[index] = std::move(sessions_.back());
+  }
+  sessions_.pop_back();
+  tombstones_.push_back({session_id, entry_number, tick});
+  closed_session_ids_.insert(session_id);
+}
+
+void SessionTable::set_instances(Session& session, std::span<const Instance> instances) {
+  for (const Instance& instance : session.instances) {
+    instances_by_edge_.erase({instance.boot_id, session.id, instance.epoch});
+  }
+  session.instances.assign(instances.begin(), instances.end());
+  index_instances(session);
+}
+
+void SessionTable::index_instances(const Session& session) {
+  for (const Instance& instance : session.instances) {
+    instances_by_edge_.emplace(instance.boot_id, session.id, instance.epoch);
+  }
+}
+
+void SessionTable::discard_tombstones(std::uint64_t entry_number) {
+  while (!tombstones_.empty() && entry_number - tombstones_.front().entry_number >= tombstone_entry_count) {
+    request_tick_min_ = tombstones_.front().tick + 1;
+    closed_session_ids_.erase(tombstones_.front().session_id);
+    tombstones_.pop_front();
+  }
+}
+
+std::vector<SessionId> SessionTable::find_expired(std::uint64_t entry_number) const {
+  std::vector<SessionId> session_ids;
+  for (std::size_t index = entry_number % expiry_slice_count; index < sessions_.size(); index += expiry_slice_count) {
+    if (entry_number - sessions_[index].activity_entry_number >= session_timeout_entry_count) {
+      session_ids.push_back(sessions_[index].id);
+    }
+  }
+  return session_ids;
+}
+
+std::vector<SessionId> SessionTable::list_sessions(BootId boot_id) const {
+  std::vector<SessionId> session_ids;
+  for (auto entry = instances_by_edge_.lower_bound({boot_id, 0, 0});
+       entry != instances_by_edge_.end() && std::get<0>(*entry) == boot_id; ++entry) {
+    session_ids.push_back(std::get<1>(*entry));
+  }
+  session_ids.erase(std::unique(session_ids.begin(), session_ids.end()), session_ids.end());
+  return session_ids;
+}
+
+void SessionTable::save(WireWriter& writer) const {
+  writer(sessions_, tombstones_, request_tick_min_);
+}
+
+void SessionTable::load(WireReader& reader) {
+  reader(sessions_, tombstones_, request_tick_min_);
+  session_indexes_.reserve(sessions_.size());
+  for (std::uint32_t index = 0; index < sessions_.size(); ++index) {
+    session_indexes_.emplace(sessions_[index].id, index);
+    index_instances(sessions_[index]);
+  }
+  for (const Tombstone& tombstone : tombstones_) {
+    closed_session_ids_.insert(tombstone.session_id);
+  }
+}
+
+}  // namespace twinrender

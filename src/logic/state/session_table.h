@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "protocol/feed_messages.h"
+
+namespace twinrender {
+
+/// Session and tombstone lifetimes count log entries, not ticks, so that an outage does not advance them.
+inline constexpr std::uint64_t session_timeout_entry_count = 30 * ticks_per_second;
+inline constexpr std::uint64_t tombstone_entry_count = 60 * ticks_per_second;
+/// Each entry checks one of this many slices of the sessions for expiry.
+inline constexpr std::uint64_t expiry_slice_count = 64;
+
+struct Instance {
+  StreamEpoch epoch = 0;
+  BootId boot_id = 0;
+
+  bool operator==(const Instance&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.boot_id); }
+};
+
+using InstanceList = absl::InlinedVector<Instance, 2>;
+
+struct Session {
+  SessionId id = 0;
+  std::uint64_t activity_entry_number = 0;  ///< The last entry with an input, attach or renewal.
+  StreamEpoch highest_epoch = 0;
+  InstanceList instances;  ///< In ascending epoch order. Only SessionTable::set_instances() changes it.
+  InputProgress inputs;
+
+  [[nodiscard]] bool has_instance(const Instance& instance) const {
+    return std::ranges::count(instances, instance) > 0;
+  }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs);
+  }
+};
+
+/// The open sessions and the tombstones of the recently closed ones. A Session pointer is valid until the next open()
+/// or close().
+class SessionTable {
+ public:
+  [[nodiscard]] const Session* find(SessionId session_id) const;
+  [[nodiscard]] Session* find(SessionId session_id);
+  /// Returns false if the session has a tombstone, or had one that may have been discarded since request_tick.
+  [[nodiscard]] bool can_open(SessionId session_id, Tick request_tick) const;
+  Session& open(SessionId session_id);
+  void close(SessionId session_id, std::uint64_t entry_number, Tick tick);
+  void set_instances(Session& session, std::span<const Instance> instances);
+
+  void discard_tombstones(std::uint64_t entry_number);
+  /// Returns the expired sessions of this entry's slice.
+  [[nodiscard]] std::vector<SessionId> find_expired(std::uint64_t entry_number) const;
+  /// Returns the sessions with an instance on the edge, in ascending order.
+  [[nodiscard]] std::vector<SessionId> list_sessions(BootId boot_id) const;
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+  [[nodiscard]] std::size_t get_instance_count() const { return instances_by_edge_.size(); }
+
+  void save(WireWriter& writer) const;
+  /// Requires an empty table.
+  void load(WireReader& reader);
+
+ private:
+  struct Tombstone {
+    SessionId session_id = 0;
+    std::uint64_t entry_number = 0;
+    Tick tick = 0;
+
+    static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.entry_number, self.tick); }
+  };
+
+  void index_instances(const Session& session);
+
+  /// The order follows from the log alone, so snapshots and the expiry scan need no sorting.
+  std::vector<Session> sessions_;
+  std::deque<Tombstone> tombstones_;  ///< Oldest first.
+  Tick request_tick_min_ = 0;
+
+  absl::flat_hash_map<SessionId, std::uint32_t> session_indexes_;
+  absl::flat_hash_set<SessionId> closed_session_ids_;
+  absl::btree_set<std::tuple<BootId, SessionId, StreamEpoch>> instances_by_edge_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,31 @@
+#include "logic/tick_entry.h"
+
+#include "protocol/overloaded.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+bool is_valid_command(const Command& command) {
+  return std::visit(Overloaded{
+                        [](const InputCommand& input) {
+                          return input.payload.size() <= input_payload_size_max &&
+                                 input.confirmed_sequence < input.sequence &&
+                                 input.sequence - input.confirmed_sequence <= pending_input_count_max;
+                        },
+                        [](const AttachCommand& attach) {
+                          return attach.session_id != 0 && (attach.session_id & game_entity_bit) == 0 &&
+                                 attach.epoch > attach.source_epoch &&
+                                 (!attach.join_payload || attach.join_payload->size() <= input_payload_size_max);
+                        },
+                        [](const RegisterSiteCommand& registration) {
+                          const SiteDescriptor& site = registration.site;
+                          return !site.id.empty() && site.id.size() <= site_id_size_max &&
+                                 std::abs(site.position.latitude) <= 90 && std::abs(site.position.longitude) <= 180;
+                        },
+                        [](const RemoveSiteCommand& removal) { return removal.site_id.size() <= site_id_size_max; },
+                        [](const auto&) { return true; },
+                    },
+                    command);
+}
+
+}  // namespace twinrender
