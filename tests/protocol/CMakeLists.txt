@@ -1,0 +1,1 @@
+twinrender_add_test(protocol twinrender_protocol absl::strings)

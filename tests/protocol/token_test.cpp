@@ -1,0 +1,42 @@
+#include "protocol/token.h"
+
+#include <gtest/gtest.h>
+
+#include "hex.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::array keys{TokenKey{6, {9}}, TokenKey{7, {1, 2, 3}}};
+constexpr std::int64_t expiry_unix_s = 1000;
+
+// Computed from docs/security.md with Python's cryptography package.
+TEST(Token, SessionKeyMatchesVector) {
+  EXPECT_EQ(format_hex(issue_credentials(keys[1], 0x1122, expiry_unix_s).session_key),
+            "ce5c020298fafe41ddf0b0e0d3d4f4c131532855c5f17a12f9d5331cacc7c6cc");
+}
+
+TEST(Token, EveryKeyOfARotationIsAcceptedUntilExpiry) {
+  for (const TokenKey& key : keys) {
+    const SessionCredentials credentials = issue_credentials(key, 1, expiry_unix_s);
+    EXPECT_EQ(derive_session_key(keys, credentials.token, expiry_unix_s - 1), credentials.session_key);
+    EXPECT_EQ(derive_session_key(keys, credentials.token, expiry_unix_s), std::nullopt);
+  }
+}
+
+TEST(Token, UnknownKeyAndInvalidSessionIdAreRejected) {
+  EXPECT_EQ(derive_session_key(keys, {8, 1, expiry_unix_s}, 0), std::nullopt);
+  EXPECT_EQ(derive_session_key(keys, {7, 0, expiry_unix_s}, 0), std::nullopt);
+  EXPECT_EQ(derive_session_key(keys, {7, SessionId{1} << 63U, expiry_unix_s}, 0), std::nullopt);
+}
+
+TEST(Token, ChangedFieldDerivesAnotherKey) {
+  const SessionCredentials credentials = issue_credentials(keys[1], 1, expiry_unix_s);
+  for (const SessionToken& forged :
+       {SessionToken{6, 1, expiry_unix_s}, SessionToken{7, 2, expiry_unix_s}, SessionToken{7, 1, expiry_unix_s + 1}}) {
+    EXPECT_NE(derive_session_key(keys, forged, 0).value(), credentials.session_key);
+  }
+}
+
+}  // namespace
+}  // namespace twinrender

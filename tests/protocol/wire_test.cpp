@@ -1,0 +1,60 @@
+#include "protocol/wire.h"
+
+#include <gtest/gtest.h>
+
+#include "hex.h"
+
+namespace twinrender {
+namespace {
+
+struct Message {
+  std::uint16_t number = 0;
+  bool flag = false;
+  Duration duration{};
+  std::array<std::uint8_t, 2> fixed{};
+  std::string text;
+  std::vector<std::int16_t> numbers;
+  std::optional<std::uint8_t> present;
+  std::optional<std::uint8_t> absent;
+  std::variant<std::uint8_t, float> choice;
+
+  bool operator==(const Message&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.number, self.flag, self.duration, self.fixed, self.text, self.numbers, self.present, self.absent,
+          self.choice);
+  }
+};
+
+Message create_message() {
+  return {0x0102, true, 3ns, {4, 5}, "ab", {-1}, 6, std::nullopt, 1.0F};
+}
+
+TEST(Wire, EncodingMatchesVectorAndDecodes) {
+  const Bytes encoded = encode_message(create_message());
+  EXPECT_EQ(format_hex(encoded), "0201010300000000000000040502616201ffff010600010000803f");
+  EXPECT_EQ(decode_message<Message>(encoded), create_message());
+}
+
+TEST(Wire, TruncationIsRejectedAndTrailingBytesAreIgnored) {
+  Bytes encoded = encode_message(create_message());
+  for (std::size_t size = 0; size < encoded.size(); ++size) {
+    EXPECT_FALSE(decode_message<Message>(ByteView(encoded).first(size))) << "size=" << size;
+  }
+  encoded.push_back(0xFF);
+  EXPECT_EQ(decode_message<Message>(encoded), create_message());
+}
+
+TEST(Wire, LengthIsLeb128AndViewPointsIntoInput) {
+  const Bytes encoded = encode_message(Bytes(300));
+  EXPECT_EQ(format_hex(ByteView(encoded).first(2)), "ac02");
+  EXPECT_EQ(decode_message<ByteView>(encoded).value().data(), &encoded[2]);
+}
+
+TEST(Wire, ImpossibleLengthAndUnknownAlternativeAreRejected) {
+  EXPECT_FALSE(decode_message<std::vector<std::string>>(Bytes{0xFF, 0xFF, 0xFF, 0xFF, 0x0F, 0}));
+  EXPECT_FALSE(decode_message<Bytes>(Bytes{0x80, 0x80, 0x80, 0x80, 0x80, 0}));
+  EXPECT_FALSE((decode_message<std::variant<std::uint8_t, float>>(Bytes{2, 0, 0, 0, 0})));
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,143 @@
+#include "runtime/udp_socket.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "runtime/address_text.h"
+#include "runtime/system_random.h"
+
+namespace twinrender {
+namespace {
+
+Address get_loopback_address() {
+  return resolve_address("127.0.0.1:0");
+}
+
+bool wait_until_readable(const UdpSocket& socket) {
+  pollfd request{socket.get_descriptor(), POLLIN};
+  return poll(&request, 1, 20'000) == 1;
+}
+
+std::vector<Bytes> receive_datagrams(UdpSocket& socket, std::size_t expected_count, const Address& expected_source) {
+  std::vector<Bytes> datagrams;
+  while (datagrams.size() < expected_count && wait_until_readable(socket)) {
+    socket.receive([&](const Address& source, MutableByteView datagram) {
+      EXPECT_EQ(source, expected_source);
+      datagrams.emplace_back(datagram.begin(), datagram.end());
+    });
+  }
+  // Loopback may reorder datagrams when the sending thread moves to another core.
+  std::ranges::sort(datagrams);
+  return datagrams;
+}
+
+/// The parameters enable offload at the sender and at the receiver.
+class UdpTransfer : public testing::TestWithParam<std::tuple<bool, bool>> {
+ protected:
+  void send_random_segments(std::size_t size, std::size_t segment_size) {
+    Bytes data(size);
+    SystemRandom().fill(data);
+    sender.send_segments(receiver.get_local_address(), data, segment_size);
+    for (std::size_t offset = 0; offset < size; offset += segment_size) {
+      expected.emplace_back(data.begin() + offset, data.begin() + std::min(size, offset + segment_size));
+    }
+  }
+
+  void expect_delivery() {
+    sender.flush();
+    std::ranges::sort(expected);
+    EXPECT_EQ(receive_datagrams(receiver, expected.size(), sender.get_local_address()), expected);
+    expected.clear();
+  }
+
+  UdpSocket sender{get_loopback_address(), {std::get<0>(GetParam())}};
+  UdpSocket receiver{get_loopback_address(), {std::get<1>(GetParam())}};
+  std::vector<Bytes> expected;
+};
+
+INSTANTIATE_TEST_SUITE_P(Offload, UdpTransfer, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(UdpTransfer, KeepsBoundariesBeyondTheSegmentAndSizeLimits) {
+  send_random_segments(70 * 1200 + 1, 1200);
+  expect_delivery();
+  send_random_segments(130 * 10, 10);
+  expect_delivery();
+  for (std::size_t size = 1; size <= 40; ++size) {
+    send_random_segments(size, 25);
+  }
+  expect_delivery();
+  EXPECT_EQ(sender.get_counters().send_drop_count, 0U);
+}
+
+TEST_P(UdpTransfer, RefusedMessageIsCountedAndOthersAreSent) {
+  send_random_segments(100, 100);
+  // The kernel refuses port 0.
+  sender.send_segments(get_loopback_address(), Bytes(300), 100);
+  send_random_segments(250, 100);
+  expect_delivery();
+  EXPECT_EQ(sender.get_counters().send_drop_count, 3U);
+}
+
+TEST(UdpSocket, OversizedAndOverflowingDatagramsAreCounted) {
+  UdpSocket sender(get_loopback_address());
+  UdpSocket receiver(get_loopback_address());
+  const int buffer_size = 8192;
+  ASSERT_EQ(setsockopt(receiver.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
+  sender.send_datagram(receiver.get_local_address(), Bytes(2000));
+  sender.send_segments(receiver.get_local_address(), Bytes(100'000), 1000);
+  sender.flush();
+  std::size_t received_count = 0;
+  while (received_count + receiver.get_counters().receive_drop_count < 101 && wait_until_readable(receiver)) {
+    received_count += receiver.receive([](const Address&, MutableByteView data) { EXPECT_EQ(data.size(), 1000U); });
+  }
+  EXPECT_LT(received_count, 100U);
+  EXPECT_EQ(received_count + receiver.get_counters().receive_drop_count, 101U);
+}
+
+TEST(UdpSocket, Ipv6CarriesDatagrams) {
+  std::optional<UdpSocket> socket;
+  try {
+    socket.emplace(resolve_address("[::1]:0"));
+  } catch (const std::system_error& error) {
+    GTEST_SKIP() << "the host has no IPv6 loopback: " << error.what();
+  }
+  socket->send_datagram(socket->get_local_address(), Bytes{1});
+  socket->flush();
+  EXPECT_EQ(receive_datagrams(*socket, 1, socket->get_local_address()), std::vector<Bytes>(1, Bytes{1}));
+
+  UdpSocket dual_stack(Address{});
+  UdpSocket ipv4(get_loopback_address());
+  dual_stack.send_datagram(ipv4.get_local_address(), Bytes{2});
+  dual_stack.flush();
+  const Address source{get_loopback_address().ip, dual_stack.get_local_address().port};
+  EXPECT_EQ(receive_datagrams(ipv4, 1, source), std::vector<Bytes>(1, Bytes{2}));
+}
+
+TEST(UdpGroup, SteersByWorkerIndex) {
+  const auto group = UdpSocket::open_group(get_loopback_address(), 3, {true});
+  UdpSocket sender(get_loopback_address());
+  const std::vector<std::vector<Bytes>> expected{{{9}, {9, 0}, {9, 3}, {9, 4}, {9, 255}}, {{9, 1}}, {{9, 2, 7}}};
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    for (const Bytes& datagram : expected[index]) {
+      sender.send_datagram(group[0]->get_local_address(), datagram);
+    }
+    sender.flush();
+    EXPECT_EQ(receive_datagrams(*group[index], expected[index].size(), sender.get_local_address()), expected[index]);
+  }
+}
+
+TEST(UdpGroup, AddressInUseCannotBeShared) {
+  for (const std::size_t socket_count : {1, 2}) {
+    const auto group = UdpSocket::open_group(get_loopback_address(), socket_count);
+    const Address address = group[0]->get_local_address();
+    EXPECT_THROW((void)UdpSocket::open_group(address, 2), std::system_error);
+    EXPECT_THROW(UdpSocket{address}, std::system_error);
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
