@@ -18,7 +18,9 @@ std::vector<std::string> SimulatedDisk::list_files() const {
   return names;
 }
 
-Bytes SimulatedDisk::read_file(const std::string& name) const { return files_.at(name); }
+Bytes SimulatedDisk::read_file(const std::string& name) const {
+  return files_.at(name);
+}
 
 void SimulatedDisk::submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) {
   // Latencies overlap instead of adding up, which models one fsync for all waiting writes.
@@ -27,7 +29,9 @@ void SimulatedDisk::submit_operation(DiskQueue queue, std::uint64_t sequence, Di
       {get_time_() + latency, sequence, std::move(operation)});
 }
 
-TimePoint SimulatedDisk::get_deadline() const { return std::min(queues_[0].get_deadline(), queues_[1].get_deadline()); }
+TimePoint SimulatedDisk::get_deadline() const {
+  return std::min(queues_[0].get_deadline(), queues_[1].get_deadline());
+}
 
 std::optional<DiskCompletion> SimulatedDisk::take_completion() {
   const auto queue = std::ranges::min_element(queues_, {}, &Queue::get_deadline);

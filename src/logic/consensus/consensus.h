@@ -59,9 +59,11 @@ struct ConsensusStatus {
   bool is_caught_up = false;
   std::uint64_t applied_index = 0;
   std::uint64_t last_index = 0;
+  std::uint64_t malformed_message_count = 0;
 };
 
 /// One member of the Raft group, without I/O: the log, snapshots, the rejoin gate and membership changes.
+/// Any call may throw DiskError, after which the node must stop. Invalid seed_members throw InputError.
 class Consensus {
  public:
   /// Loads disk, and may call state_machine before it returns. random_seed must differ between starts.
@@ -86,6 +88,10 @@ class Consensus {
   [[nodiscard]] ConsensusStatus get_status() const;
   /// Returns the committed membership.
   [[nodiscard]] const std::vector<Member>& get_members() const;
+  /// Returns the voters whose reply the rejoin gate still needs.
+  [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
+  /// Returns the files that failed their checksum at this start. A torn last write counts.
+  [[nodiscard]] const std::vector<std::string>& get_damaged_files() const;
 
  private:
   class Implementation;

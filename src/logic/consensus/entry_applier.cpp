@@ -1,0 +1,58 @@
+#include "logic/consensus/entry_applier.h"
+
+#include <algorithm>
+
+namespace twinrender {
+namespace {
+
+/// Entries kept in memory before the snapshot, so that a peer that lags slightly needs no copy of it.
+constexpr std::uint64_t trailing_entry_count_max = 256;
+/// Large entries force a snapshot before the interval ends, which bounds memory, disk use and the time to restart.
+constexpr std::size_t segment_count_limit = 16;
+constexpr std::size_t segment_count_spread = 8;
+
+}  // namespace
+
+void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
+  const MemoryLog& log = context_.log;
+  if (applied_position_.index < log.get_snapshot_position().index) {
+    state_machine_.restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value().state);
+    applied_position_ = log.get_snapshot_position();
+  }
+  while (applied_position_.index < last_index) {
+    applied_position_ = log.get_position(applied_position_.index + 1);
+    if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
+      state_machine_.apply_entry(now, entry.data);
+    }
+  }
+}
+
+bool EntryApplier::save_snapshot_if_due() {
+  if (!is_snapshot_due()) {
+    return false;
+  }
+  const Bytes state = state_machine_.save_snapshot();
+  const LogIndex index = applied_position_.index;
+  const SnapshotView snapshot{context_.log.get_position(index), context_.log.get_membership_at(index), state};
+  context_.store.put_snapshot(snapshot, encode_snapshot(snapshot),
+                              std::min(trailing_entry_count_max, context_.settings.snapshot_interval_entry_count));
+  return true;
+}
+
+/// Serializing the state stalls a node, so each member has its own phase within the interval.
+bool EntryApplier::is_snapshot_due() const {
+  const MemoryLog& log = context_.log;
+  const LogIndex snapshot_index = log.get_snapshot_position().index;
+  const LogIndex index = applied_position_.index;
+  if (index <= snapshot_index || index > log.get_commit_index() || !context_.store.is_snapshot_durable()) {
+    return false;
+  }
+  const Membership& members = log.get_latest_members();
+  const std::size_t rank = std::ranges::find(members, context_.settings.node_id, &Member::id) - members.begin();
+  const std::uint64_t interval = context_.settings.snapshot_interval_entry_count;
+  const std::uint64_t phase = interval / members.size() * rank;
+  return (index + phase) / interval > (snapshot_index + phase) / interval ||
+         context_.store.get_segment_count_since_snapshot() >= segment_count_limit + rank % segment_count_spread;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <compare>
+
+#include "logic/consensus/consensus.h"
+
+namespace twinrender {
+
+using Term = std::uint64_t;
+/// The first entry has index 1.
+using LogIndex = std::uint64_t;
+/// The term of the first entry, which holds the seed members.
+inline constexpr Term bootstrap_term = 1;
+
+/// Identifies an entry and, by Raft's log matching property, all entries before it. The more up-to-date of two logs
+/// has the greater last position.
+struct LogPosition {
+  Term term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.term, self.index); }
+};
+
+enum class EntryKind : std::uint8_t {
+  command,     ///< The data belongs to the state machine.
+  barrier,     ///< A leader's first entry, without data.
+  membership,  ///< The data is an encoded Membership.
+};
+
+struct EntryView {
+  Term term = 0;
+  EntryKind kind = EntryKind::command;
+  ByteView data;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.term, self.kind, self.data); }
+};
+
+/// Consecutive entries and the position that precedes them.
+struct EntryBatch {
+  LogPosition previous;
+  std::vector<EntryView> entries;
+
+  [[nodiscard]] LogPosition get_last_position() const {
+    return entries.empty() ? previous : LogPosition{entries.back().term, previous.index + entries.size()};
+  }
+  static void visit_fields(auto& self, auto& visit) { visit(self.previous, self.entries); }
+};
+
+/// In ascending order of id.
+using Membership = std::vector<Member>;
+
+/// A membership and the index of the entry that holds it.
+struct IndexedMembership {
+  LogIndex index = 0;
+  Membership members;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.index, self.members); }
+};
+
+struct SnapshotView {
+  LogPosition position;
+  IndexedMembership membership;
+  ByteView state;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.position, self.membership, self.state); }
+};
+
+}  // namespace twinrender

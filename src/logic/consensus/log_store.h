@@ -1,0 +1,80 @@
+#pragma once
+
+#include "logic/consensus/memory_log.h"
+#include "logic/consensus/storage_format.h"
+
+namespace twinrender {
+
+/// The term, the log and the snapshot. A change takes effect in memory at once, and becomes durable later.
+/// Votes are not stored: a node that starts in a term assumes that it has already voted in it.
+class LogStore {
+ public:
+  /// Loads the valid part of disk.
+  explicit LogStore(Disk& disk);
+
+  [[nodiscard]] const MemoryLog& get_log() const { return log_; }
+  [[nodiscard]] Term get_term() const { return term_; }
+  /// Returns the contents of the snapshot file, or nothing.
+  [[nodiscard]] ByteView get_encoded_snapshot() const { return *encoded_snapshot_; }
+  [[nodiscard]] std::size_t get_segment_count_since_snapshot() const { return segment_count_since_snapshot_; }
+  /// Returns the files that failed their checksum when they were loaded.
+  [[nodiscard]] const std::vector<std::string>& get_damaged_files() const { return damaged_files_; }
+  /// Loading found damage that an interrupted last write does not explain.
+  [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
+
+  [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }
+  [[nodiscard]] bool is_term_durable() const { return completed_log_sequence_ >= term_sequence_; }
+  /// The term and all entries are durable.
+  [[nodiscard]] bool is_log_durable() const { return is_term_durable() && pending_entries_.empty(); }
+  [[nodiscard]] bool is_snapshot_durable() const { return snapshot_sequence_ == 0; }
+
+  /// Has no effect if term is not higher than the current one.
+  void advance_term(Term term);
+  void advance_commit_index(LogIndex index) { log_.advance_commit_index(index); }
+  /// Removes the entries from index on, and appends entry there.
+  void put_entry(LogIndex index, const EntryView& entry);
+  /// snapshot describes encoded_snapshot. See MemoryLog::compact_to() for trailing_count.
+  void put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapshot, std::size_t trailing_count);
+  /// Throws DiskError if completion has an error.
+  void handle_completion(const DiskCompletion& completion);
+
+ private:
+  struct Segment {
+    SegmentNumber number = 0;
+    LogIndex index_max = 0;
+  };
+  struct PendingEntry {
+    std::uint64_t sequence = 0;
+    LogIndex index = 0;
+  };
+
+  void load_snapshot();
+  /// Returns the file's contents if it is damaged.
+  std::optional<Bytes> load_segment(SegmentNumber number);
+  void load_entry(const EntryRecord& record);
+  void start_segment();
+  std::uint64_t append_record(const LogRecord& record);
+  std::uint64_t submit_operation(DiskQueue queue, DiskOperation operation);
+  void remove_obsolete_segments();
+
+  Disk& disk_;
+  MemoryLog log_;
+  Term term_ = 0;
+  std::shared_ptr<const Bytes> encoded_snapshot_ = std::make_shared<Bytes>();
+  std::vector<std::string> damaged_files_;
+  bool has_lost_entries_ = false;
+
+  std::deque<Segment> segments_;
+  /// The size of the last segment, or 0 if it belongs to an earlier start and takes no more records.
+  std::size_t open_segment_size_ = 0;
+  std::size_t segment_count_since_snapshot_ = 0;
+
+  std::uint64_t last_sequence_ = 0;
+  std::uint64_t completed_log_sequence_ = 0;
+  std::uint64_t term_sequence_ = 0;
+  std::uint64_t snapshot_sequence_ = 0;  ///< 0 if no snapshot is being written.
+  std::deque<PendingEntry> pending_entries_;
+  LogIndex durable_index_ = 0;
+};
+
+}  // namespace twinrender

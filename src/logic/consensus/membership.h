@@ -1,0 +1,19 @@
+#pragma once
+
+#include "logic/consensus/log_entry.h"
+
+namespace twinrender {
+
+inline constexpr std::size_t member_count_max = 64;
+
+/// Returns nullptr if members does not contain id.
+[[nodiscard]] const Member* find_member(const Membership& members, NodeId id);
+[[nodiscard]] bool has_voter(const Membership& members, NodeId id);
+[[nodiscard]] Membership get_voters(Membership members);
+[[nodiscard]] bool is_sole_voter(const Membership& members, NodeId id);
+/// Inserts member in order of id, or replaces the member that has its id.
+void put_member(Membership& members, const Member& member);
+/// Returns the reason why members cannot form a cluster, if there is one.
+[[nodiscard]] std::optional<std::string> find_membership_error(const Membership& members);
+
+}  // namespace twinrender

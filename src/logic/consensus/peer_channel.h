@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "logic/consensus/log_store.h"
+#include "logic/consensus/peer_messages.h"
+
+namespace twinrender {
+
+/// Addresses and encodes outgoing messages, and holds them until the term that they depend on is durable.
+class PeerChannel {
+ public:
+  PeerChannel(const ConsensusSettings& settings, const LogStore& store, PeerSender& sender);
+
+  /// Remembers an address for use while the latest membership does not contain id.
+  void learn_address(NodeId id, const std::string& address);
+  void send_message(NodeId peer_id, PeerMessageBody body) { send_message(peer_id, store_.get_term(), std::move(body)); }
+  void send_message(NodeId peer_id, Term term, PeerMessageBody body);
+  /// Call it after each disk completion.
+  void release_held_messages();
+
+ private:
+  static constexpr std::size_t held_message_count_max = 256;
+  static constexpr std::size_t learned_address_count_max = 1024;
+
+  [[nodiscard]] std::optional<Member> find_peer(NodeId id) const;
+
+  NodeId node_id_;
+  const LogStore& store_;
+  PeerSender& sender_;
+  std::map<NodeId, std::string> learned_addresses_;
+  std::vector<std::pair<Member, Bytes>> held_messages_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,52 @@
+#include "logic/consensus/peer_messages.h"
+
+#include "logic/consensus/membership.h"
+#include "protocol/overloaded.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+bool is_valid_batch(const EntryBatch& batch, Term sender_term) {
+  if ((batch.previous.index == 0) != (batch.previous.term == 0)) {
+    return false;
+  }
+  Term term = std::max<Term>(batch.previous.term, 1);
+  for (const EntryView& entry : batch.entries) {
+    if (entry.term < term || entry.kind > EntryKind::membership) {
+      return false;
+    }
+    term = entry.term;
+    if (entry.kind == EntryKind::membership) {
+      const std::optional<Membership> members = decode_message<Membership>(entry.data);
+      if (&entry != batch.entries.data() || !members || find_membership_error(*members)) {
+        return false;
+      }
+    }
+  }
+  return batch.get_last_position().term <= sender_term;
+}
+
+bool is_valid_message(const PeerMessage& message) {
+  return std::visit(
+      Overloaded{[&](const AppendRequest& request) { return is_valid_batch(request.batch, message.term); },
+                 [&](const CopyReply& reply) {
+                   const auto* batch = std::get_if<EntryBatch>(&reply.content);
+                   return batch == nullptr || is_valid_batch(*batch, message.term);
+                 },
+                 [](const PositionReply& reply) { return !find_membership_error(reply.members); },
+                 [](const auto&) { return true; }},
+      message.body);
+}
+
+}  // namespace
+
+std::optional<PeerMessage> decode_peer_message(ByteView message) {
+  std::optional<PeerMessage> decoded = decode_message<PeerMessage>(message);
+  if (decoded && !is_valid_message(*decoded)) {
+    decoded.reset();
+  }
+  return decoded;
+}
+
+}  // namespace twinrender

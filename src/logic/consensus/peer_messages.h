@@ -1,0 +1,132 @@
+// Messages between the members of the Raft group. Views point into the received bytes.
+#pragma once
+
+#include "logic/consensus/log_entry.h"
+
+namespace twinrender {
+
+/// Random. It ties a reply to the request of one start of a node.
+using Nonce = std::uint64_t;
+
+struct AppendRequest {
+  EntryBatch batch;
+  LogIndex commit_index = 0;
+  /// The leader's last position, if it cannot send the entries up to batch.previous. A receiver that lacks them copies
+  /// the leader's log.
+  std::optional<LogPosition> copy_target;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.batch, self.commit_index, self.copy_target); }
+};
+
+struct AppendReply {
+  LogIndex rejected_index = 0;  ///< The request's previous index, or 0 on success.
+  /// On success, the log is durable and equal to the leader's up to here. Otherwise the leader should resume here.
+  LogIndex last_index = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.rejected_index, self.last_index); }
+};
+
+/// Has no reply.
+struct CommitNotice {
+  LogPosition position;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.position); }
+};
+
+struct VoteRequest {
+  Nonce nonce = 0;
+  LogPosition last_position;
+  bool is_pre_vote = false;
+  bool is_transfer = false;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.nonce, self.last_position, self.is_pre_vote, self.is_transfer);
+  }
+};
+
+struct VoteReply {
+  Nonce nonce = 0;
+  bool is_pre_vote = false;
+  bool is_granted = false;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.is_pre_vote, self.is_granted); }
+};
+
+/// Tells a voter to start an election at once.
+struct TransferRequest {
+  LogPosition last_position;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.last_position); }
+};
+
+struct PositionRequest {
+  Nonce nonce = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.nonce); }
+};
+
+struct PositionReply {
+  Nonce nonce = 0;
+  LogPosition last_position;  ///< It need not be durable.
+  LogIndex commit_index = 0;
+  /// The voters of the committed and of the latest membership. For an empty log, the seed members.
+  Membership members;
+  /// The sender has passed the rejoin gate as a voter must, so it has forgotten nothing.
+  bool has_recovered = false;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered);
+  }
+};
+
+struct CopyRequest {
+  Nonce nonce = 0;
+  LogIndex previous_index = 0;
+  /// The part of a snapshot that the requester already has.
+  LogIndex snapshot_index = 0;
+  std::uint64_t snapshot_offset = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.nonce, self.previous_index, self.snapshot_index, self.snapshot_offset);
+  }
+};
+
+struct SnapshotChunk {
+  LogIndex snapshot_index = 0;
+  std::uint64_t offset = 0;
+  bool is_last = false;
+  ByteView data;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.snapshot_index, self.offset, self.is_last, self.data);
+  }
+};
+
+struct CopyReply {
+  Nonce nonce = 0;
+  LogPosition last_position;
+  LogIndex commit_index = 0;
+  std::variant<EntryBatch, SnapshotChunk> content;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.nonce, self.last_position, self.commit_index, self.content);
+  }
+};
+
+using PeerMessageBody = std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest,
+                                     PositionRequest, PositionReply, CopyRequest, CopyReply>;
+
+struct PeerMessage {
+  /// Lets a receiver reply whose membership does not include the sender yet.
+  std::string sender_address;
+  /// The sender's term. In a pre-vote, the term that the candidate proposes.
+  Term term = 0;
+  PeerMessageBody body;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.sender_address, self.term, self.body); }
+};
+
+/// Returns nothing if message is malformed or contradicts itself.
+[[nodiscard]] std::optional<PeerMessage> decode_peer_message(ByteView message);
+
+}  // namespace twinrender

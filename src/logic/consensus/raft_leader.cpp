@@ -1,0 +1,212 @@
+#include "logic/consensus/raft_leader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "logic/consensus/membership.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+/// Longer than a tick, so that entries replace heartbeats.
+constexpr Duration heartbeat_interval = 25ms;
+constexpr Duration reply_timeout = 250ms;
+constexpr Duration transfer_timeout = 80ms;
+/// Bounds the entries that wait for a majority, and those that wait for this node's disk.
+constexpr LogIndex pending_entry_count_max = 512;
+/// A learner that trails the commit index by more than this is not promoted yet.
+constexpr LogIndex promotion_lag_max = 8;
+
+}  // namespace
+
+RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
+    : context_(context),
+      core_(core),
+      start_time_(now),
+      quorum_check_time_(now + RaftCore::quorum_timeout),
+      heartbeat_time_(now + heartbeat_interval),
+      announced_commit_index_(context.log.get_commit_index()) {
+  if (context.log.get_last_position().term != context.store.get_term()) {
+    core.submit_entry(now, EntryKind::barrier, {});
+  }
+  first_index_ = context.log.get_last_index();
+}
+
+void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, AppendReply reply) {
+  if (term == context_.store.get_term() && find_member(context_.log.get_latest_members(), sender_id) != nullptr) {
+    reply_times_[sender_id] = now;
+    const LogIndex match_index = core_.get_match_index(sender_id);
+    if (reply.rejected_index != 0 && reply.rejected_index <= match_index) {
+      // Unless the rejection is stale, the peer has lost entries. The library cannot lower a match index.
+      const LogIndex index = std::max(match_index, context_.log.get_base_index());
+      send_entries(now, sender_id, {index, index, true});
+      return;
+    }
+    reply.last_index = std::max(reply.last_index, match_index);
+  }
+  core_.receive_message(now, sender_id, term, reply);
+  if (core_.get_role() == RaftCore::Role::leader && sender_id == transferee_id_) {
+    send_transfer_request(now);
+  }
+}
+
+void RaftLeader::handle_timeout(TimePoint now) {
+  if (now >= get_deadline()) {
+    heartbeat_time_ = now + heartbeat_interval;
+    quorum_check_time_ = now + RaftCore::quorum_timeout;
+    core_.send_heartbeats(now);
+  }
+}
+
+TimePoint RaftLeader::get_deadline() const {
+  return std::min(heartbeat_time_, quorum_check_time_);
+}
+
+void RaftLeader::send_entries(TimePoint now, NodeId peer_id, RaftCore::Replication replication) {
+  const MemoryLog& log = context_.log;
+  if (!is_responsive(now, peer_id) && now > start_time_ + reply_timeout) {
+    // The library would send a silent peer its whole window with every probe.
+    replication.last_index = replication.previous_index;
+  }
+  do {
+    AppendRequest request{log.get_batch(replication.previous_index, replication.last_index), log.get_commit_index()};
+    if (replication.requires_copy) {
+      request.copy_target = log.get_last_position();
+    }
+    replication.previous_index += request.batch.entries.size();
+    context_.channel.send_message(peer_id, std::move(request));
+  } while (replication.previous_index < replication.last_index);
+}
+
+void RaftLeader::send_commit_notices() {
+  const MemoryLog& log = context_.log;
+  if (log.get_commit_index() == announced_commit_index_) {
+    return;
+  }
+  announced_commit_index_ = log.get_commit_index();
+  for (const Member& member : log.get_latest_members()) {
+    if (member.id != context_.settings.node_id) {
+      context_.channel.send_message(member.id, CommitNotice{log.get_position(announced_commit_index_)});
+    }
+  }
+}
+
+bool RaftLeader::submit_entry(TimePoint now, EntryKind kind, ByteView data) {
+  const LogIndex settled_index = std::min(context_.log.get_commit_index(), context_.store.get_durable_index());
+  if (now < transfer_deadline_ || context_.log.get_last_index() >= settled_index + pending_entry_count_max) {
+    return false;
+  }
+  core_.submit_entry(now, kind, data);
+  heartbeat_time_ = now + heartbeat_interval;
+  return true;
+}
+
+std::optional<std::string> RaftLeader::add_member(TimePoint now, const Member& member) {
+  Membership members = context_.log.get_latest_members();
+  for (const Member& other : members) {
+    if ((other.id == member.id) != (other.address == member.address)) {
+      return fmt::format("member {} has address {}; remove it first", other.id, other.address);
+    }
+  }
+  const Member* existing = find_member(members, member.id);
+  if (existing == nullptr) {
+    put_member(members, {member.id, member.address, false});
+    return submit_membership(now, members);
+  }
+  if (existing->is_voter && !member.is_voter) {
+    return fmt::format("member {} is a voter and cannot become a learner; remove it first", member.id);
+  }
+  return existing->is_voter == member.is_voter ? std::nullopt : promote_member(now, member);
+}
+
+std::optional<std::string> RaftLeader::promote_member(TimePoint now, const Member& member) {
+  Membership members = context_.log.get_latest_members();
+  // The new voter may have to pass the rejoin gate, which waits for all voters.
+  for (const Member& voter : get_voters(members)) {
+    if (!is_responsive(now, voter.id)) {
+      return now < start_time_ + reply_timeout
+                 ? std::nullopt
+                 : std::optional(fmt::format("voter {} does not reply; restart or remove it first", voter.id));
+    }
+  }
+  if (!is_responsive(now, member.id) ||
+      core_.get_match_index(member.id) + promotion_lag_max < context_.log.get_commit_index()) {
+    return std::nullopt;
+  }
+  put_member(members, member);
+  return submit_membership(now, members);
+}
+
+std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
+  Membership members = context_.log.get_latest_members();
+  if (std::erase_if(members, [&](const Member& member) { return member.id == id; }) == 0) {
+    return std::nullopt;
+  }
+  if (std::optional<std::string> error = find_membership_error(members)) {
+    return error;
+  }
+  const Membership voters = get_voters(members);
+  const std::size_t responsive_count =
+      std::ranges::count_if(voters, [&](const Member& voter) { return is_responsive(now, voter.id); });
+  if (2 * responsive_count <= voters.size()) {
+    return now < start_time_ + reply_timeout
+               ? std::nullopt
+               : std::optional(fmt::format("without member {}, only {} of {} voters reply, which is no majority", id,
+                                           responsive_count, voters.size()));
+  }
+  if (id == context_.settings.node_id) {
+    // A node whose log holds its own removal refuses all votes, and the others may need its vote to elect a leader.
+    transfer_leadership(now);
+    return std::nullopt;
+  }
+  reply_times_.erase(id);
+  return submit_membership(now, members);
+}
+
+std::optional<std::string> RaftLeader::submit_membership(TimePoint now, const Membership& members) {
+  std::optional<std::string> error = find_membership_error(members);
+  if (!error && !has_pending_membership()) {
+    submit_entry(now, EntryKind::membership, encode_message(members));
+  }
+  return error;
+}
+
+void RaftLeader::transfer_leadership(TimePoint now) {
+  if (now < transfer_deadline_) {
+    return;
+  }
+  transferee_id_ = 0;
+  for (const Member& voter : get_voters(context_.log.get_latest_members())) {
+    if (voter.id != context_.settings.node_id && is_responsive(now, voter.id) &&
+        (transferee_id_ == 0 || core_.get_match_index(voter.id) > core_.get_match_index(transferee_id_))) {
+      transferee_id_ = voter.id;
+    }
+  }
+  if (transferee_id_ != 0) {
+    transfer_deadline_ = now + transfer_timeout;
+    send_transfer_request(now);
+  }
+}
+
+/// The library's own transfer sends the request after any acknowledgement, and a transferee that lags ignores it.
+void RaftLeader::send_transfer_request(TimePoint now) {
+  if (now < transfer_deadline_ && core_.get_match_index(transferee_id_) == context_.log.get_last_index()) {
+    context_.channel.send_message(transferee_id_, TransferRequest{context_.log.get_last_position()});
+  }
+}
+
+bool RaftLeader::is_responsive(TimePoint now, NodeId id) const {
+  const auto reply_time = reply_times_.find(id);
+  return id == context_.settings.node_id ||
+         (reply_time != reply_times_.end() && now <= reply_time->second + reply_timeout);
+}
+
+/// An earlier leader's uncommitted membership may exist on other nodes until this term's barrier commits.
+bool RaftLeader::has_pending_membership() const {
+  const MemoryLog& log = context_.log;
+  return log.get_commit_index() < std::max(first_index_, log.get_membership_at(log.get_last_index()).index);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "logic/consensus/consensus_context.h"
+#include "logic/consensus/raft_core.h"
+
+namespace twinrender {
+
+/// One term of leadership: replication, commit notices, membership changes and leadership transfer.
+class RaftLeader {
+ public:
+  /// Appends a barrier, unless the library has done so.
+  RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core);
+
+  void handle_reply(TimePoint now, NodeId sender_id, Term term, AppendReply reply);
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const;
+
+  void send_entries(TimePoint now, NodeId peer_id, RaftCore::Replication replication);
+  /// Tells all peers the commit index if it has risen.
+  void send_commit_notices();
+
+  /// Returns the index of this term's barrier.
+  [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
+  bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
+  std::optional<std::string> add_member(TimePoint now, const Member& member);
+  std::optional<std::string> remove_member(TimePoint now, NodeId id);
+  void transfer_leadership(TimePoint now);
+
+ private:
+  [[nodiscard]] bool is_responsive(TimePoint now, NodeId id) const;
+  [[nodiscard]] bool has_pending_membership() const;
+  std::optional<std::string> promote_member(TimePoint now, const Member& member);
+  std::optional<std::string> submit_membership(TimePoint now, const Membership& members);
+  void send_transfer_request(TimePoint now);
+
+  ConsensusContext& context_;
+  RaftCore& core_;
+  TimePoint start_time_;
+  TimePoint quorum_check_time_;
+  TimePoint heartbeat_time_;
+  std::map<NodeId, TimePoint> reply_times_;
+  LogIndex first_index_ = 0;
+  LogIndex announced_commit_index_;
+  NodeId transferee_id_ = 0;
+  TimePoint transfer_deadline_ = distant_past;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,193 @@
+#include "logic/consensus/raft_participant.h"
+
+#include <algorithm>
+
+#include "logic/consensus/membership.h"
+#include "protocol/errors.h"
+#include "protocol/overloaded.h"
+
+namespace twinrender {
+namespace {
+
+/// Removes the entries that the snapshot covers. They are committed, so the leader's are the same.
+void skip_compacted_entries(EntryBatch& batch, LogPosition snapshot_position) {
+  if (batch.previous.index < snapshot_position.index) {
+    const std::size_t count = std::min(batch.entries.size(), snapshot_position.index - batch.previous.index);
+    batch.entries.erase(batch.entries.begin(), batch.entries.begin() + count);
+    batch.previous = snapshot_position;
+  }
+}
+
+}  // namespace
+
+RaftParticipant::RaftParticipant(TimePoint now, ConsensusContext& context, bool can_vote)
+    : context_(context),
+      can_vote_(can_vote),
+      nonce_(context.random()),
+      core_(now, context.settings.node_id, context.store),
+      term_(context.store.get_term()) {
+  election_timer_.restart(now, get_succession_rank(0));
+}
+
+void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
+  const Term term = message.term;
+  std::visit(
+      Overloaded{[&](AppendRequest& request) { handle_append_request(now, sender_id, term, request); },
+                 [&](AppendReply& reply) {
+                   if (leader_) {
+                     leader_->handle_reply(now, sender_id, term, reply);
+                   }
+                 },
+                 [&](CommitNotice& notice) {
+                   if (term == term_ && context_.log.has_position(notice.position)) {
+                     context_.store.advance_commit_index(notice.position.index);
+                   }
+                 },
+                 [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
+                 [&](VoteReply& reply) {
+                   if (reply.nonce == nonce_) {
+                     core_.receive_message(now, sender_id, term, reply);
+                   }
+                 },
+                 [&](TransferRequest& request) { core_.receive_message(now, sender_id, term, request); }, [](auto&) {}},
+      message.body);
+}
+
+void RaftParticipant::handle_append_request(TimePoint now, NodeId sender_id, Term term, AppendRequest& request) {
+  if (term < term_) {
+    // The library's own reply to an earlier term has an uninitialized index.
+    context_.channel.send_message(sender_id, AppendReply{});
+    return;
+  }
+  check_invariant(!leader_ || term > term_, "nodes {} and {} both lead term {}", leader_id_, sender_id, term);
+  skip_compacted_entries(request.batch, context_.log.get_snapshot_position());
+  if (request.copy_target && !context_.log.has_position(request.batch.previous)) {
+    copy_source_ = {sender_id, *request.copy_target};
+    return;
+  }
+  const bool is_disk_behind = !context_.store.is_log_durable();
+  core_.receive_message(now, sender_id, term, request);
+  const LogPosition last_position = request.batch.get_last_position();
+  if (is_disk_behind && !request.batch.entries.empty() && context_.log.has_position(last_position)) {
+    // New entries are answered only once durable. This heartbeat's reply keeps the leader from stepping down.
+    core_.receive_message(now, sender_id, term, AppendRequest{{last_position}});
+  }
+  update_role(now);
+  leader_id_ = sender_id;
+  election_timer_.handle_leader_contact(now, get_succession_rank(sender_id));
+}
+
+void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request) {
+  if (!request.is_transfer && (leader_ || election_timer_.is_leader_alive(now))) {
+    return;
+  }
+  if (!is_voter() && request.last_position > context_.log.get_last_position()) {
+    // The candidate's log holds this node's promotion, and no leader may be left to send it.
+    copy_source_ = {sender_id, request.last_position};
+    return;
+  }
+  vote_request_nonce_ = request.nonce;
+  core_.receive_message(now, sender_id, term, request);
+}
+
+void RaftParticipant::handle_timeout(TimePoint now) {
+  if (leader_) {
+    leader_->handle_timeout(now);
+  } else if (now >= election_timer_.get_deadline()) {
+    leader_id_ = 0;
+    election_timer_.schedule_retry(now, context_.random());
+    // The library cannot handle a disk completion as candidate.
+    if (is_voter() && context_.store.is_log_durable()) {
+      core_.start_election(now);
+    }
+  }
+}
+
+TimePoint RaftParticipant::get_deadline() const {
+  return leader_ ? leader_->get_deadline() : election_timer_.get_deadline();
+}
+
+void RaftParticipant::flush_outputs(TimePoint now) {
+  if (must_stop()) {
+    return;
+  }
+  update_role(now);
+  core_.report_store_progress(now);
+  for (RaftCore::Output& output : core_.take_outputs()) {
+    send_output(now, output);
+  }
+  if (leader_) {
+    leader_->send_commit_notices();
+  }
+}
+
+bool RaftParticipant::must_stop() const {
+  // The library makes a sole voter leader without a new term, so that must happen through a restart.
+  const bool is_deposed_sole_voter = core_.get_role() != RaftCore::Role::leader &&
+                                     is_sole_voter(context_.log.get_latest_members(), context_.settings.node_id);
+  return copy_source_ || (is_voter() && !can_vote_) || is_deposed_sole_voter;
+}
+
+void RaftParticipant::update_role(TimePoint now) {
+  const bool is_leader = core_.get_role() == RaftCore::Role::leader;
+  if (leader_ && !is_leader) {
+    leader_.reset();
+    leader_id_ = 0;
+    election_timer_.restart(now, get_succession_rank(context_.settings.node_id));
+  }
+  if (context_.store.get_term() != term_) {
+    term_ = context_.store.get_term();
+    leader_id_ = 0;
+    election_timer_.handle_new_term();
+    if (core_.get_role() == RaftCore::Role::candidate) {
+      election_timer_.schedule_retry(now, context_.random());
+    }
+  }
+  if (is_leader && !leader_) {
+    leader_ = std::make_unique<RaftLeader>(now, context_, core_);
+    leader_id_ = context_.settings.node_id;
+    election_timer_ = {};
+  }
+}
+
+void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
+  const auto send = [&](const auto& body) { context_.channel.send_message(output.peer_id, output.term, body); };
+  std::visit(Overloaded{[&](RaftCore::Replication& replication) {
+                          if (leader_) {
+                            leader_->send_entries(now, output.peer_id, replication);
+                          }
+                        },
+                        [&](AppendReply& reply) {
+                          if (reply.rejected_index != 0) {
+                            // The library would step back through a conflict one entry per round trip.
+                            reply.last_index = std::min(reply.last_index, context_.log.get_commit_index());
+                          }
+                          send(reply);
+                        },
+                        [&](VoteRequest& request) {
+                          request.nonce = nonce_;
+                          send(request);
+                        },
+                        [&](VoteReply& reply) {
+                          if (reply.is_granted) {
+                            election_timer_.handle_granted_vote(now, reply.is_pre_vote);
+                          }
+                          reply.nonce = vote_request_nonce_;
+                          send(reply);
+                        }},
+             output.body);
+}
+
+bool RaftParticipant::is_voter() const {
+  return has_voter(context_.log.get_latest_members(), context_.settings.node_id);
+}
+
+std::size_t RaftParticipant::get_succession_rank(NodeId predecessor_id) const {
+  // Unsigned subtraction wraps around, which gives the cyclic order.
+  const NodeId distance = context_.settings.node_id - predecessor_id - 1;
+  return std::ranges::count_if(context_.log.get_latest_members(), [&](const Member& member) {
+    return member.is_voter && member.id - predecessor_id - 1 < distance;
+  });
+}
+
+}  // namespace twinrender

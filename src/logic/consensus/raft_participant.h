@@ -1,0 +1,55 @@
+#pragma once
+
+#include "logic/consensus/election_timer.h"
+#include "logic/consensus/raft_leader.h"
+
+namespace twinrender {
+
+/// A node while it takes part in Raft: following, elections and, through RaftLeader, leading.
+class RaftParticipant {
+ public:
+  /// A peer's log that this node must copy, which it can do only outside Raft.
+  struct CopySource {
+    NodeId id = 0;
+    LogPosition target;
+  };
+
+  /// Everything in context.store must be durable. Unless can_vote, the node stops as soon as it is made a voter.
+  RaftParticipant(TimePoint now, ConsensusContext& context, bool can_vote);
+
+  void handle_message(TimePoint now, NodeId sender_id, PeerMessage& message);
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const;
+  /// Reacts to the previous calls and to the store's progress, and sends the resulting messages.
+  void flush_outputs(TimePoint now);
+  void report_snapshot(TimePoint now) { core_.report_snapshot(now); }
+
+  /// Returns nullptr unless this node leads.
+  [[nodiscard]] RaftLeader* get_leader() const { return leader_.get(); }
+  [[nodiscard]] NodeId get_leader_id() const { return leader_id_; }
+  [[nodiscard]] const std::optional<CopySource>& get_copy_source() const { return copy_source_; }
+  /// The owner must destroy this object and recover before it makes another.
+  [[nodiscard]] bool must_stop() const;
+
+ private:
+  void handle_append_request(TimePoint now, NodeId sender_id, Term term, AppendRequest& request);
+  void handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request);
+  void update_role(TimePoint now);
+  void send_output(TimePoint now, RaftCore::Output& output);
+  [[nodiscard]] bool is_voter() const;
+  /// Returns how many voters come after predecessor_id and before this node, in cyclic order of id.
+  [[nodiscard]] std::size_t get_succession_rank(NodeId predecessor_id) const;
+
+  ConsensusContext& context_;
+  bool can_vote_;
+  Nonce nonce_;
+  Nonce vote_request_nonce_ = 0;
+  RaftCore core_;
+  std::unique_ptr<RaftLeader> leader_;
+  ElectionTimer election_timer_;
+  Term term_;
+  NodeId leader_id_ = 0;
+  std::optional<CopySource> copy_source_;
+};
+
+}  // namespace twinrender

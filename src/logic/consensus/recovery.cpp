@@ -1,0 +1,111 @@
+#include "logic/consensus/recovery.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "logic/consensus/membership.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+
+Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context) {
+  const ConsensusSettings& settings = context.settings;
+  const bool is_empty = context.log.get_last_index() == 0;
+  const Membership& members = is_empty ? settings.seed_members : context.log.get_latest_members();
+  if (context.store.has_lost_entries() && !context.store.get_damaged_files().empty() &&
+      is_sole_voter(members, settings.node_id) && is_sole_voter(settings.seed_members, settings.node_id)) {
+    throw DiskError(fmt::format("{} is corrupt and node {} is the only voter; restore the data directory from a backup",
+                                context.store.get_damaged_files().front(), settings.node_id));
+  }
+  if (settings.planted_bug != PlantedBug::no_rejoin_gate) {
+    gate_.emplace(now, context);
+    return;
+  }
+  can_vote_ = true;
+  if (is_empty && settings.should_bootstrap) {
+    bootstrap_log();
+  }
+}
+
+void Recovery::start_copy(TimePoint now, NodeId source_id, LogPosition target) {
+  copier_.emplace(now, context_, source_id, target);
+}
+
+void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage& message) {
+  if (const auto* reply = std::get_if<PositionReply>(&message.body); reply != nullptr && gate_) {
+    gate_->handle_reply(sender_id, message.term, *reply);
+  }
+  if (const auto* reply = std::get_if<CopyReply>(&message.body); reply != nullptr && copier_) {
+    copier_->handle_reply(now, message.term, *reply);
+  }
+}
+
+void Recovery::handle_timeout(TimePoint now) {
+  if (gate_) {
+    gate_->handle_timeout(now);
+  }
+  if (copier_) {
+    copier_->handle_timeout(now);
+  }
+}
+
+TimePoint Recovery::get_deadline() const {
+  return std::min(gate_ ? gate_->get_deadline() : never, copier_ ? copier_->get_deadline() : never);
+}
+
+bool Recovery::advance_phase(TimePoint now) {
+  if (gate_) {
+    if (const std::optional<RejoinGate::Result> result = gate_->get_result(now)) {
+      gate_.reset();
+      adopt_gate_result(now, *result);
+    }
+  }
+  if (copier_ && copier_->get_state() != LogCopier::State::running) {
+    if (std::exchange(is_copy_required_, false) && copier_->get_state() == LogCopier::State::failed) {
+      gate_.emplace(now, context_);
+    }
+    copier_.reset();
+  }
+  if (gate_ || copier_) {
+    return false;
+  }
+  const Membership& members = context_.log.get_latest_members();
+  if (!can_vote_ && has_voter(members, context_.settings.node_id)) {
+    gate_.emplace(now, context_);
+    return false;
+  }
+  LogStore& store = context_.store;
+  if (is_sole_voter(members, context_.settings.node_id) && !std::exchange(has_advanced_term_, true)) {
+    // Learners may hold entries of the current term that this node lost before they were durable.
+    store.advance_term(store.get_term() + 1);
+  }
+  if (!store.is_log_durable() || !store.is_snapshot_durable()) {
+    return false;
+  }
+  has_advanced_term_ = false;
+  return true;
+}
+
+std::vector<NodeId> Recovery::get_awaited_voter_ids() const {
+  return gate_ ? gate_->get_awaited_voter_ids() : std::vector<NodeId>{};
+}
+
+void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result) {
+  context_.store.advance_term(result.term);
+  if (result.recovery_position.index == 0) {
+    bootstrap_log();
+  }
+  can_vote_ = result.permits_voting;
+  recovery_position_ = result.recovery_position;
+  is_copy_required_ = true;
+  start_copy(now, result.holder_id, result.recovery_position);
+}
+
+void Recovery::bootstrap_log() {
+  const Bytes members = encode_message(context_.settings.seed_members);
+  context_.store.advance_term(bootstrap_term);
+  context_.store.put_entry(1, {bootstrap_term, EntryKind::membership, members});
+}
+
+}  // namespace twinrender

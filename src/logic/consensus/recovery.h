@@ -1,0 +1,42 @@
+#pragma once
+
+#include "logic/consensus/log_copier.h"
+#include "logic/consensus/rejoin_gate.h"
+
+namespace twinrender {
+
+/// A node while it stays out of Raft: it passes the rejoin gate, copies what it lacks and waits for its disk.
+class Recovery {
+ public:
+  /// Starts with the rejoin gate. Throws DiskError if a sole voter has lost entries, since no peer can restore them.
+  Recovery(TimePoint now, ConsensusContext& context);
+
+  /// Leaves Raft to copy a peer's log. If the copy fails, the node may return with the log that it has.
+  void start_copy(TimePoint now, NodeId source_id, LogPosition target);
+  void handle_message(TimePoint now, NodeId sender_id, const PeerMessage& message);
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const;
+
+  /// Takes the next steps. Returns true if the node must now take part in Raft.
+  bool advance_phase(TimePoint now);
+
+  [[nodiscard]] bool can_vote() const { return can_vote_; }
+  /// The node answers no edge before it has applied this position, or an entry of a later term.
+  [[nodiscard]] LogPosition get_recovery_position() const { return recovery_position_; }
+  [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
+
+ private:
+  void adopt_gate_result(TimePoint now, const RejoinGate::Result& result);
+  void bootstrap_log();
+
+  ConsensusContext& context_;
+  std::optional<RejoinGate> gate_;
+  std::optional<LogCopier> copier_;
+  /// The copy in progress is the one that the gate demands.
+  bool is_copy_required_ = false;
+  bool can_vote_ = false;
+  bool has_advanced_term_ = false;
+  LogPosition recovery_position_;
+};
+
+}  // namespace twinrender

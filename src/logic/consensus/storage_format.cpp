@@ -1,0 +1,110 @@
+#include "logic/consensus/storage_format.h"
+
+#include <fmt/core.h>
+#include <isa-l/crc.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::string_view segment_prefix = "log-";
+constexpr std::array<std::uint8_t, 4> record_marker{'T', 'W', 'R', 'L'};
+constexpr SegmentNumber snapshot_salt = 0;
+
+struct RecordHeader {
+  std::array<std::uint8_t, 4> marker = record_marker;
+  std::uint32_t checksum = 0;
+  std::uint32_t body_size = 0;  ///< The body is the format version and the payload.
+};
+static_assert(sizeof(RecordHeader) == 12 && sizeof(RecordHeader) <= append_padding_size);
+
+/// The salt invalidates the records that a reused file holds from its earlier segment.
+std::uint32_t compute_checksum(SegmentNumber salt, ByteView body) {
+  return crc32_gzip_refl(static_cast<std::uint32_t>(salt), body.data(), body.size());
+}
+
+Bytes encode_record(SegmentNumber salt, const auto& payload, std::size_t data_size) {
+  constexpr std::size_t metadata_size_estimate = 4096;
+  Bytes output;
+  output.reserve(data_size + std::min(data_size, metadata_size_estimate));
+  output.resize(sizeof(RecordHeader));
+  WireWriter{output}(storage_format_version, payload);
+  const ByteView body = ByteView(output).subspan(sizeof(RecordHeader));
+  const RecordHeader header{record_marker, compute_checksum(salt, body), static_cast<std::uint32_t>(body.size())};
+  std::memcpy(output.data(), &header, sizeof header);
+  return output;
+}
+
+/// Advances input past the record if it is valid.
+template <typename Payload>
+std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
+  WireReader reader(input);
+  RecordHeader header;
+  reader(header.marker, header.checksum, header.body_size);
+  const ByteView body = reader.read_raw(header.body_size);
+  if (header.marker != record_marker || body.empty() || compute_checksum(salt, body) != header.checksum) {
+    return std::nullopt;
+  }
+  if (body.front() != storage_format_version) {
+    throw DiskError(fmt::format("the data directory has format version {}, but this program reads only version {}",
+                                body.front(), storage_format_version));
+  }
+  std::optional<Payload> payload = decode_message<Payload>(body.subspan(1));
+  if (payload) {
+    input = reader.get_remainder();
+  }
+  return payload;
+}
+
+bool contains_valid_record(SegmentNumber number, ByteView input) {
+  while (!input.empty()) {
+    input = ByteView(std::ranges::search(input.subspan(1), record_marker).begin(), input.end());
+    if (decode_record<LogRecord>(number, input)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string format_segment_name(SegmentNumber number) {
+  return fmt::format("{}{:012}", segment_prefix, number);
+}
+
+std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
+  SegmentNumber number = 0;
+  std::from_chars(name.data() + std::min(name.size(), segment_prefix.size()), name.data() + name.size(), number);
+  return name == format_segment_name(number) ? std::optional(number) : std::nullopt;
+}
+
+Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
+  const auto* entry_record = std::get_if<EntryRecord>(&record);
+  return encode_record(number, record, entry_record == nullptr ? 0 : entry_record->entry.data.size());
+}
+
+Bytes encode_snapshot(const SnapshotView& snapshot) {
+  return encode_record(snapshot_salt, snapshot, snapshot.state.size());
+}
+
+SegmentContents decode_segment(SegmentNumber number, ByteView file) {
+  SegmentContents contents;
+  while (std::optional<LogRecord> record = decode_record<LogRecord>(number, file)) {
+    contents.records.push_back(*record);
+  }
+  contents.has_gap = contains_valid_record(number, file);
+  contents.has_invalid_record =
+      contents.has_gap || std::ranges::any_of(file.first(std::min(file.size(), append_padding_size)), std::identity{});
+  return contents;
+}
+
+std::optional<SnapshotView> decode_snapshot(ByteView file) {
+  return decode_record<SnapshotView>(snapshot_salt, file);
+}
+
+}  // namespace twinrender

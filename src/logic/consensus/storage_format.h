@@ -1,0 +1,48 @@
+// The files of a data directory. docs/storage.md specifies them.
+#pragma once
+
+#include "logic/consensus/log_entry.h"
+
+namespace twinrender {
+
+using SegmentNumber = std::uint64_t;
+
+inline constexpr std::uint8_t storage_format_version = 1;
+inline constexpr const char* snapshot_file_name = "snapshot";
+
+struct TermRecord {
+  Term term = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.term); }
+};
+
+/// Replaces the entries after previous.
+struct EntryRecord {
+  LogPosition previous;
+  LogIndex commit_index = 0;  ///< At most previous.index.
+  EntryView entry;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.previous, self.commit_index, self.entry); }
+};
+
+using LogRecord = std::variant<TermRecord, EntryRecord>;
+
+struct SegmentContents {
+  /// The valid records up to the first invalid one. They point into the file's bytes.
+  std::vector<LogRecord> records;
+  bool has_invalid_record = false;
+  /// A valid record follows an invalid one, so the damage may be more than a torn tail.
+  bool has_gap = false;
+};
+
+[[nodiscard]] std::string format_segment_name(SegmentNumber number);
+[[nodiscard]] std::optional<SegmentNumber> parse_segment_name(std::string_view name);
+
+[[nodiscard]] Bytes encode_log_record(SegmentNumber number, const LogRecord& record);
+[[nodiscard]] Bytes encode_snapshot(const SnapshotView& snapshot);
+
+/// Both decoders throw DiskError on a record that has a valid checksum and another format version.
+[[nodiscard]] SegmentContents decode_segment(SegmentNumber number, ByteView file);
+[[nodiscard]] std::optional<SnapshotView> decode_snapshot(ByteView file);
+
+}  // namespace twinrender
