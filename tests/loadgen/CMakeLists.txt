@@ -1,0 +1,1 @@
+twinrender_add_test(loadgen twinrender_loadgen twinrender_creatures)
