@@ -1,1 +1,1 @@
-twinrender_add_module(scenario twinrender_protocol ${csv_library} tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json absl::strings)
+twinrender_add_module(scenario twinrender_client ${csv_library} tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json absl::strings)

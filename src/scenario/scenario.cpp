@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "scenario/scenario_limits.h"
+#include "scenario/link_keys.h"
 #include "scenario/scenario_tables.h"
 #include "scenario/toml_reader.h"
 
@@ -13,32 +13,6 @@ namespace twinrender {
 namespace {
 
 using namespace scenario_limits;
-
-constexpr std::int64_t logic_voter_count_max = 9;
-constexpr std::int64_t logic_learner_count_max = 16;
-
-struct LinkKey {
-  std::string_view name;
-  double LinkParameters::* member;
-  double minimum;
-  double maximum;
-};
-
-constexpr auto link_keys = std::to_array<LinkKey>({
-    {"base_delay_ms", &LinkParameters::base_delay_ms, 0, delay_max_ms},
-    {"delay_per_km_ms", &LinkParameters::delay_per_km_ms, 0, delay_max_ms},
-    {"jitter_ms", &LinkParameters::jitter_ms, 0, delay_max_ms},
-    {"loss_percent", &LinkParameters::loss_percent, 0, 100},
-    {"loss_burst_packets", &LinkParameters::loss_burst_packets, 1, 1e6},
-    {"duplicate_percent", &LinkParameters::duplicate_percent, 0, 100},
-    {"position_noise_m", &LinkParameters::position_noise_m, 0, 10'000},
-    {"position_outlier_percent", &LinkParameters::position_outlier_percent, 0, 100},
-    {"position_outlier_m", &LinkParameters::position_outlier_m, 0, 100'000},
-    {"bandwidth_kbit_per_s", &LinkParameters::bandwidth_kbit_per_s, 0, 1e8},
-    {"queue_packets", &LinkParameters::queue_packets, 1, 1e6},
-    {"payload_bytes_max", &LinkParameters::payload_bytes_max, 1, 65'507},
-    {"handover_blackout_ms", &LinkParameters::handover_blackout_ms, 0, delay_max_ms},
-});
 
 std::vector<std::pair<double LinkParameters::*, double>> read_link_values(TomlReader& reader) {
   std::vector<std::pair<double LinkParameters::*, double>> values;
@@ -176,17 +150,16 @@ std::filesystem::path get_table_path(TomlReader& reader, std::string_view key) {
 
 }  // namespace
 
-PlanePosition ScenarioPlayer::get_position(double time_s) const {
+PlanePosition interpolate_position(const Waypoint& start, const Waypoint& end, double time_s) {
+  return start.position + (end.position - start.position) * ((time_s - start.time_s) / (end.time_s - start.time_s));
+}
+
+PlanePosition interpolate_position(const std::vector<Waypoint>& waypoints, double time_s) {
   const auto next = std::ranges::upper_bound(waypoints, time_s, {}, &Waypoint::time_s);
   if (next == waypoints.begin()) {
     return next->position;
   }
-  const Waypoint& previous = *std::prev(next);
-  if (next == waypoints.end()) {
-    return previous.position;
-  }
-  const double fraction = (time_s - previous.time_s) / (next->time_s - previous.time_s);
-  return previous.position + (next->position - previous.position) * fraction;
+  return next == waypoints.end() ? waypoints.back().position : interpolate_position(*std::prev(next), *next, time_s);
 }
 
 Scenario load_scenario(const std::filesystem::path& path) {

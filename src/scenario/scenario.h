@@ -24,6 +24,10 @@ struct Waypoint {
   PlanePosition position;  ///< In Scenario::get_projection().
 };
 
+[[nodiscard]] PlanePosition interpolate_position(const Waypoint& start, const Waypoint& end, double time_s);
+/// Interpolates linearly, and clamps time_s to the first and last waypoint. waypoints is not empty and in time order.
+[[nodiscard]] PlanePosition interpolate_position(const std::vector<Waypoint>& waypoints, double time_s);
+
 struct TapInterval {
   double start_s = 0;
   double end_s = 0;
@@ -35,8 +39,7 @@ struct ScenarioPlayer {
   std::vector<Waypoint> waypoints;  ///< Not empty, in time order.
   std::vector<TapInterval> taps;
 
-  /// Interpolates linearly, and clamps time_s to the first and last waypoint.
-  [[nodiscard]] PlanePosition get_position(double time_s) const;
+  [[nodiscard]] PlanePosition get_position(double time_s) const { return interpolate_position(waypoints, time_s); }
 };
 
 /// An emulated radio link, in each direction, shared by a player's streams.

@@ -7,6 +7,8 @@ namespace twinrender::scenario_limits {
 
 inline constexpr std::size_t site_count_max = 4096;
 inline constexpr std::size_t player_count_max = 1'000'000;
+inline constexpr std::size_t logic_voter_count_max = 9;
+inline constexpr std::size_t logic_learner_count_max = 16;
 inline constexpr std::uintmax_t table_size_max = 1U << 30U;
 inline constexpr double time_max_s = 86'400;
 inline constexpr std::uint32_t session_count_max = 1'000'000;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "scenario/scenario.h"
+
+namespace twinrender {
+
+enum class Preset : std::uint8_t { rush_hour, crowd_event, arrival_burst, boundary, faults };
+inline constexpr std::array<std::string_view, 5> preset_names{"rush-hour", "crowd-event", "arrival-burst", "boundary",
+                                                              "faults"};
+
+/// docs/scenarios.md gives the default of each absent value.
+struct GeneratorOptions {
+  Preset preset = Preset::rush_hour;
+  std::uint64_t seed = 1;
+  std::optional<std::size_t> player_count;
+  std::optional<std::size_t> site_count;
+  std::optional<double> duration_s;
+  std::size_t logic_voters = 3;
+
+  /// Real inputs. Without them the city is synthetic.
+  std::optional<std::filesystem::path> sites_path;
+  std::optional<std::filesystem::path> tram_routes_path;
+  std::optional<std::filesystem::path> train_routes_path;
+
+  /// Presets with rush-hour traffic: the mean session length, after which a new player replaces the old one.
+  std::optional<double> churn_session_s;
+  /// crowd-event: how many of the players attend.
+  std::optional<std::size_t> event_player_count;
+  /// arrival-burst: whether CPU limits the site instead of max_sessions, and its ScenarioSite::render_extra_cost then.
+  bool is_cpu_limited = false;
+  std::uint32_t render_extra_cost = 60;
+};
+
+/// The same options and input files always give the same scenario. Throws InputError for unusable ones.
+[[nodiscard]] Scenario generate_scenario(const GeneratorOptions& options);
+
+/// Writes scenario.toml and its tables into directory, which it creates if needed. Returns the TOML file's path.
+[[nodiscard]] std::filesystem::path write_generated_scenario(const GeneratorOptions& options,
+                                                             const std::filesystem::path& directory);
+
+}  // namespace twinrender

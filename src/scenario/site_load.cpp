@@ -1,0 +1,41 @@
+#include "scenario/site_load.h"
+
+#include <algorithm>
+
+#include "client/selection/nearby_sites.h"
+
+namespace twinrender {
+
+SiteList list_sites(const Scenario& scenario) {
+  SiteList sites;
+  for (const ScenarioSite& site : scenario.sites) {
+    sites.push_back({.id = site.id, .position = site.position});
+  }
+  return sites;
+}
+
+std::vector<std::uint32_t> estimate_peak_loads(const Scenario& scenario) {
+  const auto sample_count = static_cast<std::size_t>(std::min(std::ceil(scenario.duration_s), 120.0));
+  const SiteList sites = list_sites(scenario);
+  const Projection projection = scenario.get_projection();
+  std::vector loads(sites.size(), std::vector<std::uint32_t>(sample_count));
+  NearbySiteCache nearby_sites;
+  for (const ScenarioPlayer& player : scenario.players) {
+    for (std::size_t sample = 0; sample < sample_count; ++sample) {
+      const double time_s = (sample + 0.5) * scenario.duration_s / sample_count;
+      if (time_s < player.waypoints.front().time_s || time_s > player.waypoints.back().time_s) {
+        continue;
+      }
+      const PlanePosition position = player.get_position(time_s);
+      nearby_sites.update(sites, projection, position);
+      const NearbySite nearest = std::ranges::min(
+          nearby_sites.get_sites(), {}, [&](const NearbySite& site) { return get_squared_length(site.position - position); });
+      ++loads[nearest.index][sample];
+    }
+  }
+  std::vector<std::uint32_t> peak_loads(sites.size());
+  std::ranges::transform(loads, peak_loads.begin(), [](const auto& samples) { return std::ranges::max(samples); });
+  return peak_loads;
+}
+
+}  // namespace twinrender
