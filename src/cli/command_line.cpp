@@ -9,7 +9,8 @@ namespace {
 constexpr int failure_status = 1;
 constexpr int invalid_input_status = 2;
 
-void add_commands([[maybe_unused]] CLI::App& app, [[maybe_unused]] CommandContext& context) {
+void add_commands(CLI::App& app, CommandContext& context) {
+  add_scenario_command(app, context);
 }
 
 int report_error(const std::exception& error, int exit_status) {

@@ -15,4 +15,6 @@ struct CommandContext {
   int exit_status = 0;
 };
 
+void add_scenario_command(CLI::App& app, CommandContext& context);
+
 }  // namespace twinrender

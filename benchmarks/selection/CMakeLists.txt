@@ -1,0 +1,7 @@
+add_executable(selection_comparison selection_comparison.cpp)
+target_include_directories(selection_comparison PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(selection_comparison PRIVATE twinrender_scenario CLI11::CLI11)
+
+add_executable(selection_benchmark selection_benchmark.cpp)
+target_include_directories(selection_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(selection_benchmark PRIVATE twinrender_scenario benchmark::benchmark_main)
