@@ -261,7 +261,8 @@ LogicStatistics LogicNode::get_statistics() const {
           .subscribed_edge_count = feed.subscribed_edge_count,
           .applied_input_count = state.get_applied_input_count(),
           .dropped_command_count = implementation_->statistics_.dropped_command_count,
-          .malformed_message_count = implementation_->statistics_.malformed_message_count,
+          .malformed_message_count = implementation_->statistics_.malformed_message_count +
+                                     implementation_->consensus_.get_status().malformed_message_count,
           .feed_byte_count = feed.byte_count,
           .feed_snapshot_count = feed.snapshot_count};
 }

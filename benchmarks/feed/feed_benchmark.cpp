@@ -1,0 +1,138 @@
+// The cost of one tick on a logic node and on an edge, with the bundled game. Arguments: players, sites, crowd players.
+#include <benchmark/benchmark.h>
+
+#include <deque>
+
+#include "creatures/creatures_game.h"
+#include "edge/replica/world_version.h"
+#include "logic/feed/update_builder.h"
+#include "logic/sequencer.h"
+#include "synthetic_city.h"
+
+namespace twinrender {
+namespace {
+
+constexpr int warmup_tick_count = 300;
+constexpr int measured_tick_count = 600;
+constexpr BootId fed_edge_count = 150;
+constexpr std::size_t retained_version_count = 16;
+
+/// Adds the duration of run, in microseconds, to a counter that is averaged over the iterations.
+void measure_stage(benchmark::State& state, const std::string& name, const auto& run) {
+  const auto start = std::chrono::steady_clock::now();
+  run();
+  const std::chrono::duration<double, std::micro> duration = std::chrono::steady_clock::now() - start;
+  state.counters[name] = {state.counters[name] + duration.count(), benchmark::Counter::kAvgIterations};
+}
+
+void add_average(benchmark::State& state, const std::string& name, std::size_t value) {
+  state.counters[name] = {state.counters[name] + static_cast<double>(value), benchmark::Counter::kAvgIterations};
+}
+
+struct WarmCity {
+  explicit WarmCity(const benchmark::State& arguments)
+      : generator(*game, arguments.range(0), arguments.range(1), arguments.range(2)) {
+    for (int tick = 0; tick < warmup_tick_count; ++tick) {
+      apply_commands(generator.generate_commands());
+    }
+  }
+
+  const TickEvents& apply_commands(ByteView commands) {
+    return logic.apply_entry({.tick = logic.get_tick() + 1, .commands = commands});
+  }
+
+  std::unique_ptr<Game> game = create_creatures_game();
+  SyntheticCity generator;
+  LogicState logic{game->get_profile(), game->get_logic()};
+  UpdateBuilder builder{logic};
+};
+
+/// A node that leads and also feeds the 150 edges around the center.
+void run_logic_tick(benchmark::State& state) {
+  WarmCity city(state);
+  const BootId first_edge = city.generator.get_central_site() - fed_edge_count / 2;
+  const auto take_updates = [&] {
+    std::size_t size = 0;
+    for (BootId boot_id = first_edge; boot_id < first_edge + fed_edge_count; ++boot_id) {
+      size += city.builder.take_update(boot_id, 1, {}).size();
+    }
+    return size;
+  };
+  measure_stage(state, "subscribe_us", [&] {
+    for (BootId boot_id = first_edge; boot_id < first_edge + fed_edge_count; ++boot_id) {
+      city.builder.add_edge(boot_id);
+    }
+    state.counters["subscribe_bytes"] = take_updates();
+  });
+  state.counters["subscribe_us"].flags = benchmark::Counter::kDefaults;
+
+  Sequencer sequencer(city.logic, PlantedBug::none);
+  for ([[maybe_unused]] auto iteration : state) {
+    const Bytes commands = city.generator.generate_commands();
+    measure_stage(state, "sequence_us", [&] {
+      sequencer.retire_entry(city.logic.get_tick());
+      std::ignore = visit_records<Command>(
+          commands, [&](const Command& command, ByteView encoding) { sequencer.add_command(command, encoding); });
+      add_average(state, "entry_bytes", sequencer.seal_entry({}, city.logic.get_tick() + 1, 1).size());
+    });
+    const TickEvents* events = nullptr;
+    measure_stage(state, "apply_us", [&] { events = &city.apply_commands(commands); });
+    measure_stage(state, "feed_us", [&] {
+      city.builder.add_tick(*events);
+      add_average(state, "feed_bytes", take_updates());
+    });
+  }
+}
+
+void run_logic_snapshot(benchmark::State& state) {
+  WarmCity city(state);
+  for ([[maybe_unused]] auto iteration : state) {
+    Bytes snapshot;
+    measure_stage(state, "save_us", [&] { snapshot = city.logic.save_snapshot(); });
+    measure_stage(state, "restore_us", [&] { city.logic.restore_snapshot(snapshot); });
+    add_average(state, "snapshot_bytes", snapshot.size());
+  }
+}
+
+/// The central edge applies a tick and runs one visibility query for each of its sessions.
+void run_edge_tick(benchmark::State& state) {
+  WarmCity city(state);
+  const BootId boot_id = city.generator.get_central_site();
+  city.builder.add_edge(boot_id);
+  std::deque<WorldVersionPointer> versions{std::make_shared<WorldVersion>(city.game->get_profile())};
+  absl::flat_hash_map<SessionId, VisibilityCache> caches;
+  std::vector<const Entity*> entities;
+  for ([[maybe_unused]] auto iteration : state) {
+    const Bytes message = city.builder.take_update(boot_id, 1, {});
+    add_average(state, "update_bytes", message.size());
+    measure_stage(state, "apply_us", [&] {
+      versions.push_back(versions.back()->apply_update(std::get<FeedUpdate>(*decode_message<FeedResponse>(message))));
+      if (versions.size() > retained_version_count) {
+        versions.pop_front();
+      }
+    });
+    const WorldVersion& version = *versions.back();
+    const auto instances = version.list_instances();
+    add_average(state, "sessions", instances.size());
+    measure_stage(state, "queries_us", [&] {
+      for (const auto& [session_id, epoch] : instances) {
+        benchmark::DoNotOptimize(
+            version.collect_visible_entities(*version.find_session(session_id), caches[session_id], entities));
+      }
+    });
+    city.builder.add_tick(city.apply_commands(city.generator.generate_commands()));
+  }
+  state.counters["query_ns"] = 1000 * state.counters["queries_us"] / state.counters["sessions"];
+}
+
+void add_cities(benchmark::internal::Benchmark* benchmark) {
+  benchmark->Args({40'000, 300, 0})->Args({40'000, 300, 5000})->Args({100'000, 750, 0})->Args({100'000, 750, 15'000});
+  benchmark->Unit(benchmark::kMillisecond);
+}
+
+BENCHMARK(run_logic_tick)->Apply(add_cities)->Iterations(measured_tick_count);
+BENCHMARK(run_logic_snapshot)->Apply(add_cities)->Iterations(5);
+BENCHMARK(run_edge_tick)->Apply(add_cities)->Iterations(measured_tick_count);
+
+}  // namespace
+}  // namespace twinrender

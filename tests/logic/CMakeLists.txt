@@ -1,0 +1,1 @@
+twinrender_add_test(logic twinrender_logic twinrender_edge twinrender_simulator)

@@ -1,0 +1,65 @@
+#include "logic/state/entity_store.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "support/brute_force_nearest.h"
+
+namespace twinrender {
+namespace {
+
+TEST(EntityStore, FindNearestEqualsBruteForce) {
+  constexpr std::int32_t limit = std::numeric_limits<std::int32_t>::max() - 40'000;
+  std::mt19937 random(1);
+  for (const auto& [view_range_cm, origin] : {std::pair{15'000, 0}, {21'844, limit}, {101, -limit}, {30'001, 0}}) {
+    // Rounding makes many entities share a position or a distance.
+    const auto draw_coordinate = [&, offset = origin] {
+      const int rounding = random() % 2 == 0 ? 1 : 2500;
+      return offset + std::uniform_int_distribution(-40'000, 40'000)(random) / rounding * rounding;
+    };
+    EntityStore store(view_range_cm);
+    std::vector<Entity> entities;
+    for (EntityId index = 0; index < 3000; ++index) {
+      entities.push_back({.id = game_entity_bit | index, .position = {draw_coordinate(), draw_coordinate()}});
+      store.put_entity(entities.back());
+    }
+    for (int query = 0; query < 300; ++query) {
+      const WorldPosition center{draw_coordinate(), draw_coordinate()};
+      const std::int32_t range_cm = std::array{0, 2500, view_range_cm, 50'000}[query % 4];
+      const std::size_t count_max = random() % 100;
+      ASSERT_EQ(copy_entities(store.find_nearest(center, range_cm, count_max)),
+                find_nearest_by_brute_force(entities, center, range_cm, count_max))
+          << "view_range_cm=" << view_range_cm << " query=" << query;
+    }
+  }
+}
+
+TEST(EntityStore, TimersRunOnceInALaterTick) {
+  EntityStore store(15'000);
+  store.begin_tick(10);
+  store.set_timer(game_entity_bit | 1U, 11);
+  store.set_timer(game_entity_bit | 1U, 30);
+  store.set_timer(game_entity_bit | 2U, 3);
+  store.set_timer(game_entity_bit | 3U, 11);
+  store.remove_entity(game_entity_bit | 3U);
+  EXPECT_EQ(store.take_due_timer(), std::nullopt);
+  store.begin_tick(11);
+  EXPECT_EQ(store.take_due_timer(), game_entity_bit | 2U);
+  EXPECT_EQ(store.take_due_timer(), std::nullopt);
+  store.begin_tick(99);
+  EXPECT_EQ(store.take_due_timer(), game_entity_bit | 1U);
+  EXPECT_EQ(store.take_due_timer(), std::nullopt);
+}
+
+TEST(EntityStore, GameNeitherCreatesNorRemovesAvatars) {
+  EntityStore store(15'000);
+  store.put_entity({.id = 1});
+  EXPECT_EQ(store.find_entity(1), nullptr);
+  store.store_entity({.id = 1});
+  store.remove_entity(1);
+  EXPECT_NE(store.find_entity(1), nullptr);
+}
+
+}  // namespace
+}  // namespace twinrender

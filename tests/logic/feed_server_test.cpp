@@ -1,0 +1,82 @@
+#include "logic/feed/feed_server.h"
+
+#include <gtest/gtest.h>
+
+#include "support/logic_script.h"
+
+namespace twinrender {
+namespace {
+
+class FeedServerTest : public testing::Test, public LogicScript, public MessageSender {
+ protected:
+  FeedServerTest() { apply_commands({make_join(1, 10)}); }
+
+  void send_message(ConnectionId connection_id, Bytes message) override {
+    messages[connection_id].push_back(std::move(message));
+  }
+
+  static FeedRequest make_request(BootId boot_id, SubscriptionId subscription_id, std::uint64_t update_count = 0) {
+    return {feed_protocol_version, 15'000, boot_id, subscription_id, update_count};
+  }
+
+  void send_ticks(std::size_t tick_count) {
+    for (std::size_t index = 0; index < tick_count; ++index) {
+      server.send_tick({}, apply_commands({}));
+    }
+  }
+
+  FeedUpdate get_last_update(ConnectionId connection_id) {
+    return std::get<FeedUpdate>(*decode_message<FeedResponse>(messages[connection_id].back()));
+  }
+
+  TickClock clock;
+  FeedServer server{state, clock, *this};
+  std::map<ConnectionId, std::vector<Bytes>> messages;
+};
+
+TEST_F(FeedServerTest, AnswersNothingUntilEnabled) {
+  FeedRequest request = make_request(10, 1);
+  request.ping_time = 1s;
+  ASSERT_TRUE(server.handle_request({}, 1, request));
+  send_ticks(2);
+  EXPECT_TRUE(messages.empty());
+  server.set_enabled({}, true);
+  ASSERT_EQ(messages[1].size(), 1U);
+  EXPECT_TRUE(get_last_update(1).is_snapshot);
+}
+
+TEST_F(FeedServerTest, LaggingEdgeGetsASnapshotAfterItHasDrained) {
+  server.set_enabled({}, true);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1)));
+  send_ticks(100);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1, unacknowledged_update_count_max - 1)));
+  send_ticks(1);
+  EXPECT_EQ(messages[1].size(), unacknowledged_update_count_max);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1, unacknowledged_update_count_max)));
+  const FeedUpdate update = get_last_update(1);
+  EXPECT_TRUE(update.is_snapshot);
+  EXPECT_EQ(update.tick, state.get_tick());
+  EXPECT_EQ(update.previous_tick, state.get_tick() - 1);
+}
+
+TEST_F(FeedServerTest, NewestSubscriptionOfAnEdgeWins) {
+  server.set_enabled({}, true);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1)));
+  ASSERT_TRUE(server.handle_request({}, 2, make_request(10, 3)));
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 2, 1)));
+  server.handle_disconnect(1);
+  send_ticks(5);
+  EXPECT_EQ(messages[1].size(), 1U);
+  EXPECT_EQ(messages[2].size(), 6U);
+}
+
+TEST_F(FeedServerTest, RejectsInconsistentRequests) {
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 0)));
+  EXPECT_FALSE(server.handle_request({}, 1, make_request(11, 0)));
+  EXPECT_FALSE(server.handle_request({}, 1, make_request(10, 0, 1)));
+  EXPECT_FALSE(server.handle_request({}, 1, {feed_protocol_version + 1, 15'000, 10}));
+  EXPECT_FALSE(server.handle_request({}, 1, {feed_protocol_version, 14'000, 10}));
+}
+
+}  // namespace
+}  // namespace twinrender

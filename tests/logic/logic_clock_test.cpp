@@ -1,0 +1,53 @@
+#include "logic/logic_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+constexpr TimePoint start{1000s};
+
+TEST(LogicClock, PeersWithoutALeaderDoNotDrift) {
+  std::array<LogicClock, 2> clocks;
+  clocks[0].add_reading(start, {1, 50s}, true);
+  TimePoint now = start;
+  for (std::size_t step = 0; step < 10'000; ++step, now += 20ms) {
+    clocks[(step + 1) % 2].add_reading(now + 3ms, clocks[step % 2].get_clock().read(now), false);
+  }
+  EXPECT_EQ(clocks[0].get_clock().read(now).tick_time, 50s + (now - start));
+  EXPECT_EQ(clocks[1].get_clock().read(now).tick_time, 50s + (now - start) - 3ms);
+}
+
+TEST(LogicClock, FollowsALeaderWhoseClockIsSlower) {
+  LogicClock clock;
+  for (int second = 0; second <= 1000; ++second) {
+    clock.add_reading(start + second * 1s, {1, second * 999'900us}, true);
+  }
+  EXPECT_LT(std::chrono::abs(clock.get_clock().read(start + 1000s).tick_time - 999'900ms), 1ms);
+}
+
+TEST(LogicClock, NewLeaderContinuesOnlyAnEstimateThatAgreesWithTheLog) {
+  const auto get_leading_epoch = [](const TickClockReading& estimate) {
+    LogicClock clock;
+    clock.add_reading(start, estimate, true);
+    clock.start_leading(start, 9, {2, 50s}, 3031);
+    return clock.get_clock().get_epoch();
+  };
+  EXPECT_EQ(get_leading_epoch({2, 51s}), 2U);
+  EXPECT_EQ(get_leading_epoch({}), 9U);
+  EXPECT_EQ(get_leading_epoch({1, 51s}), 9U);
+  EXPECT_EQ(get_leading_epoch({2, 49s}), 9U);
+}
+
+TEST(LogicClock, LeaderSupersedesAnAbandonedEpochWithoutAJump) {
+  LogicClock clock;
+  clock.add_reading(start, {2, 51s}, true);
+  clock.supersede_epoch(start, 9, 10);
+  EXPECT_EQ(clock.get_clock().get_epoch(), 2U);
+  clock.supersede_epoch(start, 9, 5);
+  EXPECT_EQ(clock.get_clock().get_epoch(), 9U);
+  EXPECT_EQ(clock.get_clock().read(start).tick_time, 51s);
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,136 @@
+#include "logic/logic_node.h"
+
+#include <gtest/gtest.h>
+
+#include "support/feed_cluster.h"
+
+namespace twinrender {
+namespace {
+
+class LogicNodeTest : public testing::Test, public FeedCluster {
+ protected:
+  LogicNodeTest() {
+    client.submit_command(make_join(1, boot_id));
+    run_for(100ms);
+  }
+
+  /// Repeats the next input until it commits, like an edge.
+  void commit_taps(InputSequence tap_count) {
+    const InputSequence last_sequence = get_sequence() + tap_count;
+    for (int attempt = 0; attempt < 1000 && get_sequence() < last_sequence; ++attempt) {
+      client.submit_command(make_tap(1, get_sequence() + 1, get_sequence()));
+      run_for(10ms);
+    }
+    EXPECT_EQ(get_sequence(), last_sequence);
+    EXPECT_EQ(version->find_session(1)->avatar.kind, last_sequence);
+  }
+
+  [[nodiscard]] InputSequence get_sequence() const { return version->find_session(1)->input_sequence; }
+
+  void expect_equal_states() {
+    std::map<Tick, std::vector<std::uint64_t>> hashes;
+    for (int step = 0; step < 20; ++step) {
+      run_for(1ms);
+      for (const auto& node : nodes) {
+        hashes[node->logic->get_statistics().applied_tick].push_back(node->logic->compute_state_hash());
+      }
+    }
+    EXPECT_LE(hashes.size(), 3U);
+    for (const auto& [tick, values] : hashes) {
+      EXPECT_EQ(std::ranges::count(values, values.front()), std::ssize(values)) << tick;
+    }
+  }
+};
+
+TEST_F(LogicNodeTest, SealsOneEntryPerTick) {
+  LogicNode& leader = *nodes[find_leader()]->logic;
+  const Tick first_tick = version->get_tick();
+  std::ignore = leader.take_commit_latencies();
+  run_for(2s);
+  EXPECT_NEAR(version->get_tick() - first_tick, 120, 1);
+  EXPECT_NEAR(leader.take_commit_latencies().size(), 120, 1);
+}
+
+TEST_F(LogicNodeTest, FollowerForwardsCommands) {
+  move_leader_from_first_node();
+  ASSERT_NE(find_leader(), client.get_active_connection());
+  client.submit_command(make_tap(1, 1));
+  client.submit_command(AttachCommand{9, 2, 1, boot_id});
+  nodes[0]->logic->submit_command(now, RegisterSiteCommand{{"site"}});
+  run_for(45ms);
+  EXPECT_EQ(get_sequence(), 1U);
+  EXPECT_EQ(rejections.size(), 1U);
+  EXPECT_EQ(*sites, SiteList{{"site"}});
+}
+
+TEST_F(LogicNodeTest, NewLeaderContinuesTheClock) {
+  const std::uint64_t epoch = client.get_clock().get_epoch();
+  const TimePoint origin = client.get_clock().get_seal_time(0);
+  for (int failover = 0; failover < 6; ++failover) {
+    const std::size_t index = find_leader();
+    if (failover % 2 == 0) {
+      kill_node(index);
+      commit_taps(20);
+      start_node(index);
+    } else {
+      nodes[index]->is_paused = true;
+      commit_taps(20);
+      nodes[index]->is_paused = false;
+    }
+    run_for(3s);
+  }
+  EXPECT_EQ(client.get_clock().get_epoch(), epoch);
+  EXPECT_LE(std::chrono::abs(client.get_clock().get_seal_time(0) - origin), 7 * peer_delay);
+  EXPECT_LT(now - client.get_clock().get_seal_time(version->get_tick()), 35ms);
+  EXPECT_LT(take_longest_gap(), get_tick_duration(prediction_tick_count_max));
+  expect_equal_states();
+}
+
+TEST_F(LogicNodeTest, ColdRestartResumesPastThePredictedTicks) {
+  commit_taps(10);
+  const std::uint64_t epoch = client.get_clock().get_epoch();
+  const Tick last_tick = version->get_tick();
+  for (std::size_t index = 0; index < node_count; ++index) {
+    kill_node(index);
+  }
+  run_for(60s);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    start_node(index);
+  }
+  for (int step = 0; step < 3000 && client.get_clock().get_epoch() == epoch; ++step) {
+    run_for(1ms);
+  }
+  EXPECT_GT(client.get_clock().get_epoch(), epoch);
+  EXPECT_GT(count_ticks(client.get_clock().read(now).tick_time), last_tick + prediction_tick_count_max);
+  EXPECT_EQ(get_sequence(), 10U);
+  commit_taps(10);
+  EXPECT_LT(version->get_tick(), last_tick + 3 * ticks_per_second);
+  expect_equal_states();
+}
+
+TEST_F(LogicNodeTest, NodeThatHasNotRejoinedAnswersNoEdge) {
+  kill_node(0);
+  nodes[0]->is_isolated = true;
+  start_node(0);
+  run_for(1s);
+  EXPECT_GT(nodes[0]->uplink.message_count, 0U);
+  EXPECT_EQ(nodes[0]->downlink.message_count, 0U);
+}
+
+TEST_F(LogicNodeTest, CountsAndDropsMalformedMessages) {
+  LogicNode& leader = *nodes[find_leader()]->logic;
+  const Bytes commands = encode_commands({make_tap(1, 1, 1), make_tap(1, 1), make_tap(1, 2)});
+  const Bytes request = encode_message(
+      FeedRequest{.view_range_cm = 15'000, .boot_id = 5, .commands = ByteView(commands).first(commands.size() - 1)});
+  for (std::size_t size = 0; size <= request.size(); ++size) {
+    leader.handle_edge_message(now, 9, ByteView(request).first(size));
+  }
+  leader.handle_peer_message(now, 9, Bytes(5));
+  leader.handle_peer_message(now, 9, Bytes(40, 0xFF));
+  run_for(50ms);
+  EXPECT_EQ(leader.get_statistics().malformed_message_count, request.size() + 4);
+  EXPECT_EQ(get_sequence(), 1U);
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,173 @@
+#include "logic/state/logic_state.h"
+
+#include <gmock/gmock.h>
+
+#include "support/logic_script.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr SessionId session_id = 5;
+
+class LogicStateTest : public testing::Test, public LogicScript {
+ protected:
+  LogicStateTest() { apply_commands({make_join(session_id, 10)}); }
+
+  [[nodiscard]] const InstanceList& get_instances() const { return find_session(session_id)->instances; }
+
+  /// Returns AttachRejection::is_session_closed, or nothing if the command was not rejected.
+  std::optional<bool> apply_attach(const AttachCommand& command) {
+    const TickEvents& events = apply_commands({command});
+    return events.rejections.empty() ? std::nullopt : std::optional(events.rejections[0].value.is_session_closed);
+  }
+};
+
+TEST_F(LogicStateTest, AppliesInputsOnceAndInSequence) {
+  apply_commands({make_tap(session_id, 2), make_tap(session_id, 1), make_tap(session_id, 1)});
+  apply_commands({make_tap(session_id, 1), make_tap(session_id, 3), make_tap(session_id, 2), make_tap(99, 1)});
+  const InputProgress& inputs = find_session(session_id)->inputs;
+  EXPECT_EQ(inputs.input_sequence, 2U);
+  EXPECT_THAT(inputs.unconfirmed_ticks, ElementsAre(2, 3));
+  EXPECT_EQ(inputs.input_digest, update_input_digest(update_input_digest(0, 1, 2, Bytes{1}), 2, 3, Bytes{1}));
+  EXPECT_EQ(state.get_entities().find_entity(session_id)->kind, 2U);
+}
+
+TEST_F(LogicStateTest, RetainsTicksUntilTheyAreConfirmed) {
+  for (InputSequence sequence = 1; sequence <= 3; ++sequence) {
+    apply_commands({make_tap(session_id, sequence)});
+  }
+  apply_commands({make_tap(session_id, 4, 2)});
+  EXPECT_THAT(find_session(session_id)->inputs.unconfirmed_ticks, ElementsAre(4, 5));
+}
+
+TEST_F(LogicStateTest, AttachEndsEveryInstanceExceptItsSource) {
+  apply_commands({AttachCommand{session_id, 2, 1, 20}});
+  EXPECT_THAT(get_instances(), ElementsAre(Instance{1, 10}, Instance{2, 20}));
+  apply_commands({AttachCommand{session_id, 3, 1, 30}});
+  EXPECT_THAT(get_instances(), ElementsAre(Instance{1, 10}, Instance{3, 30}));
+  apply_commands({AttachCommand{session_id, 5, 3, 20}});
+  EXPECT_THAT(get_instances(), ElementsAre(Instance{3, 30}, Instance{5, 20}));
+  EXPECT_EQ(state.get_sessions().get_instance_count(), 2U);
+  EXPECT_THAT(state.get_sessions().list_sessions(10), IsEmpty());
+}
+
+TEST_F(LogicStateTest, RejectsStaleEpochsButNotRepeatsOfLiveInstances) {
+  EXPECT_EQ(apply_attach({session_id, 3, 1, 30}), std::nullopt);
+  EXPECT_EQ(apply_attach({session_id, 3, 1, 30}), std::nullopt);
+  EXPECT_EQ(apply_attach({session_id, 2, 1, 20}), false);
+  EXPECT_EQ(apply_attach({session_id, 3, 1, 31}), false) << "a restarted edge must not take over the epoch";
+  apply_commands({DetachCommand{session_id, 3}});
+  EXPECT_EQ(apply_attach({session_id, 3, 1, 30}), false) << "an ended instance must not revive";
+  EXPECT_THAT(get_instances(), ElementsAre(Instance{1, 10}));
+}
+
+TEST_F(LogicStateTest, OpensNoSessionWithoutJoinPayload) {
+  EXPECT_EQ(apply_attach({99, 2, 1, 20}), true);
+  EXPECT_EQ(find_session(99), nullptr);
+}
+
+TEST_F(LogicStateTest, OnlyALiveInstanceClosesTheSession) {
+  apply_commands({CloseCommand{session_id, 2}});
+  ASSERT_NE(find_session(session_id), nullptr);
+  apply_commands({CloseCommand{session_id, 1}});
+  EXPECT_EQ(find_session(session_id), nullptr);
+  EXPECT_EQ(state.get_entities().get_entity_count(), 0U);
+}
+
+TEST_F(LogicStateTest, DelayedJoinNeverReopensAClosedSession) {
+  apply_commands({CloseCommand{session_id, 1}});
+  AttachCommand join = make_join(session_id, 10);
+  join.request_tick = state.get_tick() + 1;
+  EXPECT_EQ(apply_attach(join), true);
+  apply_empty_entries(tombstone_entry_count);
+  EXPECT_EQ(apply_attach(make_join(session_id, 10)), true);
+  join.request_tick = state.get_tick();
+  EXPECT_EQ(apply_attach(join), std::nullopt);
+}
+
+TEST_F(LogicStateTest, ExpiryCountsEntriesSinceTheLastActivity) {
+  apply_commands({}, 100 * session_timeout_entry_count);
+  for (const Command& activity :
+       std::vector<Command>{RenewCommand{session_id}, make_tap(session_id, 1), AttachCommand{session_id, 2, 1, 20}}) {
+    apply_commands({activity});
+    apply_empty_entries(session_timeout_entry_count - 1);
+    ASSERT_NE(find_session(session_id), nullptr);
+  }
+  apply_empty_entries(expiry_slice_count);
+  EXPECT_EQ(find_session(session_id), nullptr);
+}
+
+TEST_F(LogicStateTest, StateShrinksBackAfterSessionsExpire) {
+  for (SessionId id = 100; id < 1100; ++id) {
+    apply_commands({make_join(id, 10, {static_cast<std::int32_t>(id) * 999, 0}), make_tap(id, 1)});
+  }
+  apply_empty_entries(2 * session_timeout_entry_count + tombstone_entry_count);
+  EXPECT_EQ(state.save_snapshot().size(), LogicScript().state.save_snapshot().size());
+  EXPECT_EQ(state.get_sessions().get_instance_count(), 0U);
+}
+
+TEST_F(LogicStateTest, RestoredSnapshotContinuesIdentically) {
+  for (SessionId id = 100; id < 400; ++id) {
+    apply_commands({make_join(id, id % 7, {static_cast<std::int32_t>(id % 40) * -999, 0}), make_tap(id, 1),
+                    CloseCommand{id - id % 3 * 10, 1}, RegisterSiteCommand{{std::to_string(id % 5)}}});
+  }
+  LogicScript copy;
+  copy.apply_commands({make_join(9999, 3)});
+  copy.state.restore_snapshot(state.save_snapshot());
+  EXPECT_EQ(copy.state.get_sessions().list_sessions(3), state.get_sessions().list_sessions(3));
+  for (SessionId id = 100; id < 100 + 2 * tombstone_entry_count; ++id) {
+    if (id % 50 == 0) {
+      ASSERT_EQ(copy.state.save_snapshot(), state.save_snapshot()) << id;
+    }
+    const std::vector<Command> commands{make_tap(id, 2), make_join(id % 500 + 1, 1)};
+    apply_commands(commands);
+    copy.apply_commands(commands);
+  }
+}
+
+TEST_F(LogicStateTest, RefusesDamagedSnapshots) {
+  Bytes snapshot = state.save_snapshot();
+  for (std::size_t size = 0; size < snapshot.size(); ++size) {
+    EXPECT_THROW(LogicScript().state.restore_snapshot(ByteView(snapshot).first(size)), InvariantError) << size;
+  }
+  ++snapshot.front();
+  EXPECT_THROW(state.restore_snapshot(snapshot), InvariantError);
+}
+
+TEST_F(LogicStateTest, SiteDirectoryReportsOnlyRealChanges) {
+  const SiteDescriptor moved{"a", {1, 2}};
+  const TickEvents& events =
+      apply_commands({RegisterSiteCommand{{"b"}}, RegisterSiteCommand{{"a"}}, RegisterSiteCommand{{"a"}},
+                      RegisterSiteCommand{moved}, RemoveSiteCommand{"b"}, RemoveSiteCommand{"c"}});
+  EXPECT_EQ(events.site_changes.size(), 4U);
+  EXPECT_THAT(state.get_sites(), ElementsAre(moved));
+}
+
+TEST(PlantedBugs, DisableTheirChecks) {
+  LogicScript repeating(15'000, PlantedBug::no_input_deduplication);
+  repeating.apply_commands({make_join(1, 10), make_tap(1, 1), make_tap(1, 1)});
+  EXPECT_EQ(repeating.state.get_applied_input_count(), 2U);
+
+  LogicScript reviving(15'000, PlantedBug::no_epoch_check);
+  reviving.apply_commands({make_join(1, 10), AttachCommand{1, 3, 1, 30}, AttachCommand{1, 2, 1, 20}});
+  EXPECT_THAT(reviving.find_session(1)->instances, ElementsAre(Instance{1, 10}, Instance{2, 20}));
+}
+
+TEST(CommandValidation, RejectsValuesOutsideTheLimits) {
+  EXPECT_TRUE(is_valid_command(make_tap(1, pending_input_count_max)));
+  EXPECT_TRUE(is_valid_command(make_join(1, 1)));
+  const Bytes oversized(input_payload_size_max + 1);
+  for (const Command& command :
+       std::vector<Command>{make_tap(1, pending_input_count_max + 1), make_tap(1, 3, 3),
+                            InputCommand{1, 1, 0, oversized}, make_join(0, 1), make_join(game_entity_bit | 1U, 1),
+                            AttachCommand{1, 2, 2, 1}, AttachCommand{1, 1, 0, 1, oversized}, RegisterSiteCommand{},
+                            RegisterSiteCommand{{"a", {std::nan(""), 0}}}}) {
+    EXPECT_FALSE(is_valid_command(command)) << testing::PrintToString(encode_message(command));
+  }
+}
+
+}  // namespace
+}  // namespace twinrender

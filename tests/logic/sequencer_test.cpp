@@ -1,0 +1,68 @@
+#include "logic/sequencer.h"
+
+#include <gtest/gtest.h>
+
+#include "support/logic_script.h"
+
+namespace twinrender {
+namespace {
+
+class SequencerTest : public testing::Test, public LogicScript {
+ protected:
+  SequencerTest() { apply_commands({make_join(1, 10), make_join(2, 10), make_tap(1, 1)}); }
+
+  bool add_command(const Command& command) { return sequencer.add_command(command, encode_message(command)); }
+
+  /// Offers commands, seals an entry and returns its Command records.
+  Bytes seal_commands(const std::vector<Command>& commands) {
+    for (const Command& command : commands) {
+      add_command(command);
+    }
+    const Bytes entry = sequencer.seal_entry({}, ++sealed_tick, 1);
+    const ByteView records = decode_message<TickEntry>(entry)->commands;
+    return {records.begin(), records.end()};
+  }
+
+  Sequencer sequencer{state, PlantedBug::none};
+  Tick sealed_tick = 1;
+};
+
+TEST_F(SequencerTest, DropsRepeatsThatAreAppliedOrInFlight) {
+  const AttachCommand attach{1, 2, 1, 20};
+  EXPECT_EQ(seal_commands({make_tap(1, 1), make_tap(1, 3), make_tap(1, 2), make_tap(1, 2), make_tap(9, 1),
+                           make_join(1, 10), attach, attach}),
+            encode_commands({make_tap(1, 2), attach}));
+  EXPECT_EQ(seal_commands({make_tap(1, 2), make_tap(1, 3), attach}), encode_commands({make_tap(1, 3)}));
+  apply_commands({make_tap(1, 2), attach});
+  sequencer.retire_entry(2);
+  EXPECT_EQ(seal_commands({make_tap(1, 3), make_tap(1, 4), attach}), encode_commands({make_tap(1, 4)}));
+}
+
+TEST_F(SequencerTest, AcceptsCommandsAgainWhenTheirEntryIsGone) {
+  const std::vector<Command> commands{make_tap(1, 2), AttachCommand{9, 2, 1, 20}};
+  ASSERT_EQ(seal_commands(commands), encode_commands(commands));
+  sequencer.discard_last_entry();
+  EXPECT_EQ(seal_commands(commands), encode_commands(commands));
+  sequencer.retire_entry(sealed_tick);
+  EXPECT_EQ(sequencer.get_in_flight_entry_count(), 0U);
+  EXPECT_EQ(seal_commands(commands), encode_commands(commands));
+}
+
+TEST_F(SequencerTest, OneSessionsFloodLeavesRoomForOthers) {
+  InputSequence sequence = 2;
+  while (add_command(InputCommand{1, sequence, sequence - 1, Bytes(input_payload_size_max)})) {
+    ++sequence;
+  }
+  EXPECT_TRUE(add_command(make_tap(2, 1)));
+  EXPECT_FALSE(add_command(InputCommand{2, 2, 0, Bytes(input_payload_size_max)}));
+  std::size_t renewal_count = 0;
+  while (add_command(RenewCommand{2})) {
+    ++renewal_count;
+  }
+  EXPECT_GT(renewal_count, 100'000U);
+  EXPECT_LE(seal_commands({}).size(), entry_size_max);
+  EXPECT_NE(seal_commands({make_tap(1, sequence, sequence - 1)}), Bytes{});
+}
+
+}  // namespace
+}  // namespace twinrender

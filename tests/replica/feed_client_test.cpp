@@ -1,0 +1,151 @@
+#include "edge/replica/feed_client.h"
+
+#include <gtest/gtest.h>
+
+#include "support/feed_cluster.h"
+
+namespace twinrender {
+namespace {
+
+/// The edge is subscribed on its preferred node, which is a follower.
+class FeedClientTest : public testing::Test, public FeedCluster {
+ protected:
+  FeedClientTest() {
+    move_leader_from_first_node();
+    for (SessionId session_id = 1; session_id <= 50; ++session_id) {
+      client.submit_command(make_join(session_id, boot_id));
+    }
+    run_for(12s);
+    EXPECT_EQ(client.get_active_connection(), 0U);
+    take_longest_gap();
+    skip_count = 0;
+    initial = client.get_statistics();
+  }
+
+  [[nodiscard]] std::uint64_t count_snapshots() const {
+    return client.get_statistics().snapshot_count - initial.snapshot_count;
+  }
+
+  void expect_failover_within(Duration gap_max) {
+    run_for(1s);
+    EXPECT_NE(client.get_active_connection(), 0U);
+    EXPECT_LE(take_longest_gap(), gap_max);
+    EXPECT_EQ(count_snapshots(), 1U);
+    client.submit_command(make_tap(1, 1));
+    run_for(50ms);
+    EXPECT_EQ(version->find_session(1)->input_sequence, 1U);
+  }
+
+  FeedStatistics initial;
+};
+
+TEST_F(FeedClientTest, StandbyCostsFourPingsPerSecond) {
+  const std::uint64_t message_count = nodes[1]->downlink.message_count;
+  run_for(5s);
+  EXPECT_NEAR(nodes[1]->downlink.message_count - message_count, 20, 1);
+  EXPECT_EQ(count_snapshots(), 0U);
+  EXPECT_GT(client.get_typical_delay(), edge_delay);
+  EXPECT_LT(client.get_typical_delay(), 15ms);
+}
+
+TEST_F(FeedClientTest, ClockIsAccurateSoonAfterASlowFirstPing) {
+  const TimePoint origin = client.get_clock().get_seal_time(0);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    nodes[index]->uplink.is_blocked = true;
+    client.handle_disconnect(now, index);
+    nodes[index]->logic->handle_edge_disconnect(1);
+    nodes[index]->uplink.messages.clear();
+    nodes[index]->downlink.messages.clear();
+    client.handle_connect(now, index);
+  }
+  run_for(40ms);
+  for (const auto& node : nodes) {
+    node->uplink.is_blocked = false;
+  }
+  run_for(60ms);
+  EXPECT_LT(std::chrono::abs(client.get_clock().get_seal_time(0) - origin), 1ms);
+}
+
+TEST_F(FeedClientTest, FailsOverWhenTheNodeDisconnects) {
+  kill_node(0);
+  expect_failover_within(35ms);
+}
+
+TEST_F(FeedClientTest, FailsOverWhenTheNodePauses) {
+  nodes[0]->is_paused = true;
+  expect_failover_within(110ms);
+  EXPECT_EQ(skip_count, 1U) << "the snapshot must not declare the skipped ticks empty";
+}
+
+TEST_F(FeedClientTest, FailsOverWhenTheNodeLosesItsPeers) {
+  nodes[0]->is_isolated = true;
+  expect_failover_within(110ms);
+}
+
+TEST_F(FeedClientTest, FailsOverWhenOnlyTheDownlinkIsCut) {
+  nodes[0]->downlink.is_blocked = true;
+  expect_failover_within(110ms);
+}
+
+TEST_F(FeedClientTest, FailsOverWithoutAGapWhenOnlyTheUplinkIsCut) {
+  nodes[0]->uplink.is_blocked = true;
+  expect_failover_within(25ms);
+  EXPECT_EQ(skip_count, 0U);
+}
+
+TEST_F(FeedClientTest, StaysThroughAFailoverOfTheLeader) {
+  const Duration typical_delay = client.get_typical_delay();
+  kill_node(find_leader());
+  run_for(1s);
+  EXPECT_GT(take_longest_gap(), 80ms);
+  EXPECT_EQ(count_snapshots(), 0U);
+  EXPECT_EQ(skip_count, 0U);
+  EXPECT_LT(std::chrono::abs(client.get_typical_delay() - typical_delay), 3ms);
+}
+
+TEST_F(FeedClientTest, ReturnsToThePreferredNodeWithoutAGap) {
+  nodes[0]->downlink.is_blocked = true;
+  run_for(2s);
+  nodes[0]->downlink.is_blocked = false;
+  take_longest_gap();
+  skip_count = 0;
+  run_for(4s);
+  EXPECT_NE(client.get_active_connection(), 0U);
+  run_for(7s);
+  EXPECT_EQ(client.get_active_connection(), 0U);
+  EXPECT_EQ(skip_count, 0U);
+  EXPECT_LE(take_longest_gap(), 25ms);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    EXPECT_EQ(nodes[index]->logic->get_statistics().subscribed_edge_count, index == 0 ? 1U : 0U);
+  }
+}
+
+TEST_F(FeedClientTest, ThrottledLinksCauseFewFailoversAndNoBacklog) {
+  for (const auto& node : nodes) {
+    node->downlink.time_per_byte = 400us;
+  }
+  run_for(30s);
+  EXPECT_LE(client.get_statistics().failover_count - initial.failover_count, 6U);
+  for (const auto& node : nodes) {
+    EXPECT_LT(node->downlink.messages.size(), 100U);
+    node->downlink.time_per_byte = {};
+  }
+  run_for(5s);
+  EXPECT_LT(now - client.get_clock().get_seal_time(version->get_tick()), 35ms);
+}
+
+TEST_F(FeedClientTest, SubscribesAgainAfterAMalformedUpdate) {
+  nodes[0]->downlink.is_blocked = true;
+  run_for(40ms);
+  for (auto& [time, message] : nodes[0]->downlink.messages) {
+    message.pop_back();
+  }
+  nodes[0]->downlink.is_blocked = false;
+  run_for(200ms);
+  EXPECT_GT(client.get_statistics().malformed_message_count, 0U);
+  EXPECT_EQ(count_snapshots(), 1U);
+  EXPECT_LT(now - client.get_clock().get_seal_time(version->get_tick()), 35ms);
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,183 @@
+#pragma once
+
+#include <map>
+
+#include "edge/replica/feed_client.h"
+#include "logic/logic_node.h"
+#include "simulator/simulated_disk.h"
+#include "support/logic_script.h"
+
+namespace twinrender {
+
+/// Three logic nodes and one edge's FeedClient in virtual time. Node n has NodeId n + 1 and ConnectionId n.
+class FeedCluster : private MessageSender {
+ public:
+  static constexpr std::size_t node_count = 3;
+  static constexpr BootId boot_id = 77;
+  static constexpr Duration peer_delay = 500us;
+  static constexpr Duration edge_delay = 4ms;
+
+  /// One direction of a connection between the edge and a node. Like TCP, it holds messages while it is blocked.
+  struct Link {
+    bool is_blocked = false;
+    Duration time_per_byte{};
+    std::uint64_t message_count = 0;
+    std::deque<std::pair<TimePoint, Bytes>> messages;
+
+    void push_message(TimePoint now, Bytes message) {
+      const TimePoint start_time = std::max(now + edge_delay, messages.empty() ? now : messages.back().first);
+      ++message_count;
+      messages.emplace_back(start_time + time_per_byte * std::ssize(message), std::move(message));
+    }
+
+    void deliver_messages(TimePoint now, const auto& deliver) {
+      for (; !is_blocked && !messages.empty() && messages.front().first <= now; messages.pop_front()) {
+        deliver(messages.front().second);
+      }
+    }
+  };
+
+  struct Node final : PeerSender, MessageSender {
+    Node(FeedCluster& owner, NodeId node_id) : cluster(owner), id(node_id), disk([&owner] { return owner.now; }, id) {}
+
+    void send_to_peer(const Member& peer, Bytes message) override {
+      if (Node& target = *cluster.nodes[peer.id - 1]; !is_isolated && !target.is_isolated && target.logic) {
+        target.inbox.emplace_back(cluster.now + peer_delay, id, std::move(message));
+      }
+    }
+    void send_message(ConnectionId, Bytes message) override { downlink.push_message(cluster.now, std::move(message)); }
+
+    FeedCluster& cluster;
+    NodeId id;
+    SimulatedDisk disk;
+    std::optional<LogicNode> logic;
+    bool is_isolated = false;  ///< From its peers.
+    bool is_paused = false;
+    std::deque<std::tuple<TimePoint, NodeId, Bytes>> inbox;
+    Link uplink;
+    Link downlink;
+  };
+
+  FeedCluster() : client({boot_id, node_count, 0}, game.get_profile(), *this) {
+    for (std::size_t index = 0; index < node_count; ++index) {
+      nodes.push_back(std::make_unique<Node>(*this, index + 1));
+    }
+    for (std::size_t index = 0; index < node_count; ++index) {
+      start_node(index, true);
+    }
+    run_for(3s);
+  }
+
+  void start_node(std::size_t index, bool should_bootstrap = false) {
+    Node& node = *nodes[index];
+    const ConsensusSettings settings{.node_id = node.id,
+                                     .seed_members = {{1, "node1:1"}, {2, "node2:1"}, {3, "node3:1"}},
+                                     .should_bootstrap = should_bootstrap,
+                                     .snapshot_interval_entry_count = 100,
+                                     .random_seed = ++start_count_};
+    node.logic.emplace(now, LogicSettings{settings}, game, node.disk, node, node);
+    client.handle_connect(now, index);
+  }
+
+  void kill_node(std::size_t index) {
+    Node& node = *nodes[index];
+    node.logic.reset();
+    node.disk.cut_power();
+    node.inbox.clear();
+    node.uplink = {};
+    node.downlink = {};
+    client.handle_disconnect(now, index);
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += time_step) {
+      for (std::size_t index = 0; index < node_count; ++index) {
+        run_node(*nodes[index]);
+        nodes[index]->downlink.deliver_messages(now, [&](ByteView bytes) { client.handle_message(now, index, bytes); });
+      }
+      if (now.time_since_epoch() % 2ms == 0ms) {
+        client.poll(now);
+      }
+      collect_output();
+    }
+  }
+
+  /// Returns the ready leader with the highest term.
+  [[nodiscard]] std::size_t find_leader() const {
+    std::map<std::uint64_t, std::size_t> leaders;
+    for (std::size_t index = 0; index < node_count; ++index) {
+      if (nodes[index]->logic && nodes[index]->logic->get_consensus().get_status().is_ready_leader) {
+        leaders[nodes[index]->logic->get_consensus().get_status().term] = index;
+      }
+    }
+    check_invariant(!leaders.empty(), "no leader at time_ns={}", now.time_since_epoch().count());
+    return leaders.rbegin()->second;
+  }
+
+  /// Makes the edge's preferred node a follower.
+  void move_leader_from_first_node() {
+    if (find_leader() == 0) {
+      nodes[0]->logic->get_consensus().transfer_leadership(now);
+      run_for(2s);
+    }
+  }
+
+  /// Returns the longest time without a new version since the last call.
+  Duration take_longest_gap() { return std::max(std::exchange(longest_gap_, {}), now - version_time_); }
+
+  TimePoint now{1000s};
+  MarkerGame game;
+  std::vector<std::unique_ptr<Node>> nodes;
+  FeedClient client;
+  WorldVersionPointer version;
+  std::shared_ptr<const SiteList> sites;
+  std::vector<AttachRejection> rejections;
+  /// The versions whose previous tick was not the tick of the version before them.
+  std::size_t skip_count = 0;
+
+ private:
+  static constexpr Duration time_step = 250us;
+
+  void send_message(ConnectionId index, Bytes message) override {
+    nodes[index]->uplink.push_message(now, std::move(message));
+  }
+
+  void run_node(Node& node) const {
+    if (!node.logic || node.is_paused) {
+      return;
+    }
+    if (now >= node.logic->get_deadline()) {
+      node.logic->handle_timeout(now);
+    }
+    while (const std::optional<DiskCompletion> completion = node.disk.take_completion()) {
+      node.logic->handle_disk_completion(now, *completion);
+    }
+    for (; !node.inbox.empty() && std::get<0>(node.inbox.front()) <= now; node.inbox.pop_front()) {
+      node.logic->handle_peer_message(now, std::get<1>(node.inbox.front()), std::get<2>(node.inbox.front()));
+    }
+    node.uplink.deliver_messages(now, [&](ByteView bytes) { node.logic->handle_edge_message(now, 1, bytes); });
+  }
+
+  void collect_output() {
+    FeedOutput output = client.take_output();
+    for (WorldVersionPointer& next : output.versions) {
+      if (version) {
+        check_invariant(next->get_previous_tick() >= version->get_tick(),
+                        "previous_tick={} must be at least the last tick={}", next->get_previous_tick(),
+                        version->get_tick());
+        skip_count += next->get_previous_tick() == version->get_tick() ? 0 : 1;
+        longest_gap_ = std::max(longest_gap_, now - version_time_);
+      }
+      version = std::move(next);
+      version_time_ = now;
+    }
+    sites = output.sites ? output.sites : sites;
+    rejections.insert(rejections.end(), output.rejections.begin(), output.rejections.end());
+  }
+
+  std::uint32_t start_count_ = 0;
+  TimePoint version_time_;
+  Duration longest_gap_{};
+};
+
+}  // namespace twinrender
