@@ -1,14 +1,14 @@
 #pragma once
 
-#include <openssl/types.h>
-
+#include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "protocol/token.h"
 
 namespace twinrender {
 
-/// AES-128-GCM under one key. Calls come from one thread.
+/// AES-128-GCM under one key. Calls come from one thread. The build links one of two implementations.
 class AesGcm {
  public:
   static constexpr std::size_t tag_size = 16;
@@ -16,6 +16,9 @@ class AesGcm {
 
   /// Bytes 0 to 15 of key_material are the key. Bytes 16 to 27 are XORed into every nonce, as in TLS 1.3.
   explicit AesGcm(const SecretKey& key_material);
+  AesGcm(AesGcm&&) noexcept;
+  AesGcm& operator=(AesGcm&&) noexcept;
+  ~AesGcm();
 
   /// Writes the ciphertext and the tag to sealed, which has plaintext.size() + tag_size bytes.
   void seal(const Nonce& nonce, ByteView associated_data, ByteView plaintext, MutableByteView sealed);
@@ -23,14 +26,21 @@ class AesGcm {
   [[nodiscard]] std::optional<ByteView> open(const Nonce& nonce, ByteView associated_data, MutableByteView sealed);
 
  private:
-  struct ContextDeleter {
-    void operator()(EVP_CIPHER_CTX* context) const;
-  };
+  struct Key;
 
-  void transform(bool is_encryption, Nonce nonce, ByteView associated_data, ByteView input, MutableByteView output);
+  [[nodiscard]] static Nonce get_nonce_mask(const SecretKey& key_material) {
+    Nonce mask{};
+    std::copy_n(key_material.begin() + 16, mask.size(), mask.begin());
+    return mask;
+  }
 
-  std::unique_ptr<EVP_CIPHER_CTX, ContextDeleter> context_;
-  Nonce nonce_mask_{};
+  [[nodiscard]] Nonce mask_nonce(Nonce nonce) const {
+    std::ranges::transform(nonce, nonce_mask_, nonce.begin(), std::bit_xor<>{});
+    return nonce;
+  }
+
+  std::unique_ptr<Key> key_;
+  Nonce nonce_mask_;
 };
 
 }  // namespace twinrender
