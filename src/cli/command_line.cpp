@@ -10,6 +10,7 @@ constexpr int failure_status = 1;
 constexpr int invalid_input_status = 2;
 
 void add_commands(CLI::App& app, CommandContext& context) {
+  add_loadgen_command(app, context);
   add_scenario_command(app, context);
 }
 

@@ -15,6 +15,7 @@ struct CommandContext {
   int exit_status = 0;
 };
 
+void add_loadgen_command(CLI::App& app, CommandContext& context);
 void add_scenario_command(CLI::App& app, CommandContext& context);
 
 }  // namespace twinrender
