@@ -12,6 +12,7 @@ constexpr int invalid_input_status = 2;
 void add_commands(CLI::App& app, CommandContext& context) {
   add_loadgen_command(app, context);
   add_scenario_command(app, context);
+  add_simulate_command(app, context);
 }
 
 int report_error(const std::exception& error, int exit_status) {

@@ -17,5 +17,6 @@ struct CommandContext {
 
 void add_loadgen_command(CLI::App& app, CommandContext& context);
 void add_scenario_command(CLI::App& app, CommandContext& context);
+void add_simulate_command(CLI::App& app, CommandContext& context);
 
 }  // namespace twinrender

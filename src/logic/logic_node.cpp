@@ -251,6 +251,10 @@ const SiteList& LogicNode::get_sites() const {
   return implementation_->state_.get_sites();
 }
 
+const SessionTable& LogicNode::get_sessions() const {
+  return implementation_->state_.get_sessions();
+}
+
 LogicStatistics LogicNode::get_statistics() const {
   const LogicState& state = implementation_->state_;
   const FeedServerStatistics feed = implementation_->feed_.get_statistics();

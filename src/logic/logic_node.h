@@ -7,6 +7,8 @@
 
 namespace twinrender {
 
+class SessionTable;
+
 struct LogicSettings {
   ConsensusSettings consensus;
   /// The tick of a new cluster's first entry.
@@ -47,6 +49,7 @@ class LogicNode {
   void submit_command(TimePoint now, const Command& command);
   [[nodiscard]] Consensus& get_consensus();
   [[nodiscard]] const SiteList& get_sites() const;
+  [[nodiscard]] const SessionTable& get_sessions() const;
   [[nodiscard]] LogicStatistics get_statistics() const;
   /// Returns the times from sealing to commit of the entries that this node sealed since the last call. It retains a
   /// bounded number.

@@ -1,0 +1,113 @@
+#include <iostream>
+#include <thread>
+
+#include "cli/commands.h"
+#include "history/report_format.h"
+#include "simulator/random_simulation.h"
+#include "simulator/simulated_cluster.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t seed_count_max = 1'000'000;
+
+const std::map<std::string, PlantedBug> planted_bugs{
+    {"no_input_deduplication", PlantedBug::no_input_deduplication},
+    {"acknowledge_before_commit", PlantedBug::acknowledge_before_commit},
+    {"no_rejoin_gate", PlantedBug::no_rejoin_gate},
+    {"no_epoch_check", PlantedBug::no_epoch_check},
+    {"switch_to_older_tick", PlantedBug::switch_to_older_tick},
+    {"no_lease_expiry", PlantedBug::no_lease_expiry}};
+
+struct SimulateArguments {
+  std::optional<std::uint64_t> seed;
+  std::size_t seed_count = 1;
+  std::size_t voter_count = 3;
+  std::size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  std::string bug_name;
+  bool is_verbose = false;
+  std::string scenario_path;
+
+  [[nodiscard]] PlantedBug get_planted_bug() const {
+    return bug_name.empty() ? PlantedBug::none : planted_bugs.at(bug_name);
+  }
+  [[nodiscard]] std::ostream* get_log_stream() const { return is_verbose ? &std::cout : nullptr; }
+};
+
+/// Returns whether every seed passed.
+bool simulate_seeds(const SimulateArguments& arguments) {
+  const SimulationSettings settings{arguments.seed.value_or(1), arguments.voter_count, arguments.get_planted_bug(),
+                                    arguments.get_log_stream()};
+  SimulationResult total;
+  std::size_t failure_count = 0;
+  std::uint64_t seed = settings.seed;
+  for (const SimulationResult& result :
+       run_random_simulations(settings, arguments.seed_count, arguments.is_verbose ? 1 : arguments.job_count)) {
+    if (!result.failure.empty()) {
+      ++failure_count;
+      fmt::print("seed {} failed: {}\n  replay: twinrender simulate --seed {} --voters {}{}{} --verbose\n", seed,
+                 result.failure, seed, settings.voter_count, arguments.bug_name.empty() ? "" : " --plant ",
+                 arguments.bug_name);
+    }
+    ++seed;
+    total.trace_hash = std::rotl(total.trace_hash, 1) ^ result.trace_hash;
+    total.simulated_s += result.simulated_s;
+    total.frame_count += result.frame_count;
+    total.handover_count += result.handover_count;
+    total.frozen_handover_count += result.frozen_handover_count;
+    total.recovery_count += result.recovery_count;
+    total.recovery_max_ms = std::max(total.recovery_max_ms, result.recovery_max_ms);
+    total.quorum_loss_count += result.quorum_loss_count;
+  }
+  fmt::print(
+      "Simulated {:.0f} s on {} voters: {} frames, {} handovers ({} with a freeze), {} gaps after edge faults (at most "
+      "{:.0f} ms), {} quorum losses\ntrace hash {:016x}\n{} of {} seeds failed\n",
+      total.simulated_s, settings.voter_count, total.frame_count, total.handover_count, total.frozen_handover_count,
+      total.recovery_count, total.recovery_max_ms, total.quorum_loss_count, total.trace_hash, failure_count,
+      arguments.seed_count);
+  return failure_count == 0;
+}
+
+/// Returns whether every promise held.
+bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
+  Scenario scenario = load_scenario(arguments.scenario_path);
+  scenario.seed = arguments.seed.value_or(scenario.seed);
+  SimulatedCluster cluster(std::move(scenario), game,
+                           {.planted_bug = arguments.get_planted_bug(),
+                            .state_check_interval = ticks_per_second,
+                            .log_stream = arguments.get_log_stream()});
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  fmt::print("All figures are simulated, in virtual time.\n{}trace hash {:016x}\n{}", format_figures_text(evaluation),
+             cluster.get_context().trace.get_hash(), format_verdict_text(evaluation.violations));
+  return evaluation.violations.is_empty();
+}
+
+}  // namespace
+
+void add_simulate_command(CLI::App& app, CommandContext& context) {
+  CLI::App* command = app.add_subcommand("simulate", "Run a whole cluster in virtual time, with random faults");
+  const auto arguments = std::make_shared<SimulateArguments>();
+  command->add_option("--seed", arguments->seed, "The first seed (default: 1, or the scenario's)")
+      ->check(CLI::NonNegativeNumber);
+  CLI::Option* scenario = command->add_option("--scenario", arguments->scenario_path,
+                                              "Play this scenario file and its faults instead, and print the report");
+  command->add_option("--seeds", arguments->seed_count, "Number of consecutive seeds")
+      ->check(CLI::Range(std::size_t{1}, seed_count_max))
+      ->excludes(scenario);
+  command->add_option("--voters", arguments->voter_count, "Number of logic voters")
+      ->check(CLI::IsMember({3, 5}))
+      ->excludes(scenario);
+  command->add_option("--jobs", arguments->job_count, "Number of threads (default: one per core)")
+      ->check(CLI::Range(1, 1024));
+  command->add_option("--plant", arguments->bug_name, "Disable one safety mechanism, to see the simulator detect it")
+      ->check(CLI::IsMember(planted_bugs));
+  command->add_flag("--verbose", arguments->is_verbose, "Print every fault, election, attempt and gap");
+  command->callback([arguments, &context] {
+    const bool has_passed =
+        arguments->scenario_path.empty() ? simulate_seeds(*arguments) : simulate_scenario(*arguments, context.game);
+    context.exit_status = has_passed ? 0 : 1;
+  });
+}
+
+}  // namespace twinrender

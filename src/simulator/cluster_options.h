@@ -1,0 +1,31 @@
+#pragma once
+
+#include <ostream>
+
+#include "edge/edge_settings.h"
+#include "loadgen/simulated_player.h"
+#include "logic/logic_node.h"
+
+namespace twinrender {
+
+/// What a Scenario does not say about a SimulatedCluster.
+struct ClusterOptions {
+  PlantedBug planted_bug = PlantedBug::none;
+  /// Each clock's drift is drawn from this range around 0.
+  double clock_drift_ppm_max = 20;
+  /// Replaces the drawn drift of every player's clock.
+  std::optional<double> player_clock_drift_ppm;
+  Tick first_tick = 1;
+  std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
+  /// The invariants of the logic tier are checked at multiples of this. Each check reads the whole state.
+  Tick state_check_interval = 1;
+  /// Called once for each site and each player, with its index in the scenario.
+  std::function<void(std::size_t, EdgeSettings&)> configure_edge;
+  std::function<void(std::size_t, PlayerOptions&)> configure_player;
+  /// Receives the history, in addition to the checkers.
+  HistorySink* history = nullptr;
+  /// Receives one line for each fault, election, attempt and gap.
+  std::ostream* log_stream = nullptr;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,100 @@
+#include "simulator/invariant_checker.h"
+
+#include <fmt/ranges.h>
+
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+/// The log shows longer gaps between frames.
+constexpr std::int64_t logged_gap_us_min = 25'000;
+
+}  // namespace
+
+void InvariantChecker::check_state(std::string_view node_name, Tick tick, std::uint64_t state_hash,
+                                   const SessionTable& sessions) {
+  const std::uint64_t expected_hash = state_hashes_.try_emplace(tick, state_hash).first->second;
+  check_invariant(state_hash == expected_hash, "{} has state_hash={:x} at tick={}, but another node had {:x}",
+                  node_name, state_hash, tick, expected_hash);
+  for (std::size_t player_index = 0; player_index < players_.size(); ++player_index) {
+    if (const Session* session = sessions.find(get_session_id(player_index))) {
+      check_inputs(node_name, tick, *session);
+      if (tick > newest_tick_) {
+        check_instances(tick, *session);
+      }
+    }
+  }
+  newest_tick_ = std::max(newest_tick_, tick);
+}
+
+void InvariantChecker::check_inputs(std::string_view node_name, Tick tick, const Session& session) const {
+  const std::vector<Tick>& ticks = players_.at(session.id - 1).acknowledged_ticks;
+  const auto expected_sequence = static_cast<InputSequence>(std::ranges::upper_bound(ticks, tick) - ticks.begin());
+  // Beyond the last acknowledgement, the node may have applied inputs whose tick the client does not know yet.
+  check_invariant(session.inputs.input_sequence == expected_sequence ||
+                      (expected_sequence == ticks.size() && session.inputs.input_sequence > expected_sequence),
+                  "{} has input_sequence={} for session_id={} at tick={}, but the acknowledgements imply {}", node_name,
+                  session.inputs.input_sequence, session.id, tick, expected_sequence);
+}
+
+void InvariantChecker::check_instances(Tick tick, const Session& session) {
+  Player& player = players_.at(session.id - 1);
+  std::vector<StreamEpoch> epochs;
+  std::ranges::transform(session.instances, std::back_inserter(epochs), &Instance::epoch);
+  check_invariant(epochs.size() <= 2, "session_id={} has more than two instances at tick={}: epochs={}", session.id,
+                  tick, epochs);
+  if (std::exchange(player.logged_tick, tick) != newest_tick_) {
+    player.live_epochs.clear();
+  }
+  if (player.live_epochs == epochs) {
+    return;
+  }
+  trace_.log("{}: the log has epochs={} at tick={}", scenario_.players[session.id - 1].id, epochs, tick);
+  const StreamEpoch highest_epoch = player.highest_epoch;
+  for (const StreamEpoch epoch : epochs) {
+    check_invariant(epoch > highest_epoch || std::ranges::count(player.live_epochs, epoch) > 0,
+                    "session_id={} has revived or stale epoch={} at tick={}, after highest_epoch={}", session.id, epoch,
+                    tick, highest_epoch);
+    player.highest_epoch = std::max(player.highest_epoch, epoch);
+  }
+  player.live_epochs = epochs;
+}
+
+void InvariantChecker::record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick tick,
+                                              std::int64_t /*ack_us*/) {
+  // HistoryChecker reports an acknowledgement that is repeated or out of order.
+  if (std::vector<Tick>& ticks = players_[player_index].acknowledged_ticks; sequence == ticks.size() + 1) {
+    ticks.push_back(tick);
+  }
+}
+
+void InvariantChecker::record_frame(std::size_t player_index, const FrameRecord& frame) {
+  const auto previous_us = std::exchange(players_[player_index].last_display_us, frame.display_us);
+  if (!previous_us || frame.display_us - *previous_us > logged_gap_us_min) {
+    trace_.log("{} displays tick={} state_tick={} of {} epoch={} after gap_ms={}", scenario_.players[player_index].id,
+               frame.tick, frame.state_tick, frame.site_id, frame.stream_epoch,
+               (frame.display_us - previous_us.value_or(frame.display_us)) / 1000);
+  }
+}
+
+void InvariantChecker::record_handover(std::size_t player_index, const HandoverRecord& handover) {
+  const std::string& player_id = scenario_.players[player_index].id;
+  trace_.log("{}: {} from {} to {} at start_us={} is {}: {}", player_id, get_name(handover.kind),
+             handover.source_site_id, handover.destination_site_id, handover.start_us, get_name(handover.outcome),
+             handover.reason);
+  players_[player_index].attempts.push_back(handover);
+  const auto is_defective_twin = [&](const ScenarioSite& site) {
+    return !site.defect.empty() && (site.id == handover.source_site_id || site.id == handover.destination_site_id);
+  };
+  check_invariant(handover.reason != get_name(AttemptReason::state_mismatch) ||
+                      std::ranges::any_of(scenario_.sites, is_defective_twin),
+                  "the twins of {} on {} and {} have unequal state hashes", player_id, handover.source_site_id,
+                  handover.destination_site_id);
+}
+
+void InvariantChecker::record_join_refusal(std::size_t player_index, std::int64_t /*time_us*/) {
+  trace_.log("{}: the join is refused", scenario_.players[player_index].id);
+}
+
+}  // namespace twinrender

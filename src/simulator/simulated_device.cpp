@@ -1,0 +1,79 @@
+#include "simulator/simulated_device.h"
+
+#include "loadgen/scenario_time.h"
+
+namespace twinrender {
+namespace {
+
+PlayerOptions set_start_time(PlayerOptions options, TimePoint start_time) {
+  options.start_time = start_time;
+  return options;
+}
+
+}  // namespace
+
+SimulatedDevice::SimulatedDevice(SimulationContext& context, NodeClock clock, PlayerContext& player_context,
+                                 std::size_t player_index, PlayerOptions options, const Address& address,
+                                 DatagramHandler datagram_handler)
+    : SimulatedProcess(context, player_context.scenario.players[player_index].id, clock),
+      start_time_(read_clock()),
+      session_id_(options.credentials.token.session_id),
+      address_(address),
+      datagram_handler_(std::move(datagram_handler)),
+      player_(player_context, player_index, set_start_time(std::move(options), start_time_), *this) {}
+
+ClientStatus SimulatedDevice::get_status() {
+  const Client* client = player_.get_client();
+  return client != nullptr ? client->get_status() : ClientStatus{};
+}
+
+void SimulatedDevice::change_address() {
+  get_context().trace.log("{} changes its address", get_name());
+  ++address_.port;
+}
+
+void SimulatedDevice::record_outage(std::string_view cause, Duration duration) {
+  get_context().trace.log("{} {} for {:.3f} s", get_name(), cause, to_seconds(duration));
+  outages_.emplace_back(get_scenario_time_s(), get_scenario_time_s() + to_seconds(duration));
+}
+
+void SimulatedDevice::suspend(Duration duration) {
+  record_outage("is suspended", duration);
+  execute([this, duration] { player_.suspend_until(read_clock() + duration); });
+}
+
+void SimulatedDevice::cut_radio(Duration duration) {
+  record_outage("has no radio", duration);
+  radio_return_time_ = std::max(radio_return_time_, read_clock() + duration);
+}
+
+void SimulatedDevice::vanish() {
+  cut_radio(24h);
+  leave();
+}
+
+void SimulatedDevice::leave() {
+  get_context().trace.log("{} leaves", get_name());
+  leave_time_s_ = leave_time_s_.value_or(get_scenario_time_s());
+  execute([this] { player_.leave_at(read_clock()); });
+}
+
+void SimulatedDevice::receive_datagram(const Address& source, ByteView datagram) {
+  if (const TimePoint now = read_clock(); now >= radio_return_time_) {
+    player_.handle_datagram(now, source, datagram);
+    finish_event();
+  }
+}
+
+void SimulatedDevice::send_segments(const Address& destination, ByteView data, std::size_t /*segment_size*/) {
+  // SimulatedPlayer sends one datagram per call.
+  if (read_clock() >= radio_return_time_) {
+    datagram_handler_(destination, data);
+  }
+}
+
+double SimulatedDevice::get_scenario_time_s() const {
+  return to_seconds(read_clock() - start_time_);
+}
+
+}  // namespace twinrender

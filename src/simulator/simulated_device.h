@@ -1,0 +1,60 @@
+#pragma once
+
+#include "loadgen/simulated_player.h"
+#include "simulator/simulated_process.h"
+
+namespace twinrender {
+
+/// Hosts one SimulatedPlayer, on a clock and at an address of its own. Scenario time 0 is the time of construction.
+class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
+ public:
+  /// Receives each datagram that has passed the uplink.
+  using DatagramHandler = std::function<void(const Address& destination, ByteView datagram)>;
+
+  SimulatedDevice(SimulationContext& context, NodeClock clock, PlayerContext& player_context, std::size_t player_index,
+                  PlayerOptions options, const Address& address, DatagramHandler datagram_handler);
+
+  /// Returns an idle status before the player has joined.
+  [[nodiscard]] ClientStatus get_status();
+  /// Requires that the player has joined. Change the client only from inside execute().
+  [[nodiscard]] Client& get_client() { return *player_.get_client(); }
+  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  [[nodiscard]] bool has_left() const { return player_.is_finished(); }
+
+  [[nodiscard]] const Address& get_address() const { return address_; }
+  /// Datagrams to the previous address are lost from now on.
+  void change_address();
+  /// Suspends the application. Datagrams wait in its socket.
+  void suspend(Duration duration);
+  /// Drops every datagram in both directions.
+  void cut_radio(Duration duration);
+  /// Leaves without telling anyone, as when the battery is empty.
+  void vanish();
+  /// Leaves now, if that is before the scenario says so.
+  void leave();
+
+  /// The suspensions, radio cuts and an early leave, in seconds of scenario time.
+  [[nodiscard]] const std::vector<std::pair<double, double>>& get_outages() const { return outages_; }
+  [[nodiscard]] std::optional<double> get_leave_time_s() const { return leave_time_s_; }
+
+  /// datagram enters the emulated downlink.
+  void receive_datagram(const Address& source, ByteView datagram);
+
+ private:
+  void handle_timer() override { player_.handle_timeout(read_clock()); }
+  void finish_event() override { set_timer(player_.get_deadline()); }
+  void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
+  [[nodiscard]] double get_scenario_time_s() const;
+  void record_outage(std::string_view cause, Duration duration);
+
+  TimePoint start_time_;
+  TimePoint radio_return_time_ = distant_past;
+  SessionId session_id_;
+  Address address_;
+  DatagramHandler datagram_handler_;
+  SimulatedPlayer player_;
+  std::vector<std::pair<double, double>> outages_;
+  std::optional<double> leave_time_s_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,113 @@
+#include "simulator/simulated_edge.h"
+
+#include "protocol/datagram.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t socket_datagram_count_max = 4096;
+/// The frames of one batch leave at its start, so this bounds how much too early a frame is.
+constexpr Duration batch_duration_max = 200us;
+
+}  // namespace
+
+SimulatedEdge::SimulatedEdge(SimulationContext& context, NodeClock clock, EndpointIndex endpoint, EdgeSettings settings,
+                             Duration frame_cost, DatagramHandler datagram_handler)
+    : SimulatedServer(context, "edge:" + settings.site.id, clock, endpoint),
+      settings_(std::move(settings)),
+      frame_cost_(frame_cost),
+      datagram_handler_(std::move(datagram_handler)),
+      random_(context.random()) {}
+
+void SimulatedEdge::add_feed_link(SimulatedLogicNode& logic_node, Duration delay) {
+  feed_links_.emplace_back(get_context(), *this, logic_node, feed_links_.size(), delay);
+}
+
+void SimulatedEdge::throttle_feed(double kbit_per_s) {
+  get_context().trace.log("{}: feed_kbit_per_s={}", get_name(), kbit_per_s);
+  is_feed_throttled_ = kbit_per_s > 0;
+  for (FeedLink& link : feed_links_) {
+    link.throttle(kbit_per_s);
+  }
+}
+
+void SimulatedEdge::handle_start() {
+  const TimePoint now = read_clock();
+  const std::vector<DatagramSender*> senders(settings_.worker_count, this);
+  MessageSender& feed_sender = *this;
+  node_ = std::make_unique<EdgeNode>(now, settings_, get_context().game, senders, feed_sender, random_);
+  const TimePoint first_poll_time = now + Duration(random_() % edge_poll_interval.count());
+  workers_.assign(settings_.worker_count, {first_poll_time, first_poll_time});
+  set_timer(first_poll_time);
+}
+
+void SimulatedEdge::handle_crash() {
+  node_.reset();
+  workers_.clear();
+}
+
+void SimulatedEdge::handle_timer() {
+  const TimePoint now = read_clock();
+  for (std::size_t worker_index = 0; worker_index < workers_.size(); ++worker_index) {
+    if (now >= workers_[worker_index].wake_time) {
+      run_worker(worker_index, now);
+    }
+  }
+  set_timer(std::ranges::min_element(workers_, {}, &Worker::wake_time)->wake_time);
+}
+
+void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
+  Worker& worker = workers_[worker_index];
+  if (now >= worker.poll_time) {
+    worker.poll_time += ((now - worker.poll_time) / edge_poll_interval + 1) * edge_poll_interval;
+    for (auto& [source, datagram] : worker.socket) {
+      node_->handle_datagram(worker_index, now, source, datagram);
+    }
+    worker.socket.clear();
+    if (worker_index == 0) {
+      node_->poll(now, read_wall_clock_s());
+    }
+  }
+  const std::size_t batch_size = std::max<std::int64_t>(1, batch_duration_max / std::max(frame_cost_, Duration(1)));
+  const std::size_t frame_count = node_->poll_worker(worker_index, now, batch_size);
+  const Duration busy_time = frame_cost_ * static_cast<std::int64_t>(frame_count);
+  node_->record_busy_time(worker_index, busy_time);
+  worker.wake_time = frame_count == batch_size ? now + busy_time : std::max(now + busy_time, worker.poll_time);
+}
+
+void SimulatedEdge::receive_datagram(const Address& source, ByteView datagram) {
+  if (!is_running()) {
+    return;
+  }
+  const std::size_t named_index = datagram.size() > worker_index_offset ? datagram[worker_index_offset] : 0;
+  Worker& worker = workers_[named_index < workers_.size() ? named_index : 0];
+  if (worker.socket.size() < socket_datagram_count_max) {
+    worker.socket.emplace_back(source, Bytes(datagram.begin(), datagram.end()));
+  }
+}
+
+void SimulatedEdge::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
+  for (std::size_t offset = 0; offset < data.size(); offset += segment_size) {
+    datagram_handler_(destination, data.subspan(offset, std::min(segment_size, data.size() - offset)));
+  }
+}
+
+void SimulatedEdge::send_message(ConnectionId connection_id, Bytes message) {
+  feed_links_.at(connection_id).send_to_logic_node(std::move(message));
+}
+
+void SimulatedEdge::handle_feed_connect(ConnectionId feed_index) {
+  execute([this, feed_index] { node_->get_feed().handle_connect(read_clock(), feed_index); });
+}
+
+void SimulatedEdge::handle_feed_message(ConnectionId feed_index, Bytes message) {
+  execute([this, feed_index, data = std::move(message)] {
+    node_->get_feed().handle_message(read_clock(), feed_index, data);
+  });
+}
+
+void SimulatedEdge::handle_feed_disconnect(ConnectionId feed_index) {
+  execute([this, feed_index] { node_->get_feed().handle_disconnect(read_clock(), feed_index); });
+}
+
+}  // namespace twinrender

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "edge/edge_node.h"
+#include "simulator/feed_link.h"
+#include "simulator/simulated_server.h"
+
+namespace twinrender {
+
+/// Hosts an EdgeNode. Each worker wakes every edge_poll_interval, and is busy for frame_cost per frame.
+class SimulatedEdge final : public SimulatedServer, private DatagramSender, private MessageSender {
+ public:
+  /// Receives each datagram that the edge sends.
+  using DatagramHandler = std::function<void(const Address& destination, ByteView datagram)>;
+
+  SimulatedEdge(SimulationContext& context, NodeClock clock, EndpointIndex endpoint, EdgeSettings settings,
+                Duration frame_cost, DatagramHandler datagram_handler);
+
+  /// Adds the next feed node. Call it settings.feed_node_count times before the first start.
+  void add_feed_link(SimulatedLogicNode& logic_node, Duration delay);
+  [[nodiscard]] std::deque<FeedLink>& get_feed_links() { return feed_links_; }
+  /// Limits the rate at which each logic node sends to this edge. 0 removes the limit.
+  void throttle_feed(double kbit_per_s);
+  [[nodiscard]] bool is_feed_throttled() const { return is_feed_throttled_; }
+  void set_frame_cost(Duration frame_cost) { frame_cost_ = frame_cost; }
+
+  /// A change takes effect at the next start.
+  [[nodiscard]] EdgeSettings& get_settings() { return settings_; }
+  [[nodiscard]] const SiteDescriptor& get_site() const { return settings_.site; }
+  /// Requires is_running().
+  [[nodiscard]] EdgeNode& get_node() { return *node_; }
+  /// Returns zeros unless is_running().
+  [[nodiscard]] EdgeStatistics get_statistics() const { return node_ ? node_->get_statistics() : EdgeStatistics{}; }
+
+  /// Puts datagram into the socket of the worker that it names.
+  void receive_datagram(const Address& source, ByteView datagram);
+
+  // For FeedLink.
+  void handle_feed_connect(ConnectionId feed_index);
+  void handle_feed_message(ConnectionId feed_index, Bytes message);
+  void handle_feed_disconnect(ConnectionId feed_index);
+
+ private:
+  struct Worker {
+    TimePoint wake_time;
+    TimePoint poll_time;  ///< The next regular wake-up.
+    std::vector<std::pair<Address, Bytes>> socket;
+  };
+
+  void handle_start() override;
+  void handle_crash() override;
+  void handle_timer() override;
+  void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
+  void send_message(ConnectionId connection_id, Bytes message) override;
+  void run_worker(std::size_t worker_index, TimePoint now);
+
+  EdgeSettings settings_;
+  Duration frame_cost_;
+  bool is_feed_throttled_ = false;
+  DatagramHandler datagram_handler_;
+  SeededRandom random_;
+  std::deque<FeedLink> feed_links_;
+  std::vector<Worker> workers_;
+  std::unique_ptr<EdgeNode> node_;
+};
+
+using EdgeList = std::vector<std::unique_ptr<SimulatedEdge>>;
+
+}  // namespace twinrender

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+/// Returns a game with 16x8 frames that costs almost nothing, for runs over many seeds. It still has what a handover
+/// depends on: players that affect each other, entities with timers, and a renderer with temporal state.
+[[nodiscard]] const Game& get_tiny_game();
+
+}  // namespace twinrender
