@@ -18,7 +18,8 @@ class ElectionTimer {
   }
 
   void restart(TimePoint now, std::size_t rank) {
-    deadline_ = now + election_timeout + rank_interval * static_cast<std::int64_t>(rank);
+    rank_ = static_cast<int>(rank);
+    deadline_ = now + election_timeout + rank_interval * rank_;
     can_postpone_ = true;
   }
 
@@ -38,9 +39,11 @@ class ElectionTimer {
 
   void schedule_retry(TimePoint now, std::uint64_t random_value) {
     const Duration interval = get_retry_interval();
-    deadline_ = now + interval + Duration(random_value % interval.count());
+    deadline_ = now + interval + interval * rank_ * 2 / 3 + Duration(random_value % (interval / 4).count());
   }
 
+  /// Returns whether this voter has granted nothing since it last heard a leader.
+  [[nodiscard]] bool can_postpone() const { return can_postpone_; }
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   /// While the leader is presumed alive, vote requests are ignored.
   [[nodiscard]] bool is_leader_alive(TimePoint now) const { return now < lease_end_; }
@@ -59,6 +62,7 @@ class ElectionTimer {
 
   TimePoint deadline_ = never;
   TimePoint lease_end_ = distant_past;
+  int rank_ = 0;
   int failed_election_count_ = 0;
   bool can_postpone_ = true;
 };

@@ -86,6 +86,12 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
     copy_source_ = {sender_id, request.last_position};
     return;
   }
+  if (request.is_pre_vote && term == term_ + 1 && election_timer_.can_postpone() &&
+      std::pair(request.last_position, context_.settings.node_id) >
+          std::pair(context_.log.get_last_position(), sender_id)) {
+    // Of two simultaneous pre-votes, the one with the shorter log or else the higher id gives up its replies.
+    nonce_ = context_.random();
+  }
   vote_request_nonce_ = request.nonce;
   core_.receive_message(now, sender_id, term, request);
 }

@@ -14,7 +14,7 @@ Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context)
   const bool is_empty = context.log.get_last_index() == 0;
   const Membership& members = is_empty ? settings.seed_members : context.log.get_latest_members();
   if (context.store.has_lost_entries() && !context.store.get_damaged_files().empty() &&
-      is_sole_voter(members, settings.node_id) && is_sole_voter(settings.seed_members, settings.node_id)) {
+      is_sole_voter(members, settings.node_id)) {
     throw DiskError(fmt::format("{} is corrupt and node {} is the only voter; restore the data directory from a backup",
                                 context.store.get_damaged_files().front(), settings.node_id));
   }

@@ -9,8 +9,8 @@ namespace twinrender {
 namespace {
 
 constexpr Duration request_interval = 50ms;
-/// A learner waits this long for all voters, so that a later promotion needs no second pass.
-constexpr Duration learner_timeout = 2 * request_interval;
+/// The wait for replies that help but are not required.
+constexpr Duration optional_reply_timeout = 2 * request_interval;
 
 }  // namespace
 
@@ -71,6 +71,12 @@ void RejoinGate::handle_timeout(TimePoint now) {
 
 std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
   const auto& [holder_id, best] = get_best_reply();
+  const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
+  if (awaits_optional_replies && is_sole_voter(best.members, context_.settings.node_id) &&
+      replies_.size() < context_.settings.seed_members.size()) {
+    // The disk may date from before the other seed members became voters.
+    return std::nullopt;
+  }
   const Result result{term_, best.last_position, holder_id, get_awaited_voter_ids().empty()};
   if (best.last_position.index == 0) {
     return result.permits_voting && can_bootstrap() ? std::optional(result) : std::nullopt;
@@ -78,8 +84,9 @@ std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
   const std::size_t recovered_count = std::ranges::count_if(replies_, [this](const auto& reply) {
     return reply.second.has_recovered && has_voter(get_best_reply().second.members, reply.first);
   });
+  // A learner that gets all replies needs no second pass when it is promoted.
   const bool is_learner_admitted = !has_voter(best.members, context_.settings.node_id) &&
-                                   2 * recovered_count > best.members.size() && now >= start_time_ + learner_timeout;
+                                   2 * recovered_count > best.members.size() && !awaits_optional_replies;
   return result.permits_voting || is_learner_admitted ? std::optional(result) : std::nullopt;
 }
 

@@ -1,0 +1,2 @@
+add_executable(append_latency_benchmark append_latency_benchmark.cpp)
+target_link_libraries(append_latency_benchmark PRIVATE twinrender_logic twinrender_runtime)

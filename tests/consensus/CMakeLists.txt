@@ -1,0 +1,1 @@
+twinrender_add_test(consensus twinrender_logic twinrender_simulator twinrender_runtime)

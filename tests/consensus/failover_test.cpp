@@ -1,0 +1,135 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "consensus/seed_range.h"
+#include "consensus/test_cluster.h"
+
+namespace twinrender {
+namespace {
+
+class Failover : public testing::TestWithParam<NodeId> {
+ protected:
+  struct Distribution {
+    Duration median;
+    Duration maximum;
+  };
+  /// Receives the id of the leader.
+  using Fault = std::function<void(TestCluster&, NodeId)>;
+
+  /// Measures the time from the fault until all nodes but the earlier leader have applied an entry submitted after it.
+  static Distribution measure_failover(const Fault& inject_fault) {
+    std::vector<Duration> durations;
+    for (const std::uint64_t seed : get_seed_range(200)) {
+      TestCluster cluster({.seed = seed, .voter_count = GetParam(), .learner_count = 1});
+      cluster.network.delay_max = 5ms;
+      for (const NodeId id : cluster.get_node_ids()) {
+        cluster.get_node(id).disk.set_latency(1ms, 12ms);
+      }
+      cluster.run_for(700ms + Duration(cluster.random() % Duration(200ms).count()));
+      const NodeId leader_id = cluster.get_leader_id();
+      const TimePoint start_time = cluster.get_time();
+      inject_fault(cluster, leader_id);
+      std::vector<NodeId> ids = cluster.get_node_ids();
+      std::erase_if(ids, [&](NodeId id) { return id == leader_id || !cluster.get_node(id).consensus; });
+      EXPECT_TRUE(cluster.wait_for_progress(ids, 2s)) << "seed " << seed;
+      durations.push_back(cluster.get_time() - start_time);
+    }
+    std::ranges::sort(durations);
+    const auto get_quantile = [&](double share) { return durations[share * (durations.size() - 1)]; };
+    fmt::print("{} seeds: p50 {} ms, p99 {} ms, p99.9 {} ms, maximum {} ms\n", durations.size(),
+               get_quantile(0.5) / 1ms, get_quantile(0.99) / 1ms, get_quantile(0.999) / 1ms, durations.back() / 1ms);
+    return {get_quantile(0.5), durations.back()};
+  }
+
+  static void expect_invisible_failover(const Fault& inject_fault) {
+    const Distribution distribution = measure_failover(inject_fault);
+    EXPECT_LE(distribution.median, 200ms);
+    EXPECT_LE(distribution.maximum, 350ms);
+  }
+};
+
+TEST_P(Failover, after_leader_kill) {
+  expect_invisible_failover([](TestCluster& cluster, NodeId id) { cluster.stop_node(id); });
+}
+
+TEST_P(Failover, after_leader_pause) {
+  expect_invisible_failover([](TestCluster& cluster, NodeId id) { cluster.pause_node(id, 5s); });
+}
+
+TEST_P(Failover, when_the_first_successor_lags) {
+  const Distribution distribution = measure_failover([](TestCluster& cluster, NodeId id) {
+    cluster.network.blocked_links.insert({id, id % GetParam() + 1});
+    cluster.run_for(20ms);
+    cluster.stop_node(id);
+    cluster.network.blocked_links.clear();
+  });
+  EXPECT_LE(distribution.maximum, 350ms);
+}
+
+TEST_P(Failover, when_the_leader_can_only_send) {
+  const Distribution distribution = measure_failover([](TestCluster& cluster, NodeId id) {
+    for (const NodeId sender_id : cluster.get_node_ids()) {
+      cluster.network.blocked_links.insert({sender_id, id});
+    }
+  });
+  EXPECT_LE(distribution.maximum, 500ms);
+}
+
+TEST_P(Failover, after_leadership_transfer) {
+  const Distribution distribution = measure_failover(
+      [](TestCluster& cluster, NodeId id) { cluster.get_node(id).consensus->transfer_leadership(cluster.get_time()); });
+  EXPECT_LE(distribution.maximum, 150ms);
+}
+
+TEST_P(Failover, after_cold_restart) {
+  const Distribution distribution = measure_failover([](TestCluster& cluster, NodeId /*leader_id*/) {
+    for (const NodeId id : cluster.get_node_ids()) {
+      cluster.start_node(id);
+    }
+  });
+  EXPECT_LE(distribution.maximum, 1s);
+}
+
+TEST_P(Failover, does_not_happen_on_scheduling_or_disk_stalls) {
+  TestCluster cluster({.voter_count = GetParam()});
+  cluster.run_for(1s);
+  const std::uint64_t term = cluster.get_node(1).consensus->get_status().term;
+  for (int round = 0; round < 1000; ++round) {
+    for (const NodeId id : cluster.get_node_ids()) {
+      cluster.get_node(id).disk.set_latency(1ms, round % 50 == 0 ? 400ms : 4ms);
+      if (cluster.random() % 2 == 0) {
+        cluster.pause_node(id, 50ms);
+      }
+    }
+    cluster.run_for(80ms + Duration(cluster.random() % Duration(50ms).count()));
+  }
+  EXPECT_EQ(cluster.get_node(1).consensus->get_status().term, term);
+}
+
+TEST_P(Failover, completes_on_disks_that_take_half_a_second) {
+  TestCluster cluster({.voter_count = GetParam()});
+  for (const NodeId id : cluster.get_node_ids()) {
+    cluster.get_node(id).disk.set_latency(400ms, 500ms);
+  }
+  EXPECT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 15s));
+}
+
+INSTANTIATE_TEST_SUITE_P(VoterCount, Failover, testing::Values(3, 5), testing::PrintToStringParamName());
+
+TEST(CommitNotice, learner_applies_one_network_delay_after_the_leader_despite_its_slow_disk) {
+  TestCluster cluster({.voter_count = 5, .learner_count = 1});
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.get_leader_id();
+  cluster.stop_node(leader_id % 5 + 1);
+  cluster.get_node(6).disk.set_latency(100ms, 100ms);
+  for (int round = 0; round < 300; ++round) {
+    const std::uint64_t count = cluster.get_node(leader_id).applied_count + 1;
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(leader_id).applied_count >= count; }, 25ms));
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(6).applied_count >= count; }, 2001us));
+  }
+}
+
+}  // namespace
+}  // namespace twinrender

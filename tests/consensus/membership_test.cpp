@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+
+#include "consensus/test_cluster.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+TEST(Membership, new_learner_with_an_empty_disk_joins_once_added) {
+  TestCluster cluster({});
+  cluster.start_node(9);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_node(9).applied_count, 0);
+  ASSERT_TRUE(cluster.add_member(TestCluster::make_member(9, false), 1s));
+  EXPECT_TRUE(cluster.wait_for_progress({9}, 200ms));
+}
+
+TEST(Membership, empty_learner_rejoins_while_a_voter_is_down) {
+  TestCluster cluster({.learner_count = 1});
+  cluster.run_for(3s);
+  cluster.stop_node(cluster.get_leader_id() % 3 + 1);
+  cluster.restart_with_files(4, {});
+  EXPECT_TRUE(cluster.wait_for_progress({4}, 300ms));
+}
+
+TEST(Membership, dead_voter_is_replaced_and_no_longer_awaited) {
+  TestCluster cluster({.voter_count = 5});
+  cluster.run_for(1s);
+  cluster.stop_node(1);
+  cluster.start_node(2);
+  ASSERT_TRUE(cluster.wait_for_progress({3, 4, 5}, 1s));
+  cluster.start_node(6);
+  EXPECT_FALSE(cluster.add_member(TestCluster::make_member(6, true), 1s));
+  EXPECT_FALSE(cluster.is_caught_up(2));
+  ASSERT_TRUE(cluster.remove_member(1, 1s));
+  ASSERT_TRUE(cluster.add_member(TestCluster::make_member(6, true), 1s));
+  const std::vector<NodeId> ids{2, 3, 4, 5, 6};
+  ASSERT_TRUE(cluster.wait_for_progress(ids, 1s));
+
+  for (const NodeId id : ids) {
+    cluster.start_node(id);
+  }
+  cluster.restart_with_files(3, {});
+  ASSERT_TRUE(cluster.wait_for_progress(ids, 1s));
+  cluster.stop_node(2);
+  cluster.stop_node(3);
+  EXPECT_TRUE(cluster.wait_for_progress({4, 5, 6}, 1s));
+}
+
+TEST(Membership, cluster_grows_from_one_voter_and_shrinks_to_another) {
+  TestCluster cluster({.voter_count = 1});
+  for (const NodeId id : {2, 3}) {
+    cluster.start_node(id);
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, true), 2s));
+  }
+  for (const NodeId id : {1, 2}) {
+    ASSERT_TRUE(cluster.remove_member(id, 2s));
+  }
+  cluster.start_node(3);
+  EXPECT_TRUE(cluster.wait_for_progress({3}, 1s));
+}
+
+TEST(Membership, disk_from_the_time_of_one_voter_does_not_lead_the_grown_cluster) {
+  TestCluster cluster({.voter_count = 1, .learner_count = 2});
+  cluster.run_for(1s);
+  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
+  for (const NodeId id : {2, 3}) {
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, true), 2s));
+  }
+  cluster.restart_with_files(1, old_files);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+}
+
+TEST(Membership, refused_changes_name_the_reason) {
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  const NodeId dead_id = cluster.get_leader_id() % 3 + 1;
+  const NodeId live_id = dead_id % 3 + 1;
+  cluster.stop_node(dead_id);
+  cluster.run_for(1s);
+  const TimePoint now = cluster.get_time();
+  Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
+  EXPECT_THAT(leader.remove_member(now, live_id), Optional(HasSubstr("no majority")));
+  EXPECT_THAT(leader.add_member(now, {live_id, "other:1"}), Optional(HasSubstr("has address")));
+  EXPECT_THAT(leader.add_member(now, {9, "node1:1"}), Optional(HasSubstr("has address")));
+  EXPECT_THAT(leader.add_member(now, {0, "other:1"}), Optional(HasSubstr("nonzero")));
+  EXPECT_THAT(leader.add_member(now, TestCluster::make_member(live_id, false)), Optional(HasSubstr("is a voter")));
+  EXPECT_THAT(cluster.get_node(live_id).consensus->remove_member(now, dead_id), Optional(HasSubstr("not the leader")));
+}
+
+TEST(Membership, duplicate_seed_id_is_an_input_error) {
+  TestCluster cluster({});
+  cluster.get_node(1).settings.seed_members.push_back({2, "other:1"});
+  EXPECT_THROW(cluster.start_node(1), InputError);
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,208 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "consensus/seed_range.h"
+#include "consensus/test_cluster.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+/// Injects random faults within the documented limits, then requires progress.
+class FaultInjector {
+ public:
+  FaultInjector(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug)
+      : cluster_({.seed = seed,
+                  .voter_count = voter_count,
+                  .learner_count = seed % 2,
+                  .snapshot_interval_entry_count = 10 + seed % 7 * 40,
+                  .planted_bug = planted_bug}),
+        rollback_count_max_((voter_count - 1) / 2),
+        extra_id_(voter_count + 2) {}
+
+  /// Returns whether all nodes apply new entries within 5 s after the last fault.
+  bool run_scenario() {
+    for (int step = 0; step < 80; ++step) {
+      inject_fault(pick_node());
+      cluster_.run_for(draw_duration(draw_number(3) == 0 ? 20ms : 500ms));
+      std::erase_if(rolled_back_ids_, [&](NodeId id) { return cluster_.is_caught_up(id); });
+    }
+    end_faults();
+    // The first wait also commits a pending removal of the extra node.
+    std::vector<NodeId> permanent_ids = cluster_.get_node_ids();
+    std::erase(permanent_ids, extra_id_);
+    return cluster_.wait_for_progress(permanent_ids, 5s) &&
+           cluster_.add_member(TestCluster::make_member(extra_id_, true), 5s) &&
+           cluster_.wait_for_progress(cluster_.get_node_ids(), 5s);
+  }
+
+  [[nodiscard]] std::string describe_nodes() const { return cluster_.describe_nodes(); }
+  [[nodiscard]] std::uint64_t get_sent_byte_count() const { return cluster_.get_sent_byte_count(); }
+
+ private:
+  std::uint64_t draw_number(std::uint64_t count) { return cluster_.random() % count; }
+  Duration draw_duration(Duration limit) { return Duration(draw_number(limit.count())); }
+
+  NodeId pick_node() {
+    const std::vector<NodeId> ids = cluster_.get_node_ids();
+    const NodeId leader_id = cluster_.get_leader_id();
+    return leader_id != 0 && draw_number(3) == 0 ? leader_id : ids[draw_number(ids.size())];
+  }
+
+  void inject_fault(NodeId id) {
+    TestCluster::Node& node = cluster_.get_node(id);
+    const std::vector<std::function<void()>> faults{
+        [&] { cluster_.stop_node(id); },
+        [&] { cluster_.start_node(id); },
+        [&] { cluster_.pause_node(id, draw_duration(600ms)); },
+        [&] { cluster_.isolate_node(id); },
+        [&] { cluster_.network.blocked_links.insert({{id, pick_node()}, {pick_node(), id}}); },
+        [&] { degrade_network(); },
+        [&] { node.disk.set_latency(1ms, 1ms + draw_duration(400ms)); },
+        [&] { node.disk.set_full(true); },
+        [&] { old_files_[id] = node.disk.get_files(); },
+        [&] { roll_back_disk(id); },
+        [&] { roll_back_disk(id); },
+        [&] { roll_back_beside_lagging_minority(); },
+        [&] { restart_all_nodes(); },
+        [&] { change_membership(); },
+        [&] { change_membership(); },
+        [&] { transfer_leadership(); }};
+    if (draw_number(4) == 0) {
+      end_faults();
+    } else {
+      faults[draw_number(faults.size())]();
+    }
+  }
+
+  void degrade_network() {
+    cluster_.network.delay_max = 1ms + draw_duration(draw_number(4) == 0 ? 300ms : 30ms);
+    cluster_.network.loss_percent = static_cast<int>(draw_number(25));
+    cluster_.network.duplicate_percent = static_cast<int>(draw_number(25));
+    cluster_.network.can_reorder = true;
+  }
+
+  void roll_back_disk(NodeId id) {
+    if (!rolled_back_ids_.contains(id) && rolled_back_ids_.size() >= rollback_count_max_) {
+      return;
+    }
+    rolled_back_ids_.insert(id);
+    cluster_.stop_node(id);
+    SimulatedDisk& disk = cluster_.get_node(id).disk;
+    if (const std::uint64_t kind = draw_number(3); kind == 0) {
+      disk.corrupt_random_bit();
+    } else {
+      disk.restore_files(kind == 1 ? old_files_[id] : SimulatedDisk::Files{});
+    }
+    if (const NodeId leader_id = cluster_.get_leader_id(); leader_id != 0 && draw_number(3) == 0) {
+      cluster_.isolate_node(leader_id);
+    }
+    cluster_.start_node(id);
+  }
+
+  /// The worst case for the gate: the nodes that lag and the one that forgets form a majority.
+  void roll_back_beside_lagging_minority() {
+    end_faults();
+    const NodeId voter_count = 2 * rollback_count_max_ + 1;
+    const NodeId first_id = draw_number(voter_count);
+    const auto get_id = [&](NodeId offset) { return (first_id + offset) % voter_count + 1; };
+    for (NodeId offset = 1; offset <= rollback_count_max_; ++offset) {
+      cluster_.isolate_node(get_id(offset));
+    }
+    old_files_[get_id(0)] = cluster_.get_node(get_id(0)).disk.get_files();
+    cluster_.run_for(draw_duration(600ms));
+    cluster_.network = {};
+    for (NodeId offset = rollback_count_max_ + 1; offset < voter_count; ++offset) {
+      cluster_.isolate_node(get_id(offset));
+    }
+    roll_back_disk(get_id(0));
+  }
+
+  void restart_all_nodes() {
+    for (const NodeId id : cluster_.get_node_ids()) {
+      cluster_.start_node(id);
+    }
+  }
+
+  /// Adds, promotes or removes the extra node. The request is not followed up, so later faults can interrupt it.
+  void change_membership() {
+    if (!cluster_.get_node(extra_id_).consensus) {
+      cluster_.start_node(extra_id_);
+    }
+    if (const NodeId leader_id = cluster_.get_leader_id(); leader_id != 0) {
+      Consensus& leader = *cluster_.get_node(leader_id).consensus;
+      (void)(draw_number(3) == 0 ? leader.remove_member(cluster_.get_time(), extra_id_)
+                                 : leader.add_member(cluster_.get_time(), TestCluster::make_member(extra_id_, true)));
+    }
+  }
+
+  void transfer_leadership() {
+    if (const NodeId leader_id = cluster_.get_leader_id(); leader_id != 0) {
+      cluster_.get_node(leader_id).consensus->transfer_leadership(cluster_.get_time());
+    }
+  }
+
+  void end_faults() {
+    cluster_.network = {};
+    cluster_.get_node(extra_id_);
+    for (const NodeId id : cluster_.get_node_ids()) {
+      TestCluster::Node& node = cluster_.get_node(id);
+      node.disk.set_latency(1ms, 4ms);
+      node.disk.set_full(false);
+      if (!node.consensus) {
+        cluster_.start_node(id);
+      }
+    }
+  }
+
+  TestCluster cluster_;
+  std::size_t rollback_count_max_;
+  NodeId extra_id_;
+  std::set<NodeId> rolled_back_ids_;
+  std::map<NodeId, SimulatedDisk::Files> old_files_;
+};
+
+/// Returns an empty string if the seed passes.
+std::string find_failure(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug) {
+  try {
+    FaultInjector injector(seed, voter_count, planted_bug);
+    return injector.run_scenario() ? "" : "no progress:\n" + injector.describe_nodes();
+  } catch (const SafetyViolation& violation) {
+    return fmt::format("safety: {}", violation.what());
+  } catch (const InvariantError& error) {
+    return fmt::format("invariant: {}", error.what());
+  }
+}
+
+class RandomFaults : public testing::TestWithParam<NodeId> {};
+
+TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress) {
+  for (const std::uint64_t seed : get_seed_range(100)) {
+    EXPECT_EQ(find_failure(seed, GetParam(), PlantedBug::none), "")
+        << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
+  }
+}
+
+TEST_P(RandomFaults, expose_each_planted_bug) {
+  for (const PlantedBug bug : {PlantedBug::no_rejoin_gate, PlantedBug::acknowledge_before_commit}) {
+    const auto seeds = get_seed_range(30);
+    const auto violation_count = std::ranges::count_if(
+        seeds, [&](std::uint64_t seed) { return find_failure(seed, GetParam(), bug).starts_with("safety"); });
+    fmt::print("planted bug {}: {} of {} seeds violate safety\n", static_cast<int>(bug), violation_count, seeds.size());
+    EXPECT_GT(violation_count, 0);
+  }
+}
+
+TEST_P(RandomFaults, repeat_exactly_from_a_seed) {
+  FaultInjector first(7, GetParam(), PlantedBug::none);
+  FaultInjector second(7, GetParam(), PlantedBug::none);
+  EXPECT_EQ(first.run_scenario(), second.run_scenario());
+  EXPECT_EQ(first.get_sent_byte_count(), second.get_sent_byte_count());
+}
+
+INSTANTIATE_TEST_SUITE_P(VoterCount, RandomFaults, testing::Values(3, 5), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,101 @@
+#include <gtest/gtest.h>
+
+#include "logic/consensus/log_store.h"
+#include "simulator/simulated_disk.h"
+
+namespace twinrender {
+namespace {
+
+// Computed from docs/storage.md with Python's struct and zlib. Changing them makes existing directories unreadable.
+constexpr std::string_view segment_hex =
+    "5457524cd21f1b600a000000010003000000000000005457524c14a0b15f260000000101020000000000000028000000"
+    "000000002700000000000000030000000000000000026869";
+constexpr std::string_view snapshot_hex =
+    "5457524c4d04ad0b2a000000010200000000000000280000000000000001000000000000000105000000000000000361"
+    "3a3101026f6b";
+constexpr std::string_view version_2_hex = "5457524ca18e0c3c0100000002";
+
+Bytes parse_hex(std::string_view text) {
+  Bytes bytes;
+  for (std::size_t index = 0; index < text.size(); index += 2) {
+    bytes.push_back(std::stoi(std::string(text.substr(index, 2)), nullptr, 16));
+  }
+  return bytes;
+}
+
+class Storage : public testing::Test {
+ protected:
+  LogStore load_files(SimulatedDisk::Files files) {
+    disk.restore_files(std::move(files));
+    return LogStore(disk);
+  }
+
+  void finish_writes(LogStore& store) {
+    while (disk.get_deadline() != never) {
+      now = std::max(now, disk.get_deadline());
+      store.handle_completion(disk.take_completion().value());
+    }
+  }
+
+  TimePoint now;
+  SimulatedDisk disk{[this] { return now; }, 1};
+  const Bytes entry_data{'h', 'i'};
+};
+
+TEST_F(Storage, writes_the_pinned_format) {
+  Bytes segment = encode_log_record(7, TermRecord{3});
+  std::ranges::copy(encode_log_record(7, EntryRecord{{2, 40}, 39, {3, EntryKind::command, entry_data}}),
+                    std::back_inserter(segment));
+  EXPECT_EQ(segment, parse_hex(segment_hex));
+  EXPECT_EQ(encode_snapshot({{2, 40}, {1, {{5, "a:1", true}}}, Bytes{'o', 'k'}}), parse_hex(snapshot_hex));
+}
+
+TEST_F(Storage, loads_the_pinned_format) {
+  const LogStore store =
+      load_files({{"log-000000000007", parse_hex(segment_hex)}, {"snapshot", parse_hex(snapshot_hex)}});
+  EXPECT_EQ(store.get_term(), 3);
+  EXPECT_EQ(store.get_log().get_last_position(), (LogPosition{3, 41}));
+  EXPECT_TRUE(std::ranges::equal(store.get_log().get_entry(41).data, entry_data));
+  EXPECT_EQ(store.get_log().get_latest_members(), (Membership{{5, "a:1", true}}));
+  EXPECT_TRUE(store.get_damaged_files().empty());
+}
+
+TEST_F(Storage, refuses_another_format_version) {
+  EXPECT_THROW(load_files({{"snapshot", parse_hex(version_2_hex)}}), DiskError);
+}
+
+TEST_F(Storage, detects_every_inverted_bit) {
+  const Bytes segment = parse_hex(segment_hex);
+  for (std::size_t bit_index = 0; bit_index < segment.size() * 8; ++bit_index) {
+    Bytes corrupt = segment;
+    corrupt[bit_index / 8] ^= 1U << (bit_index % 8);
+    const SegmentContents contents = decode_segment(7, corrupt);
+    EXPECT_TRUE(contents.has_invalid_record);
+    EXPECT_EQ(contents.records.size(), contents.has_gap ? 0 : 1);
+  }
+}
+
+TEST_F(Storage, ignores_the_earlier_contents_of_a_reused_file) {
+  Bytes file = encode_log_record(8, TermRecord{4});
+  file.resize(file.size() + append_padding_size);
+  std::ranges::copy(parse_hex(segment_hex), std::back_inserter(file));
+  const SegmentContents contents = decode_segment(8, file);
+  EXPECT_EQ(contents.records.size(), 1);
+  EXPECT_FALSE(contents.has_invalid_record);
+}
+
+TEST_F(Storage, replaced_entries_are_not_durable_and_do_not_return) {
+  LogStore store(disk);
+  for (const LogIndex index : {1, 2, 3}) {
+    store.put_entry(index, {1, EntryKind::command, entry_data});
+  }
+  finish_writes(store);
+  store.put_entry(2, {2, EntryKind::barrier});
+  EXPECT_EQ(store.get_durable_index(), 1);
+  finish_writes(store);
+  EXPECT_EQ(store.get_durable_index(), 2);
+  EXPECT_EQ(LogStore(disk).get_log().get_last_position(), (LogPosition{2, 2}));
+}
+
+}  // namespace
+}  // namespace twinrender

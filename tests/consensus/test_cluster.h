@@ -1,0 +1,120 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+
+#include "logic/consensus/consensus.h"
+#include "simulator/simulated_disk.h"
+
+namespace twinrender {
+
+/// An applied entry was lost or differs between nodes, or a node answered too early.
+class SafetyViolation : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct ClusterSettings {
+  std::uint64_t seed = 1;
+  NodeId voter_count = 3;
+  NodeId learner_count = 0;
+  std::uint64_t snapshot_interval_entry_count = 100;
+  std::size_t entry_size = 16;
+  std::size_t snapshot_size = 16;
+  PlantedBug planted_bug = PlantedBug::none;
+};
+
+struct NetworkConditions {
+  Duration delay_min = 500us;
+  Duration delay_max = 2ms;
+  int loss_percent = 0;
+  int duplicate_percent = 0;
+  bool can_reorder = false;
+  /// Pairs of sender and receiver.
+  std::set<std::pair<NodeId, NodeId>> blocked_links;
+};
+
+/// Consensus nodes in virtual time. Every ready leader gets one entry per tick. Running it throws SafetyViolation as
+/// soon as a node applies anything but the common history.
+class TestCluster {
+ public:
+  /// The state machine is a hash chain over the applied entries.
+  struct Node final : PeerSender, ReplicatedStateMachine {
+    Node(TestCluster& owner, NodeId node_id);
+
+    void send_to_peer(const Member& peer, Bytes message) override;
+    void apply_entry(TimePoint now, ByteView entry) override;
+    [[nodiscard]] Bytes save_snapshot() const override;
+    void restore_snapshot(ByteView snapshot) override;
+
+    TestCluster& cluster;
+    ConsensusSettings settings;
+    SimulatedDisk disk;
+    std::optional<Consensus> consensus;
+    TimePoint resume_time = distant_past;
+    std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
+    std::map<NodeId, TimePoint> last_arrival_times;
+    std::uint64_t applied_count = 0;
+    std::uint64_t state_hash = 0;
+    std::uint64_t history_size_at_start = 0;
+    int restored_snapshot_count = 0;
+    std::string disk_error;
+  };
+
+  explicit TestCluster(const ClusterSettings& settings);
+
+  [[nodiscard]] static Member make_member(NodeId id, bool is_voter);
+  /// Creates the node, stopped and with an empty disk, if it does not exist.
+  Node& get_node(NodeId id);
+  [[nodiscard]] std::vector<NodeId> get_node_ids() const;
+  /// Stops the node first if it is running.
+  void start_node(NodeId id);
+  void stop_node(NodeId id);
+  void restart_with_files(NodeId id, SimulatedDisk::Files files);
+  void pause_node(NodeId id, Duration duration) { get_node(id).resume_time = now_ + duration; }
+  void isolate_node(NodeId id);
+
+  void run_for(Duration duration);
+  /// Returns false on timeout.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
+  /// Waits until each of ids is caught up and has applied an entry submitted after this call.
+  [[nodiscard]] bool wait_for_progress(const std::vector<NodeId>& ids, Duration timeout);
+  /// Repeat the request on the leader until its committed membership shows the result.
+  [[nodiscard]] bool add_member(const Member& member, Duration timeout);
+  [[nodiscard]] bool remove_member(NodeId id, Duration timeout);
+
+  [[nodiscard]] TimePoint get_time() const { return now_; }
+  /// Returns the running ready leader with the highest term, or 0.
+  [[nodiscard]] NodeId get_leader_id() const;
+  [[nodiscard]] bool is_caught_up(NodeId id) const;
+  [[nodiscard]] std::string describe_nodes() const;
+  [[nodiscard]] std::size_t get_history_size() const { return history_.size(); }
+  [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+
+  NetworkConditions network;
+  std::mt19937_64 random;
+
+ private:
+  struct HistoryItem {
+    std::uint64_t state_hash = 0;
+    std::uint64_t entry_number = 0;
+  };
+
+  [[nodiscard]] static TimePoint get_next_event_time(const Node& node);
+  void run_next_event(TimePoint end_time);
+  void run_node_event(Node& node);
+  void submit_entries();
+  bool repeat_on_leader(const std::function<bool(Consensus&)>& request, Duration timeout);
+
+  ClusterSettings settings_;
+  TimePoint now_{1s};
+  TimePoint next_tick_time_ = now_;
+  std::map<NodeId, Node> nodes_;
+  std::vector<HistoryItem> history_;
+  std::uint64_t submitted_count_ = 0;
+  std::uint64_t sent_byte_count_ = 0;
+};
+
+}  // namespace twinrender
