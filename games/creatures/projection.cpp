@@ -40,9 +40,37 @@ struct PolarPosition {
 PolarPosition convert_to_polar(int east, int north) {
   const int major = std::max({std::abs(east), std::abs(north), 1});
   const OctantEntry entry = octant_table[std::min(std::abs(east), std::abs(north)) * slope_step_count / major];
-  int column = std::abs(east) > std::abs(north) ? columns_per_turn / 4 - entry.column_count : entry.column_count;
-  column = north < 0 ? columns_per_turn / 2 - column : column;
-  return {east < 0 ? -column : column, major * entry.secant / unit_length};
+  const auto reflect_if = [](bool condition, int axis, int column) { return column + condition * 2 * (axis - column); };
+  const int quadrant_column = reflect_if(std::abs(east) > std::abs(north), columns_per_turn / 8, entry.column_count);
+  return {reflect_if(east < 0, 0, reflect_if(north < 0, columns_per_turn / 4, quadrant_column)),
+          major * entry.secant / unit_length};
+}
+
+/// An entity with its offset from the eye, in cm.
+struct Candidate {
+  const Entity* entity;
+  int east;
+  int north;
+};
+using Candidates = std::array<Candidate, visible_entity_count_max>;
+
+/// Returns the entities in a wedge slightly wider than the view. The loop has no data-dependent branch: a misprediction
+/// would cost more than an entity does, and would keep the entities' cache misses from overlapping.
+std::span<const Candidate> select_candidates(const Scene& scene, WorldPosition eye, Candidates& storage) {
+  const std::int64_t sine = compute_sine(scene.pose.yaw);
+  const std::int64_t cosine = compute_cosine(scene.pose.yaw);
+  std::size_t count = 0;
+  for (const Entity* entity : scene.entities.first(std::min(scene.entities.size(), storage.size()))) {
+    const WorldPosition position = extrapolate_position(*entity, scene.tick);
+    const int east = position.east_cm - eye.east_cm;
+    const int north = position.north_cm - eye.north_cm;
+    const std::int64_t ahead = east * sine + north * cosine;
+    const std::int64_t aside = std::abs(east * cosine - north * sine);
+    storage[count] = {entity, east, north};
+    count += static_cast<int>(3 * aside <= 4 * ahead) & static_cast<int>(ahead <= distance_max_cm * unit_length) &
+             static_cast<int>(entity->kind != captured_creature_kind);
+  }
+  return {storage.data(), count};
 }
 
 Sprite create_sprite(const Entity& entity, Tick tick, const Camera& camera, int center_offset, int distance_cm) {
@@ -69,20 +97,13 @@ WorldPosition get_eye_position(const Scene& scene) {
 
 std::span<const Sprite> project_entities(const Scene& scene, EntitySprites& storage) {
   const Camera camera(scene.pose);
-  const WorldPosition eye = get_eye_position(scene);
+  Candidates candidates;
   std::size_t count = 0;
-  for (const Entity* entity : scene.entities.first(std::min(scene.entities.size(), storage.size()))) {
-    const WorldPosition position = extrapolate_position(*entity, scene.tick);
-    const int east = position.east_cm - eye.east_cm;
-    const int north = position.north_cm - eye.north_cm;
-    if (entity->kind == captured_creature_kind || std::max(std::abs(east), std::abs(north)) > distance_max_cm) {
-      continue;
-    }
-    const PolarPosition polar = convert_to_polar(east, north);
+  for (const Candidate& candidate : select_candidates(scene, get_eye_position(scene), candidates)) {
+    const PolarPosition polar = convert_to_polar(candidate.east, candidate.north);
     const int center_offset = wrap_columns(polar.column - camera.left - frame_width / 2);
-    if (std::abs(center_offset) < (frame_width + sprite_width_max) / 2) {
-      storage[count++] = create_sprite(*entity, scene.tick, camera, center_offset, polar.distance_cm);
-    }
+    storage[count] = create_sprite(*candidate.entity, scene.tick, camera, center_offset, polar.distance_cm);
+    count += std::abs(center_offset) < (frame_width + sprite_width_max) / 2 ? 1 : 0;
   }
   const std::span<Sprite> sprites(storage.data(), count);
   std::ranges::sort(sprites, {}, [](const Sprite& sprite) { return std::bit_cast<std::uint64_t>(sprite); });
