@@ -35,11 +35,12 @@ std::span<const Sprite> Particles::project(Tick tick, const Camera& camera, Spri
     for (const auto [right, down] : spark_velocities) {
       const int center_offset = origin + right * age / 16;
       if (std::abs(center_offset) < (frame_width + sprite_width_max) / 2) {
-        storage[count++] = {.palette_index = static_cast<std::uint8_t>(burst.has_captured ? 0 : 1),
-                            .shape = Shape::spark,
-                            .size = static_cast<std::uint8_t>(size),
+        storage[count++] = {.nearness = 0,
+                            .bottom = static_cast<std::int16_t>(burst_row - camera.top + (down + age / 3) * age / 16),
                             .center_offset = static_cast<std::int8_t>(center_offset),
-                            .bottom = static_cast<std::int16_t>(burst_row - camera.top + (down + age / 3) * age / 16)};
+                            .size = static_cast<std::uint8_t>(size),
+                            .shape = Shape::spark,
+                            .palette_index = static_cast<std::uint8_t>(burst.has_captured ? 0 : 1)};
       }
     }
   }

@@ -4,6 +4,7 @@
 
 #include "creatures/entities.h"
 #include "creatures/integer_math.h"
+#include "creatures/raster.h"
 
 namespace twinrender::creatures {
 namespace {
@@ -80,12 +81,12 @@ Sprite create_sprite(const Entity& entity, Tick tick, const Camera& camera, int 
   const bool is_creature = entity.kind == creature_kind;
   const int hop_phase = (tick + (random >> 8U)) % 32;
   const int hop_height = is_creature ? size * hop_phase * (32 - hop_phase) / 768 : 0;
-  return {.palette_index = static_cast<std::uint8_t>(random % palette_count),
-          .shape = is_creature ? static_cast<Shape>(1 + (random >> 16U) % 3) : Shape::player,
-          .size = static_cast<std::uint8_t>(size),
-          .center_offset = static_cast<std::int8_t>(center_offset),
+  return {.nearness = static_cast<std::uint16_t>(2 * distance_max_cm - distance_cm),
           .bottom = static_cast<std::int16_t>(horizon_row - camera.top + depth - hop_height),
-          .nearness = static_cast<std::uint16_t>(2 * distance_max_cm - distance_cm)};
+          .center_offset = static_cast<std::int8_t>(center_offset),
+          .size = static_cast<std::uint8_t>(size),
+          .shape = is_creature ? static_cast<Shape>(1 + (random >> 16U) % 3) : Shape::player,
+          .palette_index = static_cast<std::uint8_t>(random % palette_count)};
 }
 
 }  // namespace
@@ -98,16 +99,16 @@ WorldPosition get_eye_position(const Scene& scene) {
 std::span<const Sprite> project_entities(const Scene& scene, EntitySprites& storage) {
   const Camera camera(scene.pose);
   Candidates candidates;
+  EntitySprites unsorted;
   std::size_t count = 0;
   for (const Candidate& candidate : select_candidates(scene, get_eye_position(scene), candidates)) {
     const PolarPosition polar = convert_to_polar(candidate.east, candidate.north);
     const int center_offset = wrap_columns(polar.column - camera.left - frame_width / 2);
-    storage[count] = create_sprite(*candidate.entity, scene.tick, camera, center_offset, polar.distance_cm);
+    unsorted[count] = create_sprite(*candidate.entity, scene.tick, camera, center_offset, polar.distance_cm);
     count += std::abs(center_offset) < (frame_width + sprite_width_max) / 2 ? 1 : 0;
   }
-  const std::span<Sprite> sprites(storage.data(), count);
-  std::ranges::sort(sprites, {}, [](const Sprite& sprite) { return std::bit_cast<std::uint64_t>(sprite); });
-  return sprites;
+  sort_sprites({unsorted.data(), count}, storage.data());
+  return {storage.data(), count};
 }
 
 }  // namespace twinrender::creatures

@@ -1,6 +1,8 @@
 // Highway compiles this file once per instruction set and selects one at run time.
 #include "creatures/raster.h"
 
+#include <limits>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "creatures/raster.cpp"
 #include <hwy/foreach_target.h>
@@ -48,6 +50,24 @@ void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame)
   for (row = top / 2; row < (top + frame_height) / 2; ++row, frame += frame_width / 2) {
     copy_row(&panorama.u[row][left / 2], frame_width / 2, frame);
     copy_row(&panorama.v[row][left / 2], frame_width / 2, frame + chroma_size);
+  }
+}
+
+/// Computes each sprite's rank by comparing it with all others, which needs no data-dependent branch.
+void sort_sprites(std::span<const Sprite> sprites, Sprite* sorted) {
+  constexpr hn::CappedTag<std::int64_t, 8> key_tag;
+  std::array<std::int64_t, visible_entity_count_max> keys{};
+  keys.fill(std::numeric_limits<std::int64_t>::max());
+  for (std::size_t index = 0; index < sprites.size(); ++index) {
+    // The index makes the keys of equal sprites distinct.
+    keys[index] = get_sort_key(sprites[index]) * visible_entity_count_max + index;
+  }
+  for (std::size_t index = 0; index < sprites.size(); ++index) {
+    std::size_t rank = 0;
+    for (std::size_t other = 0; other < sprites.size(); other += hn::Lanes(key_tag)) {
+      rank += hn::CountTrue(key_tag, hn::LoadU(key_tag, &keys[other]) < hn::Set(key_tag, keys[index]));
+    }
+    sorted[rank] = sprites[index];
   }
 }
 
@@ -129,11 +149,16 @@ HWY_AFTER_NAMESPACE();
 namespace twinrender::creatures {
 
 HWY_EXPORT(draw_backdrop);
+HWY_EXPORT(sort_sprites);
 HWY_EXPORT(draw_sprites);
 HWY_EXPORT(resolve_luma);
 
 void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame) {
   HWY_DYNAMIC_DISPATCH(draw_backdrop)(camera, eye, frame);
+}
+
+void sort_sprites(std::span<const Sprite> sprites, Sprite* sorted) {
+  HWY_DYNAMIC_DISPATCH(sort_sprites)(sprites, sorted);
 }
 
 void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {

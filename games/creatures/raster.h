@@ -9,6 +9,9 @@ namespace twinrender::creatures {
 /// Writes every pixel: sky, skyline and the ground as seen from eye.
 void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame);
 
+/// Copies up to visible_entity_count_max sprites to sorted, from far to near.
+void sort_sprites(std::span<const Sprite> sprites, Sprite* sorted);
+
 /// Draws sprites in order. Each must overlap the frame horizontally.
 void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame);
 

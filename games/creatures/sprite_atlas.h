@@ -36,14 +36,22 @@ struct SpriteAtlas {
 
 [[nodiscard]] const SpriteAtlas& get_sprite_atlas();
 
-/// One image to draw. Sprites sort from far to near, and sprites that compare equal look the same.
+/// One image to draw. It has no default member initializers, so that declaring an array of sprites costs nothing.
 struct Sprite {
-  std::uint8_t palette_index = 0;
-  Shape shape{};
-  std::uint8_t size = 0;
-  std::int8_t center_offset = 0;  ///< Columns right of the frame's center.
-  std::int16_t bottom = 0;        ///< The frame row below the image.
-  std::uint16_t nearness = 0;
+  std::uint16_t nearness;
+  std::int16_t bottom;        ///< The frame row below the image.
+  std::int8_t center_offset;  ///< Columns right of the frame's center.
+  std::uint8_t size;
+  Shape shape;
+  std::uint8_t palette_index;
 };
+
+/// Returns 56 bits that increase from far to near. Entity sprites with equal keys look the same, since size follows
+/// from nearness.
+constexpr std::int64_t get_sort_key(const Sprite& sprite) {
+  return std::int64_t{sprite.nearness} << 40U | std::int64_t{static_cast<std::uint16_t>(sprite.bottom)} << 24U |
+         static_cast<std::uint8_t>(sprite.center_offset) << 16U | static_cast<int>(sprite.shape) << 8U |
+         sprite.palette_index;
+}
 
 }  // namespace twinrender::creatures
