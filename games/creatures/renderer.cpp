@@ -14,6 +14,7 @@ namespace {
 
 /// One unit of RendererSettings::extra_cost draws the backdrop this many more times.
 constexpr std::uint64_t backdrop_passes_per_cost_unit = 4;
+constexpr std::size_t cache_line_size = 64;
 
 class SceneRenderer final : public Renderer {
  public:
@@ -26,6 +27,7 @@ class SceneRenderer final : public Renderer {
   }
 
   void render(const Scene& scene, MutableByteView frame) override {
+    prefetch_history();
     update_state(scene);
     const Camera camera(scene.pose);
     for (std::uint64_t pass = 0; pass < backdrop_pass_count_; ++pass) {
@@ -40,6 +42,13 @@ class SceneRenderer final : public Renderer {
   }
 
  private:
+  /// Other sessions have evicted the history. It loads while the scene is drawn.
+  void prefetch_history() const {
+    for (std::size_t offset = 0; offset < history_.size(); offset += cache_line_size) {
+      __builtin_prefetch(&history_[offset], 1, 2);
+    }
+  }
+
   void update_state(const Scene& scene) {
     exposure_.advance(Camera(scene.pose));
     particles_.add_taps(get_player_data(*scene.avatar));
@@ -69,7 +78,7 @@ class SceneRenderer final : public Renderer {
   Particles particles_;
   Camera history_camera_;
   bool has_history_ = false;
-  alignas(64) std::array<std::uint8_t, luma_size> history_{};
+  alignas(cache_line_size) std::array<std::uint8_t, luma_size> history_{};
 };
 
 }  // namespace
