@@ -53,9 +53,10 @@ void measure_render(benchmark::State& state) {
   std::size_t frame_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
     const std::size_t index = frame_count % renderer_count;
-    // Sessions that share a script are at different ticks, so that branch prediction cannot learn their scenes.
-    const Tick tick = 1 + (frame_count++ / renderer_count + index / script_count * 5) % script_tick_count;
-    renderers[index]->render(scripts[index % script_count].get_scene(tick), frame);
+    // As on an edge, sessions share entities and each looks in its own direction.
+    Scene scene = scripts[index % script_count].get_scene(1 + frame_count++ / renderer_count % script_tick_count);
+    scene.pose.yaw += creatures::hash_integer(index);
+    renderers[index]->render(scene, frame);
   }
 }
 
