@@ -108,11 +108,9 @@ void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {
   }
 }
 
-/// Returns 75% of max(minuend - subtrahend, 0), rounded down so that history reaches a constant scene exactly.
-HWY_INLINE ByteVector retain_excess(ByteVector minuend, ByteVector subtrahend) {
-  const ByteVector excess = hn::SaturatedSub(minuend, subtrahend);
-  return excess - hn::AverageRound(hn::AverageRound(excess, hn::Zero(bytes)), hn::Zero(bytes));
-}
+/// 75% of the index, rounded down so that history reaches a constant scene exactly.
+constexpr ShuffleTable retained_differences{0, 0, 1, 2, 3, 3, 4, 5, 6, 6, 7, 8, 9, 9, 10, 11};
+static_assert(history_difference_max < retained_differences.size());
 
 HWY_INLINE ByteVector map_tones(ByteVector luma, ToneCurve curve) {
   constexpr hn::Repartition<std::uint16_t, ByteTag> words;
@@ -127,17 +125,46 @@ HWY_INLINE ByteVector map_tones(ByteVector luma, ToneCurve curve) {
   return hn::BitCast(bytes, halves[0] | hn::ShiftLeft<8>(halves[1]));
 }
 
+#if HWY_TARGET == HWY_AVX3_DL
+/// With VBMI, a lookup in 256 bytes is two permutes. Highway 1.0 does not expose them.
+class ToneMap {
+ public:
+  explicit ToneMap(ToneCurve curve) {
+    for (std::size_t index = 0; index < table_.size(); ++index) {
+      table_[index] = map_tones(hn::Iota(bytes, index * lane_count), curve);
+    }
+  }
+
+  [[nodiscard]] HWY_INLINE ByteVector apply(ByteVector luma) const {
+    return {_mm512_mask_blend_epi8(_mm512_movepi8_mask(luma.raw),
+                                   _mm512_permutex2var_epi8(table_[0].raw, luma.raw, table_[1].raw),
+                                   _mm512_permutex2var_epi8(table_[2].raw, luma.raw, table_[3].raw))};
+  }
+
+ private:
+  std::array<ByteVector, 4> table_;
+};
+#else
+struct ToneMap {
+  ToneCurve curve;
+
+  [[nodiscard]] HWY_INLINE ByteVector apply(ByteVector luma) const { return map_tones(luma, curve); }
+};
+#endif
+
 void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame) {
+  const ToneMap tone_map{curve};
   std::array<std::uint8_t, frame_width> limits{};
   std::fill(limits.begin() + valid_begin, limits.begin() + valid_end, history_difference_max);
   for (std::size_t index = 0; index < luma_size; index += lane_count) {
     const ByteVector limit = hn::LoadU(bytes, &limits[index % frame_width]);
     const ByteVector previous = hn::LoadU(bytes, history + index);
     const ByteVector current = hn::LoadU(bytes, frame + index);
-    const ByteVector blended =
-        current + hn::Min(retain_excess(previous, current), limit) - hn::Min(retain_excess(current, previous), limit);
+    const ByteVector blended = current +
+                               look_up(retained_differences, hn::Min(hn::SaturatedSub(previous, current), limit)) -
+                               look_up(retained_differences, hn::Min(hn::SaturatedSub(current, previous), limit));
     hn::StoreU(blended, bytes, history + index);
-    hn::StoreU(map_tones(blended, curve), bytes, frame + index);
+    hn::StoreU(tone_map.apply(blended), bytes, frame + index);
   }
 }
 

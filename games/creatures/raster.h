@@ -22,9 +22,9 @@ struct ToneCurve {
 };
 inline constexpr int tone_unit = 1 << 14;
 
-/// As in temporal anti-aliasing, history may differ from the new luma by at most this many levels. That limits trails
+/// As in temporal anti-aliasing, history is first clamped to this many levels around the new luma. That limits trails
 /// behind moving sprites, and the time that two renderers need to converge.
-inline constexpr int history_difference_max = 12;
+inline constexpr int history_difference_max = 15;
 
 /// Blends the luma of frame into history, which retains 75%, and replaces it with the tone-mapped history.
 /// Columns outside [valid_begin, valid_end) have no history.
