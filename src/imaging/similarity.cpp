@@ -2,64 +2,98 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "imaging/planes.h"
 
 namespace twinrender {
 namespace {
 
-struct BlockSums {
-  std::int32_t source = 0;
-  std::int32_t twin = 0;
-  std::int32_t squares = 0;
-  std::int32_t products = 0;
+constexpr std::size_t luma_block_size = 4;
+constexpr std::size_t chroma_block_size = 2;
 
-  BlockSums operator+(const BlockSums& other) const {
-    return {source + other.source, twin + other.twin, squares + other.squares, products + other.products};
-  }
-};
-
-std::vector<BlockSums> sum_blocks(ByteView source, ByteView twin, std::size_t width, std::size_t block_size) {
-  std::vector<BlockSums> blocks(source.size() / (block_size * block_size));
-  for (std::size_t row = 0; row < source.size() / width; ++row) {
+/// Returns the sum of term(source sample, twin sample) in each square block of a plane, row by row.
+/// Summing down the columns first lets the compiler vectorize both loops.
+template <std::size_t BlockSize, typename Sum, typename Term>
+std::vector<std::int32_t> sum_blocks(ByteView source, ByteView twin, std::size_t width, Term term) {
+  std::vector<std::int32_t> block_sums(source.size() / (BlockSize * BlockSize));
+  std::vector<Sum> column_sums(width);
+  auto block_sum = block_sums.begin();
+  for (std::size_t start = 0; start < source.size(); start += BlockSize * width) {
     for (std::size_t column = 0; column < width; ++column) {
-      const int first = source[row * width + column];
-      const int second = twin[row * width + column];
-      BlockSums& block = blocks[row / block_size * (width / block_size) + column / block_size];
-      block = block + BlockSums{first, second, first * first + second * second, first * second};
+      Sum sum = 0;
+      for (std::size_t row = 0; row < BlockSize; ++row) {
+        sum += term(source[start + row * width + column], twin[start + row * width + column]);
+      }
+      column_sums[column] = sum;
+    }
+    for (std::size_t block = 0; block < width / BlockSize; ++block) {
+      const auto first = column_sums.begin() + block * BlockSize;
+      *block_sum++ = std::accumulate(first, first + BlockSize, 0);
     }
   }
-  return blocks;
+  return block_sums;
 }
 
-float find_difference_max(const std::vector<BlockSums>& blocks, float sample_count) {
-  int result = 0;
-  for (const BlockSums& block : blocks) {
-    result = std::max(result, std::abs(block.source - block.twin));
+/// Returns the largest absolute difference of block means, or 0 for empty planes.
+template <std::size_t BlockSize>
+float find_difference_max(const std::vector<std::int32_t>& difference_sums) {
+  std::int32_t result = 0;
+  for (const std::int32_t sum : difference_sums) {
+    result = std::max(result, std::abs(sum));
   }
-  return result / sample_count;
+  return static_cast<float>(result) / (BlockSize * BlockSize);
 }
 
-float compute_window_ssim(const BlockSums& window) {
-  constexpr float c1 = 2.55F * 2.55F * 64 * 64;
-  constexpr float c2 = 7.65F * 7.65F * 64 * 64;
-  const std::int32_t product = window.source * window.twin;
-  const std::int32_t squares = window.source * window.source + window.twin * window.twin;
-  return (2 * product + c1) * (2 * (64 * window.products - product) + c2) /
-         ((squares + c1) * (64 * window.squares - squares + c2));
+template <std::size_t BlockSize>
+std::vector<std::int32_t> sum_differences(ByteView source, ByteView twin, std::size_t width) {
+  return sum_blocks<BlockSize, std::int16_t>(source, twin, width, std::minus<std::int16_t>{});
+}
+
+/// Returns the lowest SSIM of the windows of 2x2 blocks. All sums are exact in 32 bits.
+float find_ssim_min(ByteView source, ByteView twin, std::size_t width, const std::vector<std::int32_t>& differences) {
+  constexpr int count = 4 * luma_block_size * luma_block_size;
+  constexpr float c1 = 2.55F * 2.55F * count * count;
+  constexpr float c2 = 7.65F * 7.65F * count * count;
+  const auto multiply = [](std::uint8_t first, std::uint8_t second) -> std::uint16_t { return first * second; };
+  const auto totals = sum_blocks<luma_block_size, std::int16_t>(source, twin, width, std::plus<std::int16_t>{});
+  const auto products = sum_blocks<luma_block_size, std::int32_t>(source, twin, width, multiply);
+  const auto squared_errors = sum_blocks<luma_block_size, std::int32_t>(
+      source, twin, width,
+      [](std::int16_t first, std::int16_t second) -> std::uint16_t { return (first - second) * (first - second); });
+
+  const std::size_t stride = width / luma_block_size;
+  std::vector<float> column_minima(stride - 1, 1);
+  for (std::size_t start = 0; start + stride < totals.size(); start += stride) {
+    for (std::size_t column = 0; column < column_minima.size(); ++column) {
+      const auto sum_window = [index = start + column, stride](const std::vector<std::int32_t>& sums) {
+        return sums[index] + sums[index + 1] + sums[index + stride] + sums[index + stride + 1];
+      };
+      const std::int32_t total = sum_window(totals);
+      const std::int32_t difference = sum_window(differences);
+      // Each value below is count squared times the statistic that it names.
+      const std::int32_t squared_bias = difference * difference;
+      const std::int32_t mean_product = (total * total - squared_bias) / 4;
+      const std::int32_t covariance = count * sum_window(products) - mean_product;
+      const std::int32_t error_variance = count * sum_window(squared_errors) - squared_bias;
+      const float luminance = 2 * mean_product + c1;
+      const float structure = 2 * covariance + c2;
+      const float ssim = luminance * structure / ((luminance + squared_bias) * (structure + error_variance));
+      column_minima[column] = std::min(column_minima[column], ssim);
+    }
+  }
+  return std::ranges::min(column_minima);
 }
 
 /// Weights each pixel by its opacity, so that transparent pixels do not dilute the mean.
-float compute_mean_difference(const FrameFormat& format, ByteView source, ByteView twin) {
-  const ByteView alpha = get_alpha_plane(format, source);
+float compute_visible_mean_difference(ByteView source, ByteView twin, ByteView alpha) {
   std::int64_t difference = 0;
   std::int64_t weight_sum = 0;
-  for (std::size_t index = 0; index < format.get_luma_size(); ++index) {
-    const int weight = alpha.empty() ? 1 : alpha[index];
-    difference += weight * (source[index] - twin[index]);
-    weight_sum += weight;
+  for (std::size_t index = 0; index < alpha.size(); ++index) {
+    difference += alpha[index] * (source[index] - twin[index]);
+    weight_sum += alpha[index];
   }
-  return static_cast<float>(std::abs(difference)) / std::max<std::int64_t>(weight_sum, 1);
+  return static_cast<float>(difference) / std::max<std::int64_t>(weight_sum, 1);
 }
 
 }  // namespace
@@ -72,22 +106,19 @@ bool SimilarityScores::meets(const SimilarityThresholds& thresholds) const {
 }
 
 SimilarityScores compare_frames(const FrameFormat& format, ByteView source, ByteView twin) {
-  const std::size_t luma_size = format.get_luma_size();
-  const auto luma = sum_blocks(source.first(luma_size), twin.first(luma_size), format.width, 4);
-  const auto alpha = sum_blocks(get_alpha_plane(format, source), get_alpha_plane(format, twin), format.width, 4);
-  const auto chroma =
-      sum_blocks(get_chroma_planes(format, source), get_chroma_planes(format, twin), format.width / 2, 2);
-  SimilarityScores scores{compute_mean_difference(format, source, twin),
-                          std::max(find_difference_max(luma, 16), find_difference_max(alpha, 16)),
-                          find_difference_max(chroma, 4)};
-  const std::size_t stride = format.width / 4;
-  for (std::size_t index = 0; index + stride < luma.size(); ++index) {
-    if ((index + 1) % stride != 0) {
-      const BlockSums window = luma[index] + luma[index + 1] + luma[index + stride] + luma[index + stride + 1];
-      scores.window_ssim_min = std::min(scores.window_ssim_min, compute_window_ssim(window));
-    }
-  }
-  return scores;
+  const ByteView source_luma = source.first(format.get_luma_size());
+  const ByteView source_alpha = get_alpha_plane(format, source);
+  const auto luma = sum_differences<luma_block_size>(source_luma, twin, format.width);
+  const auto alpha = sum_differences<luma_block_size>(source_alpha, get_alpha_plane(format, twin), format.width);
+  const auto chroma = sum_differences<chroma_block_size>(get_chroma_planes(format, source),
+                                                         get_chroma_planes(format, twin), format.width / 2);
+  const float mean_difference =
+      format.has_alpha
+          ? compute_visible_mean_difference(source, twin, source_alpha)
+          : static_cast<float>(std::accumulate(luma.begin(), luma.end(), std::int64_t{0})) / source_luma.size();
+  return {std::abs(mean_difference),
+          std::max(find_difference_max<luma_block_size>(luma), find_difference_max<luma_block_size>(alpha)),
+          find_difference_max<chroma_block_size>(chroma), find_ssim_min(source_luma, twin, format.width, luma)};
 }
 
 }  // namespace twinrender
