@@ -130,7 +130,9 @@ void measure_apply_input(benchmark::State& state) {
 BENCHMARK(measure_render)->ArgsProduct({{0, 1, 2}, {0}})->Args({0, 100});
 BENCHMARK(measure_advance);
 BENCHMARK_CAPTURE(measure_encode, lz4, "lz4")->DenseRange(0, 2);
+BENCHMARK_CAPTURE(measure_encode, tile, "tile")->DenseRange(0, 2);
 BENCHMARK_CAPTURE(measure_decode, lz4, "lz4")->DenseRange(0, 2);
+BENCHMARK_CAPTURE(measure_decode, tile, "tile")->DenseRange(0, 2);
 BENCHMARK(measure_compare_frames)->Arg(0);
 BENCHMARK(measure_transition);
 BENCHMARK(measure_apply_input)->ArgsProduct({{2}, {0, 1}});

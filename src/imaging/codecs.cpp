@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "imaging/tile_codec.h"
+
 namespace twinrender {
 namespace {
 
@@ -33,7 +35,10 @@ std::unique_ptr<FrameCodec> create_frame_codec(std::string_view name, const Fram
   if (name == "lz4") {
     return std::make_unique<Lz4Codec>(format);
   }
-  throw std::invalid_argument("unknown codec \"" + std::string(name) + "\": expected lz4");
+  if (name == "tile") {
+    return std::make_unique<TileCodec>(format);
+  }
+  throw std::invalid_argument("unknown codec \"" + std::string(name) + "\": expected lz4 or tile");
 }
 
 }  // namespace twinrender
