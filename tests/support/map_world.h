@@ -52,7 +52,8 @@ class MapWorld final : public World {
         nearest.push_back(&entity);
       }
     }
-    std::ranges::stable_sort(nearest, {}, get_squared_distance);
+    std::ranges::sort(nearest, {},
+                      [&](const Entity* entity) { return std::pair(get_squared_distance(entity), entity->id); });
     nearest.resize(std::min(nearest.size(), count_max));
     return nearest;
   }

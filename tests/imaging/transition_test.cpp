@@ -1,0 +1,89 @@
+#include "imaging/transition.h"
+
+#include <gtest/gtest.h>
+
+#include "test_frames.h"
+
+namespace twinrender {
+namespace {
+
+/// Displays a still scene every tick_step ticks until transition finishes. Returns the displayed frames.
+std::vector<Bytes> display_frames(Transition& transition, const Bytes& twin, Tick tick_step = 1) {
+  std::vector<Bytes> frames;
+  for (Tick ticks_after = tick_step; !transition.is_finished(); ticks_after += tick_step) {
+    transition.apply(ticks_after, frames.emplace_back(twin));
+  }
+  return frames;
+}
+
+class TransitionTest : public testing::Test {
+ protected:
+  const Bytes twin = create_noise_frame(opaque_format, 1, 40, 200);
+  const Bytes source = adjust_luma(opaque_format, twin, 1, 2);
+};
+
+TEST_F(TransitionTest, HardCutShowsTheWholeDifferenceAtOnce) {
+  Transition transition(opaque_format, source, twin, false);
+  EXPECT_EQ(display_frames(transition, twin), std::vector<Bytes>{twin});
+  EXPECT_NEAR(transition.get_flicker(), 2, 1e-3);
+  EXPECT_NEAR(transition.predict_flicker(), 2, 1e-3);
+}
+
+TEST_F(TransitionTest, BlendSpreadsTheDifferenceOverSeventeenTicks) {
+  Transition transition(opaque_format, source, twin, true);
+  const std::vector<Bytes> frames = display_frames(transition, twin);
+  ASSERT_EQ(frames.size(), 17);
+  EXPECT_EQ(frames.back(), twin);
+  // The dither resolves 1/16 level.
+  EXPECT_NEAR(transition.get_flicker(), 2.0 * 3 / 17, 1.0 / 16);
+  EXPECT_NEAR(transition.predict_flicker(), 2.0 * 3 / 17, 1e-3);
+}
+
+TEST_F(TransitionTest, SkippedTicksRaiseTheFlicker) {
+  Transition transition(opaque_format, source, twin, true);
+  display_frames(transition, twin, 6);
+  EXPECT_NEAR(transition.get_flicker(), 2.0 * 6 / 17, 1.0 / 16);
+}
+
+TEST_F(TransitionTest, SceneChangeIsNotFlicker) {
+  Transition transition(opaque_format, twin, twin, true);
+  display_frames(transition, create_noise_frame(opaque_format, 2));
+  EXPECT_EQ(transition.get_flicker(), 0);
+}
+
+TEST_F(TransitionTest, LocalDifferenceFlickersDespiteTheBlend) {
+  Bytes patched = twin;
+  for (std::size_t row = 64; row < 72; ++row) {
+    for (std::uint8_t& luma : std::span(patched).subspan(row * opaque_format.width + 120, 8)) {
+      luma += 12;
+    }
+  }
+  Transition transition(opaque_format, patched, twin, true);
+  EXPECT_NEAR(transition.predict_flicker(), 4, 0.1);
+  display_frames(transition, twin);
+  EXPECT_NEAR(transition.get_flicker(), 4, 0.1);
+}
+
+TEST(Transition, FirstFrameHasTheGainAndOffsetOfTheSource) {
+  for (const FrameFormat& format : test_formats) {
+    const Bytes twin = create_noise_frame(format, 1, 40, 200);
+    Transition transition(format, adjust_luma(format, twin, 1.17, -17), twin, true);
+    const Bytes displayed = display_frames(transition, twin).front();
+    const Bytes expected = adjust_luma(format, twin, 1.16, -16);
+    for (std::size_t index = 0; index < twin.size(); ++index) {
+      ASSERT_NEAR(displayed[index], expected[index], index < format.get_luma_size() ? 1 : 0) << index;
+    }
+  }
+}
+
+TEST(Transition, TransparentPixelsDoNotDiluteTheFlicker) {
+  const Bytes twin = create_overlay_frame(100);
+  for (const bool should_blend : {false, true}) {
+    Transition transition(alpha_format, create_overlay_frame(102), twin, should_blend);
+    display_frames(transition, twin);
+    EXPECT_NEAR(transition.get_flicker(), should_blend ? 2.0 * 3 / 17 : 2, 1.0 / 16);
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
