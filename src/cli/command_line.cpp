@@ -13,6 +13,10 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_loadgen_command(app, context);
   add_scenario_command(app, context);
   add_simulate_command(app, context);
+  add_node_commands(app, context);
+  add_keys_commands(app, context);
+  add_status_command(app, context);
+  add_operator_commands(app, context);
 }
 
 int report_error(const std::exception& error, int exit_status) {

@@ -18,5 +18,9 @@ struct CommandContext {
 void add_loadgen_command(CLI::App& app, CommandContext& context);
 void add_scenario_command(CLI::App& app, CommandContext& context);
 void add_simulate_command(CLI::App& app, CommandContext& context);
+void add_node_commands(CLI::App& app, CommandContext& context);
+void add_keys_commands(CLI::App& app, CommandContext& context);
+void add_status_command(CLI::App& app, CommandContext& context);
+void add_operator_commands(CLI::App& app, CommandContext& context);
 
 }  // namespace twinrender

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 
 #include "daemon/node_status.h"
@@ -21,6 +22,8 @@ class AdminClient {
 
   /// Returns false also if the node is unreachable. A draining edge is not ready.
   [[nodiscard]] bool is_ready() const;
+  /// Returns the Prometheus text format.
+  [[nodiscard]] std::string get_metrics() const;
 
   // Logic nodes.
   [[nodiscard]] LogicStatus get_logic_status() const;
@@ -45,6 +48,10 @@ class AdminClient {
   void throttle_feed(double kbit_per_s) const;
 
  private:
+  /// Sends GET, or POST if there is a body. Returns the reply's body.
+  [[nodiscard]] std::string send_request(const char* path, const std::optional<std::string>& body = {}) const;
+  void send_command(const char* path, const nlohmann::json& body) const;
+
   std::string address_;
   std::string secret_;
   Duration timeout_;

@@ -6,6 +6,7 @@
 
 #include "edge/edge_settings.h"
 #include "logic/consensus/consensus.h"
+#include "runtime/udp_socket.h"
 
 namespace twinrender {
 
@@ -37,6 +38,7 @@ struct EdgeConfig : NodeConfig {
   EdgeSettings settings;
   /// The logic nodes that may feed this edge, the preferred one first.
   std::vector<NodeId> feed_node_ids;
+  UdpOptions udp;
   /// Empty for none.
   std::filesystem::path load_log_path;
   /// The drain that SIGTERM starts, and the time after which the edge exits although sessions remain.
@@ -48,8 +50,9 @@ struct EdgeConfig : NodeConfig {
 
 struct ClusterConfig {
   std::filesystem::path keys_directory;
-  /// Enables backhaul_ms, defect and the fault-injection endpoints, which scenario runs need. It is off because they
-  /// let an administrator's request cut a node off; turn it on in test clusters only. See journal/node-event-loops.md.
+  /// Enables backhaul_ms, defect, admission = false and the fault-injection endpoints, which scenario runs need. It is
+  /// off because they let an administrator's request cut a node off; turn it on in test clusters only. See
+  /// journal/node-event-loops.md.
   bool is_emulation_enabled = false;
   /// The tick of a new cluster's first entry.
   Tick first_tick = 1;

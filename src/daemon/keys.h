@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/token.h"
+#include "runtime/tls/certificates.h"
 
 namespace twinrender {
 
@@ -15,6 +16,8 @@ void generate_keys(const std::filesystem::path& keys_directory);
 /// Returns every token key that an edge accepts. The first is the one that issues tokens.
 [[nodiscard]] std::vector<TokenKey> load_token_keys(const std::filesystem::path& keys_directory);
 [[nodiscard]] std::string load_admin_secret(const std::filesystem::path& keys_directory);
+/// role is logic_role or edge_role.
+[[nodiscard]] TlsFiles get_tls_files(const std::filesystem::path& keys_directory, std::string_view role);
 
 // A rotation has three steps, so that no edge ever sees a valid token whose key it lacks.
 /// Adds a key that edges accept once they reload, and that issues no token yet. Returns its id.

@@ -39,6 +39,8 @@ struct EdgeStatus {
   std::vector<std::uint32_t> token_key_ids;
   /// Oldest first.
   std::vector<ReportedAttempt> recent_attempts;
+
+  [[nodiscard]] bool is_ready() const { return statistics.is_ready && !statistics.is_draining; }
 };
 
 }  // namespace twinrender

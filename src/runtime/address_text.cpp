@@ -36,7 +36,7 @@ Address resolve_host(const std::string& host, std::string_view text) {
 
 }  // namespace
 
-Address resolve_address(std::string_view text) {
+HostAndPort split_address(std::string_view text) {
   const std::size_t separator = text.rfind(':');
   std::string_view host = text.substr(0, separator);
   const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
@@ -53,7 +53,12 @@ Address resolve_address(std::string_view text) {
   if (error != std::errc{} || end != port_text.end()) {
     throw InputError(fmt::format("the port of address \"{}\" must be an integer from 0 to 65535", text));
   }
-  return {resolve_host(std::string(host), text).ip, port};
+  return {std::string(host), port};
+}
+
+Address resolve_address(std::string_view text) {
+  const auto [host, port] = split_address(text);
+  return {resolve_host(host, text).ip, port};
 }
 
 std::string format_address(const Address& address) {

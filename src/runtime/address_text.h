@@ -10,6 +10,13 @@
 
 namespace twinrender {
 
+struct HostAndPort {
+  std::string host;  ///< Without brackets.
+  std::uint16_t port = 0;
+};
+
+/// Parses "host:port" or "[ipv6]:port". Throws InputError with text and the cause.
+[[nodiscard]] HostAndPort split_address(std::string_view text);
 /// Resolves "host:port" or "[ipv6]:port", and prefers IPv4 for a name that has both. It may block on DNS.
 /// Throws InputError with text and the cause.
 [[nodiscard]] Address resolve_address(std::string_view text);

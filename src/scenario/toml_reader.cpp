@@ -23,6 +23,15 @@ Number check_range(const TomlReader& reader, std::string_view key, Number value,
   reader.throw_error(key, fmt::format("{} is {}; expected {} to {}", key, value, minimum, maximum));
 }
 
+template <typename Value>
+std::vector<Value> get_elements(const toml::node& array) {
+  std::vector<Value> elements;
+  for (const toml::node& element : *array.as_array()) {
+    elements.push_back(element.as<Value>()->get());
+  }
+  return elements;
+}
+
 }  // namespace
 
 void TomlReader::read_file(const std::filesystem::path& path, const Callback& read) {
@@ -77,14 +86,12 @@ std::optional<std::string> TomlReader::find_string(std::string_view key) {
 
 std::optional<std::vector<std::string>> TomlReader::find_strings(std::string_view key) {
   const auto* node = find_node(key, is_array_of<std::string>, "an array of strings");
-  if (!node) {
-    return std::nullopt;
-  }
-  std::vector<std::string> strings;
-  for (const toml::node& element : *node->as_array()) {
-    strings.push_back(element.as_string()->get());
-  }
-  return strings;
+  return node ? std::optional(get_elements<std::string>(*node)) : std::nullopt;
+}
+
+std::optional<std::vector<std::int64_t>> TomlReader::find_integers(std::string_view key) {
+  const auto* node = find_node(key, is_array_of<std::int64_t>, "an array of integers");
+  return node ? std::optional(get_elements<std::int64_t>(*node)) : std::nullopt;
 }
 
 std::optional<std::filesystem::path> TomlReader::find_path(std::string_view key) {

@@ -37,6 +37,7 @@ class TomlReader {
   [[nodiscard]] std::optional<double> find_real(std::string_view key, double minimum, double maximum);
   [[nodiscard]] std::optional<std::string> find_string(std::string_view key);
   [[nodiscard]] std::optional<std::vector<std::string>> find_strings(std::string_view key);
+  [[nodiscard]] std::optional<std::vector<std::int64_t>> find_integers(std::string_view key);
   /// Resolves a relative path against the directory of the TOML file.
   [[nodiscard]] std::optional<std::filesystem::path> find_path(std::string_view key);
   /// Returns the enumerator whose value is the string's index in names.

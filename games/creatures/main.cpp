@@ -1,0 +1,6 @@
+#include "creatures/creatures_game.h"
+#include "twinrender/command_line.h"
+
+int main(int argc, char** argv) {
+  return twinrender::run_command_line(argc, argv, *twinrender::create_creatures_game());
+}

@@ -1,0 +1,105 @@
+#include <fmt/format.h>
+
+#include "cli/config_option.h"
+#include "daemon/cluster_admin.h"
+#include "daemon/keys.h"
+#include "protocol/errors.h"
+#include "protocol/wire.h"
+#include "runtime/system_random.h"
+
+namespace twinrender {
+namespace {
+
+constexpr SessionId session_id_max = game_entity_bit - 1;
+
+/// Makes every edge reload its keys. Throws AdminError unless each then holds key_id exactly if is_expected.
+void reload_edges(const ClusterConfig& config, std::uint32_t key_id, bool is_expected) {
+  check_replies(ClusterAdmin(config).query_edges([&](const AdminClient& client) {
+    client.reload_keys();
+    const EdgeStatus status = client.get_edge_status();
+    if ((std::ranges::count(status.token_key_ids, key_id) > 0) != is_expected) {
+      throw AdminError(fmt::format("{} {} key {}: copy token_keys.toml to its machine", status.site.id,
+                                   is_expected ? "lacks" : "still accepts", key_id));
+    }
+  }));
+}
+
+void activate_key(const ClusterConfig& config, std::uint32_t key_id, bool is_forced) {
+  if (std::ranges::count(load_token_keys(config.keys_directory), key_id, &TokenKey::id) == 0) {
+    throw InputError(fmt::format("token_keys.toml has no key with id={}", key_id));
+  }
+  try {
+    reload_edges(config, key_id, true);
+  } catch (const AdminError& error) {
+    if (!is_forced) {
+      throw AdminError(
+          fmt::format("{0}\nKey {1} issues no tokens yet. Once every edge has it, run `twinrender keys activate {1}`.",
+                      error.what(), key_id));
+    }
+    fmt::print(stderr, "warning: {}\n", error.what());
+  }
+  activate_token_key(config.keys_directory, key_id);
+  fmt::print("key {} issues tokens; edges accept the other keys until `twinrender keys retire`\n", key_id);
+}
+
+void print_keys(const ClusterConfig& config) {
+  const std::vector<TokenKey> keys = load_token_keys(config.keys_directory);
+  for (const TokenKey& key : keys) {
+    fmt::print("{}\t{}\n", key.id, &key == &keys.front() ? "issuing" : "accepted");
+  }
+}
+
+void add_token_command(CLI::App& app) {
+  CLI::App* issue = app.add_subcommand("token", "Session tokens")
+                        ->require_subcommand(1)
+                        ->add_subcommand("issue", "Print one client's credentials in hexadecimal");
+  const CLI::Option* session = issue->add_option("--session", "The session id; default: random")
+                                   ->type_name("N")
+                                   ->check(CLI::Range(SessionId{1}, session_id_max).description(""));
+  const CLI::Option* lifetime = issue->add_option("--lifetime", "The time until the token expires")
+                                    ->type_name("SECONDS")
+                                    ->check(CLI::Range(1, std::numeric_limits<int>::max()).description(""))
+                                    ->default_val(86'400);
+  set_config_callback(*issue, [=](const ClusterConfig& config) {
+    const SessionId session_id =
+        session->empty() ? SystemRandom().draw<SessionId>() % session_id_max + 1 : session->as<SessionId>();
+    const SessionCredentials credentials = issue_credentials(load_token_keys(config.keys_directory).front(), session_id,
+                                                             std::time(nullptr) + lifetime->as<int>());
+    fmt::print("{:02x}\n", fmt::join(encode_message(credentials), ""));
+  });
+}
+
+}  // namespace
+
+void add_keys_commands(CLI::App& app, CommandContext& /*context*/) {
+  CLI::App* keys = app.add_subcommand("keys", "Generate and rotate the cluster's keys")->require_subcommand(1);
+  set_config_callback(*keys->add_subcommand("generate", "Create the keys directory; never overwrites"),
+                      [](const ClusterConfig& config) {
+                        generate_keys(config.keys_directory);
+                        fmt::print("wrote the keys to {}\n", config.keys_directory.string());
+                      });
+  set_config_callback(*keys->add_subcommand("list", "Print the ids of the token keys"), print_keys);
+  set_config_callback(
+      *keys->add_subcommand("rotate", "Add a token key, and activate it if every edge loads it"),
+      [](const ClusterConfig& config) { activate_key(config, add_token_key(config.keys_directory), false); });
+
+  CLI::App* activate = keys->add_subcommand("activate", "Issue tokens with a key, if every edge loads it");
+  set_config_callback(*activate, [id = activate->add_option("id", "The key's id")->required(),
+                                  force = activate->add_flag("--force")->description("Ignore edges that lack the key")](
+                                     const ClusterConfig& config) {
+    activate_key(config, id->as<std::uint32_t>(), force->as<bool>());
+  });
+
+  CLI::App* retire = keys->add_subcommand("retire", "Remove a token key, so that edges refuse its tokens");
+  set_config_callback(*retire,
+                      [id = retire->add_option("id", "The key's id")->required()](const ClusterConfig& config) {
+                        const auto key_id = id->as<std::uint32_t>();
+                        retire_token_key(config.keys_directory, key_id);
+                        reload_edges(config, key_id, false);
+                        fmt::print("no edge accepts key {}\n", key_id);
+                      });
+
+  add_token_command(app);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,36 @@
+#include <fmt/core.h>
+
+#include "cli/config_option.h"
+#include "daemon/daemons.h"
+
+namespace twinrender {
+
+void add_node_commands(CLI::App& app, CommandContext& context) {
+  CLI::App* logic = app.add_subcommand("logic", "Run a logic node");
+  const CLI::Option* id = logic->add_option("--id", "The id of its [[logic]] table")->required()->type_name("N");
+  const CLI::Option* bootstrap =
+      logic->add_flag("--bootstrap")
+          ->description("Create a new cluster. Never use it for a node that has lost its data");
+  set_config_callback(*logic, [&context, id, bootstrap](const ClusterConfig& config) {
+    run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), context.game);
+  });
+
+  CLI::App* edge = app.add_subcommand("edge", "Run an edge site");
+  const CLI::Option* site =
+      edge->add_option("--site", "The site_id of its [[edge]] table")->required()->type_name("ID");
+  set_config_callback(*edge, [&context, site](const ClusterConfig& config) {
+    run_edge_daemon(config, site->as<std::string>(), context.game);
+  });
+
+  CLI::App* validate = app.add_subcommand("config", "The cluster configuration")
+                           ->require_subcommand(1)
+                           ->add_subcommand("validate", "Check the file without starting a node");
+  set_config_callback(*validate, [&context](const ClusterConfig& config) {
+    for (const EdgeConfig& edge_config : config.edges) {
+      check_game_settings(edge_config.settings, context.game);
+    }
+    fmt::print("valid: {} logic nodes, {} edges\n", config.logic_nodes.size(), config.edges.size());
+  });
+}
+
+}  // namespace twinrender

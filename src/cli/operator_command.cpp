@@ -1,0 +1,141 @@
+// The commands that change a running cluster: drain, migrations, member and site.
+#include <thread>
+
+#include "cli/config_option.h"
+#include "daemon/cluster_admin.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration progress_interval = 250ms;
+
+const CLI::Option* add_timeout_option(CLI::App& command, int default_s) {
+  return command.add_option("--timeout", "Fail after this time")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, 1e6).description(""))
+      ->default_val(default_s);
+}
+
+Duration get_timeout(const CLI::Option* option) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(option->as<double>()));
+}
+
+void drain_site(const ClusterAdmin& admin, const EdgeConfig& edge, double sessions_per_s, Duration timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  const std::string& site_id = edge.settings.site.id;
+  EdgeStatistics statistics =
+      admin.query_edge(edge, [&](const AdminClient& client) { client.start_drain(sessions_per_s); }).statistics;
+  std::uint32_t printed_count = 0;
+  while (statistics.instance_count > 0) {
+    if (!statistics.is_draining) {
+      throw std::runtime_error(fmt::format("the drain of {} was cancelled", site_id));
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error(fmt::format("timeout: {} still has {} instances, and keeps draining until --cancel",
+                                           site_id, statistics.instance_count));
+    }
+    if (std::exchange(printed_count, statistics.instance_count) != statistics.instance_count) {
+      fmt::print("{}: {} instances remain, {} handovers in progress\n", site_id, statistics.instance_count,
+                 statistics.outgoing_overlap_count);
+      std::fflush(stdout);
+    }
+    std::this_thread::sleep_for(progress_interval);
+    statistics = admin.query_edge(edge).statistics;
+  }
+  fmt::print("{} is empty, and refuses arrivals until --cancel or a restart\n", site_id);
+}
+
+void add_drain_command(CLI::App& app) {
+  CLI::App* drain = app.add_subcommand("drain", "Move a site's sessions away by ordinary handovers");
+  const CLI::Option* site = drain->add_option("site", "The site_id")->required();
+  CLI::Option* rate = drain->add_option("--rate", "Sessions per second; default: the site's drain_sessions_per_s")
+                          ->type_name("N")
+                          ->check(CLI::Range(0.001, 1e6).description(""));
+  const CLI::Option* cancel = drain->add_flag("--cancel")->description("End the drain")->excludes(rate);
+  const CLI::Option* timeout = add_timeout_option(*drain, 300);
+  set_config_callback(*drain, [=](const ClusterConfig& config) {
+    const EdgeConfig& edge = config.get_edge(site->as<std::string>());
+    const ClusterAdmin admin(config);
+    if (cancel->as<bool>()) {
+      admin.query_edge(edge, &AdminClient::cancel_drain);
+      fmt::print("{} accepts arrivals\n", edge.settings.site.id);
+    } else {
+      drain_site(admin, edge, rate->empty() ? edge.drain_sessions_per_s : rate->as<double>(), get_timeout(timeout));
+    }
+  });
+}
+
+void add_migrations_command(CLI::App& app) {
+  CLI::App* migrations = app.add_subcommand("migrations", "Pause or resume optional handovers")->require_subcommand(1);
+  for (const bool is_paused : {true, false}) {
+    CLI::App* command = is_paused ? migrations->add_subcommand("pause", "Make every edge refuse optional handovers")
+                                  : migrations->add_subcommand("resume", "Make every edge admit them again");
+    set_config_callback(*command, [is_paused](const ClusterConfig& config) {
+      check_replies(ClusterAdmin(config).query_edges(
+          [&](const AdminClient& client) { client.set_migrations_paused(is_paused); }));
+      fmt::print("migrations are {} on {} edges\n", is_paused ? "paused" : "resumed", config.edges.size());
+    });
+  }
+}
+
+void print_members(const ClusterConfig& config) {
+  const LogicStatus leader = ClusterAdmin(config).query_leader();
+  for (const Member& member : leader.members) {
+    fmt::print("{}\t{}\t{}\n", member.id, member.address,
+               member.id == leader.id ? "leader" : (member.is_voter ? "voter" : "learner"));
+  }
+}
+
+void add_member_command(CLI::App& app) {
+  CLI::App* group = app.add_subcommand("member", "List or change the members of the logic tier")->require_subcommand(1);
+  set_config_callback(*group->add_subcommand("list", "Print the committed membership"), print_members);
+
+  CLI::App* add = group->add_subcommand("add", "Add a running node, as its [[logic]] table describes it");
+  set_config_callback(*add, [id = add->add_option("id", "The node's id")->required(),
+                             timeout = add_timeout_option(*add, 60)](const ClusterConfig& config) {
+    const Member member = config.get_logic_node(id->as<NodeId>()).get_member();
+    ClusterAdmin(config).repeat_on_leader(
+        [&](const AdminClient& client) { client.add_member(member); },
+        [&](const LogicStatus& leader) { return std::ranges::count(leader.members, member) > 0; },
+        get_timeout(timeout));
+    fmt::print("node {} is a {}\n", member.id, member.is_voter ? "voter" : "learner");
+  });
+
+  CLI::App* remove = group->add_subcommand("remove", "Remove a node, which may be down");
+  set_config_callback(*remove, [id = remove->add_option("id", "The node's id")->required(),
+                                timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
+    const auto node_id = id->as<NodeId>();
+    ClusterAdmin(config).repeat_on_leader(
+        [&](const AdminClient& client) { client.remove_member(node_id); },
+        [&](const LogicStatus& leader) { return std::ranges::count(leader.members, node_id, &Member::id) == 0; },
+        get_timeout(timeout));
+    fmt::print("node {} is not a member\n", node_id);
+  });
+}
+
+void add_site_command(CLI::App& app) {
+  CLI::App* remove = app.add_subcommand("site", "Change the site directory")
+                         ->require_subcommand(1)
+                         ->add_subcommand("remove", "Remove a drained or lost site from the directory");
+  set_config_callback(*remove, [site = remove->add_option("site", "The site_id")->required(),
+                                timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
+    const auto site_id = site->as<std::string>();
+    ClusterAdmin(config).repeat_on_leader(
+        [&](const AdminClient& client) { client.remove_site(site_id); },
+        [&](const LogicStatus& leader) { return std::ranges::count(leader.sites, site_id, &SiteDescriptor::id) == 0; },
+        get_timeout(timeout));
+    fmt::print("{} is not in the site directory\n", site_id);
+  });
+}
+
+}  // namespace
+
+void add_operator_commands(CLI::App& app, CommandContext& /*context*/) {
+  add_drain_command(app);
+  add_migrations_command(app);
+  add_member_command(app);
+  add_site_command(app);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,113 @@
+#include <fmt/format.h>
+
+#include <future>
+
+#include "cli/config_option.h"
+#include "daemon/cluster_admin.h"
+#include "daemon/status_json.h"
+
+namespace twinrender {
+namespace {
+
+using nlohmann::json;
+using Row = std::vector<std::string>;
+
+/// The first row is the header. The last cell of a row does not widen its column.
+void print_table(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size());
+    }
+  }
+  for (const Row& row : rows) {
+    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
+      fmt::print("{:{}}  ", row[index], widths[index]);
+    }
+    fmt::print("{}\n", row.back());
+  }
+}
+
+Row make_row(const auto&... cells) {
+  return {fmt::format("{}", cells)...};
+}
+
+std::string format_milliseconds(Duration duration) {
+  return fmt::format("{:.1f} ms", std::chrono::duration<double, std::milli>(duration).count());
+}
+
+Row make_status_row(const LogicStatus& status) {
+  const LogicStatistics& statistics = status.statistics;
+  const CommitLatency& latency = status.commit_latency;
+  return make_row(status.id, status.is_ready ? "ready" : "not ready", status.role, status.consensus.term,
+                  statistics.applied_tick, statistics.session_count, statistics.subscribed_edge_count,
+                  status.consensus.is_ready_leader ? format_milliseconds(latency.p99) : "-");
+}
+
+Row make_status_row(const EdgeStatus& status) {
+  const EdgeStatistics& statistics = status.statistics;
+  return make_row(status.site.id, statistics.is_draining ? "draining" : (status.is_ready() ? "ready" : "not ready"),
+                  statistics.instance_count, statistics.twin_count, statistics.capacity,
+                  fmt::format("{:.0f}%", 100 * status.utilization), format_milliseconds(statistics.feed_lag),
+                  statistics.are_migrations_paused ? "paused" : "on");
+}
+
+NodeId get_id(const LogicConfig& node) {
+  return node.id;
+}
+
+const std::string& get_id(const EdgeConfig& edge) {
+  return edge.settings.site.id;
+}
+
+void print_replies(const Row& header, const auto& nodes, const auto& replies) {
+  std::vector<Row> rows{header};
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const auto& [status, error] = replies[index];
+    rows.push_back(status ? make_status_row(*status) : make_row(get_id(nodes[index]), "unreachable", error));
+  }
+  print_table(rows);
+}
+
+json convert_replies(const auto& nodes, const auto& replies) {
+  json array = json::array();
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const auto& [status, error] = replies[index];
+    array.push_back({{"id", get_id(nodes[index])},
+                     {"is_reachable", status.has_value()},
+                     status ? json{"status", *status} : json{"error", error}});
+  }
+  return array;
+}
+
+/// Returns whether every node answered.
+bool print_status(const ClusterConfig& config, bool is_json) {
+  const ClusterAdmin admin(config);
+  std::future<LogicReplies> pending = std::async(std::launch::async, [&] { return admin.query_logic_nodes(); });
+  const EdgeReplies edges = admin.query_edges();
+  const LogicReplies logic_nodes = pending.get();
+  if (is_json) {
+    fmt::print("{}\n", format_json({{"logic", convert_replies(config.logic_nodes, logic_nodes)},
+                                    {"edges", convert_replies(config.edges, edges)}}));
+  } else {
+    print_replies({"LOGIC", "STATE", "ROLE", "TERM", "TICK", "SESSIONS", "EDGES", "COMMIT P99"}, config.logic_nodes,
+                  logic_nodes);
+    fmt::print("\n");
+    print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS"}, config.edges,
+                  edges);
+  }
+  const auto is_reachable = [](const auto& reply) { return reply.status.has_value(); };
+  return std::ranges::all_of(logic_nodes, is_reachable) && std::ranges::all_of(edges, is_reachable);
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app, CommandContext& context) {
+  CLI::App* status = app.add_subcommand("status", "Show every node. Exits with 1 if one is unreachable");
+  const CLI::Option* is_json = status->add_flag("--json")->description("Print every statistic as JSON");
+  set_config_callback(*status, [&context, is_json](const ClusterConfig& config) {
+    context.exit_status = print_status(config, is_json->as<bool>()) ? 0 : 1;
+  });
+}
+
+}  // namespace twinrender

@@ -1,0 +1,114 @@
+#include "daemon/admin_client.h"
+
+#include <httplib.h>
+
+#include "daemon/admin_paths.h"
+#include "daemon/status_json.h"
+#include "protocol/errors.h"
+#include "runtime/address_text.h"
+
+namespace twinrender {
+namespace {
+
+using nlohmann::json;
+
+/// A reply that names another kind of node lacks required_key.
+template <typename Status>
+Status parse_status(const std::string& address, const std::string& body, const char* required_key) {
+  try {
+    const json status = json::parse(body);
+    if (status.contains(required_key)) {
+      return status.get<Status>();
+    }
+  } catch (const json::exception& error) {
+    throw AdminError(fmt::format("{} sent a malformed status: {}", address, error.what()));
+  }
+  throw AdminError(fmt::format("{} is another kind of node: its status lacks \"{}\"", address, required_key));
+}
+
+}  // namespace
+
+AdminClient::AdminClient(std::string address, std::string secret, Duration timeout)
+    : address_(std::move(address)), secret_(std::move(secret)), timeout_(timeout) {}
+
+std::string AdminClient::send_request(const char* path, const std::optional<std::string>& body) const {
+  const auto [host, port] = split_address(address_);
+  httplib::Client client(host, port);
+  client.set_connection_timeout(timeout_);
+  client.set_read_timeout(timeout_);
+  client.set_write_timeout(timeout_);
+  client.set_tcp_nodelay(true);
+  client.set_bearer_token_auth(secret_);
+  const httplib::Result result = body ? client.Post(path, *body, "application/json") : client.Get(path);
+  if (!result) {
+    throw AdminError(fmt::format("{} is unreachable: {}", address_,
+                                 result.error() == httplib::Error::Read ? "no reply" : "cannot connect"));
+  }
+  if (result->status != 200) {
+    throw AdminError(fmt::format("{} refused {} with status {}: {}", address_, path, result->status, result->body));
+  }
+  return result->body;
+}
+
+void AdminClient::send_command(const char* path, const json& body) const {
+  std::ignore = send_request(path, format_json(body));
+}
+
+bool AdminClient::is_ready() const {
+  try {
+    std::ignore = send_request(admin_paths::readiness);
+    return true;
+  } catch (const AdminError&) {
+    return false;
+  }
+}
+
+std::string AdminClient::get_metrics() const {
+  return send_request(admin_paths::metrics);
+}
+
+LogicStatus AdminClient::get_logic_status() const {
+  return parse_status<LogicStatus>(address_, send_request(admin_paths::status), "consensus");
+}
+
+void AdminClient::add_member(const Member& member) const {
+  send_command(admin_paths::add_member, member);
+}
+
+void AdminClient::remove_member(NodeId id) const {
+  send_command(admin_paths::remove_member, {{"id", id}});
+}
+
+void AdminClient::remove_site(const std::string& site_id) const {
+  send_command(admin_paths::remove_site, {{"site_id", site_id}});
+}
+
+EdgeStatus AdminClient::get_edge_status() const {
+  return parse_status<EdgeStatus>(address_, send_request(admin_paths::status), "site");
+}
+
+void AdminClient::start_drain(double sessions_per_s) const {
+  send_command(admin_paths::start_drain, {{"sessions_per_s", sessions_per_s}});
+}
+
+void AdminClient::cancel_drain() const {
+  send_command(admin_paths::cancel_drain, json::object());
+}
+
+void AdminClient::set_migrations_paused(bool is_paused) const {
+  send_command(admin_paths::migrations, {{"is_paused", is_paused}});
+}
+
+void AdminClient::reload_keys() const {
+  send_command(admin_paths::reload_keys, json::object());
+}
+
+void AdminClient::set_isolated(bool is_isolated) const {
+  send_command(admin_paths::isolate, {{"is_isolated", is_isolated}});
+}
+
+void AdminClient::throttle_feed(double kbit_per_s) const {
+  send_command(admin_paths::throttle_feed, {{"kbit_per_s", kbit_per_s}});
+}
+
+}  // namespace twinrender

@@ -1,0 +1,20 @@
+// The endpoints of the admin API. docs/operations.md describes their bodies.
+#pragma once
+
+namespace twinrender::admin_paths {
+
+inline constexpr const char* liveness = "/healthz";
+inline constexpr const char* readiness = "/readyz";
+inline constexpr const char* metrics = "/metrics";
+inline constexpr const char* status = "/status";
+inline constexpr const char* add_member = "/members/add";
+inline constexpr const char* remove_member = "/members/remove";
+inline constexpr const char* remove_site = "/sites/remove";
+inline constexpr const char* start_drain = "/drain/start";
+inline constexpr const char* cancel_drain = "/drain/cancel";
+inline constexpr const char* migrations = "/migrations";
+inline constexpr const char* reload_keys = "/keys/reload";
+inline constexpr const char* isolate = "/faults/isolate";
+inline constexpr const char* throttle_feed = "/faults/throttle-feed";
+
+}  // namespace twinrender::admin_paths

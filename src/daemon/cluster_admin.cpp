@@ -1,0 +1,140 @@
+#include "daemon/cluster_admin.h"
+
+#include <atomic>
+#include <thread>
+
+#include "daemon/keys.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t parallel_query_count_max = 64;
+constexpr Duration repeat_interval = 50ms;
+
+template <typename Status>
+std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& query) {
+  std::vector<NodeReply<Status>> replies(nodes.size());
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(nodes.size(), parallel_query_count_max)) {
+    threads.emplace_back([&] {
+      for (std::size_t index = next_index++; index < nodes.size(); index = next_index++) {
+        try {
+          replies[index].status = query(nodes[index]);
+        } catch (const std::runtime_error& error) {
+          replies[index].error = error.what();
+        }
+      }
+    });
+  }
+  threads.clear();
+  return replies;
+}
+
+/// A deposed leader may not know it yet, so the highest term counts.
+std::optional<LogicStatus> find_leader(const LogicReplies& replies) {
+  std::optional<LogicStatus> leader;
+  for (const auto& [status, error] : replies) {
+    if (status && status->consensus.is_ready_leader && (!leader || status->consensus.term > leader->consensus.term)) {
+      leader = status;
+    }
+  }
+  return leader;
+}
+
+std::string describe_missing_leader(const LogicReplies& replies) {
+  std::string text = "no reachable logic node is the leader";
+  for (const auto& [status, error] : replies) {
+    text += "\n  " + (status ? fmt::format("node {} has role={}", status->id, status->role) : error);
+  }
+  return text;
+}
+
+}  // namespace
+
+void check_replies(const EdgeReplies& replies) {
+  std::string errors;
+  std::size_t error_count = 0;
+  for (const auto& [status, error] : replies) {
+    if (!status) {
+      errors += "\n  " + error;
+      ++error_count;
+    }
+  }
+  if (error_count > 0) {
+    throw AdminError(fmt::format("{} of {} edges failed:{}", error_count, replies.size(), errors));
+  }
+}
+
+ClusterAdmin::ClusterAdmin(const ClusterConfig& config)
+    : config_(config), secret_(load_admin_secret(config.keys_directory)) {}
+
+EdgeStatus ClusterAdmin::query_edge(const EdgeConfig& edge, const Command& command) const {
+  const AdminClient client(edge.admin_address, secret_);
+  EdgeStatus status = client.get_edge_status();
+  if (status.site.id != edge.settings.site.id) {
+    throw AdminError(fmt::format("{} belongs to site_id={}, expected {}", edge.admin_address, status.site.id,
+                                 edge.settings.site.id));
+  }
+  if (command) {
+    command(client);
+    status = client.get_edge_status();
+  }
+  return status;
+}
+
+LogicStatus ClusterAdmin::query_logic_node(const LogicConfig& node) const {
+  LogicStatus status = AdminClient(node.admin_address, secret_).get_logic_status();
+  if (status.id != node.id) {
+    throw AdminError(fmt::format("{} belongs to logic node {}, expected {}", node.admin_address, status.id, node.id));
+  }
+  return status;
+}
+
+EdgeReplies ClusterAdmin::query_edges(const Command& command) const {
+  return query_in_parallel<EdgeStatus>(config_.edges,
+                                       [&](const EdgeConfig& edge) { return query_edge(edge, command); });
+}
+
+LogicReplies ClusterAdmin::query_logic_nodes() const {
+  return query_in_parallel<LogicStatus>(config_.logic_nodes,
+                                        [&](const LogicConfig& node) { return query_logic_node(node); });
+}
+
+LogicStatus ClusterAdmin::query_leader() const {
+  const LogicReplies replies = query_logic_nodes();
+  if (std::optional<LogicStatus> leader = find_leader(replies)) {
+    return *std::move(leader);
+  }
+  throw AdminError(describe_missing_leader(replies));
+}
+
+void ClusterAdmin::repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,
+                                    Duration timeout) const {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  std::optional<std::uint64_t> refusal_term;
+  while (true) {
+    const LogicReplies replies = query_logic_nodes();
+    const std::optional<LogicStatus> leader = find_leader(replies);
+    if (leader && is_done(*leader)) {
+      return;
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw AdminError("timeout: " + (leader ? "the change has not committed" : describe_missing_leader(replies)));
+    }
+    if (leader) {
+      try {
+        command(AdminClient(config_.get_logic_node(leader->id).admin_address, secret_));
+      } catch (const AdminError&) {
+        // The first failure in a term may come from a change of leader.
+        if (std::exchange(refusal_term, leader->consensus.term) == leader->consensus.term) {
+          throw;
+        }
+      }
+    }
+    std::this_thread::sleep_for(repeat_interval);
+  }
+}
+
+}  // namespace twinrender

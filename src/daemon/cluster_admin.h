@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+
+#include "daemon/admin_client.h"
+#include "daemon/cluster_config.h"
+
+namespace twinrender {
+
+template <typename Status>
+struct NodeReply {
+  std::optional<Status> status;
+  std::string error;  ///< Why status is absent.
+};
+
+/// Each is in the order of the configuration.
+using LogicReplies = std::vector<NodeReply<LogicStatus>>;
+using EdgeReplies = std::vector<NodeReply<EdgeStatus>>;
+
+/// Throws AdminError with the error of every edge that failed.
+void check_replies(const EdgeReplies& replies);
+
+/// Operations on a whole cluster, through its nodes' admin APIs. It checks which node answers at an address before it
+/// sends a command, since nodes on different machines may have the same loopback admin_address.
+class ClusterAdmin {
+ public:
+  using Command = std::function<void(const AdminClient&)>;
+
+  /// config must outlive this object. Throws InputError if the admin secret cannot be read.
+  explicit ClusterAdmin(const ClusterConfig& config);
+
+  /// Runs command, if there is one, and returns the status afterwards. Throws AdminError.
+  EdgeStatus query_edge(const EdgeConfig& edge, const Command& command = nullptr) const;
+  /// Both query their nodes in parallel.
+  [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const;
+  [[nodiscard]] LogicReplies query_logic_nodes() const;
+
+  /// Throws AdminError if no reachable node leads.
+  [[nodiscard]] LogicStatus query_leader() const;
+  /// Repeats command on the current leader until is_done holds for its status. Throws AdminError if the leader refuses
+  /// command, or after timeout.
+  void repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,
+                        Duration timeout) const;
+
+ private:
+  [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node) const;
+
+  const ClusterConfig& config_;
+  std::string secret_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,252 @@
+#include "daemon/cluster_config.h"
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "protocol/errors.h"
+#include "runtime/address_text.h"
+#include "scenario/toml_reader.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::int64_t integer_max = std::numeric_limits<std::int64_t>::max();
+constexpr int default_admin_port_offset = 1000;
+constexpr std::size_t default_feed_node_count = 3;
+
+template <typename Value, typename Found>
+void assign_if_present(Value& value, const std::optional<Found>& found) {
+  if (found) {
+    value = static_cast<Value>(*found);
+  }
+}
+
+class ConfigReader {
+ public:
+  ClusterConfig read_config(TomlReader& reader) {
+    config_.keys_directory = reader.get_path("keys_directory");
+    assign_if_present(config_.is_emulation_enabled, reader.find_boolean("emulation"));
+    assign_if_present(config_.first_tick, reader.find_integer("first_tick", 1, integer_max));
+    reader.read_tables("logic", [&](TomlReader& table) { config_.logic_nodes.push_back(read_logic_node(table)); });
+    if (std::ranges::none_of(config_.logic_nodes, &LogicConfig::is_voter)) {
+      reader.throw_error("logic", "there must be at least one [[logic]] table with voter = true");
+    }
+    reader.read_tables("edge", [&](TomlReader& table) { config_.edges.push_back(read_edge(table)); });
+    return std::move(config_);
+  }
+
+ private:
+  static std::uint16_t check_address(const TomlReader& reader, std::string_view key, const std::string& address) {
+    std::uint16_t port = 0;
+    try {
+      port = split_address(address).port;
+    } catch (const InputError& error) {
+      reader.throw_error(key, error.what());
+    }
+    if (port == 0) {
+      reader.throw_error(key, fmt::format("the port of {} must not be 0", key));
+    }
+    return port;
+  }
+
+  void check_unique(const TomlReader& reader, std::string_view table_name, std::string_view key, const auto& value) {
+    if (!unique_values_.insert(fmt::format("{}.{}={}", table_name, key, value)).second) {
+      reader.throw_error(key, fmt::format("an earlier [[{}]] table also has {}={}", table_name, key, value));
+    }
+  }
+
+  void check_emulation(const TomlReader& reader, std::string_view key, bool is_used) const {
+    if (is_used && !config_.is_emulation_enabled) {
+      reader.throw_error(key, fmt::format("this value of {} is for tests and requires emulation = true", key));
+    }
+  }
+
+  NodeConfig read_node(TomlReader& reader, std::string_view table_name) {
+    NodeConfig node{.address = reader.get_string("address")};
+    const int port = check_address(reader, "address", node.address);
+    check_unique(reader, table_name, "address", node.address);
+    if (const std::string host = split_address(node.address).host; host == "0.0.0.0" || host == "::") {
+      reader.throw_error("address", "address is advertised to others; put a wildcard in bind_address");
+    }
+    assign_if_present(node.bind_address, reader.find_string("bind_address"));
+    check_address(reader, "bind_address", node.get_bind_address());
+    node.admin_address =
+        reader.find_string("admin_address").value_or(fmt::format("127.0.0.1:{}", port + default_admin_port_offset));
+    check_address(reader, "admin_address", node.admin_address);
+    assign_if_present(node.realtime_priority, reader.find_integer("realtime_priority", 0, 99));
+    return node;
+  }
+
+  LogicConfig read_logic_node(TomlReader& reader) {
+    LogicConfig node{read_node(reader, "logic")};
+    node.id = reader.get_integer("id", 1, integer_max);
+    check_unique(reader, "logic", "id", node.id);
+    assign_if_present(node.is_voter, reader.find_boolean("voter"));
+    node.data_directory = reader.get_path("data_directory");
+    assign_if_present(node.snapshot_interval_entry_count,
+                      reader.find_integer("snapshot_interval_entry_count", 1, 1'000'000));
+    return node;
+  }
+
+  EdgeConfig read_edge(TomlReader& reader) {
+    EdgeConfig edge{read_node(reader, "edge")};
+    edge.settings = read_edge_settings(reader);
+    edge.feed_node_ids = read_feed_node_ids(reader);
+    assign_if_present(edge.udp.is_offload_enabled, reader.find_boolean("udp_offload"));
+    assign_if_present(edge.load_log_path, reader.find_path("load_log_path"));
+    assign_if_present(edge.drain_sessions_per_s, reader.find_real("drain_sessions_per_s", 0.001, 1e6));
+    assign_if_present(edge.drain_timeout_s, reader.find_real("drain_timeout_s", 0, 86'400));
+    assign_if_present(edge.backhaul_ms, reader.find_real("backhaul_ms", 0, 10'000));
+    check_emulation(reader, "backhaul_ms", edge.backhaul_ms > 0);
+    return edge;
+  }
+
+  EdgeSettings read_edge_settings(TomlReader& reader) {
+    EdgeSettings settings;
+    settings.site.id = reader.get_string("site_id");
+    if (settings.site.id.empty() || settings.site.id.size() > site_id_size_max) {
+      reader.throw_error("site_id", fmt::format("site_id must have 1 to {} bytes", site_id_size_max));
+    }
+    check_unique(reader, "edge", "site_id", settings.site.id);
+    settings.site.position = {reader.get_real("latitude", -90, 90), reader.get_real("longitude", -180, 180)};
+    assign_if_present(settings.max_sessions, reader.find_integer("max_sessions", 0, UINT32_MAX));
+    assign_if_present(settings.worker_count, reader.find_integer("worker_count", 1, worker_count_max));
+    assign_if_present(settings.utilization_max, reader.find_real("utilization_max", 0.01, 1));
+    assign_if_present(settings.codec_name, reader.find_string("codec"));
+    assign_if_present(settings.render_extra_cost, reader.find_integer("render_extra_cost", 0, 1'000'000));
+    assign_if_present(settings.is_admission_enabled, reader.find_boolean("admission"));
+    check_emulation(reader, "admission", !settings.is_admission_enabled);
+    assign_if_present(settings.defect, reader.find_string("defect"));
+    check_emulation(reader, "defect", !settings.defect.empty());
+    return settings;
+  }
+
+  /// By default, consecutive edges prefer consecutive logic nodes.
+  std::vector<NodeId> read_feed_node_ids(TomlReader& reader) const {
+    const std::vector<LogicConfig>& nodes = config_.logic_nodes;
+    std::vector<NodeId> ids;
+    const auto listed_ids = reader.find_integers("feed_node_ids");
+    if (!listed_ids) {
+      for (std::size_t index = 0; index < std::min(nodes.size(), default_feed_node_count); ++index) {
+        ids.push_back(nodes[(config_.edges.size() + index) % nodes.size()].id);
+      }
+      return ids;
+    }
+    for (const std::int64_t id : *listed_ids) {
+      if (std::ranges::count(nodes, static_cast<NodeId>(id), &LogicConfig::id) == 0) {
+        reader.throw_error("feed_node_ids", fmt::format("feed_node_ids names {}, but no [[logic]] has that id", id));
+      }
+      if (std::ranges::count(*listed_ids, id) > 1) {
+        reader.throw_error("feed_node_ids", fmt::format("feed_node_ids repeats {}", id));
+      }
+      ids.push_back(id);
+    }
+    if (ids.empty()) {
+      reader.throw_error("feed_node_ids", "feed_node_ids must not be empty");
+    }
+    return ids;
+  }
+
+  ClusterConfig config_;
+  std::set<std::string> unique_values_;
+};
+
+std::int64_t to_integer(auto value) {
+  return static_cast<std::int64_t>(value);
+}
+
+toml::table make_node_table(const NodeConfig& node, toml::table table) {
+  table.insert("address", node.address);
+  table.insert("bind_address", node.get_bind_address());
+  table.insert("realtime_priority", node.realtime_priority);
+  if (!node.admin_address.empty()) {
+    table.insert("admin_address", node.admin_address);
+  }
+  return table;
+}
+
+toml::table make_logic_table(const LogicConfig& node) {
+  return make_node_table(
+      node, toml::table{{"id", to_integer(node.id)},
+                        {"voter", node.is_voter},
+                        {"data_directory", absolute(node.data_directory).string()},
+                        {"snapshot_interval_entry_count", to_integer(node.snapshot_interval_entry_count)}});
+}
+
+toml::table make_edge_table(const EdgeConfig& edge) {
+  const EdgeSettings& settings = edge.settings;
+  toml::table table{{"site_id", settings.site.id},
+                    {"latitude", settings.site.position.latitude},
+                    {"longitude", settings.site.position.longitude},
+                    {"max_sessions", to_integer(settings.max_sessions)},
+                    {"worker_count", to_integer(settings.worker_count)},
+                    {"utilization_max", settings.utilization_max},
+                    {"codec", settings.codec_name},
+                    {"render_extra_cost", to_integer(settings.render_extra_cost)},
+                    {"admission", settings.is_admission_enabled},
+                    {"defect", settings.defect},
+                    {"udp_offload", edge.udp.is_offload_enabled},
+                    {"drain_sessions_per_s", edge.drain_sessions_per_s},
+                    {"drain_timeout_s", edge.drain_timeout_s},
+                    {"backhaul_ms", edge.backhaul_ms}};
+  toml::array feed_node_ids;
+  for (const NodeId id : edge.feed_node_ids) {
+    feed_node_ids.push_back(to_integer(id));
+  }
+  if (!feed_node_ids.empty()) {
+    table.insert("feed_node_ids", std::move(feed_node_ids));
+  }
+  if (!edge.load_log_path.empty()) {
+    table.insert("load_log_path", absolute(edge.load_log_path).string());
+  }
+  return make_node_table(edge, std::move(table));
+}
+
+void insert_tables(toml::table& root, std::string_view key, const auto& nodes, const auto& make_table) {
+  toml::array tables;
+  for (const auto& node : nodes) {
+    tables.push_back(make_table(node));
+  }
+  if (!tables.empty()) {
+    root.insert(key, std::move(tables));
+  }
+}
+
+}  // namespace
+
+const LogicConfig& ClusterConfig::get_logic_node(NodeId id) const {
+  const auto node = std::ranges::find(logic_nodes, id, &LogicConfig::id);
+  if (node == logic_nodes.end()) {
+    throw InputError(fmt::format("the configuration has no [[logic]] table with id={}", id));
+  }
+  return *node;
+}
+
+const EdgeConfig& ClusterConfig::get_edge(std::string_view site_id) const {
+  const auto edge = std::ranges::find(edges, site_id, [](const EdgeConfig& each) { return each.settings.site.id; });
+  if (edge == edges.end()) {
+    throw InputError(fmt::format("the configuration has no [[edge]] table with site_id={}", site_id));
+  }
+  return *edge;
+}
+
+ClusterConfig load_cluster_config(const std::filesystem::path& path) {
+  ClusterConfig config;
+  TomlReader::read_file(path, [&](TomlReader& reader) { config = ConfigReader().read_config(reader); });
+  return config;
+}
+
+void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
+  toml::table root{{"keys_directory", absolute(config.keys_directory).string()},
+                   {"emulation", config.is_emulation_enabled},
+                   {"first_tick", to_integer(config.first_tick)}};
+  insert_tables(root, "logic", config.logic_nodes, make_logic_table);
+  insert_tables(root, "edge", config.edges, make_edge_table);
+  std::ofstream file(path);
+  if (!(file << root << '\n' << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
+}
+
+}  // namespace twinrender

@@ -1,0 +1,239 @@
+#include <asio/signal_set.hpp>
+
+#include "daemon/admin_paths.h"
+#include "daemon/daemons.h"
+#include "daemon/edge_recorder.h"
+#include "daemon/feed_network.h"
+#include "daemon/keys.h"
+#include "daemon/node_support.h"
+#include "daemon/status_json.h"
+#include "daemon/worker_loop.h"
+#include "protocol/errors.h"
+#include "runtime/system_random.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using nlohmann::json;
+
+constexpr Duration report_interval = 500ms;
+constexpr double sessions_per_s_max = 1e6;
+
+template <typename Unit>
+std::int64_t get_unix_time() {
+  return std::chrono::floor<Unit>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& config) {
+  EdgeSettings settings = config.settings;
+  settings.site.address = resolve_address(config.address);
+  settings.token_keys = load_token_keys(cluster.keys_directory);
+  settings.feed_node_count = config.feed_node_ids.size();
+  settings.preferred_feed_index = 0;
+  return settings;
+}
+
+std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const LocalNode& local_node) {
+  std::deque<WorkerLoop> workers;
+  for (std::unique_ptr<UdpSocket>& socket :
+       UdpSocket::open_group(resolve_address(config.get_bind_address()), config.settings.worker_count, config.udp)) {
+    workers.emplace_back(workers.size(), std::move(socket), local_node.is_isolated);
+  }
+  return workers;
+}
+
+std::vector<DatagramSender*> get_senders(std::deque<WorkerLoop>& workers) {
+  std::vector<DatagramSender*> senders;
+  std::ranges::transform(workers, std::back_inserter(senders), [](WorkerLoop& worker) { return &worker; });
+  return senders;
+}
+
+class EdgeDaemon {
+ public:
+  EdgeDaemon(const ClusterConfig& cluster, const EdgeConfig& config, const Game& game)
+      : cluster_(cluster),
+        config_(config),
+        settings_(make_settings(cluster, config)),
+        recorder_(config.load_log_path),
+        local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.is_emulation_enabled),
+        log_(json{{"site_id", settings_.site.id}}),
+        signals_(local_node_.io_context, SIGTERM, SIGINT, SIGHUP),
+        workers_(open_workers(config, local_node_)),
+        node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
+        report_time_(Clock::now() + report_interval),
+        admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
+  }
+
+  void run() {
+    log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
+    feed_network_.connect_to_feed_nodes(cluster_, config_, local_node_, node_.get_feed(), log_);
+    wait_for_signal();
+    std::vector<std::jthread> threads;
+    for (std::size_t index = 1; index < workers_.size(); ++index) {
+      threads.emplace_back([this, index](const std::stop_token& stop_token) {
+        set_realtime_priority(config_.realtime_priority, log_);
+        workers_[index].run(node_, stop_token, nullptr);
+      });
+    }
+    set_realtime_priority(config_.realtime_priority, log_);
+    workers_.front().run(node_, stop_source_.get_token(), [this] { poll_site(); });
+    std::ranges::for_each(threads, &std::jthread::request_stop);
+    send_report(Clock::now());
+    log_.log_event("stopped", {{"instance_count", node_.get_statistics().instance_count}});
+  }
+
+ private:
+  void poll_site() {
+    local_node_.io_context.poll();
+    const TimePoint now = Clock::now();
+    node_.poll(now, get_unix_time<std::chrono::seconds>());
+    if (now >= report_time_) {
+      send_report(now);
+    }
+    if (stop_deadline_ && (now >= *stop_deadline_ || node_.get_statistics().instance_count == 0)) {
+      stop_source_.request_stop();
+    }
+  }
+
+  void send_report(TimePoint now) {
+    report_time_ = now + report_interval;
+    EdgeReport report{get_unix_time<std::chrono::microseconds>(), node_.take_load_sample(now),
+                      node_.get_statistics().is_ready, node_.take_reported_attempts()};
+    log_.post_task([this, report = std::move(report)] { recorder_.record_report(report, log_); });
+  }
+
+  void wait_for_signal() {
+    signals_.async_wait([this](std::error_code, int signal_number) {
+      if (signal_number == SIGHUP) {
+        log_.post_task([this] { reload_keys_after_signal(); });
+      } else if (stop_deadline_) {
+        stop_source_.request_stop();
+      } else {
+        stop_deadline_ =
+            Clock::now() + std::chrono::round<Duration>(std::chrono::duration<double>(config_.drain_timeout_s));
+        start_drain(config_.drain_sessions_per_s);
+      }
+      wait_for_signal();
+    });
+  }
+
+  void start_drain(double sessions_per_s) {
+    node_.start_drain(sessions_per_s);
+    log_.log_event("drain_started", {{"sessions_per_s", sessions_per_s}, {"will_exit", stop_deadline_.has_value()}});
+  }
+
+  /// Cancelling the drain of a SIGTERM also cancels the exit.
+  void cancel_drain() {
+    node_.cancel_drain();
+    stop_deadline_.reset();
+    log_.log_event("drain_cancelled");
+  }
+
+  void set_token_keys(std::vector<TokenKey> keys) {
+    settings_.token_keys = keys;
+    node_.set_token_keys(std::move(keys));
+    log_.log_event("keys_reloaded", {{"token_key_ids", get_token_key_ids()}});
+  }
+
+  [[nodiscard]] std::vector<std::uint32_t> get_token_key_ids() const {
+    std::vector<std::uint32_t> ids;
+    std::ranges::transform(settings_.token_keys, std::back_inserter(ids), &TokenKey::id);
+    return ids;
+  }
+
+  // The remaining functions run on the threads of the log and the admin server.
+
+  void reload_keys() {
+    call_on_event_loop(local_node_, [this, keys = load_token_keys(cluster_.keys_directory)] { set_token_keys(keys); });
+  }
+
+  void reload_keys_after_signal() {
+    try {
+      reload_keys();
+    } catch (const std::runtime_error& error) {
+      log_.log_event("key_reload_failed", {{"cause", error.what()}});
+    }
+  }
+
+  EdgeStatus fetch_status() {
+    EdgeStatus status = call_on_event_loop(local_node_, [this] {
+      return EdgeStatus{.site = settings_.site,
+                        .statistics = node_.get_statistics(),
+                        .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
+                        .token_key_ids = get_token_key_ids()};
+    });
+    status.cpu_seconds = get_cpu_seconds();
+    for (const WorkerLoop& worker : workers_) {
+      status.dropped_datagram_count += worker.count_dropped_datagrams();
+    }
+    recorder_.complete_status(status);
+    return status;
+  }
+
+  AdminRoutes make_routes() {
+    AdminRoutes routes{.is_ready = [this] { return fetch_status().is_ready(); },
+                       .format_metrics = [this] { return recorder_.get_metrics().format_metrics(fetch_status()); },
+                       .get_status = [this] { return json(fetch_status()); }};
+    routes.commands[admin_paths::start_drain] = [this](const json& body) {
+      const double rate = body.value("sessions_per_s", config_.drain_sessions_per_s);
+      if (rate <= 0 || rate > sessions_per_s_max) {
+        throw InputError(fmt::format("sessions_per_s={} must be above 0 and at most {}", rate, sessions_per_s_max));
+      }
+      call_on_event_loop(local_node_, [this, rate] { start_drain(rate); });
+    };
+    routes.commands[admin_paths::cancel_drain] = [this](const json&) {
+      call_on_event_loop(local_node_, [this] { cancel_drain(); });
+    };
+    routes.commands[admin_paths::migrations] = [this](const json& body) {
+      const auto is_paused = body.at("is_paused").get<bool>();
+      call_on_event_loop(local_node_, [this, is_paused] { node_.set_migrations_paused(is_paused); });
+      log_.log_event("migrations_changed", {{"is_paused", is_paused}});
+    };
+    routes.commands[admin_paths::reload_keys] = [this](const json&) { reload_keys(); };
+    routes.commands[admin_paths::throttle_feed] = [this](const json& body) {
+      require_emulation(local_node_);
+      const auto rate = body.at("kbit_per_s").get<double>();
+      call_on_event_loop(local_node_, [this, rate] { feed_network_.throttle_feed(rate); });
+      log_.log_event("feed_throttled", {{"kbit_per_s", rate}});
+    };
+    add_isolation_route(routes, local_node_, log_);
+    return routes;
+  }
+
+  const ClusterConfig& cluster_;
+  const EdgeConfig& config_;
+  EdgeSettings settings_;
+  // The tasks of log_ use the next two members until its destructor returns.
+  EdgeRecorder recorder_;
+  LocalNode local_node_;
+  EventLog log_;
+  asio::signal_set signals_;
+  std::deque<WorkerLoop> workers_;
+  FeedNetwork feed_network_;
+  SystemRandom random_;
+  EdgeNode node_;
+  TimePoint report_time_;
+  std::optional<TimePoint> stop_deadline_;
+  std::stop_source stop_source_;
+  AdminServer admin_server_;
+};
+
+}  // namespace
+
+void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game) {
+  const EdgeConfig& config = cluster.get_edge(site_id);
+  check_game_settings(config.settings, game);
+  EdgeDaemon(cluster, config, game).run();
+}
+
+void check_game_settings(const EdgeSettings& settings, const Game& game) {
+  try {
+    std::ignore = game.create_codec(settings.codec_name);
+    std::ignore = game.create_renderer({.defect = settings.defect == hidden_state_defect ? "" : settings.defect});
+  } catch (const std::invalid_argument& error) {
+    throw InputError(fmt::format("[[edge]] with site_id={}: {}", settings.site.id, error.what()));
+  }
+}
+
+}  // namespace twinrender

@@ -1,0 +1,54 @@
+#include "daemon/edge_recorder.h"
+
+#include "daemon/status_json.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t recent_attempt_count_max = 16;
+
+}  // namespace
+
+EdgeRecorder::EdgeRecorder(const std::filesystem::path& load_log_path) {
+  if (load_log_path.empty()) {
+    return;
+  }
+  load_log_.open(load_log_path, std::ios::app | std::ios::ate);
+  if (!load_log_) {
+    throw InputError(fmt::format("cannot open load_log_path {}: {}", load_log_path.string(),
+                                 std::generic_category().message(errno)));
+  }
+  if (load_log_.tellp() == 0) {
+    load_log_ << "unix_us,peak_instance_count,utilization\n" << std::flush;
+  }
+}
+
+void EdgeRecorder::record_report(const EdgeReport& report, const EventLog& log) {
+  if (load_log_.is_open()) {
+    load_log_.clear();  // A full disk loses rows only while it is full.
+    load_log_ << fmt::format("{},{},{:.4f}\n", report.unix_us, report.load.peak_instance_count, report.load.utilization)
+              << std::flush;
+  }
+  if (std::exchange(is_ready_, report.is_ready) != report.is_ready) {
+    log.write_event("readiness_changed", {{"is_ready", report.is_ready}});
+  }
+  for (const ReportedAttempt& attempt : report.attempts) {
+    metrics_.record_attempt(attempt.summary);
+    log.write_event("attempt", attempt);
+  }
+  const std::scoped_lock lock(mutex_);
+  utilization_ = report.load.utilization;
+  std::ranges::copy(report.attempts, std::back_inserter(recent_attempts_));
+  while (recent_attempts_.size() > recent_attempt_count_max) {
+    recent_attempts_.pop_front();
+  }
+}
+
+void EdgeRecorder::complete_status(EdgeStatus& status) const {
+  const std::scoped_lock lock(mutex_);
+  status.utilization = utilization_;
+  status.recent_attempts.assign(recent_attempts_.begin(), recent_attempts_.end());
+}
+
+}  // namespace twinrender

@@ -1,0 +1,243 @@
+#include <asio/signal_set.hpp>
+
+#include "daemon/admin_paths.h"
+#include "daemon/daemons.h"
+#include "daemon/keys.h"
+#include "daemon/logic_network.h"
+#include "daemon/metrics.h"
+#include "daemon/node_support.h"
+#include "daemon/status_json.h"
+#include "protocol/errors.h"
+#include "runtime/file_disk.h"
+#include "runtime/system_random.h"
+#include "runtime/tls/listener.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using nlohmann::json;
+
+constexpr Duration maintenance_interval = 50ms;
+constexpr Duration leadership_transfer_timeout = 1s;
+/// One minute of entries.
+constexpr std::size_t commit_latency_count_max = 3600;
+
+LogicSettings make_settings(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap) {
+  LogicSettings settings;
+  settings.first_tick = cluster.first_tick;
+  settings.consensus.node_id = config.id;
+  settings.consensus.should_bootstrap = should_bootstrap;
+  settings.consensus.snapshot_interval_entry_count = config.snapshot_interval_entry_count;
+  settings.consensus.random_seed = SystemRandom().draw<std::uint32_t>();
+  for (const LogicConfig& node : cluster.logic_nodes) {
+    settings.consensus.seed_members.push_back(node.get_member());
+  }
+  return settings;
+}
+
+CommitLatency summarize_latencies(std::vector<Duration> latencies) {
+  if (latencies.empty()) {
+    return {};
+  }
+  std::ranges::sort(latencies);
+  const auto get_permille = [&](std::size_t permille) { return latencies[(latencies.size() * permille - 1) / 1000]; };
+  return {latencies.size(), get_permille(500), get_permille(990), get_permille(999), latencies.back()};
+}
+
+class LogicDaemon {
+ public:
+  LogicDaemon(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap, const Game& game)
+      : config_(config),
+        log_(json{{"node_id", config.id}}),
+        local_node_(get_tls_files(cluster.keys_directory, logic_role), config.id, cluster.is_emulation_enabled),
+        signals_(local_node_.io_context, SIGTERM, SIGINT),
+        timer_(local_node_.io_context),
+        network_(std::make_shared<LogicNetwork>(local_node_, log_)),
+        listener_(local_node_, resolve_address(config.get_bind_address()), network_),
+        disk_(config.data_directory,
+              [this](DiskCompletion completion) {
+                asio::post(local_node_.io_context, [this, completion = std::move(completion)] {
+                  node_.handle_disk_completion(Clock::now(), completion);
+                });
+              }),
+        node_(Clock::now(), make_settings(cluster, config, should_bootstrap), game, disk_, *network_, *network_),
+        admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
+    network_->set_receiver(node_);
+  }
+
+  void run() {
+    log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
+    set_realtime_priority(config_.realtime_priority, log_);
+    wait_for_signal();
+    while (!local_node_.io_context.stopped()) {
+      arm_timer();
+      local_node_.io_context.run_one();
+    }
+    log_.log_event("stopped");
+  }
+
+ private:
+  /// A deadline that moves later leaves the timer alone: one early wake-up is cheaper than a system call per message.
+  void arm_timer() {
+    const TimePoint deadline = std::min(node_.get_deadline(), maintenance_time_);
+    if (deadline >= timer_expiry_) {
+      return;
+    }
+    timer_expiry_ = deadline;
+    timer_.expires_at(std::max(deadline, TimePoint{}));
+    timer_.async_wait([this](std::error_code error) {
+      if (!error) {
+        timer_expiry_ = never;
+        handle_timer(Clock::now());
+      }
+    });
+  }
+
+  void handle_timer(TimePoint now) {
+    if (now >= node_.get_deadline()) {
+      node_.handle_timeout(now);
+    }
+    if (now >= maintenance_time_) {
+      maintenance_time_ = now + maintenance_interval;
+      run_maintenance(now);
+    }
+  }
+
+  void run_maintenance(TimePoint now) {
+    Consensus& consensus = node_.get_consensus();
+    network_->update_peers(now, consensus.get_members());
+    for (const Duration latency : node_.take_commit_latencies()) {
+      metrics_.record_commit_latency(latency);
+      commit_latencies_.push_back(latency);
+      if (commit_latencies_.size() > commit_latency_count_max) {
+        commit_latencies_.pop_front();
+      }
+    }
+    const ConsensusStatus status = consensus.get_status();
+    if (const std::tuple state{get_role(), status.leader_id, is_ready()}; state != logged_state_) {
+      logged_state_ = state;
+      log_.log_event(
+          "state_changed",
+          {{"role", get_role()}, {"leader_id", status.leader_id}, {"term", status.term}, {"is_ready", is_ready()}});
+    }
+    if (consensus.get_members() != logged_members_) {
+      logged_members_ = consensus.get_members();
+      log_.log_event("members_changed", {{"members", logged_members_}});
+    }
+    // The node stays until it knows its successor, since the election may need its vote.
+    if (stop_deadline_ && (now >= *stop_deadline_ || (status.leader_id != 0 && status.leader_id != config_.id))) {
+      local_node_.io_context.stop();
+    }
+  }
+
+  void wait_for_signal() {
+    signals_.async_wait([this](std::error_code, int) {
+      Consensus& consensus = node_.get_consensus();
+      if (stop_deadline_ || consensus.get_status().leader_id != config_.id ||
+          std::ranges::count(consensus.get_members(), true, &Member::is_voter) < 2) {
+        local_node_.io_context.stop();
+        return;
+      }
+      log_.log_event("leadership_transfer_started");
+      const TimePoint now = Clock::now();
+      stop_deadline_ = now + leadership_transfer_timeout;
+      consensus.transfer_leadership(now);
+      wait_for_signal();
+    });
+  }
+
+  bool is_ready() {
+    const ConsensusStatus status = node_.get_consensus().get_status();
+    return status.is_caught_up && status.leader_id != 0;
+  }
+
+  std::string_view get_role() {
+    const Consensus& consensus = node_.get_consensus();
+    const auto member = std::ranges::find(consensus.get_members(), config_.id, &Member::id);
+    if (consensus.get_status().leader_id == config_.id) {
+      return "leader";
+    }
+    if (member == consensus.get_members().end()) {
+      return "joining";
+    }
+    return member->is_voter ? "follower" : "learner";
+  }
+
+  // The remaining functions run on the admin server's threads.
+
+  LogicStatus fetch_status() {
+    auto [status, latencies] = call_on_event_loop(local_node_, [this] {
+      const Consensus& consensus = node_.get_consensus();
+      return std::pair{LogicStatus{.id = config_.id,
+                                   .role = std::string(get_role()),
+                                   .is_ready = is_ready(),
+                                   .consensus = consensus.get_status(),
+                                   .statistics = node_.get_statistics(),
+                                   .members = consensus.get_members(),
+                                   .sites = node_.get_sites()},
+                       std::vector(commit_latencies_.begin(), commit_latencies_.end())};
+    });
+    status.cpu_seconds = get_cpu_seconds();
+    status.commit_latency = summarize_latencies(std::move(latencies));
+    return std::move(status);
+  }
+
+  /// change returns the reason if the change is not permitted.
+  void change_membership(std::function<std::optional<std::string>(Consensus&)> change) {
+    const std::optional<std::string> refusal =
+        call_on_event_loop(local_node_, [this, change = std::move(change)] { return change(node_.get_consensus()); });
+    if (refusal) {
+      throw InputError(*refusal);
+    }
+  }
+
+  AdminRoutes make_routes() {
+    AdminRoutes routes{.is_ready = [this] { return call_on_event_loop(local_node_, [this] { return is_ready(); }); },
+                       .format_metrics = [this] { return metrics_.format_metrics(fetch_status()); },
+                       .get_status = [this] { return json(fetch_status()); }};
+    routes.commands[admin_paths::add_member] = [this](const json& body) {
+      const auto member = body.get<Member>();
+      if (member.id == 0 || split_address(member.address).port == 0) {
+        throw InputError("a member's id and port must not be 0");
+      }
+      change_membership([member](Consensus& consensus) { return consensus.add_member(Clock::now(), member); });
+    };
+    routes.commands[admin_paths::remove_member] = [this](const json& body) {
+      const auto id = body.at("id").get<NodeId>();
+      change_membership([id](Consensus& consensus) { return consensus.remove_member(Clock::now(), id); });
+    };
+    routes.commands[admin_paths::remove_site] = [this](const json& body) {
+      const RemoveSiteCommand command{body.at("site_id").get<std::string>()};
+      call_on_event_loop(local_node_, [this, command] { node_.submit_command(Clock::now(), command); });
+    };
+    add_isolation_route(routes, local_node_, log_);
+    return routes;
+  }
+
+  const LogicConfig& config_;
+  EventLog log_;
+  LocalNode local_node_;
+  asio::signal_set signals_;
+  asio::steady_timer timer_;
+  TimePoint timer_expiry_ = never;
+  TimePoint maintenance_time_;
+  std::optional<TimePoint> stop_deadline_;
+  std::shared_ptr<LogicNetwork> network_;
+  Listener listener_;
+  FileDisk disk_;
+  LogicNode node_;
+  LogicMetrics metrics_;
+  std::deque<Duration> commit_latencies_;
+  std::tuple<std::string_view, NodeId, bool> logged_state_;
+  std::vector<Member> logged_members_;
+  AdminServer admin_server_;
+};
+
+}  // namespace
+
+void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game) {
+  LogicDaemon(cluster, cluster.get_logic_node(id), should_bootstrap, game).run();
+}
+
+}  // namespace twinrender

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "daemon/event_log.h"
+#include "logic/logic_node.h"
+#include "runtime/tls/dialer.h"
+
+namespace twinrender {
+
+/// A logic node's connections: those of edges, and both directions to each peer.
+class LogicNetwork final : public PeerSender, public MessageSender, public ConnectionHandler {
+ public:
+  LogicNetwork(LocalNode& local_node, EventLog& log) : local_node_(local_node), log_(log) {}
+
+  /// Call it before the event loop runs.
+  void set_receiver(LogicNode& receiver) { receiver_ = &receiver; }
+  /// Connects to members ahead of need, so that an election does not wait for a handshake. It also disconnects from
+  /// peers that have long been neither members nor recipients.
+  void update_peers(TimePoint now, const std::vector<Member>& members);
+
+  void send_to_peer(const Member& peer, Bytes message) override;
+  void send_message(ConnectionId connection_id, Bytes message) override;
+
+ private:
+  struct OutgoingConnection {
+    std::string address;
+    std::shared_ptr<Dialer> dialer;
+    TimePoint use_time;
+  };
+
+  void connect_to_peer(TimePoint now, const Member& peer);
+  void handle_open(Connection& connection) override;
+  void handle_message(Connection& connection, ByteView message) override;
+  void handle_close(Connection& connection, const std::string& reason) override;
+  void remove_peer_connection(Connection& connection);
+
+  LocalNode& local_node_;
+  EventLog& log_;
+  LogicNode* receiver_ = nullptr;
+  std::map<NodeId, OutgoingConnection> outgoing_connections_;
+  /// The open connections to each peer, whichever side dialed. Messages use the last, which is the newest: after a
+  /// peer's restart, that works at once while an older one still awaits its timeout.
+  std::map<NodeId, std::vector<Connection*>> peer_connections_;
+  absl::flat_hash_map<ConnectionId, Connection*> edge_connections_;
+  absl::flat_hash_map<Connection*, ConnectionId> edge_connection_ids_;
+  ConnectionId last_connection_id_ = 0;
+  TimePoint rejection_log_time_ = distant_past;
+};
+
+}  // namespace twinrender

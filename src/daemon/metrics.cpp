@@ -1,0 +1,154 @@
+#include "daemon/metrics.h"
+
+#include <prometheus/text_serializer.h>
+
+namespace twinrender {
+namespace {
+
+using Buckets = prometheus::Histogram::BucketBoundaries;
+
+constexpr const char* prefix = "twinrender_";
+
+double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(std::max(duration, Duration{})).count();
+}
+
+prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::string& name, const std::string& help,
+                                     const Buckets& buckets) {
+  return prometheus::BuildHistogram().Name(prefix + name).Help(help).Register(registry).Add({}, buckets);
+}
+
+Buckets get_freeze_buckets() {
+  return {0, 0.015, 0.02, 0.035, 0.07, 0.15, 0.25, 0.5, 1, 2};
+}
+
+Buckets get_phase_buckets() {
+  return {0.05, 0.1, 0.2, 0.35, 0.5, 0.7, 1, 1.5, 2, 3};
+}
+
+/// A value that the node keeps itself. It is a counter if its name ends in "_total", and otherwise a gauge.
+struct Sample {
+  Sample(const char* sample_name, auto sample_value, const char* sample_help)
+      : name(sample_name), value(static_cast<double>(sample_value)), help(sample_help) {}
+
+  std::string name;
+  double value;
+  const char* help;
+};
+
+std::string serialize_metrics(const prometheus::Registry& registry, std::initializer_list<Sample> samples) {
+  std::vector<prometheus::MetricFamily> families = registry.Collect();
+  for (const Sample& sample : samples) {
+    const auto type = sample.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    families.push_back(
+        {prefix + sample.name, sample.help, type, {{.counter = {sample.value}, .gauge = {sample.value}}}});
+  }
+  const prometheus::Serializer& serializer = prometheus::TextSerializer();
+  return serializer.Serialize(families);
+}
+
+}  // namespace
+
+LogicMetrics::LogicMetrics()
+    : commit_latency_(add_histogram(registry_, "logic_commit_latency_seconds",
+                                    "Time from sealing an entry to its commit, on the leader.",
+                                    {0.001, 0.002, 0.004, 0.008, 0.016, 0.033, 0.066, 0.15, 0.5})) {}
+
+void LogicMetrics::record_commit_latency(Duration latency) {
+  commit_latency_.Observe(to_seconds(latency));
+}
+
+std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
+  const LogicStatistics& statistics = status.statistics;
+  return serialize_metrics(
+      registry_,
+      {{"ready", status.is_ready, "Whether the node is ready."},
+       {"cpu_seconds_total", status.cpu_seconds, "User and system CPU time."},
+       {"logic_leader", status.consensus.is_ready_leader, "Whether this node leads."},
+       {"logic_term", status.consensus.term, "The Raft term."},
+       {"logic_members", status.members.size(), "Voters and learners."},
+       {"logic_applied_tick", statistics.applied_tick, "The last applied tick."},
+       {"logic_sessions", statistics.session_count, "Open sessions."},
+       {"logic_instances", statistics.instance_count, "Attached render instances."},
+       {"logic_entities", statistics.entity_count, "Entities in the world."},
+       {"logic_sites", status.sites.size(), "Sites in the directory."},
+       {"logic_subscribed_edges", statistics.subscribed_edge_count, "Edges that this node feeds."},
+       {"logic_applied_inputs_total", statistics.applied_input_count, "Inputs applied."},
+       {"logic_dropped_commands_total", statistics.dropped_command_count, "Commands of edges that were dropped."},
+       {"logic_malformed_messages_total", statistics.malformed_message_count, "Malformed messages received."},
+       {"logic_feed_bytes_total", statistics.feed_byte_count, "Bytes sent to edges."},
+       {"logic_feed_snapshots_total", statistics.feed_snapshot_count, "Snapshots sent to edges."}});
+}
+
+EdgeMetrics::EdgeMetrics()
+    : attempts_(prometheus::BuildCounter()
+                    .Name(prefix + std::string("edge_attempts_total"))
+                    .Help("Joins, handovers and recoveries that clients reported.")
+                    .Register(registry_)),
+      handover_freeze_(add_histogram(registry_, "edge_handover_freeze_seconds",
+                                     "Client-reported freeze of completed and cancelled handovers.",
+                                     get_freeze_buckets())),
+      recovery_freeze_(add_histogram(registry_, "edge_recovery_freeze_seconds",
+                                     "Client-reported freeze of completed recoveries.", get_freeze_buckets())),
+      twin_lag_(add_histogram(registry_, "edge_twin_lag_seconds",
+                              "Client-reported time from a handover request to the twin's first frame.",
+                              get_phase_buckets())),
+      overlap_(add_histogram(registry_, "edge_overlap_seconds",
+                             "Client-reported time from a handover request to the switch.", get_phase_buckets())) {}
+
+void EdgeMetrics::record_attempt(const AttemptSummary& summary) {
+  attempts_
+      .Add({{"kind", std::string(get_name(summary.kind))},
+            {"outcome", std::string(get_name(summary.outcome))},
+            {"reason", std::string(get_name(summary.reason))}})
+      .Increment();
+  const bool is_completed = summary.outcome == AttemptOutcome::completed;
+  if (summary.kind == AttemptKind::recovery && is_completed) {
+    recovery_freeze_.Observe(to_seconds(summary.freeze));
+  }
+  if (summary.kind != AttemptKind::handover) {
+    return;
+  }
+  if (is_completed || summary.outcome == AttemptOutcome::cancelled) {
+    handover_freeze_.Observe(to_seconds(summary.freeze));
+  }
+  if (summary.first_frame_after) {
+    twin_lag_.Observe(to_seconds(*summary.first_frame_after));
+  }
+  if (summary.switched_after) {
+    overlap_.Observe(to_seconds(*summary.switched_after));
+  }
+}
+
+std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
+  const EdgeStatistics& statistics = status.statistics;
+  return serialize_metrics(
+      registry_,
+      {{"ready", status.is_ready(), "Whether the node is ready."},
+       {"cpu_seconds_total", status.cpu_seconds, "User and system CPU time."},
+       {"edge_draining", statistics.is_draining, "Whether the edge drains."},
+       {"edge_migrations_paused", statistics.are_migrations_paused, "Whether the edge refuses optional handovers."},
+       {"edge_utilization_ratio", status.utilization, "Busy share of the workers."},
+       {"edge_capacity", statistics.capacity, "Instances that admission allows."},
+       {"edge_instances", statistics.instance_count, "Served sessions, twins and reservations."},
+       {"edge_reservations", statistics.twin_count, "Admitted instances that no client displays yet."},
+       {"edge_incoming_overlaps", statistics.incoming_overlap_count, "Handovers in progress to this site."},
+       {"edge_outgoing_overlaps", statistics.outgoing_overlap_count, "Handovers in progress from this site."},
+       {"edge_admissions_total", statistics.admitted_count, "Requests admitted."},
+       {"edge_refusals_total", statistics.refused_count, "Requests refused."},
+       {"edge_rendered_frames_total", statistics.rendered_frame_count, "Frames rendered."},
+       {"edge_predicted_frames_total", statistics.predicted_frame_count, "Frames rendered from an older state."},
+       {"edge_retransmitted_frames_total", statistics.retransmitted_frame_count, "Frames sent again."},
+       {"edge_sent_bytes_total", statistics.sent_byte_count, "Bytes sent to clients."},
+       {"edge_rejected_datagrams_total", statistics.rejected_datagram_count,
+        "Malformed, forged or replayed datagrams."},
+       {"edge_socket_drops_total", status.dropped_datagram_count, "Datagrams that the UDP sockets dropped."},
+       {"edge_rate_limited_inputs_total", statistics.rate_limited_input_count, "Inputs deferred by the rate limit."},
+       {"edge_feed_lag_seconds", to_seconds(statistics.feed_lag), "Age of the newest committed tick."},
+       {"edge_feed_connections", status.connected_feed_node_ids.size(), "Open connections to logic nodes."},
+       {"edge_feed_bytes_total", statistics.feed.received_byte_count, "Bytes received from logic nodes."},
+       {"edge_feed_snapshots_total", statistics.feed.snapshot_count, "Snapshots received."},
+       {"edge_feed_failovers_total", statistics.feed.failover_count, "Changes of the feed node."}});
+}
+
+}  // namespace twinrender

@@ -1,0 +1,127 @@
+#include "daemon/status_json.h"
+
+#include "runtime/address_text.h"
+
+// These use the function names that nlohmann::json looks up.
+template <>
+struct nlohmann::adl_serializer<twinrender::Duration> {
+  using Seconds = std::chrono::duration<double>;
+  static void to_json(json& json, twinrender::Duration value) { json = Seconds(value).count(); }
+  static void from_json(const json& json, twinrender::Duration& value) {
+    // A client may report any duration, and the extremes would overflow.
+    value = std::chrono::round<twinrender::Duration>(Seconds(std::clamp(json.get<double>(), -1e9, 1e9)));
+  }
+};
+
+template <typename Value>
+struct nlohmann::adl_serializer<std::optional<Value>> {
+  static void to_json(json& json, const std::optional<Value>& value) {
+    json = value ? nlohmann::json(*value) : nlohmann::json();
+  }
+  static void from_json(const json& json, std::optional<Value>& value) {
+    value = json.is_null() ? std::nullopt : std::optional(json.get<Value>());
+  }
+};
+
+namespace twinrender {
+namespace {
+
+/// "unknown" becomes a value outside names.
+template <typename Enum, std::size_t count>
+Enum parse_enum(const std::array<std::string_view, count>& names, const nlohmann::json& json) {
+  return static_cast<Enum>(std::ranges::find(names, json.get<std::string>()) - names.begin());
+}
+
+/// JSON writes a score that is not finite as null.
+float parse_score(const nlohmann::json& json) {
+  return json.get<std::optional<float>>().value_or(std::numeric_limits<float>::quiet_NaN());
+}
+
+}  // namespace
+
+void to_json(nlohmann::json& json, const Address& address) {
+  json = format_address(address);
+}
+
+void from_json(const nlohmann::json& json, Address& address) {
+  address = resolve_address(json.get<std::string>());
+}
+
+void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
+  const AttemptSummary& summary = attempt.summary;
+  json = {{"session_id", attempt.session_id},
+          {"kind", get_name(summary.kind)},
+          {"outcome", get_name(summary.outcome)},
+          {"reason", get_name(summary.reason)},
+          {"epoch", summary.epoch},
+          {"source_site_id", summary.source_site_id},
+          {"destination_site_id", summary.destination_site_id},
+          {"admitted_after", summary.admitted_after},
+          {"first_frame_after", summary.first_frame_after},
+          {"switched_after", summary.switched_after},
+          {"ended_after", summary.ended_after},
+          {"matched_frame_count", summary.matched_frame_count},
+          {"extra_frame_count", summary.extra_frame_count},
+          {"window_ssim_min", summary.window_ssim_min},
+          {"mean_luma_difference", summary.mean_luma_difference},
+          {"flicker", summary.flicker},
+          {"freeze", summary.freeze},
+          {"divergent_tick", summary.divergent_tick}};
+}
+
+void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
+  AttemptSummary& summary = attempt.summary;
+  json.at("session_id").get_to(attempt.session_id);
+  summary.kind = parse_enum<AttemptKind>(attempt_kind_names, json.at("kind"));
+  summary.outcome = parse_enum<AttemptOutcome>(attempt_outcome_names, json.at("outcome"));
+  summary.reason = parse_enum<AttemptReason>(attempt_reason_names, json.at("reason"));
+  json.at("epoch").get_to(summary.epoch);
+  json.at("source_site_id").get_to(summary.source_site_id);
+  json.at("destination_site_id").get_to(summary.destination_site_id);
+  json.at("admitted_after").get_to(summary.admitted_after);
+  json.at("first_frame_after").get_to(summary.first_frame_after);
+  json.at("switched_after").get_to(summary.switched_after);
+  json.at("ended_after").get_to(summary.ended_after);
+  json.at("matched_frame_count").get_to(summary.matched_frame_count);
+  json.at("extra_frame_count").get_to(summary.extra_frame_count);
+  summary.window_ssim_min = parse_score(json.at("window_ssim_min"));
+  summary.mean_luma_difference = parse_score(json.at("mean_luma_difference"));
+  json.at("flicker").get_to(summary.flicker);
+  json.at("freeze").get_to(summary.freeze);
+  json.at("divergent_tick").get_to(summary.divergent_tick);
+}
+
+// Like NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT, but not inline. A missing key keeps its default, so that
+// adjacent versions interoperate.
+#define TWINRENDER_DEFINE_JSON(Type, ...)                                                              \
+  void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) {                         \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))                           \
+  }                                                                                                    \
+  void from_json(const nlohmann::json& nlohmann_json_j, std::type_identity_t<Type>& nlohmann_json_t) { \
+    const Type nlohmann_json_default_obj;                                                              \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, __VA_ARGS__))            \
+  }
+
+TWINRENDER_DEFINE_JSON(GeoPosition, latitude, longitude)
+TWINRENDER_DEFINE_JSON(SiteDescriptor, id, position, address)
+TWINRENDER_DEFINE_JSON(Member, id, address, is_voter)
+TWINRENDER_DEFINE_JSON(CommitLatency, sample_count, p50, p99, p999, max)
+TWINRENDER_DEFINE_JSON(ConsensusStatus, term, leader_id, is_ready_leader, is_caught_up, applied_index, last_index)
+TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
+                       subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
+                       feed_byte_count, feed_snapshot_count)
+TWINRENDER_DEFINE_JSON(LogicStatus, id, role, is_ready, cpu_seconds, consensus, statistics, commit_latency, members,
+                       sites)
+TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
+TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draining, are_migrations_paused,
+                       instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count, capacity,
+                       rendered_frame_count, predicted_frame_count, retransmitted_frame_count, sent_byte_count,
+                       rejected_datagram_count, rate_limited_input_count, admitted_count, refused_count, feed)
+TWINRENDER_DEFINE_JSON(EdgeStatus, site, cpu_seconds, utilization, statistics, dropped_datagram_count,
+                       connected_feed_node_ids, token_key_ids, recent_attempts)
+
+std::string format_json(const nlohmann::json& json) {
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,76 @@
+#include "daemon/worker_loop.h"
+
+#include <poll.h>
+
+#include <thread>
+
+#include "runtime/system_random.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// A rendered frame waits for at most this many others before it is sent.
+constexpr std::size_t batch_frame_count = 8;
+/// A busy worker reads its socket and the feed again after this time.
+constexpr Duration pass_duration_max = 2ms;
+constexpr Duration idle_threshold = 1s;
+constexpr int idle_timeout_ms = 100;
+
+}  // namespace
+
+void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const std::function<void()>& poll_site) {
+  // The random phase keeps the edges of one machine from waking together.
+  const TimePoint origin = Clock::now() - edge_poll_interval * SystemRandom().draw<std::uint16_t>() / 65536;
+  while (!stop_token.stop_requested()) {
+    if (run_pass(node, poll_site)) {
+      continue;
+    }
+    const TimePoint now = Clock::now();
+    if (!poll_site && now - activity_time_ > idle_threshold) {
+      pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};
+      poll(&descriptor, 1, idle_timeout_ms);
+    } else {
+      std::this_thread::sleep_until(now + edge_poll_interval - (now - origin) % edge_poll_interval);
+    }
+  }
+}
+
+bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site) {
+  const TimePoint start_time = Clock::now();
+  std::size_t event_count = socket_->receive([&](const Address& source, MutableByteView datagram) {
+    if (!is_isolated_) {
+      node.handle_datagram(worker_index_, Clock::now(), source, datagram);
+    }
+  });
+  if (poll_site) {
+    poll_site();
+  }
+  TimePoint now = Clock::now();
+  std::size_t frame_count = 0;
+  do {
+    frame_count = node.poll_worker(worker_index_, now, batch_frame_count);
+    socket_->flush();
+    event_count += frame_count;
+    now = Clock::now();
+  } while (frame_count == batch_frame_count && now - start_time < pass_duration_max);
+  node.record_busy_time(worker_index_, now - start_time);
+  if (event_count > 0) {
+    activity_time_ = now;
+  }
+  return frame_count == batch_frame_count;
+}
+
+void WorkerLoop::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
+  if (!is_isolated_) {
+    socket_->send_segments(destination, data, segment_size);
+  }
+}
+
+std::uint64_t WorkerLoop::count_dropped_datagrams() const {
+  const UdpCounters counters = socket_->get_counters();
+  return counters.send_drop_count + counters.receive_drop_count;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,310 @@
+#include "runtime/tls/connection.h"
+
+#include <fmt/core.h>
+
+#include <asio/post.hpp>
+#include <asio/write.hpp>
+#include <sstream>
+
+#include "protocol/wire.h"
+#include "runtime/tls/certificates.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t hello_size_max = 1024;
+constexpr std::size_t read_size_min = 4U << 10U;
+/// Bounds one read or write, so that a snapshot does not stall the event loop.
+constexpr std::size_t transfer_size_max = 256U << 10U;
+/// Bounds the bytes that wait in each direction of a connection between an edge and a logic node.
+constexpr std::size_t feed_queue_size_max = 64U << 20U;
+constexpr std::size_t peer_queue_size_max = 2 * logic_message_size_max;
+constexpr Duration emulated_delay_max = 10s;
+constexpr Duration isolation_poll_interval = 20ms;
+/// Timers expire on these grids, so that hundreds of connections share their wake-ups.
+constexpr Duration resume_granularity = 200us;
+constexpr Duration liveness_granularity = 50ms;
+constexpr int liveness_checks_per_timeout = 8;
+
+struct Hello {
+  std::uint32_t protocol_version = 0;
+  std::uint64_t node_id = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.protocol_version, self.node_id); }
+};
+
+TimePoint round_up(TimePoint time, Duration granularity) {
+  return time + (granularity - time.time_since_epoch() % granularity) % granularity;
+}
+
+}  // namespace
+
+Connection::Connection(LocalNode& node, asio::ip::tcp::socket socket, std::uint64_t expected_node_id,
+                       std::shared_ptr<ConnectionHandler> handler)
+    : node_(node),
+      handler_(std::move(handler)),
+      socket_(std::move(socket)),
+      tls_(node.tls, expected_node_id != 0),
+      peer_node_id_(expected_node_id),
+      read_buffer_(read_size_min),
+      resume_timer_(node.io_context),
+      liveness_timer_(node.io_context),
+      receive_time_(Clock::now()),
+      send_time_(receive_time_) {}
+
+void Connection::start() {
+  // These fail only if the peer has reset the connection, which the first read then reports.
+  std::error_code ignored;
+  peer_endpoint_ = socket_.remote_endpoint(ignored);
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  socket_.non_blocking(true, ignored);
+  schedule_liveness_check();
+  process_input();
+}
+
+void Connection::send_message(Bytes message) {
+  queue_frame(FrameType::message, std::move(message));
+  if (delay_ > Duration{}) {
+    schedule_resume(is_writing_ ? never : send_queue_.get_deadline());
+  } else if (!std::exchange(is_flush_posted_, true)) {
+    asio::post(node_.io_context, [this, self = shared_from_this()] {
+      is_flush_posted_ = false;
+      flush();
+    });
+  }
+}
+
+void Connection::send_message_now(Bytes message) {
+  queue_frame(FrameType::message, std::move(message));
+  flush();
+}
+
+void Connection::request_emulation(const LinkEmulation& emulation) {
+  queue_frame(FrameType::link_emulation, encode_message(emulation));
+  flush();
+}
+
+void Connection::close(const std::string& reason) {
+  if (!socket_.is_open()) {
+    return;
+  }
+  std::error_code ignored;
+  socket_.close(ignored);
+  resume_timer_.cancel();
+  liveness_timer_.cancel();
+  asio::post(node_.io_context, [this, self = shared_from_this(), reason] { handler_->handle_close(*this, reason); });
+}
+
+std::string Connection::get_peer_address() const {
+  return (std::ostringstream() << peer_endpoint_).str();
+}
+
+void Connection::start_read() {
+  socket_.async_read_some(asio::buffer(read_buffer_),
+                          [this, self = shared_from_this()](std::error_code error, std::size_t size) {
+                            if (error && !node_.is_isolated) {
+                              close(error.message());
+                            }
+                            unprocessed_size_ = size;
+                            process_input();
+                          });
+}
+
+void Connection::process_input() {
+  if (!socket_.is_open()) {
+    return;
+  }
+  is_input_stalled_ = node_.is_isolated;
+  if (is_input_stalled_) {
+    schedule_resume(Clock::now() + isolation_poll_interval);
+    return;
+  }
+  const std::size_t size = std::exchange(unprocessed_size_, 0);
+  try {
+    tls_.decrypt(ByteView(read_buffer_).first(size), received_plaintext_);
+    if (tls_.is_established() && !std::exchange(has_sent_hello_, true)) {
+      queue_frame(FrameType::hello, encode_message(Hello{node_.protocol_version, node_.node_id}));
+    }
+    if (!has_opened_) {
+      flush();
+    }
+    parse_frames();
+  } catch (const ConnectionError& error) {
+    flush();  // The TLS alert tells the peer the cause.
+    close(error.what());
+    return;
+  }
+  if (has_opened_ && size > 0) {
+    receive_time_ = Clock::now();
+  }
+  if (size == read_buffer_.size()) {
+    read_buffer_.resize(std::min(2 * size, transfer_size_max));
+  }
+  start_read();
+}
+
+void Connection::parse_frames() {
+  ByteView input = received_plaintext_;
+  while (socket_.is_open()) {
+    const std::size_t message_size_max = peer_node_id_ == 0 ? edge_message_size_max : logic_message_size_max;
+    const std::optional<ConnectionFrame> frame = parse_frame(input, has_opened_ ? message_size_max : hello_size_max);
+    if (!frame) {
+      break;
+    }
+    handle_frame(*frame);
+  }
+  received_plaintext_.erase(received_plaintext_.begin(), received_plaintext_.end() - input.size());
+  if (received_plaintext_.empty() && received_plaintext_.capacity() > 8 * transfer_size_max) {
+    received_plaintext_.shrink_to_fit();
+  }
+}
+
+void Connection::handle_frame(const ConnectionFrame& frame) {
+  if (!has_opened_) {
+    handle_hello(frame);
+  } else if (frame.type == FrameType::link_emulation) {
+    apply_emulation(frame.payload);
+  } else if (frame.type != FrameType::message) {
+    return;
+  } else if (delay_ == Duration{} && delayed_messages_.empty()) {
+    handler_->handle_message(*this, frame.payload);
+  } else if ((delayed_byte_count_ += frame_header_size + frame.payload.size()) > feed_queue_size_max) {
+    throw ConnectionError(fmt::format("the delayed messages exceed {} bytes", feed_queue_size_max));
+  } else {
+    delayed_messages_.push_back({Clock::now() + delay_, Bytes(frame.payload.begin(), frame.payload.end())});
+    schedule_resume(delayed_messages_.front().release_time);
+  }
+}
+
+void Connection::handle_hello(const ConnectionFrame& frame) {
+  const std::optional<Hello> hello = decode_message<Hello>(frame.payload);
+  if (frame.type != FrameType::hello || !hello) {
+    throw ConnectionError("the first frame is not a hello");
+  }
+  if (hello->protocol_version != node_.protocol_version) {
+    throw ConnectionError(fmt::format("the peer has protocol_version={}, and this node has {}", hello->protocol_version,
+                                      node_.protocol_version));
+  }
+  if (const std::string role = tls_.get_peer_role(); role != (hello->node_id == 0 ? edge_role : logic_role)) {
+    throw ConnectionError(fmt::format("a certificate with role={} cannot claim node_id={}", role, hello->node_id));
+  }
+  if (peer_node_id_ != 0 && hello->node_id != peer_node_id_) {
+    throw ConnectionError(fmt::format("the peer has node_id={}, expected {}", hello->node_id, peer_node_id_));
+  }
+  peer_node_id_ = hello->node_id;
+  has_opened_ = true;
+  handler_->handle_open(*this);
+}
+
+void Connection::apply_emulation(ByteView payload) {
+  const std::optional<LinkEmulation> emulation = decode_message<LinkEmulation>(payload);
+  if (emulation && node_.is_emulation_enabled) {
+    delay_ = std::clamp(emulation->delay, Duration{}, emulated_delay_max);
+    send_queue_.set_rate(emulation->feed_kbit_per_s > 0 ? std::clamp(emulation->feed_kbit_per_s, 1.0, 1e9) : 0);
+    flush();
+  }
+}
+
+void Connection::queue_frame(FrameType type, Bytes payload) {
+  const bool is_feed = node_.node_id == 0 || peer_node_id_ == 0;
+  if (send_queue_.get_byte_count() > (is_feed ? feed_queue_size_max : peer_queue_size_max)) {
+    close(fmt::format("the send queue is full with {} bytes", send_queue_.get_byte_count()));
+  }
+  if (socket_.is_open()) {
+    send_time_ = Clock::now();
+    send_queue_.push(send_time_ + delay_, type, std::move(payload));
+  }
+}
+
+void Connection::flush() {
+  if (is_writing_ || !socket_.is_open()) {
+    return;
+  }
+  const TimePoint now = Clock::now();
+  if (node_.is_isolated) {
+    schedule_resume(now + isolation_poll_interval);
+    return;
+  }
+  write_buffer_.clear();
+  send_queue_.pop(now, transfer_size_max, write_buffer_);
+  if (!tls_.encrypt(write_buffer_)) {
+    close("TLS encryption failed: " + take_openssl_error());
+    return;
+  }
+  tls_.take_ciphertext(write_buffer_);
+  // A failed write leaves everything to async_write, which reports the error.
+  std::error_code ignored;
+  const std::size_t size = write_buffer_.empty() ? 0 : socket_.write_some(asio::buffer(write_buffer_), ignored);
+  if (size == write_buffer_.size() && send_queue_.get_deadline() > now) {
+    schedule_resume(send_queue_.get_deadline());
+    return;
+  }
+  is_writing_ = true;
+  asio::async_write(socket_, asio::buffer(write_buffer_) + size,
+                    [this, self = shared_from_this()](std::error_code error, std::size_t) {
+                      is_writing_ = false;
+                      if (error) {
+                        close(error.message());
+                      }
+                      flush();
+                    });
+}
+
+void Connection::schedule_resume(TimePoint time) {
+  if (time >= resume_time_ || !socket_.is_open()) {
+    return;
+  }
+  resume_time_ = time;
+  resume_timer_.expires_at(round_up(time, resume_granularity));
+  resume_timer_.async_wait([this, self = shared_from_this()](std::error_code error) {
+    if (!error) {
+      resume_time_ = never;
+      resume();
+    }
+  });
+}
+
+/// Continues whatever an isolation or the link emulation has held back.
+void Connection::resume() {
+  const TimePoint now = Clock::now();
+  while (!delayed_messages_.empty() && !node_.is_isolated && socket_.is_open()) {
+    const DelayedMessage& delayed = delayed_messages_.front();
+    if (delayed.release_time > now) {
+      schedule_resume(delayed.release_time);
+      break;
+    }
+    handler_->handle_message(*this, delayed.message);
+    delayed_byte_count_ -= frame_header_size + delayed.message.size();
+    delayed_messages_.pop_front();
+  }
+  if (node_.is_isolated) {
+    schedule_resume(now + isolation_poll_interval);
+  } else if (is_input_stalled_) {
+    process_input();
+  }
+  flush();
+}
+
+void Connection::schedule_liveness_check() {
+  const Duration interval = node_.idle_timeout / liveness_checks_per_timeout;
+  liveness_timer_.expires_at(round_up(Clock::now() + interval, liveness_granularity));
+  liveness_timer_.async_wait([this, self = shared_from_this(), interval](std::error_code error) {
+    const TimePoint now = Clock::now();
+    if (error || !socket_.is_open()) {
+      return;
+    }
+    if (now - receive_time_ > node_.idle_timeout) {
+      close(has_opened_ ? "idle timeout" : "handshake timeout");
+      return;
+    }
+    if (has_opened_ && now - send_time_ > 2 * interval && send_queue_.get_byte_count() == 0) {
+      queue_frame(FrameType::heartbeat, {});
+      flush();
+    }
+    schedule_liveness_check();
+  });
+}
+
+}  // namespace twinrender

@@ -1,0 +1,50 @@
+// TLS 1.3 on memory buffers. Unlike asio::ssl::stream, which takes one event-loop turn and one system call per 16 KiB
+// record, it lets a node that polls on a timer send a whole message at once.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include "runtime/tls/certificates.h"
+#include "runtime/tls/openssl_support.h"
+#include "twinrender/types.h"
+
+namespace twinrender {
+
+/// The peer broke the protocol or failed authentication. The connection must close.
+class ConnectionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A node's identity. Both sides of a session must present a certificate of the same authority.
+class TlsContext {
+ public:
+  /// Throws InputError with the file and cause.
+  explicit TlsContext(const TlsFiles& files);
+
+ private:
+  friend class TlsSession;
+  OpensslPointer<SSL_CTX, SSL_CTX_free> context_;
+};
+
+class TlsSession {
+ public:
+  TlsSession(const TlsContext& context, bool is_client);
+
+  /// Advances the handshake, and appends the plaintext of complete records to plaintext. A client starts the handshake
+  /// with an empty ciphertext. Throws ConnectionError.
+  void decrypt(ByteView ciphertext, Bytes& plaintext);
+  /// Requires is_established(), unless plaintext is empty. Returns false if the session has failed.
+  [[nodiscard]] bool encrypt(ByteView plaintext);
+  /// Replaces ciphertext with the bytes that must go to the peer.
+  void take_ciphertext(Bytes& ciphertext);
+
+  [[nodiscard]] bool is_established() const;
+  /// Requires is_established(). Returns the common name in the peer's certificate.
+  [[nodiscard]] std::string get_peer_role() const;
+
+ private:
+  OpensslPointer<SSL, SSL_free> ssl_;
+};
+
+}  // namespace twinrender
