@@ -27,7 +27,7 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
       // Random, since a cluster never reopens a closed session.
       first_session_id_((SystemRandom().draw<SessionId>() >> 2U) + 1),
       timers_(player_indexes_.size(), Clock::now()) {
-  std::ranges::stable_sort(player_indexes_, {}, [&](std::size_t player_index) {
+  std::ranges::sort(player_indexes_, {}, [&](std::size_t player_index) {
     return settings.scenario.players[player_index].waypoints.front().time_s;
   });
   const auto ipv6_site = std::ranges::find_if_not(*settings.sites, is_ipv4, &SiteDescriptor::address);

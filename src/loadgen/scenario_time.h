@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/time.h"
 
@@ -12,8 +13,8 @@ constexpr double to_seconds(Duration duration) {
 }
 
 /// Saturates at about 30 years, so that the result can be added to a clock reading.
-constexpr Duration from_seconds(double seconds) {
-  return Duration(static_cast<Duration::rep>(std::clamp(seconds, -1e9, 1e9) * 1e9 + 0.5));
+inline Duration from_seconds(double seconds) {
+  return Duration(std::llrint(std::clamp(seconds, -1e9, 1e9) * 1e9));
 }
 
 /// Returns the first time after now on the grid through time. Requires time <= now.
