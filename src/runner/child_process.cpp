@@ -1,0 +1,138 @@
+#include "runner/child_process.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <algorithm>
+#include <fstream>
+#include <future>
+
+#include "runner/system_information.h"
+
+namespace twinrender {
+namespace {
+
+constexpr int exec_failure_status = 127;
+constexpr std::streamoff log_tail_size_max = 16'384;
+
+[[noreturn]] void execute_in_child(pid_t parent_pid, char* const* arguments, const char* log_path) {
+  const int log_descriptor = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644);
+  // The parent may have died before prctl took effect.
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setpgid(0, 0) == 0 &&
+      dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0) {
+    closefrom(STDERR_FILENO + 1);
+    execv(arguments[0], arguments);
+  }
+  _exit(exec_failure_status);
+}
+
+/// posix_spawn cannot set PR_SET_PDEATHSIG. fork would copy the page tables of a large scenario for each of hundreds
+/// of nodes, and would return while the child can still be stopped ahead of its prctl.
+[[gnu::noinline]] pid_t spawn_process(char* const* arguments, const char* log_path) {
+  const pid_t parent_pid = getpid();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions,clang-analyzer-security.insecureAPI.vfork): see above
+  if (pid == 0) {
+    execute_in_child(parent_pid, arguments, log_path);  // NOLINT(clang-analyzer-unix.Vfork): only system calls
+  }
+  return pid;
+}
+
+double to_seconds(const timeval& time) {
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
+}
+
+void wait_without_reaping(pid_t pid, int events) {
+  siginfo_t information{};
+  while (waitid(P_PID, pid, &information, events | WNOWAIT) != 0 && errno == EINTR) {
+  }
+}
+
+}  // namespace
+
+ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& log_path) {
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& argument) { return argument.data(); });
+  std::promise<int> spawn_promise;
+  std::future<int> spawn_error = spawn_promise.get_future();
+  parent_thread_ = std::thread([&, promise = std::move(spawn_promise)]() mutable {
+    pid_ = spawn_process(arguments.data(), log_path.c_str());
+    promise.set_value(pid_ < 0 ? errno : 0);
+    if (pid_ > 0) {
+      reap_process();
+    }
+  });
+  if (const int error_number = spawn_error.get(); error_number != 0) {
+    parent_thread_.join();
+    throw std::system_error(error_number, std::generic_category(), "cannot start " + command.front());
+  }
+}
+
+ChildProcess::~ChildProcess() {
+  kill_and_wait();
+}
+
+void ChildProcess::reap_process() {
+  wait_without_reaping(pid_, WEXITED);
+  // Reaping frees pid_ for reuse, so it must exclude send_signal().
+  const std::scoped_lock lock(mutex_);
+  rusage usage{};
+  wait4(pid_, &wait_status_.emplace(), 0, &usage);
+  usage_.cpu_seconds = to_seconds(usage.ru_utime) + to_seconds(usage.ru_stime);
+}
+
+void ChildProcess::send_signal(int signal_number) {
+  const std::scoped_lock lock(mutex_);
+  if (!wait_status_) {
+    kill(pid_, signal_number);
+  }
+}
+
+void ChildProcess::stop_and_wait() {
+  const std::scoped_lock lock(mutex_);
+  if (!wait_status_) {
+    kill(pid_, SIGSTOP);
+    wait_without_reaping(pid_, WSTOPPED | WEXITED);
+  }
+}
+
+void ChildProcess::kill_and_wait() {
+  send_signal(SIGKILL);
+  if (parent_thread_.joinable()) {
+    parent_thread_.join();
+  }
+}
+
+std::optional<int> ChildProcess::get_wait_status() {
+  const std::scoped_lock lock(mutex_);
+  return wait_status_;
+}
+
+ProcessUsage ChildProcess::measure_usage() {
+  const std::scoped_lock lock(mutex_);
+  clockid_t clock = 0;
+  timespec time{};
+  if (!wait_status_ && clock_getcpuclockid(pid_, &clock) == 0 && clock_gettime(clock, &time) == 0) {
+    usage_.cpu_seconds = static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+    // ru_maxrss would include this process's own memory, which the child shared until its exec.
+    usage_.peak_rss_bytes =
+        std::max(usage_.peak_rss_bytes, read_proc_size_bytes(fmt::format("/proc/{}/status", pid_), "VmHWM"));
+  }
+  return usage_;
+}
+
+std::string read_last_lines(const std::filesystem::path& path, std::size_t line_count) {
+  std::ifstream file(path, std::ios::ate);
+  file.seekg(std::max<std::streamoff>(0, file.tellg() - log_tail_size_max));
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
+  return absl::StrJoin(lines.end() - std::min(lines.size(), line_count), lines.end(), "\n");
+}
+
+}  // namespace twinrender

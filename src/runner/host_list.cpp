@@ -1,0 +1,56 @@
+#include "runner/host_list.h"
+
+#include <absl/strings/ascii.h>
+
+#include <random>
+
+#include "history/csv_fields.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::array<std::string_view, 3> host_role_names{"logic", "district", "edge"};
+constexpr std::uintmax_t hosts_file_size_max = 1U << 20U;
+constexpr std::size_t host_text_size_max = 100;
+
+/// Returns a field that is safe in a file name or an address.
+std::string get_plain_text(const CsvReader& reader, std::size_t column, std::string_view punctuation) {
+  const std::string_view text = reader.get_text(column);
+  const auto is_allowed = [&](char character) {
+    return absl::ascii_isalnum(character) || punctuation.find(character) != std::string_view::npos;
+  };
+  if (text.empty() || text.size() > host_text_size_max || !std::ranges::all_of(text, is_allowed)) {
+    reader.throw_error(fmt::format("\"{}\" must have 1 to {} letters, digits or characters of \"{}\"", text,
+                                   host_text_size_max, punctuation));
+  }
+  return std::string(text);
+}
+
+}  // namespace
+
+std::vector<Host> load_hosts(const std::filesystem::path& path) {
+  CsvReader reader(path, hosts_file_size_max);
+  const auto [name, address, role] = get_columns(reader, "name", "address", "role");
+  const std::optional<std::size_t> weight = reader.find_column("weight");
+  std::vector<Host> hosts;
+  while (reader.read_row()) {
+    Host host{get_plain_text(reader, name, "-_"), get_plain_text(reader, address, "-_.:"),
+              get_enum<HostRole>(reader, role, host_role_names), reader.find_number(weight, 0.01, 1000.0).value_or(1)};
+    if (std::ranges::count(hosts, host.name, &Host::name) > 0) {
+      reader.throw_error(fmt::format("name \"{}\" is repeated", host.name));
+    }
+    hosts.push_back(std::move(host));
+  }
+  if (std::ranges::count(hosts, HostRole::district, &Host::role) == 0) {
+    reader.throw_error("no host has the role district");
+  }
+  return hosts;
+}
+
+Host create_loopback_host() {
+  std::random_device random;
+  std::uniform_int_distribution draw_byte(1, 254);
+  return {"local", fmt::format("127.{}.{}.{}", draw_byte(random), draw_byte(random), draw_byte(random))};
+}
+
+}  // namespace twinrender

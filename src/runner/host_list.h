@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace twinrender {
+
+enum class HostRole : std::uint8_t {
+  logic,     ///< Logic nodes only.
+  district,  ///< Neighboring sites and their players. Also logic nodes, if no host has the role logic.
+  edge,      ///< A few sites and no players, so that the host can fail without losing their history.
+};
+
+struct Host {
+  std::string name;
+  std::string address;  ///< A name or an IP address, without brackets or port.
+  HostRole role = HostRole::district;
+  double weight = 1;
+};
+
+/// Reads the columns name, address, role and the optional weight. Throws InputError with the file, line and cause.
+[[nodiscard]] std::vector<Host> load_hosts(const std::filesystem::path& path);
+
+/// Returns a district host with a random 127.x.y.z address, so that runs on one machine can use the same ports.
+[[nodiscard]] Host create_loopback_host();
+
+}  // namespace twinrender

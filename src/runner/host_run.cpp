@@ -1,0 +1,268 @@
+#include "runner/host_run.h"
+
+#include <fmt/format.h>
+
+#include "history/csv_fields.h"
+#include "history/definitions.h"
+#include "history/history_tables.h"
+#include "protocol/errors.h"
+#include "runner/fault_injector.h"
+#include "runner/host_result.h"
+#include "runner/interruption.h"
+#include "runner/run_progress.h"
+#include "runner/run_workspace.h"
+#include "runner/system_information.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration poll_interval = 20ms;
+constexpr Duration readiness_timeout = 60s;
+constexpr double checkpoint_interval_s = 1;
+/// For the load generator to load the scenario and start its threads.
+constexpr Duration start_delay = 1s;
+constexpr Duration start_delay_per_waypoint = 2us;
+/// Nodes on several machines outlive the scenario by this, since the clocks of the players' machines differ.
+constexpr double distributed_end_margin_s = 2;
+constexpr double load_generator_exit_timeout_s = 120;
+
+class HostRun {
+ public:
+  HostRun(const Scenario& scenario, const RunSettings& settings, const OutputDirectory& output)
+      : scenario_(scenario),
+        settings_(settings),
+        output_(output),
+        hosts_(settings.distributed ? settings.distributed->hosts : std::vector{create_loopback_host()}),
+        host_index_(settings.distributed ? settings.distributed->host_index : 0),
+        is_resumed_(settings.distributed && settings.distributed->should_resume),
+        placement_(compute_placement(scenario, hosts_)),
+        workspace_(settings, output),
+        config_(create_scenario_cluster(scenario, hosts_, placement_, workspace_.get_cluster_directories(),
+                                        count_available_cores())),
+        cluster_(settings.program, config_, workspace_.get_config_path(), workspace_.get_log_directory()),
+        load_generator_("loadgen-" + hosts_[host_index_].name, {settings.program, "loadgen"},
+                        workspace_.get_log_directory()),
+        result_{.name = hosts_[host_index_].name,
+                .scenario_fingerprint = compute_scenario_fingerprint(scenario),
+                .strategy = !settings.strategy.empty()
+                                ? settings.strategy
+                                : std::string(get_enum_name(handover_strategy_names, scenario.client.strategy)),
+                .hardware = describe_hardware()},
+        result_path_(output.get_host_directory() /
+                     fmt::format("result-{}-{}.json", result_.name, ScenarioClock::get_unix_time_us())) {
+    std::ranges::transform(hosts_, std::back_inserter(result_.host_names), &Host::name);
+  }
+
+  std::vector<std::string> run_scenario() {
+    start_nodes();
+    const ScenarioClock clock(settings_.distributed ? settings_.distributed->start_unix_us : wait_for_start_time());
+    result_.start_unix_us = clock.get_start_unix_us();
+    start_load_generator();
+    play_scenario(clock);
+
+    collect_node_statistics(cluster_, result_);
+    load_generator_.kill_process();
+    for (const LocalCluster::NodeMap* nodes : {&cluster_.get_edges(), &cluster_.get_logic_nodes()}) {
+      for (const auto& [index, node] : *nodes) {
+        node->process.kill_process();
+      }
+    }
+    collect_failures();
+    convert_load_logs();
+    result_.is_finished = true;
+    write_host_result(result_path_, result_);
+    workspace_.finish(settings_.is_history_enabled);
+    return result_.failures;
+  }
+
+ private:
+  void start_nodes() {
+    write_cluster_config(config_, workspace_.get_config_path());
+    for (const std::size_t logic_index : select_share(placement_.logic_hosts, host_index_)) {
+      cluster_.start_logic_node(logic_index, !is_resumed_);
+      result_.node_targets.push_back(format_logic_target(scenario_, logic_index));
+    }
+    for (const std::size_t site_index : select_share(placement_.site_hosts, host_index_)) {
+      cluster_.start_edge(site_index);
+      result_.node_targets.push_back(format_edge_target(scenario_, site_index));
+    }
+    fmt::print(stderr, "Started {} logic nodes and {} edges on {}; configuration {}\n",
+               cluster_.get_logic_nodes().size(), cluster_.get_edges().size(), hosts_[host_index_].address,
+               workspace_.get_config_path().string());
+  }
+
+  /// Throws if a process has exited: before scenario time there is nothing to report.
+  void poll_startup() {
+    std::this_thread::sleep_for(poll_interval);
+    interruption_.throw_if_interrupted();
+    if (const std::vector<ProcessFailure> failures = take_failures(); !failures.empty()) {
+      failures.front().is_input_error ? throw InputError(failures.front().message)
+                                      : throw std::runtime_error(failures.front().message);
+    }
+  }
+
+  /// Waits until the cluster is ready, and returns scenario time 0.
+  std::int64_t wait_for_start_time() {
+    const TimePoint deadline = std::chrono::steady_clock::now() + readiness_timeout;
+    while (const SupervisedProcess* process = cluster_.find_unready_node()) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw std::runtime_error(fmt::format("{} is not ready after {} s. {}", process->get_name(),
+                                             readiness_timeout / 1s, process->format_log_tail()));
+      }
+      poll_startup();
+    }
+    Duration delay = start_delay;
+    for (const ScenarioPlayer& player : scenario_.players) {
+      delay += start_delay_per_waypoint * std::ssize(player.waypoints);
+    }
+    return ScenarioClock::get_unix_time_us() + delay / 1us;
+  }
+
+  void start_load_generator() {
+    const std::vector<std::size_t> player_indexes = select_share(placement_.player_hosts, host_index_);
+    if (player_indexes.empty() || is_resumed_) {
+      return;
+    }
+    write_text_file(workspace_.get_players_path(), fmt::format("{}\n", fmt::join(player_indexes, "\n")));
+    std::vector<std::string> arguments{"--scenario=" + settings_.scenario_path.string(),
+                                       "--config=" + workspace_.get_config_path().string(),
+                                       "--output=" + output_.root.string(),
+                                       "--name=" + result_.name,
+                                       "--players-file=" + workspace_.get_players_path().string(),
+                                       "--strategy=" + result_.strategy,
+                                       fmt::format("--start-unix-us={}", result_.start_unix_us)};
+    if (settings_.is_history_enabled) {
+      arguments.emplace_back("--history");
+    }
+    if (settings_.loadgen_thread_count > 0) {
+      arguments.push_back(fmt::format("--threads={}", settings_.loadgen_thread_count));
+    }
+    if (!settings_.picture_path.empty()) {
+      arguments.push_back("--picture=" + settings_.picture_path.string());
+    }
+    load_generator_.start_process(arguments);
+    load_generator_.allow_exit();
+  }
+
+  void play_scenario(const ScenarioClock& clock) {
+    const std::vector<std::size_t> district_hosts = select_hosts(hosts_, HostRole::district);
+    FaultInjector injector(
+        scenario_, cluster_, clock,
+        {workspace_.get_cluster_directories().data_directory, is_resumed_ ? clock.get_time_s() : 0,
+         [&](std::size_t fault_index) { return district_hosts[fault_index % district_hosts.size()] == host_index_; }});
+    const SupervisedProcess* unready_process = nullptr;
+    while (clock.get_time_s() < 0) {
+      unready_process = cluster_.find_unready_node();
+      poll_startup();
+    }
+    if (unready_process != nullptr && !is_resumed_) {
+      result_.failures.push_back(fmt::format("{} was not ready at scenario time 0. {}", unready_process->get_name(),
+                                             unready_process->format_log_tail()));
+    }
+    measure_usage();
+    initial_cpu_seconds_ = result_.cpu_seconds;
+
+    RunProgress progress(load_generator_.get_log_path(), scenario_.duration_s);
+    double checkpoint_time_s = 0;
+    while (!has_ended(clock.get_time_s())) {
+      std::this_thread::sleep_for(poll_interval);
+      interruption_.throw_if_interrupted();
+      if (const double time_s = clock.get_time_s(); time_s >= checkpoint_time_s) {
+        // Half a second after the load generator's progress line, and last at the scenario's end.
+        checkpoint_time_s = time_s >= scenario_.duration_s
+                                ? std::numeric_limits<double>::infinity()
+                                : std::min(std::round(time_s - 0.5) + 0.5 + checkpoint_interval_s, scenario_.duration_s);
+        measure_usage();
+        collect_failures();
+        result_.faults = injector.get_records();
+        write_host_result(result_path_, result_);
+        progress.show_progress(time_s, result_.faults.size());
+      }
+    }
+    injector.stop_injection();
+    result_.faults = injector.get_records();
+    std::ranges::copy(injector.get_failures(), std::back_inserter(result_.failures));
+  }
+
+  [[nodiscard]] bool has_ended(double time_s) {
+    // Other hosts depend on this one's nodes, so only a run on one machine ends at its first failure.
+    if (!settings_.distributed && !result_.failures.empty()) {
+      return true;
+    }
+    if (time_s > scenario_.duration_s + load_generator_exit_timeout_s) {
+      result_.failures.push_back(fmt::format("the load generator still runs {} s after the scenario's end",
+                                             load_generator_exit_timeout_s));
+      return true;
+    }
+    const double margin_s = settings_.distributed ? distributed_end_margin_s : 2 * to_seconds(poll_interval);
+    return time_s > scenario_.duration_s + margin_s && !load_generator_.is_running();
+  }
+
+  [[nodiscard]] std::vector<ProcessFailure> take_failures() {
+    std::vector<ProcessFailure> failures = cluster_.take_failures();
+    if (std::optional<ProcessFailure> failure = load_generator_.take_failure()) {
+      failures.push_back(std::move(*failure));
+    }
+    return failures;
+  }
+
+  void collect_failures() {
+    std::ranges::transform(take_failures(), std::back_inserter(result_.failures), &ProcessFailure::message);
+  }
+
+  void measure_usage() {
+    const auto set_usage = [this](const char* role, const ProcessUsage& usage) {
+      result_.cpu_seconds[role] = round_decimal(usage.cpu_seconds - initial_cpu_seconds_[role], 3);
+      result_.peak_rss_bytes[role] = usage.peak_rss_bytes;
+    };
+    set_usage("edge", LocalCluster::measure_usage(cluster_.get_edges()));
+    set_usage("logic", LocalCluster::measure_usage(cluster_.get_logic_nodes()));
+    set_usage("loadgen", load_generator_.measure_usage());
+  }
+
+  void convert_load_logs() const {
+    std::vector<SiteLoadRecord> site_loads;
+    for (const auto& [site_index, node] : cluster_.get_edges()) {
+      const std::filesystem::path& path = config_.edges[site_index].load_log_path;
+      if (!std::filesystem::exists(path) || std::filesystem::is_empty(path)) {
+        continue;  // The edge was killed before its first sample.
+      }
+      CsvReader reader(path);
+      const auto [unix_us, peak_instance_count, utilization] =
+          get_columns(reader, "unix_us", "peak_instance_count", "utilization");
+      while (reader.read_row()) {
+        const std::int64_t time_us = reader.get_number<std::int64_t>(unix_us, 0) - result_.start_unix_us;
+        if (time_us >= 0) {
+          site_loads.push_back({scenario_.sites[site_index].id, time_us,
+                                reader.get_number<std::uint32_t>(peak_instance_count),
+                                reader.get_number<double>(utilization)});
+        }
+      }
+    }
+    write_site_loads(output_.get_host_directory() / fmt::format("site_load-{}.csv", result_.name), site_loads);
+  }
+
+  InterruptionGuard interruption_;
+  const Scenario& scenario_;
+  const RunSettings& settings_;
+  const OutputDirectory& output_;
+  std::vector<Host> hosts_;
+  std::size_t host_index_;
+  bool is_resumed_;
+  Placement placement_;
+  RunWorkspace workspace_;  ///< Before the processes, which use it until they are destroyed.
+  ClusterConfig config_;
+  LocalCluster cluster_;
+  SupervisedProcess load_generator_;
+  HostResult result_;
+  std::filesystem::path result_path_;
+  std::map<std::string, double> initial_cpu_seconds_;
+};
+
+}  // namespace
+
+std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings, const OutputDirectory& output) {
+  return HostRun(scenario, settings, output).run_scenario();
+}
+
+}  // namespace twinrender

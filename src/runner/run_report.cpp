@@ -1,0 +1,207 @@
+#include "runner/run_report.h"
+
+#include <ranges>
+
+#include "history/definitions.h"
+#include "history/history_tables.h"
+#include "protocol/errors.h"
+#include "runner/host_result.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::string_view host_target_prefix = "host:";
+
+struct MergedRun {
+  std::vector<HostResult> hosts;  ///< A resumed host appears once per invocation.
+  HistorySummary summary;
+  std::vector<SiteLoadRecord> site_loads;
+  std::vector<std::filesystem::path> history_paths;
+};
+
+void add_host_output(const Scenario& scenario, const OutputLayout& output, MergedRun& run) {
+  const std::vector<std::filesystem::path> result_paths = list_files(output.get_host_directory(), "result-", ".json");
+  if (result_paths.empty()) {
+    throw InputError(fmt::format("{} is not the output directory of a run", output.root.string()));
+  }
+  for (const std::filesystem::path& path : result_paths) {
+    const HostResult& host = run.hosts.emplace_back(read_host_result(path));
+    if (host.scenario_fingerprint != compute_scenario_fingerprint(scenario)) {
+      throw InputError(fmt::format("{} is a result of scenario {}, expected {}", path.string(),
+                                   host.scenario_fingerprint, compute_scenario_fingerprint(scenario)));
+    }
+    if (host.start_unix_us != run.hosts.front().start_unix_us) {
+      throw InputError(fmt::format("{} has start_unix_us={}, but host {} has {}", path.string(), host.start_unix_us,
+                                   run.hosts.front().name, run.hosts.front().start_unix_us));
+    }
+  }
+  for (const std::filesystem::path& path : list_files(output.get_summary_directory(), "", ".bin")) {
+    run.summary.merge(read_summary(path));
+  }
+  for (const std::filesystem::path& path : list_files(output.get_host_directory(), "site_load-", ".csv")) {
+    std::ranges::move(read_site_loads(path), std::back_inserter(run.site_loads));
+  }
+  for (const std::string_view prefix : player_table_prefixes) {
+    std::ranges::move(list_files(output.get_history_directory(), prefix, ".csv"),
+                      std::back_inserter(run.history_paths));
+  }
+}
+
+/// Joins the records that several hosts made of one fault, such as logic:all.
+std::vector<FaultRecord> merge_scenario_faults(std::span<const HostResult> hosts) {
+  std::map<std::pair<std::size_t, std::string>, FaultRecord> records;
+  for (const HostResult& host : hosts) {
+    for (const auto& [fault_index, fault] : host.faults) {
+      FaultRecord& merged = records.try_emplace({fault_index, fault.target}, fault).first->second;
+      merged.start_us = std::min(merged.start_us, fault.start_us);
+      merged.end_us = merged.end_us && fault.end_us ? std::max(merged.end_us, fault.end_us) : std::nullopt;
+    }
+  }
+  const auto values = std::views::values(records);
+  return {values.begin(), values.end()};
+}
+
+void append_external_fault(const FaultRecord& fault, std::span<const HostResult> hosts,
+                           std::vector<FaultRecord>& faults) {
+  if (!fault.target.starts_with(host_target_prefix)) {
+    faults.push_back(fault);
+    return;
+  }
+  const auto host = std::ranges::find(hosts, fault.target.substr(host_target_prefix.size()), &HostResult::name);
+  if (host == hosts.end()) {
+    throw InputError(fmt::format("fault target {} names no host with a result", fault.target));
+  }
+  for (const std::string& target : host->node_targets) {
+    faults.push_back({fault.action, target, fault.start_us, fault.end_us});
+  }
+}
+
+/// Adds the violations that no history shows. They come first, since they explain the others.
+void check_hosts(const Scenario& scenario, MergedRun& run, std::size_t scenario_fault_count,
+                 bool has_external_faults) {
+  Violations violations;
+  for (const HostResult& host : run.hosts) {
+    for (const std::string& failure : host.failures) {
+      violations.add(Promise::history, "{}: {}", host.name, failure);
+    }
+  }
+  for (const std::string& name : run.hosts.front().host_names) {
+    if (std::ranges::none_of(run.hosts, [&](const HostResult& host) {
+          return host.name == name && (host.is_finished || has_external_faults);
+        })) {
+      violations.add(Promise::history, "host {} has no final result", name);
+    }
+  }
+  if (has_external_faults && scenario_fault_count < scenario.faults.size()) {
+    violations.add(Promise::history, "the hosts injected {} faults, expected {}", scenario_fault_count,
+                   scenario.faults.size());
+  }
+  violations.merge(run.summary.violations);
+  run.summary.violations = std::move(violations);
+}
+
+template <typename Number>
+std::map<std::string, Number> sum_over_hosts(std::span<const HostResult> hosts,
+                                             std::map<std::string, Number> HostResult::* member) {
+  std::map<std::string, Number> sums;
+  for (const HostResult& host : hosts) {
+    for (const auto& [key, value] : host.*member) {
+      sums[key] += value;
+    }
+  }
+  return sums;
+}
+
+ReportJson describe_resources(const MergedRun& run) {
+  std::map<std::string, double> cpu_seconds = sum_over_hosts(run.hosts, &HostResult::cpu_seconds);
+  const double session_seconds = static_cast<double>(run.summary.frame_count) / ticks_per_second;
+  ReportJson report{{"sessions_per_edge_core", cpu_seconds["edge"] > 0
+                                                   ? ReportJson(round_decimal(session_seconds / cpu_seconds["edge"], 1))
+                                                   : ReportJson()}};
+  const LoadGeneratorStatistics& generator = run.summary.load_generator;
+  for (const auto& [name, percent] : {std::pair("p50", 50.0), {"p99", 99.0}, {"p999", 99.9}, {"max", 100.0}}) {
+    const std::optional<double> lag = generator.lag.get_percentile(percent);
+    report[fmt::format("loadgen_lag_{}_ms", name)] =
+        lag ? ReportJson(*lag / (1ms / LoadGeneratorStatistics::lag_resolution)) : ReportJson();
+  }
+  report["loadgen_socket_drop_count"] = generator.socket_drop_count;
+  for (const auto& [role, seconds] : cpu_seconds) {
+    report["cpu_seconds"][role] = round_decimal(seconds, 3);
+  }
+  report["peak_rss_bytes"] = sum_over_hosts(run.hosts, &HostResult::peak_rss_bytes);
+  report["edge_totals"] = sum_over_hosts(run.hosts, &HostResult::edge_totals);
+  report["logic_nodes"] = ReportJson::array();
+  for (const HostResult& host : run.hosts) {
+    std::ranges::copy(host.logic_nodes, std::back_inserter(report["logic_nodes"]));
+    report["hosts"].push_back({{"name", host.name},
+                               {"hardware", host.hardware},
+                               {"node_count", host.node_targets.size()},
+                               {"cpu_seconds", host.cpu_seconds},
+                               {"is_finished", host.is_finished}});
+  }
+  return report;
+}
+
+std::string format_resources_text(const ReportJson& report) {
+  const ReportJson& cpu_seconds = report.at("cpu_seconds");
+  return fmt::format(
+      "CPU              {} sessions per edge core; edge {:.1f} s, logic {:.1f} s, loadgen {:.1f} s\n"
+      "Load generator   lag p99 {} ms, max {} ms; {} socket drops\n",
+      report.at("sessions_per_edge_core").dump(), cpu_seconds.value("edge", 0.0), cpu_seconds.value("logic", 0.0),
+      cpu_seconds.value("loadgen", 0.0), report.at("loadgen_lag_p99_ms").dump(), report.at("loadgen_lag_max_ms").dump(),
+      report.at("loadgen_socket_drop_count").dump());
+}
+
+void complete_history(const MergedRun& run, std::span<const FaultRecord> faults,
+                      const std::filesystem::path& scenario_path, const OutputDirectory& output) {
+  const std::filesystem::path directory = output.get_history_directory();
+  output.copy_scenario(scenario_path);
+  for (const std::filesystem::path& path : run.history_paths) {
+    if (path.parent_path() != directory) {
+      std::filesystem::copy_file(path, directory / path.filename());
+    }
+  }
+  write_faults(directory / "faults.csv", faults);
+  write_site_loads(directory / "site_load.csv", run.site_loads);
+}
+
+}  // namespace
+
+bool report_run(const Scenario& scenario, const std::filesystem::path& scenario_path, const OutputDirectory& output,
+                std::span<const OutputLayout> host_outputs, std::span<const FaultRecord> external_faults) {
+  MergedRun run;
+  for (const OutputLayout& host_output : host_outputs) {
+    add_host_output(scenario, host_output, run);
+  }
+  std::vector<FaultRecord> faults = merge_scenario_faults(run.hosts);
+  check_hosts(scenario, run, faults.size(), !external_faults.empty());
+  for (const FaultRecord& fault : external_faults) {
+    append_external_fault(fault, run.hosts, faults);
+  }
+  std::ranges::stable_sort(faults, {}, &FaultRecord::start_us);
+
+  const Evaluation evaluation = evaluate_history(scenario, run.summary, faults, run.site_loads);
+  ReportJson report{{"scenario",
+                     {{"name", scenario.name},
+                      {"seed", scenario.seed},
+                      {"duration_s", scenario.duration_s},
+                      {"warmup_s", scenario.warmup_s},
+                      {"player_count", scenario.players.size()},
+                      {"site_count", scenario.sites.size()},
+                      {"strategy", run.hosts.front().strategy}}}};
+  report.update(format_evaluation_json(evaluation));
+  report.update(describe_resources(run));
+  report["faults"] = ReportJson::array();
+  std::ranges::transform(faults, std::back_inserter(report["faults"]), format_fault_json);
+  write_text_file(output.get_report_path(), serialize_report(report));
+  if (!run.history_paths.empty()) {
+    complete_history(run, faults, scenario_path, output);
+  }
+  fmt::print("Scenario         {}: {} players, {} sites, {} s, {} faults\n{}{}Report           {}\n{}", scenario.name,
+             scenario.players.size(), scenario.sites.size(), scenario.duration_s, faults.size(),
+             format_figures_text(evaluation), format_resources_text(report), output.get_report_path().string(),
+             format_verdict_text(evaluation.violations));
+  return evaluation.violations.is_empty();
+}
+
+}  // namespace twinrender

@@ -1,0 +1,77 @@
+#include "runner/scenario_cluster.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace twinrender {
+namespace {
+
+/// Ports count down from here: below every ephemeral range, and far above the well-known services.
+constexpr std::size_t first_port = 16'383;
+constexpr std::size_t sessions_per_worker = 400;
+constexpr std::size_t feed_node_count_max = 3;
+
+/// Ports are unique in the whole cluster, so that several hosts may be one machine.
+NodeConfig create_node_config(const Host& host, std::size_t port, std::size_t admin_port) {
+  const bool is_ipv6 = host.address.find(':') != std::string::npos;
+  const std::string address = is_ipv6 ? "[" + host.address + "]" : host.address;
+  const bool is_loopback = address.starts_with("127.") || address == "[::1]" || address == "localhost";
+  const std::string wildcard_address = is_ipv6 ? "[::]" : "0.0.0.0";
+  return {.address = fmt::format("{}:{}", address, port),
+          .bind_address = is_loopback ? "" : fmt::format("{}:{}", wildcard_address, port),
+          .admin_address = fmt::format("{}:{}", is_loopback ? address : "127.0.0.1", admin_port)};
+}
+
+/// Learners come before voters, to keep the fan-out away from the quorum. Each group rotates with site_index.
+std::vector<NodeId> choose_feed_nodes(const Scenario& scenario, std::size_t site_index) {
+  std::vector<NodeId> node_ids;
+  const auto append_group = [&](NodeId first_id, std::size_t node_count) {
+    for (std::size_t offset = 0; offset < node_count && node_ids.size() < feed_node_count_max; ++offset) {
+      node_ids.push_back(first_id + (site_index + offset) % node_count);
+    }
+  };
+  append_group(scenario.logic_voters + 1, scenario.logic_learners);
+  append_group(1, scenario.logic_voters);
+  return node_ids;
+}
+
+EdgeSettings create_edge_settings(const Scenario& scenario, const ScenarioSite& site, std::size_t core_count) {
+  const std::size_t default_worker_count = std::clamp<std::size_t>(
+      (site.max_sessions + sessions_per_worker - 1) / sessions_per_worker, 1, std::min(core_count, worker_count_max));
+  return {.site = {.id = site.id, .position = site.position},
+          .max_sessions = site.max_sessions,
+          .worker_count = site.worker_count.value_or(default_worker_count),
+          .is_admission_enabled = scenario.is_admission_enabled,
+          .codec_name = scenario.codec_name,
+          .render_extra_cost = site.render_extra_cost,
+          .defect = site.defect};
+}
+
+}  // namespace
+
+ClusterConfig create_scenario_cluster(const Scenario& scenario, std::span<const Host> hosts, const Placement& placement,
+                                      const ClusterDirectories& directories, std::size_t core_count) {
+  ClusterConfig config{.keys_directory = directories.keys_directory, .is_emulation_enabled = true};
+  std::size_t port = first_port;
+  for (std::size_t logic_index = 0; logic_index < placement.logic_hosts.size(); ++logic_index, port -= 2) {
+    LogicConfig node{create_node_config(hosts[placement.logic_hosts[logic_index]], port, port - 1)};
+    node.id = logic_index + 1;
+    node.is_voter = logic_index < scenario.logic_voters;
+    node.data_directory = directories.data_directory / fmt::format("logic-{}", node.id);
+    config.logic_nodes.push_back(std::move(node));
+  }
+  for (std::size_t site_index = 0; site_index < scenario.sites.size(); ++site_index, --port) {
+    const ScenarioSite& site = scenario.sites[site_index];
+    // Clients use UDP and the admin API uses TCP, so they share the number.
+    EdgeConfig edge{create_node_config(hosts[placement.site_hosts[site_index]], port, port)};
+    edge.settings = create_edge_settings(scenario, site, core_count);
+    edge.feed_node_ids = choose_feed_nodes(scenario, site_index);
+    edge.load_log_path = directories.load_log_directory / fmt::format("load-{}.csv", site_index);
+    edge.backhaul_ms = site.backhaul_ms;
+    config.edges.push_back(std::move(edge));
+  }
+  return config;
+}
+
+}  // namespace twinrender

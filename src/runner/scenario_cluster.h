@@ -1,0 +1,20 @@
+#pragma once
+
+#include "daemon/cluster_config.h"
+#include "runner/placement.h"
+
+namespace twinrender {
+
+struct ClusterDirectories {
+  std::filesystem::path keys_directory;
+  std::filesystem::path data_directory;      ///< Holds one directory per logic node.
+  std::filesystem::path load_log_directory;  ///< Holds one file per edge.
+};
+
+/// Returns the cluster that plays scenario. Logic node i has id i + 1, and edge i serves site i.
+/// core_count caps the default number of an edge's workers.
+[[nodiscard]] ClusterConfig create_scenario_cluster(const Scenario& scenario, std::span<const Host> hosts,
+                                                    const Placement& placement, const ClusterDirectories& directories,
+                                                    std::size_t core_count);
+
+}  // namespace twinrender
