@@ -1,0 +1,195 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "history/history_recorder.h"
+#include "history/history_replay.h"
+#include "history/report_format.h"
+#include "protocol/errors.h"
+#include "support/temporary_directory.h"
+#include "test_history.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+void expect_figures(const TestHistory& test, const std::map<std::string, std::optional<double>>& expected_figures) {
+  const Evaluation evaluation = test.evaluate();
+  for (const auto& [name, expected_value] : expected_figures) {
+    EXPECT_EQ(evaluation.get_figure(name), expected_value) << name;
+  }
+}
+
+std::vector<std::string_view> get_failed_guards(const TestHistory& test) {
+  std::vector<std::string_view> names;
+  for (const GuardResult& guard : test.evaluate().guards) {
+    if (!guard.has_passed) {
+      names.push_back(guard.figure_name);
+    }
+  }
+  return names;
+}
+
+TEST(Figures, describe_a_valid_history) {
+  const TestHistory test;
+  expect_figures(test, {{"frames_displayed", 1194},
+                        {"frames_measured", 1140},
+                        {"tap_count", 39},
+                        {"tap_latency_p99_ms", 50},
+                        {"ack_latency_p99_ms", 30},
+                        {"pose_age_p99_ms", 30},
+                        {"join_time_p99_ms", 100},
+                        {"handover_count", 1},
+                        {"handovers_per_s", 0.05},
+                        {"overlap_p50_ms", 500},
+                        {"extra_frames_p99", 14},
+                        {"flicker_p99", 0.25},
+                        {"freeze_p99_ms", 0},
+                        {"recovery_p99_ms", std::nullopt},
+                        {"site_utilization_max", 0.5}});
+  EXPECT_TRUE(test.evaluate().have_guards_passed());
+}
+
+TEST(Figures, exclude_a_faults_gap_from_the_headline_only) {
+  TestHistory test;
+  test.faults.push_back({"pause", "edge:b", 6'400'000, 6'600'000});
+  test.remove_frames(391, 402);
+  expect_figures(test, {{"freeze_p99_ms", 0},
+                        {"missed_refreshes_percent", 0},
+                        {"freeze_with_faults_and_outages_p99_ms", 183.333},
+                        {"freeze_nothing_excluded_p99_ms", 183.333},
+                        {"recovery_count", 1},
+                        {"recovery_max_ms", 200}});
+  EXPECT_EQ(test.evaluate().timelines.at("missed_refreshes")[6], 11);
+}
+
+TEST(Figures, count_returns_and_bursts) {
+  TestHistory test;
+  test.add_switch(AttemptKind::handover, 900, "a");
+  test.add_switch(AttemptKind::handover, 960, "b");
+  test.handovers.push_back({AttemptKind::handover, "b", "a", 18'000'000, {}, 18'010'000, AttemptOutcome::refused});
+  expect_figures(test, {{"return_percent", 66.6667},
+                        {"handover_refused_count", 1},
+                        {"player_handovers_in_30_s_max", 3},
+                        {"player_attempts_in_30_s_max", 4}});
+  EXPECT_THAT(get_failed_guards(test), ElementsAre("return_percent"));
+}
+
+TEST(Guards, fail_for_a_player_who_stays_on_a_distant_site) {
+  TestHistory test;
+  test.scenario.players[0].waypoints = {{0, {0, 0}}, {20, {0, 0}}};
+  expect_figures(test, {{"overdue_percent", 50}});
+  test.scenario.players[0].waypoints = {{0, {176, 0}}, {20, {176, 0}}};
+  expect_figures(test, {{"overdue_percent", 0}});
+}
+
+TEST(Guards, fail_one_by_one) {
+  TestHistory test;
+  test.handovers[0].flicker = 1.001;
+  test.handovers.push_back({AttemptKind::handover, "b", "a", 9'000'000, {}, 9'100'000, AttemptOutcome::cancelled});
+  test.add_switch(AttemptKind::recovery, 700, "b");
+  test.remove_frames(800, 801);
+  test.inputs[20].created_us -= 71'000;
+  for (std::int64_t index = 100; index < 112; ++index) {
+    test.get_frame(index).pose_us -= 21'000;
+    --test.get_frame(index).state_tick;
+  }
+  EXPECT_THAT(get_failed_guards(test),
+              ElementsAre("tap_latency_p99_ms", "pose_age_p99_ms", "predicted_frames_percent",
+                          "missed_refreshes_percent", "handover_completed_percent", "flicker_p99",
+                          "ungated_switch_count"));
+  EXPECT_TRUE(test.evaluate().violations.is_empty());
+}
+
+TEST(Summary, merges_through_a_file_into_what_one_checker_computes) {
+  TestHistory test;
+  test.scenario.players.emplace_back(test.scenario.players[0]).id = "q";
+  test.remove_frames(400, 403);
+  HistoryChecker checker(test.scenario);
+  test.replay(checker, 0);
+  test.replay(checker, 1);
+
+  const TemporaryDirectory directory;
+  write_summary(directory.get_path() / "q.bin", test.summarize(1));
+  HistorySummary merged = test.summarize(0);
+  merged.merge(read_summary(directory.get_path() / "q.bin"));
+  EXPECT_EQ(format_evaluation_json(evaluate_history(test.scenario, merged, {}, {})),
+            format_evaluation_json(evaluate_history(test.scenario, checker.finish(), {}, {})));
+}
+
+TEST(Summary, with_a_missing_or_repeated_player_violates_the_history) {
+  TestHistory test;
+  HistorySummary repeated = test.summarize();
+  repeated.merge(test.summarize());
+  EXPECT_THAT(format_verdict_text(evaluate_history(test.scenario, repeated, {}, {}).violations),
+              HasSubstr("p was recorded twice"));
+  test.scenario.players.push_back({"q", {{3, {}}, {4, {}}}});
+  EXPECT_THAT(format_verdict_text(test.evaluate().violations), HasSubstr("q is missing"));
+}
+
+TEST(Summary, is_refused_if_truncated_or_missing) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "p.bin";
+  EXPECT_THROW(std::ignore = read_summary(path), InputError);
+  write_summary(path, TestHistory().summarize());
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  EXPECT_THROW(std::ignore = read_summary(path), InputError);
+}
+
+TEST(Histogram, returns_nearest_rank_percentiles_over_all_ranges) {
+  Histogram histogram;
+  EXPECT_EQ(histogram.get_percentile(50), std::nullopt);
+  histogram.add(1'000'000);
+  histogram.add(7, 98);
+  histogram.add(-3);
+  EXPECT_EQ(histogram.get_percentile(1), -3);
+  EXPECT_EQ(histogram.get_percentile(99), 7);
+  EXPECT_EQ(histogram.get_percentile(99.1), 1'000'000);
+}
+
+TEST(RecordedHistory, shows_an_acknowledgement_that_names_another_tick) {
+  const TestHistory test;
+  const TemporaryDirectory directory;
+  HistoryRecorder recorder(test.scenario, directory.get_path(), "test");
+  test.replay(recorder);
+  recorder.record_acknowledgement(0, 39, 7, 20 * second_us);
+  recorder.finish();
+  EXPECT_THAT(format_verdict_text(evaluate_recorded_history(test.scenario, directory.get_path()).violations),
+              testing::AllOf(HasSubstr("acknowledgement sequence=39 tick=7"), HasSubstr("table faults is missing")));
+}
+
+TEST(RecordedHistory, with_a_malformed_row_is_refused_with_file_and_line) {
+  const TestHistory test;
+  const TemporaryDirectory directory;
+  for (const char* row : {"nobody,1,tap,00,5,,", "p,1,jump,00,5,,", "p,1,tap,0,5,,", "p,1,tap,00,soon,,"}) {
+    std::ofstream(directory.get_path() / "inputs.csv")
+        << "player_id,sequence,kind,payload_hex,created_us,ack_us,ack_tick\n"
+        << row;
+    EXPECT_THAT([&] { return evaluate_recorded_history(test.scenario, directory.get_path()); },
+                ThrowsMessage<InputError>(HasSubstr("inputs.csv:2")));
+  }
+}
+
+TEST(HistoryRecorder, reports_a_full_disk) {
+  const TestHistory test;
+  const TemporaryDirectory directory;
+  std::filesystem::create_symlink("/dev/full", directory.get_path() / "frames-test.csv");
+  HistoryRecorder recorder(test.scenario, directory.get_path(), "test");
+  test.replay(recorder);
+  EXPECT_THROW(recorder.finish(), std::system_error);
+}
+
+TEST(Report, is_valid_json_for_any_text) {
+  TestHistory test;
+  test.scenario.players[0].id = "\"<script>\xFF";
+  test.handovers.clear();
+  const ReportJson report = ReportJson::parse(serialize_report(format_evaluation_json(test.evaluate())));
+  EXPECT_THAT(report["violations"]["history"]["examples"][0].get<std::string>(), HasSubstr("\"<script>"));
+  EXPECT_TRUE(report["freeze_p99_ms"].is_null());
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,215 @@
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "history/history_recorder.h"
+#include "history/history_replay.h"
+#include "history/history_tables.h"
+#include "history/report_format.h"
+#include "support/temporary_directory.h"
+#include "test_history.h"
+
+namespace twinrender {
+namespace {
+
+using enum Promise;
+
+struct HistoryCase {
+  std::string name;
+  std::vector<Promise> expected_violations;
+  std::function<void(TestHistory&)> change;
+};
+
+void add_total_loss(TestHistory& test, double start_s, double end_s) {
+  test.scenario.link_events.push_back({start_s, end_s, {}, {}, {{&LinkParameters::loss_percent, 100}}});
+}
+
+void drop_acknowledgements_from(TestHistory& test, std::int64_t created_us) {
+  for (TestInput& input : test.inputs) {
+    input.ack_tick = input.created_us >= created_us ? std::nullopt : input.ack_tick;
+  }
+}
+
+void delay_acknowledgements(TestHistory& test) {
+  for (TestInput& input : test.inputs) {
+    input.ack_us += 1'700'000;
+  }
+}
+
+std::vector<HistoryCase> get_input_cases() {
+  return {
+      {"unchanged", {}, [](TestHistory&) {}},
+      {"acknowledgements_after_their_frames", {}, delay_acknowledgements},
+      {"wrong_digest", {inputs}, [](TestHistory& test) { test.get_frame(500).input_digest ^= 1U; }},
+      {"wrong_digest_in_the_last_frame", {inputs}, [](TestHistory& test) { test.frames.back().input_digest ^= 1U; }},
+      {"wrong_digest_before_its_acknowledgement",
+       {inputs},
+       [](TestHistory& test) {
+         delay_acknowledgements(test);
+         test.get_frame(500).input_digest ^= 1U;
+       }},
+      {"input_applied_one_tick_late",
+       {inputs},
+       [](TestHistory& test) {
+         test.get_frame(483).input_sequence = test.get_frame(482).input_sequence;
+         test.get_frame(483).input_digest = test.get_frame(482).input_digest;
+       }},
+      {"input_applied_one_tick_early",
+       {inputs},
+       [](TestHistory& test) {
+         test.get_frame(482).input_sequence = test.get_frame(483).input_sequence;
+         test.get_frame(482).input_digest = test.get_frame(483).input_digest;
+       }},
+      {"input_lost_after_the_switch",
+       {inputs},
+       [](TestHistory& test) { test.get_frame(360).input_sequence = test.get_frame(360).input_digest = 0; }},
+      {"input_that_was_never_created", {inputs}, [](TestHistory& test) { test.frames.back().input_sequence = 99; }},
+      {"repeated_sequence", {inputs}, [](TestHistory& test) { test.inputs.push_back(test.inputs.back()); }},
+      {"acknowledged_tick_decreases", {inputs}, [](TestHistory& test) { test.inputs.back().ack_tick = 1; }},
+      {"acknowledgement_skips_an_input", {inputs}, [](TestHistory& test) { test.inputs[37].ack_tick.reset(); }},
+      {"no_acknowledgement_in_the_last_2_s", {}, [](TestHistory& test) { drop_acknowledgements_from(test, 18e6); }},
+      {"no_acknowledgement_earlier", {inputs}, [](TestHistory& test) { drop_acknowledgements_from(test, 17.5e6); }},
+      {"no_acknowledgement_in_a_final_outage",
+       {},
+       [](TestHistory& test) {
+         drop_acknowledgements_from(test, 15e6);
+         add_total_loss(test, 15, 20);
+       }},
+  };
+}
+
+std::vector<HistoryCase> get_frame_cases() {
+  return {
+      {"received_after_display", {frames}, [](TestHistory& test) { test.get_frame(50).received_us += 5001; }},
+      {"state_tick_above_tick", {frames}, [](TestHistory& test) { ++test.frames.back().state_tick; }},
+      {"prediction_of_30_ticks", {}, [](TestHistory& test) { test.frames.back().tick += 30; }},
+      {"prediction_of_31_ticks", {frames}, [](TestHistory& test) { test.frames.back().tick += 31; }},
+      {"off_the_grid", {frames}, [](TestHistory& test) { test.get_frame(50).display_us += 60; }},
+      {"repeated_tick", {order}, [](TestHistory& test) { test.get_frame(49).tick += 1; }},
+      {"state_tick_decreases", {order}, [](TestHistory& test) { test.get_frame(50).state_tick -= 2; }},
+      {"two_sites_in_one_epoch", {order}, [](TestHistory& test) { test.get_frame(50).site_id = "b"; }},
+      {"epoch_decreases", {order}, [](TestHistory& test) { test.frames.back().stream_epoch = 1; }},
+      {"more_sessions_than_max_sessions",
+       {capacity},
+       [](TestHistory& test) { test.scenario.sites[1].max_sessions = 0; }},
+      {"more_instances_than_max_sessions",
+       {capacity},
+       [](TestHistory& test) { test.site_loads[0].peak_instance_count = 2; }},
+      {"utilization_above_1", {capacity}, [](TestHistory& test) { test.site_loads[0].utilization = 1.01; }},
+  };
+}
+
+std::vector<HistoryCase> get_gap_cases() {
+  const auto create_logic_case = [](std::string name, std::vector<Promise> expected_violations,
+                                    const std::vector<std::string>& targets, std::int64_t resume_index) {
+    return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
+                         for (const std::string& target : targets) {
+                           test.faults.push_back({"kill", target, 10 * second_us, 11 * second_us});
+                         }
+                         test.remove_frames(630, resume_index);
+                       }};
+  };
+  return {
+      {"gap_of_2_s", {}, [](TestHistory& test) { test.remove_frames(601, 720); }},
+      {"gap_above_2_s", {recovery}, [](TestHistory& test) { test.remove_frames(601, 721); }},
+      {"late_first_frame", {recovery}, [](TestHistory& test) { test.remove_frames(0, 121); }},
+      {"frames_end_early", {recovery}, [](TestHistory& test) { test.remove_frames(1000, 1200); }},
+      create_logic_case("gap_in_a_logic_restart", {}, {"logic:all"}, 960),
+      create_logic_case("gap_beyond_a_logic_restart", {recovery}, {"logic:all"}, 961),
+      create_logic_case("gap_in_a_quorum_loss", {}, {"logic:leader", "logic:follower"}, 900),
+      create_logic_case("gap_in_a_leader_failover", {recovery}, {"logic:leader", "learner:4"}, 900),
+      {"gap_in_a_link_outage",
+       {},
+       [](TestHistory& test) {
+         add_total_loss(test, 10, 14);
+         test.remove_frames(600, 960);
+       }},
+      {"gap_in_another_sites_link_outage",
+       {recovery},
+       [](TestHistory& test) {
+         add_total_loss(test, 10, 14);
+         test.scenario.link_events[0].site_indexes = {0};
+         test.remove_frames(600, 960);
+       }},
+  };
+}
+
+std::vector<HistoryCase> get_handover_cases() {
+  const auto create_fault_case = [](std::string name, std::vector<Promise> expected_violations,
+                                    const std::string& action, const std::string& target) {
+    return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
+                         test.faults.push_back({action, target, 6'500'000});
+                         test.remove_frames(400, 401);
+                       }};
+  };
+  return {
+      {"too_few_matched_frames", {gate}, [](TestHistory& test) { test.handovers[0].matched_frames = 5; }},
+      {"missed_refresh_before_the_request", {}, [](TestHistory& test) { test.remove_frames(329, 330); }},
+      {"missed_refresh_in_the_overlap", {freeze}, [](TestHistory& test) { test.remove_frames(330, 331); }},
+      {"missed_refresh_within_1_s_of_the_switch", {freeze}, [](TestHistory& test) { test.remove_frames(420, 421); }},
+      {"missed_refresh_later", {}, [](TestHistory& test) { test.remove_frames(421, 422); }},
+      create_fault_case("freeze_from_a_killed_source", {}, "kill", "edge:b"),
+      create_fault_case("freeze_while_another_edge_is_down", {freeze}, "kill", "edge:a"),
+      create_fault_case("freeze_in_a_drain", {freeze}, "drain", "edge:b"),
+      {"freeze_in_a_cancelled_handover",
+       {freeze},
+       [](TestHistory& test) {
+         test.handovers.push_back({AttemptKind::handover, "b", "a", 9'900'000, {}, 10'200'000, AttemptOutcome::cancelled});
+         test.remove_frames(600, 601);
+       }},
+      {"freeze_in_an_unexplained_recovery",
+       {freeze},
+       [](TestHistory& test) {
+         test.add_switch(AttemptKind::recovery, 610, "b");
+         test.remove_frames(600, 610);
+       }},
+      {"switch_without_a_record", {history}, [](TestHistory& test) { test.handovers.clear(); }},
+      {"record_without_a_switch",
+       {history},
+       [](TestHistory& test) { test.handovers.emplace_back(test.handovers[0]).switch_us = 9 * second_us; }},
+      {"abandoned_before_the_leave",
+       {history},
+       [](TestHistory& test) { test.handovers.emplace_back(test.handovers[0]).outcome = AttemptOutcome::abandoned; }},
+      {"unknown_site", {history}, [](TestHistory& test) { test.handovers[0].source_site_id = "c"; }},
+      {"too_few_taps", {history}, [](TestHistory& test) { test.scenario.players[0].taps[0].taps_per_s = 10; }},
+      {"fault_not_injected", {history}, [](TestHistory& test) { test.scenario.faults.emplace_back(); }},
+  };
+}
+
+class PromiseTest : public testing::TestWithParam<HistoryCase> {};
+
+TEST_P(PromiseTest, online_and_recorded_checks_find_the_expected_violations) {
+  TestHistory test;
+  GetParam().change(test);
+  const Evaluation online = test.evaluate();
+  EXPECT_EQ(online.violations.get_violated_promises(), GetParam().expected_violations)
+      << format_verdict_text(online.violations);
+
+  const TemporaryDirectory directory;
+  HistoryRecorder recorder(test.scenario, directory.get_path(), "test");
+  test.replay(recorder);
+  recorder.finish();
+  write_faults(directory.get_path() / "faults.csv", test.faults);
+  write_site_loads(directory.get_path() / "site_load.csv", test.site_loads);
+  Evaluation recorded = evaluate_recorded_history(test.scenario, directory.get_path());
+  EXPECT_EQ(recorded.violations.get_violated_promises(), GetParam().expected_violations);
+  recorded.violations = online.violations;
+  EXPECT_EQ(format_evaluation_json(recorded), format_evaluation_json(online));
+}
+
+std::string get_case_name(const testing::TestParamInfo<HistoryCase>& parameter) {
+  return parameter.param.name;
+}
+
+// NOLINTNEXTLINE(readability-identifier-naming): GoogleTest looks up this name
+[[maybe_unused]] void PrintTo(const HistoryCase& history_case, std::ostream* stream) {
+  *stream << history_case.name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Inputs, PromiseTest, testing::ValuesIn(get_input_cases()), get_case_name);
+INSTANTIATE_TEST_SUITE_P(Frames, PromiseTest, testing::ValuesIn(get_frame_cases()), get_case_name);
+INSTANTIATE_TEST_SUITE_P(Gaps, PromiseTest, testing::ValuesIn(get_gap_cases()), get_case_name);
+INSTANTIATE_TEST_SUITE_P(Handovers, PromiseTest, testing::ValuesIn(get_handover_cases()), get_case_name);
+
+}  // namespace
+}  // namespace twinrender
