@@ -85,7 +85,8 @@ std::vector<HistoryCase> get_frame_cases() {
       {"prediction_of_30_ticks", {}, [](TestHistory& test) { test.frames.back().tick += 30; }},
       {"prediction_of_31_ticks", {frames}, [](TestHistory& test) { test.frames.back().tick += 31; }},
       {"off_the_grid", {frames}, [](TestHistory& test) { test.get_frame(50).display_us += 60; }},
-      {"repeated_tick", {order}, [](TestHistory& test) { test.get_frame(49).tick += 1; }},
+      // The player counts twice at that tick, on a site with room for one.
+      {"repeated_tick", {order, capacity}, [](TestHistory& test) { test.get_frame(49).tick += 1; }},
       {"state_tick_decreases", {order}, [](TestHistory& test) { test.get_frame(50).state_tick -= 2; }},
       {"two_sites_in_one_epoch", {order}, [](TestHistory& test) { test.get_frame(50).site_id = "b"; }},
       {"epoch_decreases", {order}, [](TestHistory& test) { test.frames.back().stream_epoch = 1; }},

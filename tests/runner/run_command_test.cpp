@@ -1,0 +1,196 @@
+// Runs the program with real processes. A loaded machine may miss any deadline, so these tests assert only safety,
+// cleanup and exit statuses.
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "daemon/keys.h"
+#include "runner/host_list.h"
+#include "runner/child_process.h"
+#include "runner/output_directory.h"
+#include "runner/scenario_clock.h"
+#include "runner/system_information.h"
+#include "support/temporary_directory.h"
+
+namespace twinrender {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Only a hung program reaches it.
+constexpr Duration test_timeout = 180s;
+
+[[nodiscard]] bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + test_timeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (condition()) {
+      return true;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return false;
+}
+
+std::string format_fault(double at_s, std::string_view action, std::string_view target, double duration_s) {
+  return fmt::format("[[faults]]\nat_s = {}\naction = \"{}\"\ntarget = \"{}\"\nduration_s = {}\n", at_s, action, target,
+                     duration_s);
+}
+
+class RunCommandTest : public testing::Test {
+ protected:
+  /// Two players, one at each of two sites.
+  void write_scenario(int duration_s, std::string_view faults = "") const {
+    write_text_file(get_path("sites.csv"),
+                    "site_id,latitude,longitude,max_sessions,backhaul_ms\na,0,0,10,1\n../b,0,0.003,10,1\n");
+    write_text_file(get_path("waypoints.csv"),
+                    "player_id,time_s,latitude,longitude\np,0,0,0\np,1000,0,0\nq,0,0,0.003\nq,1000,0,0.003\n");
+    write_text_file(get_path("taps.csv"), "player_id,start_s,end_s,taps_per_s\np,0,1000,4\n");
+    write_text_file(get_path("scenario.toml"),
+                    fmt::format("name = \"test\"\nseed = 1\nduration_s = {}\nwarmup_s = 1\nsites_file = \"sites.csv\"\n"
+                                "waypoints_file = \"waypoints.csv\"\ntaps_file = \"taps.csv\"\n{}",
+                                duration_s, faults));
+  }
+
+  [[nodiscard]] std::string get_path(std::string_view name) const { return directory_.get_path() / name; }
+  [[nodiscard]] std::string read_log() const { return read_last_lines(get_path("command.log"), 200); }
+
+  [[nodiscard]] std::unique_ptr<ChildProcess> start_program(std::vector<std::string> arguments) const {
+    arguments.insert(arguments.begin(), TWINRENDER_PROGRAM);
+    return std::make_unique<ChildProcess>(std::move(arguments), get_path("command.log"));
+  }
+  [[nodiscard]] std::unique_ptr<ChildProcess> start_run() const {
+    return start_program({"run", get_path("scenario.toml"), "--output", get_path("out"), "--history"});
+  }
+  /// Returns the exit status, or -1 if there is none.
+  static int wait_for_exit(const std::unique_ptr<ChildProcess>& process) {
+    EXPECT_TRUE(wait_until([&] { return process->get_wait_status().has_value(); }));
+    const int status = process->get_wait_status().value_or(SIGKILL);
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+
+  /// Returns the /proc directories of this test's nodes and load generators whose command line includes argument.
+  [[nodiscard]] std::vector<fs::path> list_processes(std::string_view argument = "--config") const {
+    std::vector<fs::path> processes;
+    for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+      std::string command;
+      std::getline(std::ifstream(entry.path() / "cmdline"), command);
+      if (command.find(get_path("")) != std::string::npos && command.find(argument) != std::string::npos) {
+        processes.push_back(entry.path());
+      }
+    }
+    return processes;
+  }
+
+  /// Starts a run, and returns once one of its edges is paused.
+  [[nodiscard]] std::unique_ptr<ChildProcess> start_run_with_paused_edge() const {
+    write_scenario(900, format_fault(0, "pause", "edge:a", 800));
+    std::unique_ptr<ChildProcess> run = start_run();
+    EXPECT_TRUE(wait_until([&] {
+      const std::vector<fs::path> edges = list_processes("--site=a");
+      return run->get_wait_status() || (!edges.empty() && read_proc_value(edges[0] / "status", "State")[0] == 'T');
+    }));
+    EXPECT_EQ(list_processes().size(), 6) << read_log();
+    return run;
+  }
+
+  [[nodiscard]] nlohmann::json read_safe_report(std::string_view output_name) const {
+    nlohmann::json report = nlohmann::json::parse(std::ifstream(get_path(output_name) + "/report.json"));
+    for (const char* promise : {"order", "frames", "capacity", "gate"}) {
+      EXPECT_FALSE(report["violations"].contains(promise)) << read_log();
+    }
+    EXPECT_THAT(read_log(), Not(testing::ContainsRegex("input_sequence=|follows sequence=|ends with:")));
+    return report;
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(RunCommandTest, a_run_with_overlapping_faults_is_safe_and_check_agrees_with_its_report) {
+  write_scenario(5, format_fault(1, "pause", "edge:a", 1) + format_fault(1.2, "kill", "edge:a", 0.3) +
+                        format_fault(2, "restart_old_disk", "logic:2", 0.2) + format_fault(3, "kill", "logic:all", 0.2));
+  const int exit_status = wait_for_exit(start_run());
+  EXPECT_THAT(list_processes(), IsEmpty());
+  EXPECT_FALSE(fs::exists(get_path("out/run-cluster")));
+  const nlohmann::json report = read_safe_report("out");
+  EXPECT_EQ(exit_status, report["violations"].empty() ? 0 : 1);
+
+  fs::remove(get_path("command.log"));
+  fs::remove(get_path("waypoints.csv"));
+  EXPECT_EQ(wait_for_exit(start_program({"check", get_path("out"), "--json"})), exit_status);
+  const nlohmann::json checked = nlohmann::json::parse(std::ifstream(get_path("command.log")));
+  for (const auto& [key, value] : checked.items()) {
+    EXPECT_TRUE(key == "violations" || value == report[key]) << key;
+  }
+}
+
+TEST_F(RunCommandTest, sigint_stops_every_process) {
+  const std::unique_ptr<ChildProcess> run = start_run_with_paused_edge();
+  run->send_signal(SIGINT);
+  EXPECT_EQ(wait_for_exit(run), 128 + SIGINT);
+  EXPECT_THAT(list_processes(), IsEmpty());
+  EXPECT_FALSE(fs::exists(get_path("out/run-cluster")));
+}
+
+TEST_F(RunCommandTest, sigkill_stops_every_process) {
+  start_run_with_paused_edge()->kill_and_wait();
+  EXPECT_TRUE(wait_until([&] { return list_processes().empty(); }));
+}
+
+TEST_F(RunCommandTest, a_node_that_exits_by_itself_fails_the_run) {
+  const std::unique_ptr<ChildProcess> run = start_run_with_paused_edge();
+  kill(std::stoi(list_processes("--id=3").at(0).filename()), SIGKILL);
+  EXPECT_EQ(wait_for_exit(run), 1);
+  EXPECT_THAT(read_log(), AllOf(HasSubstr("logic-3 died of signal 9"), HasSubstr("logic-3.log ends with:")));
+  EXPECT_THAT(list_processes(), IsEmpty());
+}
+
+TEST_F(RunCommandTest, bad_input_exits_with_2) {
+  EXPECT_EQ(wait_for_exit(start_run()), 2);
+  write_scenario(5, format_fault(1, "explode", "edge:a", 1));
+  EXPECT_EQ(wait_for_exit(start_run()), 2);
+  EXPECT_THAT(read_log(), HasSubstr("scenario.toml:10"));
+  write_scenario(5);
+  EXPECT_EQ(wait_for_exit(start_program({"run", get_path("scenario.toml"), "--output", get_path("taps.csv")})), 2);
+  EXPECT_EQ(wait_for_exit(start_program({"check", get_path("out")})), 2);
+  EXPECT_EQ(wait_for_exit(start_program({"report", get_path("scenario.toml"), get_path(""), "--output", get_path("out")})),
+            2);
+}
+
+TEST_F(RunCommandTest, report_merges_several_hosts_and_notices_a_missing_one) {
+  write_scenario(2);
+  generate_keys(get_path("keys"));
+  const std::string address = create_loopback_host().address;
+  write_text_file(get_path("hosts.csv"), fmt::format("name,address,role\nwest,{0},district\neast,{0},district\n", address));
+  const std::string start_unix_s = std::to_string(ScenarioClock::get_unix_time_us() / 1'000'000 + 6);
+  std::vector<std::unique_ptr<ChildProcess>> runs;
+  for (const char* name : {"west", "east"}) {
+    runs.push_back(start_program({"run", get_path("scenario.toml"), "--hosts", get_path("hosts.csv"), "--host", name,
+                                  "--keys", get_path("keys"), "--start-unix-s", start_unix_s, "--data-directory",
+                                  get_path("data"), "--output", get_path(name)}));
+  }
+  for (const std::unique_ptr<ChildProcess>& run : runs) {
+    ASSERT_THAT(wait_for_exit(run), testing::AnyOf(0, 1)) << read_log();
+  }
+  EXPECT_TRUE(fs::is_empty(get_path("data")));
+
+  std::vector<std::string> arguments{"report", get_path("scenario.toml"), "--output", get_path("out"), get_path("west")};
+  EXPECT_EQ(wait_for_exit(start_program(arguments)), 1);
+  EXPECT_THAT(read_log(), HasSubstr("VIOLATED: history"));
+  fs::remove(get_path("command.log"));
+  write_text_file(get_path("faults.csv"), "action,target,start_us,end_us\nkill,host:east,5,\n");
+  arguments.insert(arguments.end(), {get_path("east"), "--faults", get_path("faults.csv")});
+  wait_for_exit(start_program(arguments));
+  EXPECT_THAT(read_log(), Not(testing::ContainsRegex("is missing|no final result")));
+  const nlohmann::json report = nlohmann::json::parse(std::ifstream(get_path("out/report.json")));
+  EXPECT_EQ(report["faults"][0]["target"], "logic:2");
+  EXPECT_EQ(report["faults"][1]["target"], "edge:../b");
+}
+
+}  // namespace
+}  // namespace twinrender
