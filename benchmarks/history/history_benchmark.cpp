@@ -26,8 +26,9 @@ Scenario create_city(std::size_t player_count, double duration_s) {
     scenario.sites.push_back({fmt::format("site-{}", index), projection.unproject(positions.back()), 1000});
   }
   for (std::size_t index = 0; index < player_count; ++index) {
-    scenario.players.push_back({fmt::format("player-{}", index),
-                                {{0, positions[index % site_count]}, {duration_s, positions[(index + 1) % site_count]}}});
+    scenario.players.push_back(
+        {fmt::format("player-{}", index),
+         {{0, positions[index % site_count]}, {duration_s, positions[(index + 1) % site_count]}}});
   }
   return scenario;
 }
@@ -55,9 +56,17 @@ std::int64_t play_players(const Scenario& scenario, std::size_t first_player_ind
       if (tick == 1 || draw == 0) {
         const std::string& site_id = scenario.sites[(player_index + frame.stream_epoch++) % site_count].id;
         if (tick > 1) {
-          sink.record_handover(player_index, {AttemptKind::handover, std::string(frame.site_id), site_id,
+          sink.record_handover(player_index, {AttemptKind::handover,
+                                              std::string(frame.site_id),
+                                              site_id,
                                               frame.display_us - static_cast<std::int64_t>(random() % 500'000),
-                                              frame.display_us, frame.display_us, {}, "closer_site", 6, 0.5, 14});
+                                              frame.display_us,
+                                              frame.display_us,
+                                              {},
+                                              "closer_site",
+                                              6,
+                                              0.5,
+                                              14});
         }
         frame.site_id = site_id;
       }

@@ -10,6 +10,9 @@ constexpr int failure_status = 1;
 constexpr int invalid_input_status = 2;
 
 void add_commands(CLI::App& app, CommandContext& context) {
+  add_run_command(app, context);
+  add_report_command(app, context);
+  add_check_command(app, context);
   add_loadgen_command(app, context);
   add_scenario_command(app, context);
   add_simulate_command(app, context);

@@ -59,8 +59,8 @@ int execute_run(const RunOptions& options) try {
     output.remove_results(settings.scenario_path);
   }
   const std::vector<std::string> failures = run_host(scenario, settings, output);
-  const bool have_promises_held =
-      settings.distributed || report_run(scenario, settings.scenario_path, output, std::vector<OutputLayout>{output}, {});
+  const bool have_promises_held = settings.distributed || report_run(scenario, settings.scenario_path, output,
+                                                                     std::vector<OutputLayout>{output}, {});
   if (settings.distributed) {
     fmt::print("Host {} finished with {} failures.\n", options.host_name, failures.size());
     std::ranges::for_each(failures, [](const std::string& failure) { fmt::print("{}\n", failure); });

@@ -80,7 +80,7 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
   {
     const std::scoped_lock lock(mutex_);
     records_[fault_index] = {std::string(get_enum_name(fault_action_names, fault.action)), target.name,
-                                 clock_.get_time_us()};
+                             clock_.get_time_us()};
   }
   for (NodeFaults* node : target.nodes) {
     node->begin_fault(fault);

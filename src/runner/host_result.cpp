@@ -2,6 +2,7 @@
 
 #include <sys/utsname.h>
 
+#include "daemon/status_json.h"
 #include "runner/output_directory.h"
 #include "runner/system_information.h"
 #include "scenario/input_file.h"
@@ -29,24 +30,10 @@ void visit_plain_fields(auto& result, const auto& visit) {
 }
 
 ReportJson describe_logic_node(const LogicStatus& status) {
-  const auto to_milliseconds = [](Duration duration) { return static_cast<double>(duration / 1us) / 1000; };
-  const LogicStatistics& statistics = status.statistics;
-  const CommitLatency& latency = status.commit_latency;
-  return {{"id", status.id},
-          {"role", status.role},
-          {"term", status.consensus.term},
-          {"cpu_seconds", status.cpu_seconds},
-          {"applied_tick", statistics.applied_tick},
-          {"applied_input_count", statistics.applied_input_count},
-          {"dropped_command_count", statistics.dropped_command_count},
-          {"subscribed_edge_count", statistics.subscribed_edge_count},
-          {"feed_byte_count", statistics.feed_byte_count},
-          {"feed_snapshot_count", statistics.feed_snapshot_count},
-          {"commit_sample_count", latency.sample_count},
-          {"commit_latency_p50_ms", to_milliseconds(latency.p50)},
-          {"commit_latency_p99_ms", to_milliseconds(latency.p99)},
-          {"commit_latency_p999_ms", to_milliseconds(latency.p999)},
-          {"commit_latency_max_ms", to_milliseconds(latency.max)}};
+  nlohmann::json json = status;
+  json.erase("sites");
+  json.erase("members");
+  return json;
 }
 
 void add_edge_totals(const EdgeStatus& status, std::map<std::string, std::uint64_t>& totals) {
@@ -120,9 +107,8 @@ HostResult read_host_result(const std::filesystem::path& path) try {
   visit_plain_fields(result, [&]<typename Value>(const char* key, Value& value) { value = json.at(key).get<Value>(); });
   for (const ReportJson& fault : json.at("faults")) {
     const ReportJson& end_us = fault.at("end_us");
-    result.faults[fault.at("index")] = {
-        fault.at("action"), fault.at("target"), fault.at("start_us"),
-        end_us.is_null() ? std::nullopt : std::optional(end_us.get<std::int64_t>())};
+    result.faults[fault.at("index")] = {fault.at("action"), fault.at("target"), fault.at("start_us"),
+                                        end_us.is_null() ? std::nullopt : std::optional(end_us.get<std::int64_t>())};
   }
   return result;
 } catch (const ReportJson::exception& error) {

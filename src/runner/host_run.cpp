@@ -169,9 +169,10 @@ class HostRun {
       interruption_.throw_if_interrupted();
       if (const double time_s = clock.get_time_s(); time_s >= checkpoint_time_s) {
         // Half a second after the load generator's progress line, and last at the scenario's end.
-        checkpoint_time_s = time_s >= scenario_.duration_s
-                                ? std::numeric_limits<double>::infinity()
-                                : std::min(std::round(time_s - 0.5) + 0.5 + checkpoint_interval_s, scenario_.duration_s);
+        checkpoint_time_s =
+            time_s >= scenario_.duration_s
+                ? std::numeric_limits<double>::infinity()
+                : std::min(std::round(time_s - 0.5) + 0.5 + checkpoint_interval_s, scenario_.duration_s);
         measure_usage();
         collect_failures();
         result_.faults = injector.get_records();
@@ -190,8 +191,8 @@ class HostRun {
       return true;
     }
     if (time_s > scenario_.duration_s + load_generator_exit_timeout_s) {
-      result_.failures.push_back(fmt::format("the load generator still runs {} s after the scenario's end",
-                                             load_generator_exit_timeout_s));
+      result_.failures.push_back(
+          fmt::format("the load generator still runs {} s after the scenario's end", load_generator_exit_timeout_s));
       return true;
     }
     const double margin_s = settings_.distributed ? distributed_end_margin_s : 2 * to_seconds(poll_interval);
@@ -261,7 +262,8 @@ class HostRun {
 
 }  // namespace
 
-std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings, const OutputDirectory& output) {
+std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings,
+                                  const OutputDirectory& output) {
   return HostRun(scenario, settings, output).run_scenario();
 }
 

@@ -35,6 +35,7 @@ struct RunSettings {
 /// Runs this host's share of the scenario, and writes what report_run() needs to output. No process is left when it
 /// returns or throws. Returns the failures: processes that exited by themselves, and faults that failed.
 /// Throws Interrupted on SIGINT or SIGTERM.
-[[nodiscard]] std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings, const OutputDirectory& output);
+[[nodiscard]] std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings,
+                                                const OutputDirectory& output);
 
 }  // namespace twinrender

@@ -66,8 +66,8 @@ OutputDirectory::OutputDirectory(const fs::path& path) : OutputLayout{fs::absolu
 void OutputDirectory::remove_results(const fs::path& scenario_path) const {
   const std::vector<fs::path> results = list_results(*this);
   if (std::ranges::any_of(results, [&](const fs::path& path) { return fs::equivalent(path, scenario_path); })) {
-    throw InputError(fmt::format("{} is a result in the output directory; choose another output directory",
-                                 scenario_path.string()));
+    throw InputError(
+        fmt::format("{} is a result in the output directory; choose another output directory", scenario_path.string()));
   }
   fs::remove(get_report_path());
   for (const fs::path& path : results) {

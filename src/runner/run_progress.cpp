@@ -29,9 +29,9 @@ void RunProgress::show_progress(double time_s, std::size_t injected_fault_count)
   next_time_s_ = std::floor(time_s) + (is_terminal_ ? 1 : 5);
   std::string text = fmt::format("{:3.0f}/{} s: {} faults", std::floor(time_s), duration_s_, injected_fault_count);
   if (const auto line = nlohmann::json::parse(read_last_lines(log_path_, 1), nullptr, false); line.is_object()) {
-    text += fmt::format(", {} players, {} handovers, {} missed refreshes, lag {:.1f} ms", line.value("active_players", 0),
-                        line.value("completed_handovers", 0), line.value("missed_refreshes", 0),
-                        line.value("lag_max_ms", 0.0));
+    text += fmt::format(", {} players, {} handovers, {} missed refreshes, lag {:.1f} ms",
+                        line.value("active_players", 0), line.value("completed_handovers", 0),
+                        line.value("missed_refreshes", 0), line.value("lag_max_ms", 0.0));
   }
   std::cerr << (is_terminal_ ? std::string(erase_line) + text : text + '\n');
 }

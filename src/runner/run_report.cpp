@@ -77,8 +77,7 @@ void append_external_fault(const FaultRecord& fault, std::span<const HostResult>
 }
 
 /// Adds the violations that no history shows. They come first, since they explain the others.
-void check_hosts(const Scenario& scenario, MergedRun& run, std::size_t scenario_fault_count,
-                 bool has_external_faults) {
+void check_hosts(const Scenario& scenario, MergedRun& run, std::size_t scenario_fault_count, bool has_external_faults) {
   Violations violations;
   for (const HostResult& host : run.hosts) {
     for (const std::string& failure : host.failures) {

@@ -97,10 +97,9 @@ TEST(Guards, fail_one_by_one) {
     test.get_frame(index).pose_us -= 21'000;
     --test.get_frame(index).state_tick;
   }
-  EXPECT_THAT(get_failed_guards(test),
-              ElementsAre("tap_latency_p99_ms", "pose_age_p99_ms", "predicted_frames_percent",
-                          "missed_refreshes_percent", "handover_completed_percent", "flicker_p99",
-                          "ungated_switch_count"));
+  EXPECT_THAT(get_failed_guards(test), ElementsAre("tap_latency_p99_ms", "pose_age_p99_ms", "predicted_frames_percent",
+                                                   "missed_refreshes_percent", "handover_completed_percent",
+                                                   "flicker_p99", "ungated_switch_count"));
   EXPECT_TRUE(test.evaluate().violations.is_empty());
 }
 

@@ -155,7 +155,8 @@ std::vector<HistoryCase> get_handover_cases() {
       {"freeze_in_a_cancelled_handover",
        {freeze},
        [](TestHistory& test) {
-         test.handovers.push_back({AttemptKind::handover, "b", "a", 9'900'000, {}, 10'200'000, AttemptOutcome::cancelled});
+         test.handovers.push_back(
+             {AttemptKind::handover, "b", "a", 9'900'000, {}, 10'200'000, AttemptOutcome::cancelled});
          test.remove_frames(600, 601);
        }},
       {"freeze_in_an_unexplained_recovery",

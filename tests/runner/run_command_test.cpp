@@ -8,8 +8,8 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/keys.h"
-#include "runner/host_list.h"
 #include "runner/child_process.h"
+#include "runner/host_list.h"
 #include "runner/output_directory.h"
 #include "runner/scenario_clock.h"
 #include "runner/system_information.h"
@@ -113,7 +113,8 @@ class RunCommandTest : public testing::Test {
 
 TEST_F(RunCommandTest, a_run_with_overlapping_faults_is_safe_and_check_agrees_with_its_report) {
   write_scenario(5, format_fault(1, "pause", "edge:a", 1) + format_fault(1.2, "kill", "edge:a", 0.3) +
-                        format_fault(2, "restart_old_disk", "logic:2", 0.2) + format_fault(3, "kill", "logic:all", 0.2));
+                        format_fault(2, "restart_old_disk", "logic:2", 0.2) +
+                        format_fault(3, "kill", "logic:all", 0.2));
   const int exit_status = wait_for_exit(start_run());
   EXPECT_THAT(list_processes(), IsEmpty());
   EXPECT_FALSE(fs::exists(get_path("out/run-cluster")));
@@ -158,15 +159,17 @@ TEST_F(RunCommandTest, bad_input_exits_with_2) {
   write_scenario(5);
   EXPECT_EQ(wait_for_exit(start_program({"run", get_path("scenario.toml"), "--output", get_path("taps.csv")})), 2);
   EXPECT_EQ(wait_for_exit(start_program({"check", get_path("out")})), 2);
-  EXPECT_EQ(wait_for_exit(start_program({"report", get_path("scenario.toml"), get_path(""), "--output", get_path("out")})),
-            2);
+  EXPECT_EQ(
+      wait_for_exit(start_program({"report", get_path("scenario.toml"), get_path(""), "--output", get_path("out")})),
+      2);
 }
 
 TEST_F(RunCommandTest, report_merges_several_hosts_and_notices_a_missing_one) {
   write_scenario(2);
   generate_keys(get_path("keys"));
   const std::string address = create_loopback_host().address;
-  write_text_file(get_path("hosts.csv"), fmt::format("name,address,role\nwest,{0},district\neast,{0},district\n", address));
+  write_text_file(get_path("hosts.csv"),
+                  fmt::format("name,address,role\nwest,{0},district\neast,{0},district\n", address));
   const std::string start_unix_s = std::to_string(ScenarioClock::get_unix_time_us() / 1'000'000 + 6);
   std::vector<std::unique_ptr<ChildProcess>> runs;
   for (const char* name : {"west", "east"}) {
@@ -179,7 +182,8 @@ TEST_F(RunCommandTest, report_merges_several_hosts_and_notices_a_missing_one) {
   }
   EXPECT_TRUE(fs::is_empty(get_path("data")));
 
-  std::vector<std::string> arguments{"report", get_path("scenario.toml"), "--output", get_path("out"), get_path("west")};
+  std::vector<std::string> arguments{"report", get_path("scenario.toml"), "--output", get_path("out"),
+                                     get_path("west")};
   EXPECT_EQ(wait_for_exit(start_program(arguments)), 1);
   EXPECT_THAT(read_log(), HasSubstr("VIOLATED: history"));
   fs::remove(get_path("command.log"));
