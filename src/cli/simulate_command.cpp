@@ -41,6 +41,7 @@ bool simulate_seeds(const SimulateArguments& arguments) {
   SimulationResult total;
   std::size_t failure_count = 0;
   std::uint64_t seed = settings.seed;
+  std::uint64_t slowest_seed = seed;
   for (const SimulationResult& result :
        run_random_simulations(settings, arguments.seed_count, arguments.is_verbose ? 1 : arguments.job_count)) {
     if (!result.failure.empty()) {
@@ -49,6 +50,10 @@ bool simulate_seeds(const SimulateArguments& arguments) {
                  result.failure, seed, settings.voter_count, arguments.bug_name.empty() ? "" : " --plant ",
                  arguments.bug_name);
     }
+    if (result.recovery_max_ms > total.recovery_max_ms) {
+      total.recovery_max_ms = result.recovery_max_ms;
+      slowest_seed = seed;
+    }
     ++seed;
     total.trace_hash = std::rotl(total.trace_hash, 1) ^ result.trace_hash;
     total.simulated_s += result.simulated_s;
@@ -56,15 +61,14 @@ bool simulate_seeds(const SimulateArguments& arguments) {
     total.handover_count += result.handover_count;
     total.frozen_handover_count += result.frozen_handover_count;
     total.recovery_count += result.recovery_count;
-    total.recovery_max_ms = std::max(total.recovery_max_ms, result.recovery_max_ms);
     total.quorum_loss_count += result.quorum_loss_count;
   }
   fmt::print(
       "Simulated {:.0f} s on {} voters: {} frames, {} handovers ({} with a freeze), {} gaps after edge faults (at most "
-      "{:.0f} ms), {} quorum losses\ntrace hash {:016x}\n{} of {} seeds failed\n",
+      "{:.0f} ms, with seed {}), {} quorum losses\ntrace hash {:016x}\n{} of {} seeds failed\n",
       total.simulated_s, settings.voter_count, total.frame_count, total.handover_count, total.frozen_handover_count,
-      total.recovery_count, total.recovery_max_ms, total.quorum_loss_count, total.trace_hash, failure_count,
-      arguments.seed_count);
+      total.recovery_count, total.recovery_max_ms, slowest_seed, total.quorum_loss_count, total.trace_hash,
+      failure_count, arguments.seed_count);
   return failure_count == 0;
 }
 

@@ -30,14 +30,23 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
     });
   }
   // A kind that is listed twice is twice as likely.
-  std::vector kinds{&RandomFaults::fail_logic_node,       &RandomFaults::fail_logic_node,
-                    &RandomFaults::partition_logic_nodes, &RandomFaults::fail_disk,
-                    &RandomFaults::restart_logic_tier,    &RandomFaults::restart_logic_tier_behind_minority,
-                    &RandomFaults::remove_learner,        &RandomFaults::degrade_network,
-                    &RandomFaults::fail_random_site,      &RandomFaults::fail_site_in_handover,
-                    &RandomFaults::fail_site_in_handover, &RandomFaults::reset_connections,
-                    &RandomFaults::step_wall_clock,       &RandomFaults::disturb_player,
-                    &RandomFaults::disturb_player,        &RandomFaults::replay_datagrams};
+  std::vector kinds{&RandomFaults::fail_logic_node,
+                    &RandomFaults::fail_logic_node,
+                    &RandomFaults::partition_logic_nodes,
+                    &RandomFaults::fail_disk,
+                    &RandomFaults::restart_logic_tier,
+                    &RandomFaults::restart_logic_tier_behind_minority,
+                    &RandomFaults::remove_learner,
+                    &RandomFaults::degrade_network,
+                    &RandomFaults::fail_random_site,
+                    &RandomFaults::fail_site_in_handover,
+                    &RandomFaults::fail_site_in_handover,
+                    &RandomFaults::reset_connections,
+                    &RandomFaults::step_wall_clock,
+                    &RandomFaults::disturb_player,
+                    &RandomFaults::disturb_player,
+                    &RandomFaults::replay_datagrams,
+                    &RandomFaults::fail_site_and_its_replacement};
   // Each seed uses a few kinds only, so that many seeds have no outage that would excuse a long gap.
   std::ranges::shuffle(kinds, random_);
   kinds.resize(1 + random_() % 8);
@@ -158,20 +167,36 @@ void RandomFaults::fail_random_site() {
 void RandomFaults::fail_site_in_handover() {
   const HandoverPhase phase = draw_element(
       std::array{HandoverPhase::requested, HandoverPhase::warming, HandoverPhase::matching, HandoverPhase::switched});
-  const auto find_site = [this, phase, is_source = random_.draw_bernoulli(0.5)] {
-    return find_handover_site(cluster_, phase, is_source);
-  };
+  wait_for_phase(phase, random_.draw_bernoulli(0.5), [this](SimulatedEdge& edge) {
+    schedule_end(draw_time(0ms, random_.draw_bernoulli(0.5) ? 10ms : 120ms), [this, &edge] { fail_site(edge); });
+  });
+}
+
+/// The replacement's attach record reaches the log late, possibly after that of the next replacement.
+void RandomFaults::fail_site_and_its_replacement() {
+  fail_random_site();
+  wait_for_phase(HandoverPhase::requested, false, [this](SimulatedEdge& edge) {
+    const Duration duration = draw_time(500ms, 1s);
+    if (try_reserve_site(edge, duration)) {
+      std::vector<EndpointIndex> logic_tier;
+      std::ranges::transform(cluster_.get_logic_nodes(), std::back_inserter(logic_tier),
+                             &SimulatedLogicNode::get_endpoint);
+      schedule_end(duration, block_paths(std::array{edge.get_endpoint()}, logic_tier, false));
+    }
+  });
+}
+
+void RandomFaults::wait_for_phase(HandoverPhase phase, bool is_source, std::function<void(SimulatedEdge&)> fail) {
+  const auto find_site = [this, phase, is_source] { return find_handover_site(cluster_, phase, is_source); };
   cluster_.schedule_when([this, find_site] { return find_site() != nullptr || cluster_.get_time() >= last_start_time; },
-                         [this, find_site] {
+                         [find_site, fail_found_site = std::move(fail)] {
                            if (SimulatedEdge* edge = find_site()) {
-                             schedule_end(draw_time(0ms, random_.draw_bernoulli(0.5) ? 10ms : 120ms),
-                                          [this, edge] { fail_site(*edge); });
+                             fail_found_site(*edge);
                            }
                          });
 }
 
-void RandomFaults::fail_site(SimulatedEdge& edge) {
-  const Duration duration = draw_duration();
+bool RandomFaults::try_reserve_site(const SimulatedEdge& edge, Duration duration) {
   const Duration now = cluster_.get_time();
   Duration* healthy_time = nullptr;
   bool has_alternative = false;
@@ -182,10 +207,17 @@ void RandomFaults::fail_site(SimulatedEdge& edge) {
       has_alternative = true;
     }
   }
-  if (!has_alternative) {
+  if (has_alternative) {
+    *healthy_time = std::max(*healthy_time, now + duration + site_recovery_time);
+  }
+  return has_alternative;
+}
+
+void RandomFaults::fail_site(SimulatedEdge& edge) {
+  const Duration duration = draw_duration();
+  if (!try_reserve_site(edge, duration)) {
     return;
   }
-  *healthy_time = std::max(*healthy_time, now + duration + site_recovery_time);
   const FaultAction action =
       draw_element(std::array{FaultAction::kill, FaultAction::kill, FaultAction::pause, FaultAction::pause,
                               FaultAction::isolate, FaultAction::drain, FaultAction::throttle_feed});

@@ -24,12 +24,17 @@ class RandomFaults {
   void degrade_network();
   void fail_random_site();
   void fail_site_in_handover();
+  void fail_site_and_its_replacement();
   void reset_connections();
   void step_wall_clock();
   void disturb_player();
   void replay_datagrams();
 
+  /// Calls fail with the source or the destination of the next attempt that is in phase.
+  void wait_for_phase(HandoverPhase phase, bool is_source, std::function<void(SimulatedEdge&)> fail);
   void fail_site(SimulatedEdge& edge);
+  /// Returns false if the site must stay healthy. Otherwise it counts as failed for duration.
+  [[nodiscard]] bool try_reserve_site(const SimulatedEdge& edge, Duration duration);
   [[nodiscard]] FaultEnd partition_site(const SimulatedEdge& edge);
   [[nodiscard]] FaultEnd block_paths(std::span<const EndpointIndex> sources,
                                      std::span<const EndpointIndex> destinations, bool is_two_way);

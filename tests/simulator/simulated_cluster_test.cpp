@@ -17,5 +17,80 @@ TEST(SimulatedCluster, HandsARiderOverWithoutAFreeze) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.is_idle(); }, 1s));
 }
 
+TEST(SimulatedCluster, InjectsEveryKindOfScenarioFault) {
+  Scenario scenario = create_street(3, 30);
+  add_player(scenario, 80, 530);
+  scenario.faults = {{1, FaultAction::kill, FaultTarget::handover_source, 0, 1},
+                     {6, FaultAction::pause, FaultTarget::logic_leader, 0, 1},
+                     {8, FaultAction::isolate, FaultTarget::logic_follower, 0, 1},
+                     {10, FaultAction::restart_old_disk, FaultTarget::logic_node, 0, 1},
+                     {12, FaultAction::restart_empty_disk, FaultTarget::logic_node, 1, 1},
+                     {14, FaultAction::restart, FaultTarget::logic_leader},
+                     {15, FaultAction::kill, FaultTarget::logic_all, 0, 1},
+                     {22, FaultAction::throttle_feed, FaultTarget::edge_site, 0, 1, 10},
+                     {24, FaultAction::drain, FaultTarget::edge_site, 0, 1},
+                     {26, FaultAction::restart, FaultTarget::edge_site, 1}};
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.run_to_end();
+
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+  EXPECT_EQ(cluster.get_site("s1").get_crash_count(), 1);
+  EXPECT_EQ(cluster.get_site("s2").get_crash_count(), 1);
+  std::uint64_t logic_crash_count = 0;
+  for (const auto& node : cluster.get_logic_nodes()) {
+    logic_crash_count += node->get_crash_count();
+  }
+  EXPECT_EQ(logic_crash_count, 6);
+  EXPECT_EQ(cluster.get_outages().get_quorum_losses().size(), 1);
+}
+
+TEST(SimulatedCluster, ReportsALongGapThatNoOutageExplains) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.set_datagram_filter([](const RadioDatagram&) { return false; });
+  cluster.advance_time(2100ms);
+  cluster.set_datagram_filter(nullptr);
+  cluster.run_to_end();
+  EXPECT_EQ(cluster.evaluate_run().violations.get_entry(Promise::recovery).count, 1);
+}
+
+TEST(SimulatedCluster, CountsARadioCutAndASuspensionAsOutages) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_player("p1").cut_radio(2100ms);
+  cluster.advance_time(7s);
+  cluster.get_player("p1").suspend(2100ms);
+  cluster.run_to_end();
+
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_GE(evaluation.get_figure("outage_gap_max_ms"), 2000);
+}
+
+TEST(SimulatedCluster, DelaysFramesByTheirCost) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.get_site("s1").set_frame_cost(5ms);
+  cluster.advance_time(3s);
+  EXPECT_NEAR(cluster.evaluate_run().get_figure("site_utilization_max").value(), 0.3, 0.03);
+}
+
+TEST(SimulatedCluster, AppliesAWallClockStepToTokenExpiry) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.get_site("s1").step_wall_clock(48h);
+  cluster.advance_time(1s);
+  EXPECT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s2");
+  EXPECT_GT(cluster.get_site("s1").get_statistics().rejected_datagram_count, 0);
+}
+
+TEST(NodeClock, ConvertsAReadingBackToVirtualTime) {
+  for (const double drift_ppm : {-500.0, 0.0, 500.0}) {
+    const NodeClock clock(100h, drift_ppm);
+    const Duration time = clock.get_virtual_time(TimePoint(100h + 1000s));
+    EXPECT_GE(clock.read(time), TimePoint(100h + 1000s));
+    EXPECT_LT(clock.read(time - 5ns), TimePoint(100h + 1000s));
+    EXPECT_NEAR(static_cast<double>((1000s - time) / 1ms), drift_ppm, 1.5);
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -1,0 +1,58 @@
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+class OutageMonitorTest : public testing::Test {
+ protected:
+  SimulatedLogicNode& get_voter(std::size_t index) { return *cluster.get_logic_nodes()[index]; }
+
+  const std::vector<OutageMonitor::QuorumLoss>& run_for_one_second() {
+    cluster.advance_time(1s);
+    return cluster.get_outages().get_quorum_losses();
+  }
+
+  SimulatedCluster cluster{create_street(1, 10), get_tiny_game()};
+};
+
+TEST_F(OutageMonitorTest, LeaderFailoverIsNoOutage) {
+  cluster.find_leader()->crash();
+  EXPECT_TRUE(run_for_one_second().empty());
+}
+
+TEST_F(OutageMonitorTest, OneCutLinkIsNoOutage) {
+  cluster.get_context().network.block(get_voter(0).get_endpoint(), get_voter(1).get_endpoint());
+  EXPECT_TRUE(run_for_one_second().empty());
+}
+
+TEST_F(OutageMonitorTest, OutageLastsExactlyWhileAMajorityIsUnusable) {
+  get_voter(0).pause();
+  EXPECT_TRUE(run_for_one_second().empty());
+  get_voter(1).isolate();
+  run_for_one_second();
+  get_voter(0).resume();
+
+  const auto& losses = run_for_one_second();
+  ASSERT_EQ(losses.size(), 1);
+  EXPECT_GE(losses[0].start_time, 1s);
+  EXPECT_LE(losses[0].end_time, 2s);
+  EXPECT_GE(losses[0].end_time - losses[0].start_time, 980ms);
+  EXPECT_FALSE(losses[0].includes_restart);
+}
+
+TEST_F(OutageMonitorTest, RestartedVoterCountsOnlyOnceItCanReachAllOthers) {
+  get_voter(0).crash();
+  get_voter(1).crash();
+  get_voter(1).start();
+  run_for_one_second();
+  get_voter(0).start();
+
+  const auto& losses = run_for_one_second();
+  ASSERT_EQ(losses.size(), 1);
+  EXPECT_GE(losses[0].end_time, 990ms);
+  EXPECT_LE(losses[0].end_time, 1s);
+  EXPECT_TRUE(losses[0].includes_restart);
+}
+
+}  // namespace
+}  // namespace twinrender

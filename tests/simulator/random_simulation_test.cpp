@@ -1,0 +1,54 @@
+#include "simulator/random_simulation.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+constexpr std::uint64_t batch_seed_count = 25;
+
+/// The parameters are the voter count and the batch index. Batches let ctest use every core.
+class RandomSeeds : public testing::TestWithParam<std::tuple<std::size_t, std::uint64_t>> {};
+
+TEST_P(RandomSeeds, KeepEveryPromise) {
+  const auto [voter_count, batch_index] = GetParam();
+  std::uint64_t handover_count = 0;
+  for (std::uint64_t offset = 1; offset <= batch_seed_count; ++offset) {
+    const std::uint64_t seed = batch_index * batch_seed_count + offset;
+    const SimulationResult result = run_random_simulation({seed, voter_count});
+    EXPECT_EQ(result.failure, "") << "twinrender simulate --verbose --seed " << seed << " --voters " << voter_count;
+    handover_count += result.handover_count;
+  }
+  EXPECT_GT(handover_count, 4 * batch_seed_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
+                         testing::Combine(testing::Values(3, 5), testing::Range<std::uint64_t>(0, 4)));
+
+class PlantedBugs : public testing::TestWithParam<PlantedBug> {};
+
+TEST_P(PlantedBugs, AreDetected) {
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    if (!run_random_simulation({.seed = seed, .planted_bug = GetParam()}).failure.empty()) {
+      EXPECT_EQ(run_random_simulation({.seed = seed}).failure, "") << "seed=" << seed << " also fails without the bug";
+      return;
+    }
+  }
+  FAIL() << "no seed detected the bug";
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBugs,
+                         testing::Values(PlantedBug::no_input_deduplication, PlantedBug::acknowledge_before_commit,
+                                         PlantedBug::no_rejoin_gate, PlantedBug::no_epoch_check,
+                                         PlantedBug::switch_to_older_tick, PlantedBug::no_lease_expiry));
+
+TEST(RandomSimulation, TraceDependsOnlyOnTheSeed) {
+  const std::vector<SimulationResult> results = run_random_simulations({.seed = 1}, 4, 2);
+  for (std::uint64_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(run_random_simulation({.seed = 1 + index}).trace_hash, results[index].trace_hash);
+  }
+  EXPECT_NE(results[0].trace_hash, results[1].trace_hash);
+}
+
+}  // namespace
+}  // namespace twinrender
