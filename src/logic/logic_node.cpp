@@ -99,7 +99,12 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   void accept_commands(ByteView commands) {
-    const bool is_complete = visit_records<Command>(commands, [&](const Command& command, ByteView encoding) {
+    const auto prefetch = [&](std::span<const SessionId> session_ids) {
+      if (sequencer_) {
+        sequencer_->prefetch_sessions(session_ids);
+      }
+    };
+    const bool is_complete = visit_commands(commands, prefetch, [&](const Command& command, ByteView encoding) {
       if (!is_valid_command(command)) {
         ++statistics_.malformed_message_count;
       } else if (!(sequencer_ ? sequencer_->add_command(command, encoding) : try_queue_command(encoding))) {

@@ -15,6 +15,10 @@ class Sequencer {
   /// state must have applied every entry of earlier terms, and receive no entries but this sequencer's.
   Sequencer(const LogicState& state, PlantedBug planted_bug);
 
+  /// Speeds up add_command() for the inputs of these sessions.
+  void prefetch_sessions(std::span<const SessionId> session_ids) const {
+    state_.get_sessions().prefetch_sessions(session_ids);
+  }
   /// Takes a valid command and its encoding. Returns false if the open entry is too full for it.
   bool add_command(const Command& command, ByteView encoding);
   /// Closes the open entry and returns its encoding. It is in flight until one of the two calls below.

@@ -16,6 +16,34 @@ struct TickEntry {
   static void visit_fields(auto& self, auto& visit) { visit(self.version, self.tick, self.clock_epoch, self.commands); }
 };
 
+inline constexpr std::size_t command_batch_size = 32;
+
+/// Like visit_records<Command>(), but calls prefetch(std::span<const SessionId>) with the sessions of each batch's
+/// inputs before it visits the batch. A city's state exceeds the processor's caches, and this overlaps the misses.
+[[nodiscard]] bool visit_commands(ByteView records, const auto& prefetch, const auto& visit) {
+  absl::InlinedVector<std::pair<Command, ByteView>, command_batch_size> batch;
+  absl::InlinedVector<SessionId, command_batch_size> session_ids;
+  const auto visit_batch = [&] {
+    prefetch(std::span<const SessionId>(session_ids));
+    for (const auto& [command, encoding] : batch) {
+      visit(command, encoding);
+    }
+    batch.clear();
+    session_ids.clear();
+  };
+  const bool is_valid = visit_records<Command>(records, [&](Command& command, ByteView encoding) {
+    if (const auto* input = std::get_if<InputCommand>(&command)) {
+      session_ids.push_back(input->session_id);
+    }
+    batch.emplace_back(std::move(command), encoding);
+    if (batch.size() == command_batch_size) {
+      visit_batch();
+    }
+  });
+  visit_batch();
+  return is_valid;
+}
+
 /// Checks the limits that do not depend on state.
 [[nodiscard]] bool is_valid_command(const Command& command);
 

@@ -1,5 +1,6 @@
 #include "logic/state/entity_store.h"
 
+#include "logic/tick_entry.h"
 #include "world/entity_records.h"
 #include "world/nearest_entities.h"
 
@@ -25,6 +26,26 @@ std::uint64_t compute_squared_distance(WorldPosition first, WorldPosition second
 const Entity* EntityStore::find_entity(EntityId id) const {
   const auto entry = entity_cells_.find(id);
   return entry == entity_cells_.end() ? nullptr : entry->second->find_entity(id);
+}
+
+/// Each loop resolves one step of the chain of dependent loads, for all entities.
+void EntityStore::prefetch_entities(std::span<const EntityId> ids) const {
+  for (const EntityId id : ids) {
+    entity_cells_.prefetch(id);
+  }
+  absl::InlinedVector<std::pair<const StoredCell*, EntityId>, command_batch_size> locations;
+  for (const EntityId id : ids) {
+    if (const auto entry = entity_cells_.find(id); entry != entity_cells_.end()) {
+      locations.emplace_back(entry->second, id);
+      prefetch_value(entry->second);
+    }
+  }
+  for (const auto& [cell, id] : locations) {
+    cell->prefetch_index();
+  }
+  for (const auto& [cell, id] : locations) {
+    prefetch_value(cell->find_entity(id));
+  }
 }
 
 const StoredCell* EntityStore::find_cell(CellKey key) const {

@@ -39,6 +39,8 @@ class EntityStore final : public World {
   void store_entity(Entity entity);
   void erase_entity(EntityId id);
 
+  /// Starts loading what a change of these entities reads.
+  void prefetch_entities(std::span<const EntityId> ids) const;
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
   [[nodiscard]] std::size_t get_entity_count() const { return entity_cells_.size(); }
   [[nodiscard]] const StoredCell* find_cell(CellKey key) const;

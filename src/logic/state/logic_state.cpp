@@ -30,7 +30,11 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   while (const std::optional<EntityId> id = entities_.take_due_timer()) {
     logic_.handle_timer(entities_, *id);
   }
-  const bool is_valid = visit_records<Command>(entry.commands, [&](const Command& command, ByteView encoding) {
+  const auto prefetch = [&](std::span<const SessionId> session_ids) {
+    sessions_.prefetch_sessions(session_ids);
+    entities_.prefetch_entities(session_ids);
+  };
+  const bool is_valid = visit_commands(entry.commands, prefetch, [&](const Command& command, ByteView encoding) {
     // An input's encoding ends with its payload, and outlives the decoded copy.
     std::visit(Overloaded{[&](const InputCommand& input) { apply_input(input, encoding.last(input.payload.size())); },
                           [&](const auto& other) { apply_command(other); }},

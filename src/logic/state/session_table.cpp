@@ -1,5 +1,7 @@
 #include "logic/state/session_table.h"
 
+#include "world/prefetch.h"
+
 namespace twinrender {
 
 const Session* SessionTable::find(SessionId session_id) const {
@@ -9,6 +11,15 @@ const Session* SessionTable::find(SessionId session_id) const {
 
 Session* SessionTable::find(SessionId session_id) {
   return const_cast<Session*>(std::as_const(*this).find(session_id));
+}
+
+void SessionTable::prefetch_sessions(std::span<const SessionId> session_ids) const {
+  for (const SessionId session_id : session_ids) {
+    session_indexes_.prefetch(session_id);
+  }
+  for (const SessionId session_id : session_ids) {
+    prefetch_value(find(session_id));
+  }
 }
 
 bool SessionTable::can_open(SessionId session_id, Tick request_tick) const {

@@ -47,6 +47,7 @@ class SessionTable {
  public:
   [[nodiscard]] const Session* find(SessionId session_id) const;
   [[nodiscard]] Session* find(SessionId session_id);
+  void prefetch_sessions(std::span<const SessionId> session_ids) const;
   /// Returns false if the session has a tombstone, or had one that may have been discarded since request_tick.
   [[nodiscard]] bool can_open(SessionId session_id, Tick request_tick) const;
   Session& open(SessionId session_id);
