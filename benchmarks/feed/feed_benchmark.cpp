@@ -1,6 +1,7 @@
 // The cost of one tick on a logic node and on an edge, with the bundled game. Arguments: players, sites, crowd players.
 #include <benchmark/benchmark.h>
 
+#include <ctime>
 #include <deque>
 
 #include "creatures/creatures_game.h"
@@ -17,16 +18,25 @@ constexpr int measured_tick_count = 600;
 constexpr BootId fed_edge_count = 150;
 constexpr std::size_t retained_version_count = 16;
 
-/// Adds the duration of run, in microseconds, to a counter that is averaged over the iterations.
-void measure_stage(benchmark::State& state, const std::string& name, const auto& run) {
-  const auto start = std::chrono::steady_clock::now();
-  run();
-  const std::chrono::duration<double, std::micro> duration = std::chrono::steady_clock::now() - start;
-  state.counters[name] = {state.counters[name] + duration.count(), benchmark::Counter::kAvgIterations};
+double read_cpu_time_us() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return 1e6 * static_cast<double>(time.tv_sec) + 1e-3 * static_cast<double>(time.tv_nsec);
 }
 
-void add_average(benchmark::State& state, const std::string& name, std::size_t value) {
-  state.counters[name] = {state.counters[name] + static_cast<double>(value), benchmark::Counter::kAvgIterations};
+double measure_cpu_time_us(const auto& run) {
+  const double start_us = read_cpu_time_us();
+  run();
+  return read_cpu_time_us() - start_us;
+}
+
+/// Adds value to a counter that is averaged over the iterations.
+void add_average(benchmark::State& state, const std::string& name, double value) {
+  state.counters[name] = {state.counters[name] + value, benchmark::Counter::kAvgIterations};
+}
+
+void measure_stage(benchmark::State& state, const std::string& name, const auto& run) {
+  add_average(state, name, measure_cpu_time_us(run));
 }
 
 struct WarmCity {
@@ -58,13 +68,13 @@ void run_logic_tick(benchmark::State& state) {
     }
     return size;
   };
-  measure_stage(state, "subscribe_us", [&] {
+  const double subscribe_us = measure_cpu_time_us([&] {
     for (BootId boot_id = first_edge; boot_id < first_edge + fed_edge_count; ++boot_id) {
       city.builder.add_edge(boot_id);
     }
     state.counters["subscribe_bytes"] = take_updates();
   });
-  state.counters["subscribe_us"].flags = benchmark::Counter::kDefaults;
+  state.counters["subscribe_us"] = subscribe_us;
 
   Sequencer sequencer(city.logic, PlantedBug::none);
   for ([[maybe_unused]] auto iteration : state) {
@@ -72,7 +82,8 @@ void run_logic_tick(benchmark::State& state) {
     measure_stage(state, "sequence_us", [&] {
       sequencer.retire_entry(city.logic.get_tick());
       std::ignore = visit_commands(
-          commands, [&](std::span<const SessionId> session_ids) { sequencer.prefetch_sessions(session_ids); }, [&](const Command& command, ByteView encoding) { sequencer.add_command(command, encoding); });
+          commands, [&](std::span<const SessionId> session_ids) { sequencer.prefetch_sessions(session_ids); },
+          [&](const Command& command, ByteView encoding) { sequencer.add_command(command, encoding); });
       add_average(state, "entry_bytes", sequencer.seal_entry({}, city.logic.get_tick() + 1, 1).size());
     });
     const TickEvents* events = nullptr;

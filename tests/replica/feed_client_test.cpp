@@ -93,6 +93,21 @@ TEST_F(FeedClientTest, FailsOverWithoutAGapWhenOnlyTheUplinkIsCut) {
   EXPECT_EQ(skip_count, 0U);
 }
 
+TEST_F(FeedClientTest, AbandonsACandidateThatDeliversNothing) {
+  nodes[0]->downlink.is_blocked = true;
+  const auto find_candidate = [&] {
+    return std::ranges::find_if(nodes.begin() + 1, nodes.end(), [](const auto& node) {
+      return node->logic->get_statistics().subscribed_edge_count > 0;
+    });
+  };
+  for (int index = 0; index < 200 && find_candidate() == nodes.end(); ++index) {
+    run_for(1ms);
+  }
+  ASSERT_NE(find_candidate(), nodes.end());
+  (*find_candidate())->downlink.is_blocked = true;
+  expect_failover_within(700ms);
+}
+
 TEST_F(FeedClientTest, StaysThroughAFailoverOfTheLeader) {
   const Duration typical_delay = client.get_typical_delay();
   kill_node(find_leader());

@@ -15,7 +15,7 @@ constexpr Duration outage_ping_interval = 100ms;
 constexpr Duration candidate_backoff_min = 200ms;
 constexpr Duration candidate_backoff_max = 8s;
 constexpr Duration candidate_timeout_min = 500ms;
-/// The backoff ends when the feed has been healthy for this long, or the active node has been silent for this long.
+/// The backoff ends when the feed has been healthy for this long. It is also its limit while the active node is silent.
 constexpr Duration backoff_reset_duration = 1s;
 
 /// The edge returns to its preferred node when that has been healthy for one to two times this, by its boot id.
@@ -161,23 +161,20 @@ void FeedClient::poll(TimePoint now) {
 
 void FeedClient::update_candidate(TimePoint now) {
   const bool is_return_due = should_return_to_preferred(now);
-  const Duration candidate_age = now - candidate_start_time_;
+  if (!candidate_id_ && now - unhealthy_time_ >= backoff_reset_duration) {
+    candidate_backoff_ = {};
+  }
+  const bool is_silent = !active_id_ || now - connections_[*active_id_]->get_receive_time() >= backoff_reset_duration;
+  const Duration backoff = is_silent ? std::min(candidate_backoff_, backoff_reset_duration) : candidate_backoff_;
+  if (now - candidate_start_time_ < (candidate_id_ ? std::max(backoff, candidate_timeout_min) : backoff)) {
+    return;
+  }
   if (candidate_id_) {
-    if (candidate_age < std::max(candidate_timeout_min, candidate_backoff_)) {
-      return;
-    }
     // A snapshot on a slow link may take longer, so only a candidate that has an alternative times out.
     if (!active_id_ && !find_most_advanced(now, candidate_id_)) {
       return;
     }
     end_subscription(*candidate_id_);
-  }
-  if (now - unhealthy_time_ >= backoff_reset_duration) {
-    candidate_backoff_ = {};
-  }
-  const bool is_silent = !active_id_ || now - connections_[*active_id_]->get_receive_time() >= backoff_reset_duration;
-  if (candidate_age < (is_silent ? std::min(candidate_backoff_, backoff_reset_duration) : candidate_backoff_)) {
-    return;
   }
   if (is_return_due) {
     preferred_unhealthy_time_ = now;
