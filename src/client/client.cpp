@@ -66,7 +66,11 @@ InputResult Client::send_input(TimePoint /*now*/, ByteView payload) {
     return {InputStatus::payload_too_large};
   }
   const std::optional<InputSequence> sequence = implementation_->context.inputs.push(payload);
-  return sequence ? InputResult{InputStatus::queued, *sequence} : InputResult{InputStatus::queue_full};
+  if (!sequence) {
+    return {InputStatus::queue_full};
+  }
+  implementation_->requester.send_inputs();
+  return {InputStatus::queued, *sequence};
 }
 
 void Client::set_pose(TimePoint now, const ViewPose& pose) {

@@ -52,7 +52,7 @@ void FrameRequester::send_updates(TimePoint now, Duration lead) {
   update.pose = poses_.assign_pose(tick);
   update.parity_count = link.get_parity_count(now, streams_.is_in_handover());
   update.may_request_resend = link.should_request_resends(now);
-  context_.inputs.fill_update(update);
+  context_.inputs.fill_batch(update.inputs);
   for (Stream* stream : streams_.get_streams()) {
     if (stream == nullptr) {
       continue;
@@ -67,6 +67,15 @@ void FrameRequester::send_updates(TimePoint now, Duration lead) {
       stream->send_message(poses_.get_history());
     }
     stream->send_message(message);
+  }
+}
+
+void FrameRequester::send_inputs() {
+  // Further inputs of the same tick wait for its update, which bounds the packet rate.
+  if (streams_.serving && std::exchange(input_tick_, streams_.requested_tick) != streams_.requested_tick) {
+    UplinkMessage message;
+    context_.inputs.fill_batch(message.emplace<InputBatch>());
+    streams_.serving->send_message(message);
   }
 }
 

@@ -13,6 +13,8 @@ class FrameRequester {
   void set_pose(TimePoint now, const ViewPose& pose) { poses_.set_pose(now, pose); }
   /// Sends what is due, and returns the time of the next call. Requires a stream.
   TimePoint send_requests(TimePoint now);
+  /// Sends the pending inputs ahead of the next update.
+  void send_inputs();
 
  private:
   void send_updates(TimePoint now, Duration lead);
@@ -24,6 +26,7 @@ class FrameRequester {
   StreamSet& streams_;
   std::uint8_t timeline_id_ = 0;
   Tick resend_checked_tick_ = 0;
+  Tick input_tick_ = 0;
   PoseTracker poses_;
 };
 

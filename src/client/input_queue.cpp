@@ -17,15 +17,15 @@ std::optional<InputSequence> InputQueue::push(ByteView payload) {
   return acknowledged_sequence_ + pending_.size();
 }
 
-void InputQueue::fill_update(StreamUpdate& update) const {
-  update.confirmed_sequence = acknowledged_sequence_;
+void InputQueue::fill_batch(InputBatch& batch) const {
+  batch.confirmed_sequence = acknowledged_sequence_;
   std::size_t size = 0;
   for (const Bytes& payload : pending_) {
     size += payload.size() + length_prefix_size_max;
-    if (size > input_bytes_per_update_max || update.inputs.size() == inputs_per_update_max) {
+    if (size > input_bytes_per_update_max || batch.payloads.size() == inputs_per_update_max) {
       break;
     }
-    update.inputs.emplace_back(payload);
+    batch.payloads.emplace_back(payload);
   }
 }
 

@@ -12,8 +12,8 @@ class InputQueue {
  public:
   /// Returns nothing if pending_input_count_max inputs are pending.
   std::optional<InputSequence> push(ByteView payload);
-  /// Sets the confirmed sequence of update and as many pending inputs as fit. They point into the queue.
-  void fill_update(StreamUpdate& update) const;
+  /// Sets the confirmed sequence of batch and as many pending inputs as fit. They point into the queue.
+  void fill_batch(InputBatch& batch) const;
   void handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events);
 
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }

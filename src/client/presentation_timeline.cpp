@@ -61,7 +61,9 @@ void PresentationTimeline::lock_phase(TimePoint display_time) {
 void PresentationTimeline::correct_delay(Duration tolerance) {
   const Duration error = anchor_due_time_ - (clock_.get_seal_time(anchor_tick_) + delay_ + latch_time_);
   const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
-  if (error < -tolerance || error > phase_range + tolerance) {
+  // A repeated tick is a missed refresh, so it waits until the frames are about to need prediction.
+  const Duration unused_delay = std::min(delay_ - required_delay_, tick_period);
+  if (error < -std::max(tolerance, unused_delay) || error > phase_range + tolerance) {
     anchor_due_time_ -= is_phase_locked() ? refresh_interval_ * divide_down(error, refresh_interval_) : error;
     ++id_;
     ++correction_count_;
@@ -69,6 +71,7 @@ void PresentationTimeline::correct_delay(Duration tolerance) {
 }
 
 void PresentationTimeline::adapt_delay(Duration required_delay) {
+  required_delay_ = required_delay;
   const Duration target = std::clamp(required_delay, default_delay, delay_max);
   if (target >= delay_ + delay_increase_min || required_delay <= delay_ - delay_decrease_min) {
     delay_ = target;

@@ -51,6 +51,7 @@ class PresentationTimeline {
   TickClock clock_;
   std::uint64_t clock_epoch_ = 0;
   Duration delay_ = default_delay;
+  Duration required_delay_{};
   WindowedExtremum<Duration, std::greater<>> latch_times_{1s};
   Duration latch_time_{};
   std::optional<TimePoint> last_display_time_;

@@ -11,8 +11,8 @@ constexpr Duration renewal_interval = 5s;
 
 }  // namespace
 
-void InputForwarder::forward(TimePoint now, SessionId session_id, const StreamUpdate& update, WorkerContext& context) {
-  if (!update.inputs.empty()) {
+void InputForwarder::forward(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context) {
+  if (!batch.payloads.empty()) {
     if (const SessionView* session = context.view->find_session(session_id)) {
       forward_inputs(now, *session, update, context);
     }
@@ -23,10 +23,10 @@ void InputForwarder::forward(TimePoint now, SessionId session_id, const StreamUp
   }
 }
 
-void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, const StreamUpdate& update,
+void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch,
                                     WorkerContext& context) {
   // During an overlap the client may have learned of a commit from the other edge first.
-  const InputSequence committed_sequence = std::max(session.input_sequence, update.confirmed_sequence);
+  const InputSequence committed_sequence = std::max(session.input_sequence, batch.confirmed_sequence);
   if (committed_sequence != committed_sequence_ || forwarded_sequence_ <= committed_sequence) {
     committed_sequence_ = committed_sequence;
     forwarded_sequence_ = std::max(forwarded_sequence_, committed_sequence);
@@ -38,13 +38,13 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
     retry_count_ = std::min(retry_count_ + 1, retry_backoff_max - 1);
   }
 
-  for (auto index = forwarded_sequence_ - update.confirmed_sequence; index < update.inputs.size(); ++index) {
+  for (auto index = forwarded_sequence_ - batch.confirmed_sequence; index < batch.payloads.size(); ++index) {
     if (!try_take_token(now)) {
       context.counters.rate_limited_inputs.add(1);
       return;
     }
-    const ByteView payload = update.inputs[index];
-    context.exchange.commands.push(InputCommand{session.avatar.id, ++forwarded_sequence_, update.confirmed_sequence,
+    const ByteView payload = batch.payloads[index];
+    context.exchange.commands.push(InputCommand{session.avatar.id, ++forwarded_sequence_, batch.confirmed_sequence,
                                                 Bytes(payload.begin(), payload.end())});
     submit_time_ = now;
   }

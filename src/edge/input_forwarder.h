@@ -11,10 +11,10 @@ class InputForwarder {
  public:
   explicit InputForwarder(TimePoint now) : refill_time_(now), submit_time_(now) {}
 
-  void forward(TimePoint now, SessionId session_id, const StreamUpdate& update, WorkerContext& context);
+  void forward(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context);
 
  private:
-  void forward_inputs(TimePoint now, const SessionView& session, const StreamUpdate& update, WorkerContext& context);
+  void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context);
   bool try_take_token(TimePoint now);
 
   static constexpr double burst_input_count = 64;

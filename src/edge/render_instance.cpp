@@ -40,6 +40,7 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
   bool is_valid = true;
   std::visit(Overloaded{
                  [&](const StreamUpdate& update) { is_valid = handle_update(now, update); },
+                 [&](const InputBatch& batch) { is_valid = handle_inputs(now, batch); },
                  [&](PoseHistory& history) {
                    is_valid = history.poses.size() <= pose_history_count_max;
                    if (is_valid && !std::exchange(has_pose_history_, true) && frame_count_ == 0) {
@@ -60,8 +61,7 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
 }
 
 bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
-  if (update.role > StreamRole::handing_over || update.inputs.size() > inputs_per_update_max ||
-      std::ranges::any_of(update.inputs, [](ByteView payload) { return payload.size() > input_payload_size_max; })) {
+  if (update.role > StreamRole::handing_over || !handle_inputs(now, update.inputs)) {
     return false;
   }
   // A reordered update does not turn a displayed instance back into a twin.
@@ -69,10 +69,8 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
     record_->role = update.role;
   }
   echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
-  confirmed_sequence_ = std::max(confirmed_sequence_, update.confirmed_sequence);
   schedule_.add_update(now, update);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
-  input_forwarder_.forward(now, get_identity().session_id, update, context_);
 
   const EncodedSiteUpdate* site_update = context_.view->site_update.get();
   if (site_update != nullptr && site_update->checksum != update.site_update_checksum && record_->is_displayed() &&
@@ -80,6 +78,16 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
     downlink_.send_encoded_message(site_update->message);
     next_site_update_time_ = now + site_update_interval;
   }
+  return true;
+}
+
+bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch) {
+  if (batch.payloads.size() > inputs_per_update_max ||
+      std::ranges::any_of(batch.payloads, [](ByteView payload) { return payload.size() > input_payload_size_max; })) {
+    return false;
+  }
+  confirmed_sequence_ = std::max(confirmed_sequence_, batch.confirmed_sequence);
+  input_forwarder_.forward(now, get_identity().session_id, batch, context_);
   return true;
 }
 

@@ -23,6 +23,7 @@ class RenderInstance {
 
  private:
   bool handle_update(TimePoint now, const StreamUpdate& update);
+  bool handle_inputs(TimePoint now, const InputBatch& batch);
   void handle_release(const StreamRelease& release);
   /// Returns false if tick has no frame: the instance has no state for it, or is still warming up.
   bool render_frame(TimePoint now, Tick tick);

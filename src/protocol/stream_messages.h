@@ -30,6 +30,15 @@ struct PoseSample {
   static void visit_fields(auto& self, auto& visit) { visit(self.pose, self.sample_time); }
 };
 
+/// Part of every update, and sent alone when an input is created, so that it does not wait for the next tick.
+struct InputBatch {
+  InputSequence confirmed_sequence = 0;
+  /// The unacknowledged inputs, starting at confirmed_sequence + 1.
+  absl::InlinedVector<ByteView, 4> payloads;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.confirmed_sequence, self.payloads); }
+};
+
 /// Sent once per tick. It asks for the frame of tick and renews the instance's lease.
 struct StreamUpdate {
   Duration send_time{};
@@ -43,13 +52,11 @@ struct StreamUpdate {
   std::uint8_t parity_count = 0;
   bool may_request_resend = false;
   std::uint32_t site_update_checksum = 0;  ///< Of the last SiteUpdate received.
-  InputSequence confirmed_sequence = 0;
-  /// The unacknowledged inputs, starting at confirmed_sequence + 1.
-  absl::InlinedVector<ByteView, 4> inputs;
+  InputBatch inputs;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.tick, self.pose, self.render_budget, self.parity_count,
-          self.may_request_resend, self.site_update_checksum, self.confirmed_sequence, self.inputs);
+          self.may_request_resend, self.site_update_checksum, self.inputs);
   }
 };
 
@@ -80,7 +87,7 @@ struct PathChallenge {
 };
 
 using UplinkMessage =
-    std::variant<StreamUpdate, PoseHistory, ResendRequest, StreamRelease, PathChallenge, AttemptSummary>;
+    std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge, AttemptSummary>;
 
 /// Part of every frame, and sent alone for a tick without a frame.
 struct StreamStatus {

@@ -27,8 +27,8 @@ TEST(InputQueue, AFullQueueRefusesAndItsUpdateFitsOneDatagram) {
   }
   EXPECT_EQ(queue.push(payload), std::nullopt);
   StreamUpdate update;
-  queue.fill_update(update);
-  EXPECT_GE(update.inputs.size(), 8U);
+  queue.fill_batch(update.inputs);
+  EXPECT_GE(update.inputs.payloads.size(), 8U);
   EXPECT_LE(encode_message(UplinkMessage{update}).size(), stream_plaintext_size_max);
 }
 
