@@ -14,7 +14,7 @@ constexpr Duration renewal_interval = 5s;
 void InputForwarder::forward(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context) {
   if (!batch.payloads.empty()) {
     if (const SessionView* session = context.view->find_session(session_id)) {
-      forward_inputs(now, *session, update, context);
+      forward_inputs(now, *session, batch, context);
     }
   }
   if (now - submit_time_ >= renewal_interval) {
