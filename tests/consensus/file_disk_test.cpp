@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 class RealFiles : public testing::Test {
  protected:
   RealFiles() { reopen_disk(); }
-  ~RealFiles() override {
+  void TearDown() override {
     disk.reset();
     fs::remove_all(directory);
   }

@@ -34,8 +34,11 @@ bool EntryApplier::save_snapshot_if_due() {
   const Bytes state = state_machine_.save_snapshot();
   const LogIndex index = applied_position_.index;
   const SnapshotView snapshot{context_.log.get_position(index), context_.log.get_membership_at(index), state};
-  context_.store.put_snapshot(snapshot, encode_snapshot(snapshot),
-                              std::min(trailing_entry_count_max, context_.settings.snapshot_interval_entry_count));
+  // libraft must still know an entry when it is told that the entry is durable.
+  const std::uint64_t trailing_count =
+      std::max(std::min(trailing_entry_count_max, context_.settings.snapshot_interval_entry_count),
+               index - std::min(index, context_.store.get_durable_index()));
+  context_.store.put_snapshot(snapshot, encode_snapshot(snapshot), trailing_count);
   return true;
 }
 

@@ -3,9 +3,11 @@
 #include "logic/consensus/log_store.h"
 #include "logic/consensus/peer_messages.h"
 
+// NOLINTBEGIN(readability-identifier-naming): libraft names these.
 struct raft;
 struct raft_event;
 struct raft_message;
+// NOLINTEND(readability-identifier-naming)
 
 namespace twinrender {
 

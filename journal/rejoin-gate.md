@@ -1,0 +1,53 @@
+# Rejoin gate
+
+## Problem
+
+Raft assumes that a disk never forgets. In the design study, a follower that returned with an old disk voted at once,
+elected a lagging peer, and 116 to 123 acknowledged entries were lost. Its simulation failed 123 of 300 seeds with
+rollbacks and no gate.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| No gate | Repeated with this implementation: see the table below. |
+| The study's gate: run Raft while recovering, but withhold timeouts and filter votes | 0 of 4,000 seeds failed (not repeated). In a cold restart a lagging node has to vote before it has caught up, and the library must be reinitialized when its leader times out. |
+| Wait for a majority only | Rejected on paper. A node may have voted for a candidate whose other requests are still in flight. Only that candidate knows the term. |
+| **Recover outside Raft: ask all voters, copy the best log, then start the library** | Chosen. A node either recovers or participates, so no message needs filtering. The same copier serves followers that need a snapshot. |
+
+## Why it is safe
+
+- Every entry that the node acknowledged is in the log of the leader that sent it, or, if committed, on another voter's
+  disk. Replies therefore report the position in memory, not the durable one.
+- A log that is at least as up-to-date as one with a committed entry contains that entry. Copying replaces a conflicting
+  entry only while the source's log is more up-to-date than the node's own, so that entry never committed.
+- A candidate's term is durable before its requests leave, so the node learns every term in which it voted. It assumes
+  that it has voted in the highest. Votes need no record on disk.
+- A voter whose removal has not committed can still be a candidate, so the gate waits for it. Entry records carry the
+  commit index, so that a cold restart knows when the removal did commit.
+- A learner may have forgotten its promotion. One that passed with a majority leaves Raft when it sees itself as a
+  voter, before it acknowledges that entry, and passes the full gate. Promotion is refused while a voter is silent,
+  because that second pass could otherwise halt the cluster.
+- A vote reply echoes a nonce of the candidate's start, because a rolled-back candidate can use a term twice.
+
+## Measurements
+
+`RandomFaults` in `tests/consensus/` injects 80 steps per seed: crashes with torn writes, pauses, one-way partitions,
+loss, duplication, reordering, slow, full, corrupt, old and empty disks, cold restarts, membership changes and
+transfers. It compares every applied entry with one common history, and then requires progress.
+
+| Build | Failed seeds, 3 voters | Failed seeds, 5 voters |
+| --- | --- | --- |
+| **With the gate** | **0 of 23,000** | **0 of 23,000** |
+| `PlantedBug::no_rejoin_gate` | 227 of 500 | 230 of 500 |
+| `PlantedBug::acknowledge_before_commit` | 403 of 500 | 459 of 500 |
+
+For the planted bugs, only seeds in which an applied entry was lost or diverged count.
+
+At first the test exposed the missing gate in only 11 of 100 seeds with three voters, and 1 of 100 with five, because
+independent faults rarely line up. It now has a compound fault: a minority lags, another node forgets, and the rest are
+cut off.
+
+Two of the first 4,000 seeds with five voters reported no progress. The test was wrong: it took a member as added while
+that member's removal was still uncommitted. It now requires progress of the permanent nodes first, and gives the
+addition 5 s instead of 10 s.

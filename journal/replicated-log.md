@@ -1,0 +1,74 @@
+# Replicated log
+
+## Problem
+
+One entry of up to 400 KB commits every 16.7 ms. Edges predict for at most 500 ms, so a failover must take much less.
+The same code must run in the deterministic simulator.
+
+## Library
+
+The design study measured these on three replicas on loopback, with 100 KB entries and 10 MB snapshots. They were not
+repeated.
+
+| Option | Commit p50 / p99 / p99.9, ms | Failover after SIGKILL, median / maximum, ms | Notes |
+| --- | --- | --- | --- |
+| **libraft 0.22.1, `raft_step` with own I/O** | 1.5 / 3.3 / 13.4 and 2.2 / 7.2 / 11.1 | 199 / 209 | Can be simulated. |
+| libraft 0.22.1, libuv backend | 2.4 / 43 / 81 | 182 / 228 | Cause of the tail not isolated. |
+| libraft 0.15 | 2.2 / 54 / 80 | 189 / 349 | Lacks later safety fixes. |
+| etcd 3.4.23 | 8.2 / 16 / 24 | 100 / 159 | Cannot be simulated; panicked on an empty disk. |
+
+Reading the library's source showed more behavior that we could not use as it is. These were decided from the source,
+not by measurement.
+
+| Behavior of 0.22.1 | Handling |
+| --- | --- |
+| Election timeouts are random from 1 to 2 times the base, and a follower rejects votes until its own has fired. | `ElectionTimer` decides both. The library gets every vote request with `disrupt_leader` set. |
+| Each leader timeout puts every peer that has not replied since the previous one into probe mode. A dead peer causes one per heartbeat. | The library gets a timeout only every 100 ms, or when idle. |
+| A follower answers new entries only once they are durable, so a disk stall makes the leader step down. | A follower whose disk is behind also answers a local heartbeat. |
+| A commit index travels with the next entry, a tick later. | `CommitNotice` goes to all peers at once. |
+| A snapshot is one message, which would delay heartbeats. | The follower pulls 256 KiB chunks with `LogCopier`. The library never installs a snapshot. |
+| A match index never decreases. | The leader tells a peer that has lost entries to copy them. The study's leadership transfer is not needed. |
+| A sole voter becomes leader without a new term, so a learner could hold a different entry with the same index and term. | A sole voter raises its term before each start. |
+| A reply to an earlier term has an uninitialized index. | We send that reply. |
+| A follower records a membership under its batch's first index, and rolls back to the last one reported as committed. | Memberships start a batch, and each one reports its predecessor. |
+
+Debian's build has no assertions. Against a build with them, the random test failed one: a node with a slow disk
+compacted entries before it had reported them durable. Compaction now keeps such entries.
+
+## Election timing
+
+Simulated ms from a leader's failure until every other node has applied a new entry, with 0.5 to 5 ms delay and 1 to
+12 ms per sync.
+
+| Design | Voters, fault, seeds | p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| Fixed order of succession, random retry | 3, kill, 200 | 192 | 347 | 546 |
+| | 5, pause, 200 | 194 | 216 | 486 |
+| **Also a tie-break in the pre-vote, and retries in order** | 3, kill, 5,000 | 192 | 216 | 226 |
+| | 5, pause, 5,000 | 192 | 213 | 220 |
+
+The first guess was that 15 ms between successors prevents split votes. A trace showed otherwise: the dying leader's
+last message reached one follower 11 ms later than the other, both won their pre-votes, and the random retry collided
+again. Now the candidate with the shorter log, or else the higher id, abandons a simultaneous pre-vote. The two changes
+were measured only together.
+
+The 130 ms timeout is 50 ms of tolerated stall, 25 ms of heartbeat interval and a margin for serializing a snapshot.
+In 1,000 rounds of 50 ms stalls on random nodes, with occasional 400 ms syncs, the term did not change.
+
+## Log files
+
+Time in ms from appending an entry until it is durable, at 60 entries per second for 60 s, with a 20 MB snapshot every
+10 s (`append_latency_benchmark`). One run each on ext4, on a 32-core virtual machine that was compiling at the same
+time, with the benchmark at the lowest priority. The rows therefore overstate the tail, and the load differs between
+them. p99.9 rests on four samples.
+
+| Design | Entry | Load average at the end | p50 | p99 | p99.9 | Maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Overwrite preallocated files** | 100 KB | 19 | 1.9 | 9.1 | 18.6 | 40.8 |
+| Append to new files | 100 KB | 38 | 3.0 | 12.2 | 24.1 | 52.0 |
+| **Overwrite preallocated files** | 400 KB | 58 | 5.0 | 25.1 | 42.6 | 70.2 |
+
+The study's floor for one 100 KB write and `fdatasync` was 0.8 / 1.3 / 3.6 ms. Overwriting needs no commit of the file
+system's journal, which a snapshot write also uses. Covered segments are reused instead of zeroed, so the segment number
+salts each checksum. The study's prototype also used `O_DIRECT`. It was not tried here, because it needs aligned writes
+and not every file system supports it.
