@@ -33,7 +33,8 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
   const auto ipv6_site = std::ranges::find_if_not(*settings.sites, is_ipv4, &SiteDescriptor::address);
   const SiteDescriptor& peer = ipv6_site != settings.sites->end() ? *ipv6_site : settings.sites->front();
   while (sockets_.size() < std::min(player_indexes_.size() / players_per_socket + 1, socket_count_max)) {
-    sockets_.push_back(std::make_unique<UdpSocket>(get_wildcard_address(peer.address)));
+    sockets_.push_back(
+        std::make_unique<UdpSocket>(get_wildcard_address(peer.address), UdpOptions{.is_offload_enabled = true}));
   }
 }
 
