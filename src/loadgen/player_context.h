@@ -15,7 +15,8 @@ struct PlayerCounters {
   /// Refreshes without a new frame, after a player's first frame.
   std::uint64_t missed_refresh_count = 0;
   std::uint64_t completed_handover_count = 0;
-  /// Datagrams to or from an address that is no site's, and those beyond DelayQueue::datagram_count_max.
+  /// Datagrams to or from an address that is no site's, those that found a DelayQueue full, and those that an
+  /// overloaded host did not send.
   std::uint64_t discarded_datagram_count = 0;
   /// Inputs that were not created because a player's backlog was full.
   std::uint64_t skipped_input_count = 0;

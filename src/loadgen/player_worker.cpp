@@ -48,7 +48,9 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
     for (const auto& socket : sockets_) {
       socket->receive([this](const Address& source, MutableByteView datagram) { handle_datagram(source, datagram); });
     }
-    timers_.expire_timers(Clock::now(), [this](std::uint32_t slot_index) { handle_timer(slot_index); });
+    // A late worker catches up in steps, so that it keeps reading its sockets.
+    const TimePoint step_time = std::min<TimePoint>(Clock::now(), timers_.get_time() + 2 * poll_interval);
+    timers_.expire_timers(step_time, [this](std::uint32_t slot_index) { handle_timer(slot_index); });
     for (const auto& socket : sockets_) {
       socket->flush();
     }
@@ -57,7 +59,7 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
       progress_.counters = context_.counters;
       progress_.lag_max = std::max(progress_.lag_max, std::exchange(lag_max_, {}));
     }
-    std::this_thread::sleep_until(poll_time + poll_interval);
+    std::this_thread::sleep_until(std::min(poll_time, step_time) + poll_interval);
   }
   statistics_.socket_drop_count = count_socket_drops();
   return statistics_;

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration move_interval = 500ms;
 /// A frame must have arrived this long before its refresh, which leaves time to decode it.
 constexpr Duration decode_time = 50us;
+/// A host that is later than this discards the datagram: sending it would only keep the host from catching up.
+constexpr Duration send_lag_max = 100ms;
 constexpr std::size_t backlog_input_count_max = 4096;
 
 enum class RandomStream : std::uint8_t { link, head, behavior, client };
@@ -117,7 +119,11 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
   }
   while (uplink_.get_next_time() <= now) {
     DelayedDatagram datagram = uplink_.pop();
-    sender_.send_datagram(datagram.peer, datagram.data);
+    if (now - datagram.arrival_time <= send_lag_max) {
+      sender_.send_datagram(datagram.peer, datagram.data);
+    } else {
+      ++context_.counters.discarded_datagram_count;
+    }
     context_.buffers.release_buffer(std::move(datagram.data));
   }
 }

@@ -27,6 +27,9 @@ class TimerWheel {
     }
   }
 
+  /// The end of the last slot that has expired.
+  [[nodiscard]] TimePoint get_time() const { return TimePoint(current_slot_ * resolution); }
+
   /// Calls handle_timer(timer_index), which may schedule, for the timers of each slot that has ended, in order.
   void expire_timers(TimePoint now, auto handle_timer) {
     while (current_slot_ < now.time_since_epoch() / resolution) {

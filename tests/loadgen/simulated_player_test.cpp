@@ -110,11 +110,19 @@ TEST_F(Player, DatagramReachesTheClientOnlyAfterTheLink) {
   // The host is late: the player's timeouts since 1 s have not run.
   player.handle_datagram(start_time + 2s, {{1}, 1}, Bytes(100, 4));
   player.handle_datagram(start_time + 2s, {{1}, 2}, Bytes(100, 4));
+  EXPECT_EQ(context.counters.discarded_datagram_count, 1U);
   player.handle_timeout(start_time + 2100ms - 1ns);
   EXPECT_EQ(player.get_client()->get_status().rejected_datagram_count, 0U);
   player.handle_timeout(start_time + 2100ms + tick_period);
   EXPECT_EQ(player.get_client()->get_status().rejected_datagram_count, 1U);
-  EXPECT_EQ(context.counters.discarded_datagram_count, 1U);
+}
+
+TEST_F(Player, VeryLateHostDiscardsStaleDatagrams) {
+  SimulatedPlayer player = create_player();
+  player.handle_timeout(start_time + 20s);
+  EXPECT_TRUE(player.is_finished());
+  EXPECT_TRUE(datagrams.empty());
+  EXPECT_GT(context.counters.discarded_datagram_count, 0U);
 }
 
 TEST_F(Player, SuspendedPlayerCreatesNoInput) {
