@@ -180,7 +180,7 @@ void EntityStore::begin_tick(Tick tick) {
   for (StoredCell* cell : changed_cells_) {
     cell->changed_ids.clear();
     if (cell->get_entities().empty()) {
-      cells_.erase(CellKey{cell->key});
+      cells_.erase(cells_.find(cell->key));
     }
   }
   changed_cells_.clear();
