@@ -6,6 +6,8 @@
 namespace twinrender {
 namespace {
 
+constexpr double acknowledgement_limit_s = 2;
+
 LinkEvent create_outage(double start_s, double end_s, std::optional<std::vector<std::size_t>> player_indexes) {
   return {start_s, end_s, std::move(player_indexes), std::nullopt, {{&LinkParameters::loss_percent, 100.0}}};
 }
@@ -18,11 +20,32 @@ void truncate_route(ScenarioPlayer& player, double leave_time_s) {
   }
 }
 
+/// An outage is in an input's way if no outage-free acknowledgement_limit_s follow before the player leaves.
+/// evaluate_history() looks only at the outages near the leave, and so misses an earlier one that almost joins them.
+void excuse_blocked_inputs(const Scenario& scenario, const SimulatedDevice& device, const OutageMonitor& monitor,
+                           PlayerSummary& player) {
+  std::vector<std::pair<double, double>> outages = device.get_outages();
+  for (const OutageMonitor::QuorumLoss& loss : monitor.get_quorum_losses()) {
+    outages.emplace_back(to_seconds(loss.start_time), to_seconds(loss.end_time));
+  }
+  std::ranges::sort(outages);
+  const double leave_s = std::min(scenario.players[player.player_index].waypoints.back().time_s, scenario.duration_s);
+  std::erase_if(player.unacknowledged_created_us, [&](std::int64_t created_us) {
+    double service_start_s = to_seconds(created_us * 1us);
+    for (const auto& [start_s, end_s] : outages) {
+      if (start_s < service_start_s + acknowledgement_limit_s) {
+        service_start_s = std::max(service_start_s, end_s);
+      }
+    }
+    return service_start_s + acknowledgement_limit_s > leave_s;
+  });
+}
+
 }  // namespace
 
 Evaluation evaluate_simulated_run(Scenario scenario, Duration end_time,
                                   std::span<const std::unique_ptr<SimulatedDevice>> devices,
-                                  const OutageMonitor& outages, const HistorySummary& summary,
+                                  const OutageMonitor& outages, HistorySummary summary,
                                   std::span<const SiteLoadRecord> site_loads) {
   // A player's clock may run ahead of the scenario's.
   double end_s = to_seconds(end_time);
@@ -36,6 +59,9 @@ Evaluation evaluate_simulated_run(Scenario scenario, Duration end_time,
     }
   }
   scenario.duration_s = std::min(scenario.duration_s, end_s);
+  for (PlayerSummary& player : summary.players) {
+    excuse_blocked_inputs(scenario, *devices[player.player_index], outages, player);
+  }
 
   scenario.faults.clear();
   std::vector<FaultRecord> faults = outages.get_edge_failures();

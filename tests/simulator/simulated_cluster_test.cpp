@@ -67,6 +67,24 @@ TEST(SimulatedCluster, CountsARadioCutAndASuspensionAsOutages) {
   EXPECT_GE(evaluation.get_figure("outage_gap_max_ms"), 2000);
 }
 
+/// Returns the violations of the input promise if p1's radio is cut from 1 s to 4 s and again until it leaves, and a
+/// filter drops everything in between.
+std::uint64_t count_input_violations(Duration time_between_cuts) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.set_datagram_filter([](const RadioDatagram&) { return false; });
+  cluster.get_player("p1").cut_radio(3s);
+  cluster.advance_time(3s + time_between_cuts);
+  cluster.get_player("p1").cut_radio(20s);
+  cluster.run_to_end();
+  return cluster.evaluate_run().violations.get_entry(Promise::inputs).count;
+}
+
+TEST(SimulatedCluster, RequiresAnAcknowledgementAfterTwoSecondsWithoutAnOutage) {
+  EXPECT_EQ(count_input_violations(1900ms), 0);
+  EXPECT_GT(count_input_violations(2100ms), 0);
+}
+
 TEST(SimulatedCluster, DelaysFramesByTheirCost) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.get_site("s1").set_frame_cost(5ms);
