@@ -18,13 +18,18 @@ namespace {
 
 constexpr Duration poll_interval = 20ms;
 constexpr Duration readiness_timeout = 60s;
-constexpr double checkpoint_interval_s = 1;
 /// For the load generator to load the scenario and start its threads.
 constexpr Duration start_delay = 1s;
 constexpr Duration start_delay_per_waypoint = 2us;
 /// Nodes on several machines outlive the scenario by this, since the clocks of the players' machines differ.
 constexpr double distributed_end_margin_s = 2;
 constexpr double load_generator_exit_timeout_s = 120;
+
+/// Checkpoints follow the load generator's progress line of each second. The last is at the scenario's end, so that
+/// CPU time covers scenario time.
+double get_next_checkpoint_time_s(double time_s, double duration_s) {
+  return time_s < duration_s ? std::min(std::floor(time_s) + 1.1, duration_s) : std::numeric_limits<double>::infinity();
+}
 
 class HostRun {
  public:
@@ -163,16 +168,12 @@ class HostRun {
     initial_cpu_seconds_ = result_.cpu_seconds;
 
     RunProgress progress(load_generator_.get_log_path(), scenario_.duration_s);
-    double checkpoint_time_s = 0;
-    while (!has_ended(clock.get_time_s())) {
+    for (double time_s = 0, checkpoint_time_s = 0; !has_ended(time_s);) {
       std::this_thread::sleep_for(poll_interval);
       interruption_.throw_if_interrupted();
-      if (const double time_s = clock.get_time_s(); time_s >= checkpoint_time_s) {
-        // Half a second after the load generator's progress line, and last at the scenario's end.
-        checkpoint_time_s =
-            time_s >= scenario_.duration_s
-                ? std::numeric_limits<double>::infinity()
-                : std::min(std::round(time_s - 0.5) + 0.5 + checkpoint_interval_s, scenario_.duration_s);
+      time_s = clock.get_time_s();
+      if (time_s >= checkpoint_time_s) {
+        checkpoint_time_s = get_next_checkpoint_time_s(time_s, scenario_.duration_s);
         measure_usage();
         collect_failures();
         result_.faults = injector.get_records();
