@@ -73,11 +73,16 @@ void add_token_command(CLI::App& app) {
 
 void add_keys_commands(CLI::App& app, CommandContext& /*context*/) {
   CLI::App* keys = app.add_subcommand("keys", "Generate and rotate the cluster's keys")->require_subcommand(1);
-  set_config_callback(*keys->add_subcommand("generate", "Create the keys directory; never overwrites"),
-                      [](const ClusterConfig& config) {
-                        generate_keys(config.keys_directory);
-                        fmt::print("wrote the keys to {}\n", config.keys_directory.string());
-                      });
+  CLI::App* generate = keys->add_subcommand("generate", "Create the keys directory; never overwrites");
+  const CLI::Option* config_path = generate->add_option("--config", "The cluster configuration")->type_name("FILE");
+  const CLI::Option* output = generate->add_option("--output", "The keys directory itself")->type_name("DIR");
+  generate->require_option(1)->callback([config_path, output] {
+    const std::filesystem::path directory = *output
+                                                ? std::filesystem::path(output->as<std::string>())
+                                                : load_cluster_config(config_path->as<std::string>()).keys_directory;
+    generate_keys(directory);
+    fmt::print("wrote the keys to {}\n", directory.string());
+  });
   set_config_callback(*keys->add_subcommand("list", "Print the ids of the token keys"), print_keys);
   set_config_callback(
       *keys->add_subcommand("rotate", "Add a token key, and activate it if every edge loads it"),
