@@ -66,7 +66,8 @@ float find_ssim_min(ByteView source, ByteView twin, std::size_t width, const std
   std::vector<float> column_minima(stride - 1, 1);
   for (std::size_t start = 0; start + stride < totals.size(); start += stride) {
     for (std::size_t column = 0; column < column_minima.size(); ++column) {
-      const auto sum_window = [index = start + column, stride](const std::vector<std::int32_t>& sums) {
+      const std::size_t index = start + column;
+      const auto sum_window = [index, stride](const std::vector<std::int32_t>& sums) {
         return sums[index] + sums[index + 1] + sums[index + stride] + sums[index + stride + 1];
       };
       const std::int32_t total = sum_window(totals);
