@@ -24,14 +24,14 @@ class FeedCluster : private MessageSender {
     std::uint64_t message_count = 0;
     std::deque<std::pair<TimePoint, Bytes>> messages;
 
-    void push_message(TimePoint now, Bytes message) {
-      const TimePoint start_time = std::max(now + edge_delay, messages.empty() ? now : messages.back().first);
+    void push_message(TimePoint time, Bytes message) {
+      const TimePoint start_time = std::max(time + edge_delay, messages.empty() ? time : messages.back().first);
       ++message_count;
       messages.emplace_back(start_time + time_per_byte * std::ssize(message), std::move(message));
     }
 
-    void deliver_messages(TimePoint now, const auto& deliver) {
-      for (; !is_blocked && !messages.empty() && messages.front().first <= now; messages.pop_front()) {
+    void deliver_messages(TimePoint time, const auto& deliver) {
+      for (; !is_blocked && !messages.empty() && messages.front().first <= time; messages.pop_front()) {
         deliver(messages.front().second);
       }
     }
