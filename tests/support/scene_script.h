@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdlib>
+#include <ostream>
 #include <random>
 
 #include "creatures/creatures_game.h"
@@ -22,6 +23,8 @@ struct Surroundings {
   int shared_speed_cm_per_s;  ///< Of all players, eastwards.
   int own_speed_cm_per_s;     ///< The largest speed of one player relative to the others, on each axis.
   int taps_per_s;
+
+  friend std::ostream& operator<<(std::ostream& stream, const Surroundings& value) { return stream << value.name; }
 };
 
 inline constexpr Surroundings street{"street", 24, 6000, 0, 140, 1};
