@@ -56,7 +56,7 @@ void LogicNetwork::connect_to_peer(TimePoint now, const Member& peer) {
 }
 
 void LogicNetwork::send_to_peer(const Member& peer, Bytes message) {
-  // A sender that the node does not know yet has no address, but it has a connection.
+  // A peer that is no member may have no known address. It is reachable through the connection that it dialed.
   if (!peer.address.empty()) {
     connect_to_peer(Clock::now(), peer);
   }

@@ -1,0 +1,1 @@
+twinrender_add_test(daemon twinrender_cli twinrender_daemon twinrender_creatures)

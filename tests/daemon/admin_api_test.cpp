@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "daemon/admin_client.h"
+#include "daemon/admin_paths.h"
+#include "daemon/admin_server.h"
+#include "daemon/metrics.h"
+#include "daemon/status_json.h"
+#include "protocol/errors.h"
+#include "runtime/address_text.h"
+
+namespace twinrender {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class AdminApiTest : public testing::Test {
+ protected:
+  AdminRoutes make_routes() {
+    return {[this] { return is_ready.load(); },
+            [] { return "metrics"; },
+            [this] { return json(status); },
+            {{admin_paths::start_drain, [this](const json& body) { drain_rate = body.at("sessions_per_s"); }},
+             {admin_paths::isolate, [](const json&) { throw InputError("not in this cluster"); }}}};
+  }
+
+  [[nodiscard]] std::string get_address() const { return fmt::format("127.0.0.1:{}", server.get_port()); }
+  [[nodiscard]] AdminClient make_client(const std::string& secret) const { return {get_address(), secret, 60s}; }
+
+  const EdgeStatus status{.site = {"<script>", {-37.8, 145}, resolve_address("[::1]:7000")},
+                          .statistics = {.feed_lag = 12ms, .outgoing_overlap_count = 3},
+                          .recent_attempts = {{7,
+                                               {.reason = AttemptReason{200},
+                                                .source_site_id = "\xff\n\"",
+                                                .switched_after = 5ms,
+                                                .window_ssim_min = std::numeric_limits<float>::quiet_NaN()}}}};
+  std::atomic<bool> is_ready = true;
+  std::atomic<double> drain_rate = 0;
+  AdminServer server{resolve_address("127.0.0.1:0"), "secret", make_routes()};
+};
+
+TEST_F(AdminApiTest, CommandsAndStatusRequireTheSecret) {
+  for (const char* secret : {"", "secre", "secreT", "secret2"}) {
+    const AdminClient client = make_client(secret);
+    EXPECT_THAT([&] { client.start_drain(5); }, ThrowsMessage<AdminError>(HasSubstr("401")));
+    EXPECT_THAT([&] { return client.get_edge_status(); }, ThrowsMessage<AdminError>(HasSubstr("401")));
+  }
+  EXPECT_EQ(drain_rate, 0);
+  make_client("secret").start_drain(5);
+  EXPECT_EQ(drain_rate, 5);
+}
+
+TEST_F(AdminApiTest, ProbesAndMetricsNeedNoSecret) {
+  EXPECT_EQ(make_client("").get_metrics(), "metrics");
+  EXPECT_TRUE(make_client("").is_ready());
+  is_ready = false;
+  EXPECT_FALSE(make_client("").is_ready());
+}
+
+TEST_F(AdminApiTest, ErrorsNameTheCause) {
+  const AdminClient client = make_client("secret");
+  EXPECT_THAT([&] { client.set_isolated(true); }, ThrowsMessage<AdminError>(HasSubstr("400: not in this cluster")));
+  EXPECT_THAT([&] { client.start_drain(std::nan("")); }, ThrowsMessage<AdminError>(HasSubstr("400")));
+  EXPECT_THAT([&] { return client.get_logic_status(); }, ThrowsMessage<AdminError>(HasSubstr("another kind of node")));
+  EXPECT_THROW(AdminServer(resolve_address(get_address()), "secret", make_routes()), std::system_error);
+}
+
+TEST_F(AdminApiTest, StatusSurvivesAnyValueThatAClientReports) {
+  const EdgeStatus received = make_client("secret").get_edge_status();
+  EXPECT_EQ(received.site, status.site);
+  EXPECT_EQ(received.statistics.feed_lag, 12ms);
+  EXPECT_EQ(received.statistics.outgoing_overlap_count, 3);
+  const AttemptSummary& summary = received.recent_attempts.at(0).summary;
+  EXPECT_EQ(summary.source_site_id, "\uFFFD\n\"");
+  EXPECT_EQ(get_name(summary.reason), "unknown");
+  EXPECT_EQ(summary.switched_after, 5ms);
+  EXPECT_EQ(summary.admitted_after, std::nullopt);
+}
+
+TEST(EdgeMetrics, TheFreezeBucketSeparatesMissedRefreshesAndLabelsAreBounded) {
+  EdgeMetrics metrics;
+  metrics.record_attempt({.freeze = 0ms});
+  metrics.record_attempt({.freeze = tick_period});
+  metrics.record_attempt({.outcome = AttemptOutcome::refused, .reason = AttemptReason{200}});
+  metrics.record_attempt({.outcome = AttemptOutcome::refused, .reason = AttemptReason{201}});
+  const std::string text = metrics.format_metrics({});
+  EXPECT_THAT(text, HasSubstr("twinrender_edge_handover_freeze_seconds_bucket{le=\"0.015\"} 1\n"));
+  EXPECT_THAT(text, HasSubstr("twinrender_edge_handover_freeze_seconds_count 2\n"));
+  EXPECT_THAT(text, HasSubstr("{kind=\"handover\",outcome=\"refused\",reason=\"unknown\"} 2\n"));
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,242 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "daemon/keys.h"
+#include "runtime/tls/dialer.h"
+#include "runtime/tls/listener.h"
+#include "support/temporary_directory.h"
+
+namespace twinrender {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::uint64_t server_id = 1;
+
+/// Records one side's events.
+struct Recorder final : ConnectionHandler {
+  void handle_open(Connection& opened) override {
+    connection = &opened;
+    ++open_count;
+  }
+  void handle_message(Connection& /*connection*/, ByteView message) override {
+    messages.emplace_back(message.begin(), message.end());
+  }
+  void handle_close(Connection& closed, const std::string& reason) override {
+    connection = connection == &closed ? nullptr : connection;
+    reasons.push_back(reason);
+  }
+
+  Connection* connection = nullptr;
+  int open_count = 0;
+  std::vector<Bytes> messages;
+  std::vector<std::string> reasons;
+};
+
+class ConnectionTest : public testing::Test {
+ protected:
+  ConnectionTest() {
+    generate_keys(directory.get_path());
+    server_node.emplace(get_files(logic_role), server_id, true);
+    server_node->idle_timeout = 1h;
+    listener.emplace(*server_node, resolve_address("127.0.0.1:0"), server);
+  }
+
+  [[nodiscard]] TlsFiles get_files(std::string_view role) const { return get_tls_files(directory.get_path(), role); }
+
+  void start_client(const TlsFiles& files, std::uint64_t node_id, std::uint64_t expected_id = server_id) {
+    client_node.emplace(files, node_id, false);
+    client_node->idle_timeout = 1h;
+    const Dialer::Callbacks callbacks{[this](Connection& connection) { client.handle_open(connection); },
+                                      [this](ByteView message) { client.handle_message(*client.connection, message); },
+                                      [this](Connection&) { client.connection = nullptr; },
+                                      [this](const std::string& reason) { client.reasons.push_back(reason); }};
+    std::make_shared<Dialer>(*client_node, expected_id, fmt::format("127.0.0.1:{}", listener->get_port()), callbacks)
+        ->start();
+  }
+
+  void connect_edge() {
+    start_client(get_files(edge_role), 0);
+    run_until_open();
+  }
+
+  void run_until_open() {
+    run_until([&] { return client.connection != nullptr && server->connection != nullptr; });
+  }
+
+  void run_until(const std::function<bool()>& condition) {
+    const TimePoint deadline = Clock::now() + 60s;
+    while (!condition()) {
+      check_invariant(Clock::now() < deadline, "the condition did not hold within 60 s");
+      if (server_node->io_context.poll() == 0) {
+        client_node->io_context.run_one_for(1ms);
+      }
+      client_node->io_context.poll();
+    }
+  }
+
+  void run_for(Duration duration) {
+    run_until([deadline = Clock::now() + duration] { return Clock::now() >= deadline; });
+  }
+
+  void expect_rejection(const Recorder& side, const std::string& reason) {
+    run_until([&] { return !side.reasons.empty(); });
+    EXPECT_THAT(side.reasons, Contains(HasSubstr(reason)));
+    EXPECT_EQ(side.open_count, 0);
+  }
+
+  TemporaryDirectory directory;
+  std::shared_ptr<Recorder> server = std::make_shared<Recorder>();
+  Recorder client;
+  std::optional<LocalNode> server_node;
+  std::optional<LocalNode> client_node;
+  std::optional<Listener> listener;
+};
+
+TEST_F(ConnectionTest, PeersExchangeASnapshotAndSmallMessagesInOrder) {
+  start_client(get_files(logic_role), 2);
+  run_until_open();
+  EXPECT_EQ(server->connection->get_peer_node_id(), 2);
+  Bytes snapshot(20'000'000);
+  std::iota(snapshot.begin(), snapshot.end(), 0);
+  const std::vector<Bytes> messages{{1}, snapshot, {}, {2, 3}};
+  for (const Bytes& message : messages) {
+    client.connection->send_message(message);
+    server->connection->send_message_now(message);
+  }
+  run_until([&] { return server->messages.size() == 4 && client.messages.size() == 4; });
+  EXPECT_TRUE(server->messages == messages);
+  EXPECT_TRUE(client.messages == messages);
+}
+
+TEST_F(ConnectionTest, AServerRejectsACertificateOfAnotherAuthority) {
+  generate_keys(directory.get_path() / "other");
+  TlsFiles files = get_tls_files(directory.get_path() / "other", edge_role);
+  files.authority_certificate = get_files(edge_role).authority_certificate;
+  start_client(files, 0);
+  expect_rejection(*server, "TLS failed");
+}
+
+TEST_F(ConnectionTest, AClientRejectsACertificateOfAnotherAuthority) {
+  generate_keys(directory.get_path() / "other");
+  start_client(get_tls_files(directory.get_path() / "other", edge_role), 0);
+  expect_rejection(client, "TLS failed");
+}
+
+TEST_F(ConnectionTest, AnEdgeCertificateCannotActAsAPeer) {
+  start_client(get_files(edge_role), 2);
+  expect_rejection(*server, "role=edge cannot claim node_id=2");
+}
+
+TEST_F(ConnectionTest, AnEdgeCertificateCannotActAsAFeedNode) {
+  server_node->tls = TlsContext(get_files(edge_role));
+  start_client(get_files(edge_role), 0);
+  expect_rejection(client, "role=edge cannot claim node_id=1");
+}
+
+TEST_F(ConnectionTest, AClientRejectsAnotherNodeAtTheAddress) {
+  start_client(get_files(edge_role), 0, 3);
+  expect_rejection(client, "node_id=1, expected 3");
+}
+
+TEST_F(ConnectionTest, AnotherProtocolVersionIsRejected) {
+  server_node->protocol_version = connection_protocol_version + 1;
+  start_client(get_files(edge_role), 0);
+  expect_rejection(client, "protocol_version");
+}
+
+TEST_F(ConnectionTest, AnOversizedMessageClosesTheConnectionAndTheDialerReconnects) {
+  connect_edge();
+  client.connection->send_message(Bytes(edge_message_size_max + 1));
+  run_until([&] { return server->open_count == 2; });
+  EXPECT_THAT(server->reasons, ElementsAre(HasSubstr("exceeds the limit")));
+  EXPECT_TRUE(server->messages.empty());
+}
+
+TEST_F(ConnectionTest, AFullSendQueueClosesTheConnection) {
+  connect_edge();
+  for (int index = 0; index < 66; ++index) {
+    server->connection->send_message(Bytes(1U << 20U));
+  }
+  run_until([&] { return !server->reasons.empty(); });
+  EXPECT_THAT(server->reasons.front(), HasSubstr("send queue is full"));
+}
+
+TEST_F(ConnectionTest, IsolationStallsBothDirectionsAndLosesNothing) {
+  connect_edge();
+  server_node->is_isolated = true;
+  for (std::uint8_t value = 1; value <= 2; ++value) {
+    client.connection->send_message({value});
+    server->connection->send_message({value});
+    run_for(30ms);
+  }
+  EXPECT_TRUE(client.messages.empty() && server->messages.empty());
+  server_node->is_isolated = false;
+  run_until([&] { return server->messages.size() == 2 && client.messages.size() == 2; });
+  EXPECT_THAT(server->messages, ElementsAre(Bytes{1}, Bytes{2}));
+  EXPECT_EQ(client.messages, server->messages);
+  EXPECT_EQ(client.open_count, 1);
+}
+
+TEST_F(ConnectionTest, ANewConnectionWaitsForTheEndOfAnIsolation) {
+  server_node->is_isolated = true;
+  start_client(get_files(edge_role), 0);
+  run_for(100ms);
+  EXPECT_EQ(client.open_count + server->open_count, 0);
+  server_node->is_isolated = false;
+  run_until_open();
+}
+
+TEST_F(ConnectionTest, ASilentPeerTimesOutDuringAndAfterTheHandshake) {
+  server_node->is_isolated = true;
+  start_client(get_files(edge_role), 0);
+  client_node->idle_timeout = 100ms;
+  expect_rejection(client, "handshake timeout");
+
+  client_node->idle_timeout = 1s;
+  server_node->is_isolated = false;
+  run_until_open();
+  server_node->is_isolated = true;
+  run_until([&] { return client.connection == nullptr; });
+  EXPECT_EQ(client.reasons.back(), "idle timeout");
+}
+
+TEST_F(ConnectionTest, EmulatedDelayAppliesInEachDirection) {
+  connect_edge();
+  client.connection->request_emulation({.delay = 50ms});
+  const TimePoint start_time = Clock::now();
+  client.connection->send_message({1});
+  run_until([&] { return !server->messages.empty(); });
+  EXPECT_GE(Clock::now() - start_time, 50ms);
+  server->connection->send_message({2});
+  run_until([&] { return !client.messages.empty(); });
+  EXPECT_GE(Clock::now() - start_time, 100ms);
+}
+
+TEST_F(ConnectionTest, ThrottlingAppliesOnlyIfTheServerAllowsEmulation) {
+  connect_edge();
+  const auto send_throttled = [&] {
+    client.connection->request_emulation({.feed_kbit_per_s = 1});
+    client.connection->send_message({1});
+    run_until([&] { return !server->messages.empty(); });
+    server->messages.clear();
+    server->connection->send_message(Bytes(100'000));  // 800 s at that rate.
+  };
+  server_node->is_emulation_enabled = false;
+  send_throttled();
+  run_until([&] { return client.messages.size() == 1; });
+
+  server_node->is_emulation_enabled = true;
+  send_throttled();
+  run_for(100ms);
+  EXPECT_EQ(client.messages.size(), 1);
+  client.connection->request_emulation({});
+  run_until([&] { return client.messages.size() == 2; });
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,156 @@
+// Runs the node programs as threads of this process, so that ThreadSanitizer sees them, and operates them through the
+// command line.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "creatures/creatures_game.h"
+#include "daemon/cluster_admin.h"
+#include "daemon/daemons.h"
+#include "daemon/keys.h"
+#include "support/temporary_directory.h"
+#include "twinrender/command_line.h"
+
+namespace twinrender {
+namespace {
+
+using testing::HasSubstr;
+
+/// Each process has a loopback address of its own, so that concurrent tests can use the same ports.
+NodeConfig make_node_config(int port) {
+  const int id = getpid();
+  const std::string host = fmt::format("127.{}.{}.{}", 64 + id / 65536, id / 256 % 256, id % 256);
+  return {.address = fmt::format("{}:{}", host, port), .admin_address = fmt::format("{}:{}", host, port + 100)};
+}
+
+void wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + 60s;
+  while (!condition()) {
+    check_invariant(std::chrono::steady_clock::now() < deadline, "the condition did not hold within 60 s");
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+class RunningClusterTest : public testing::Test {
+ protected:
+  /// One voter, so that a slow machine causes no election, and one edge with two workers.
+  void start_cluster(bool is_emulation_enabled) {
+    config.keys_directory = directory.get_path() / "keys";
+    config.is_emulation_enabled = is_emulation_enabled;
+    EdgeConfig& edge = config.edges.emplace_back(EdgeConfig{make_node_config(7010)});
+    edge.settings.site.id = "north";
+    edge.settings.worker_count = 2;
+    edge.feed_node_ids = {1};
+    edge.load_log_path = directory.get_path() / "load.csv";
+    generate_keys(config.keys_directory);
+    start_logic_node(1);
+    nodes.push_back(std::async(std::launch::async, [this, copy = config] { run_edge_daemon(copy, "north", *game); }));
+    wait_until([&] { return make_client(edge).is_ready(); });
+  }
+
+  void start_logic_node(NodeId id) {
+    config.logic_nodes.push_back({make_node_config(7000 + id), id, id == 1, directory.get_path() / std::to_string(id)});
+    write_cluster_config(config, config_path);
+    nodes.push_back(
+        std::async(std::launch::async, [this, id, copy = config] { run_logic_daemon(copy, id, id == 1, *game); }));
+    wait_until([&] { return ClusterAdmin(config).query_logic_nodes().back().status.has_value(); });
+  }
+
+  void TearDown() override {
+    std::raise(SIGTERM);
+    for (std::future<void>& node : nodes) {
+      node.get();
+    }
+  }
+
+  [[nodiscard]] AdminClient make_client(const NodeConfig& node) const {
+    return {node.admin_address, load_admin_secret(config.keys_directory)};
+  }
+  [[nodiscard]] EdgeStatus get_edge_status() const { return make_client(config.edges[0]).get_edge_status(); }
+
+  /// Returns the standard output.
+  std::string run_command(std::vector<std::string> arguments, int expected_status = 0) {
+    arguments.insert(arguments.begin(), "twinrender");
+    arguments.insert(arguments.end(), {"--config", config_path});
+    std::vector<char*> pointers;
+    std::ranges::transform(arguments, std::back_inserter(pointers), [](std::string& text) { return text.data(); });
+    testing::internal::CaptureStdout();
+    const int status = run_command_line(pointers.size(), pointers.data(), *game);
+    std::string output = testing::internal::GetCapturedStdout();
+    EXPECT_EQ(status, expected_status) << testing::PrintToString(arguments);
+    return output;
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path config_path = directory.get_path() / "cluster.toml";
+  std::unique_ptr<Game> game = create_creatures_game();
+  ClusterConfig config;
+  std::vector<std::future<void>> nodes;
+};
+
+TEST_F(RunningClusterTest, AnOperatorDrainsPausesAndRemovesASite) {
+  start_cluster(false);
+  EXPECT_THAT(run_command({"status"}), testing::AllOf(HasSubstr("leader"), HasSubstr("north")));
+  run_command({"drain", "south"}, 2);
+  run_command({"drain", "north", "--rate", "5"});
+  EXPECT_TRUE(get_edge_status().statistics.is_draining);
+  EXPECT_FALSE(make_client(config.edges[0]).is_ready());
+  run_command({"drain", "north", "--cancel"});
+  EXPECT_FALSE(get_edge_status().statistics.is_draining);
+  run_command({"migrations", "pause"});
+  EXPECT_TRUE(get_edge_status().statistics.are_migrations_paused);
+  run_command({"site", "remove", "north"});
+  EXPECT_TRUE(ClusterAdmin(config).query_leader().sites.empty());
+  EXPECT_THROW(make_client(config.edges[0]).set_isolated(true), AdminError);
+  EXPECT_THROW(make_client(config.edges[0]).throttle_feed(1), AdminError);
+  wait_until([&] {
+    std::ifstream file(config.edges[0].load_log_path);
+    return std::count(std::istreambuf_iterator<char>(file), {}, '\n') >= 2;
+  });
+}
+
+TEST_F(RunningClusterTest, ANewKeyIssuesTokensOnlyOnceEveryEdgeHasIt) {
+  start_cluster(false);
+  const std::uint32_t first_id = load_token_keys(config.keys_directory).front().id;
+  run_command({"keys", "rotate"});
+  const std::uint32_t second_id = load_token_keys(config.keys_directory).front().id;
+  EXPECT_THAT(get_edge_status().token_key_ids, testing::ElementsAre(first_id, second_id));
+  run_command({"keys", "retire", std::to_string(first_id)});
+  EXPECT_THAT(get_edge_status().token_key_ids, testing::ElementsAre(second_id));
+  add_token_key(config.keys_directory);
+  std::raise(SIGHUP);
+  wait_until([&] { return get_edge_status().token_key_ids.size() == 2; });
+
+  config.edges.push_back({make_node_config(7011), {.site = {.id = "stopped"}}});
+  write_cluster_config(config, config_path);
+  EXPECT_THAT(run_command({"status"}, 1), HasSubstr("unreachable"));
+  run_command({"keys", "rotate"}, 1);
+  EXPECT_EQ(load_token_keys(config.keys_directory).front().id, second_id);
+}
+
+TEST_F(RunningClusterTest, ALearnerJoinsAndLeaves) {
+  start_cluster(false);
+  start_logic_node(2);
+  run_command({"member", "add", "2"});
+  wait_until([&] { return make_client(config.logic_nodes[1]).is_ready(); });
+  EXPECT_THAT(run_command({"member", "list"}), HasSubstr("learner"));
+  run_command({"member", "remove", "1"}, 1);
+  run_command({"member", "remove", "2"});
+  EXPECT_EQ(ClusterAdmin(config).query_leader().members.size(), 1);
+}
+
+TEST_F(RunningClusterTest, AnEdgeLosesItsFeedWhileEitherSideIsIsolated) {
+  start_cluster(true);
+  for (const AdminClient& client : {make_client(config.edges[0]), make_client(config.logic_nodes[0])}) {
+    client.set_isolated(true);
+    wait_until([&] { return !get_edge_status().is_ready(); });
+    client.set_isolated(false);
+    wait_until([&] { return get_edge_status().is_ready(); });
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
