@@ -101,7 +101,8 @@ TEST_F(ClusterConfigTest, WritingPreservesEveryValue) {
   config.first_tick = Tick{1} << 40U;
   config.logic_nodes[1].is_voter = false;
   config.logic_nodes[1].snapshot_interval_entry_count = 7;
-  const EdgeSettings settings{.site = {"\"quoted\"\n", {-37.812345678901, 1e-7}},
+  const SiteDescriptor site{"\"quoted\"\n", {-37.812345678901, 1e-7}};
+  const EdgeSettings settings{.site = site,
                               .max_sessions = 5,
                               .worker_count = 6,
                               .utilization_max = 0.7,
