@@ -1,6 +1,7 @@
 #include "client/link_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/stream_messages.h"
 
@@ -22,7 +23,7 @@ constexpr Duration pose_age_max = 49ms;
 constexpr std::uint8_t base_parity_count = 2;
 constexpr std::uint8_t lossy_parity_count = 4;
 constexpr std::uint8_t lossy_handover_parity_count = 6;
-/// A link counts as lossy for this long after one frame has used up the base parity.
+/// A link counts as lossy for this long after a frame has lost more than the base parity.
 constexpr Duration loss_memory = 20s;
 
 }  // namespace
@@ -33,7 +34,11 @@ void LinkEstimator::record_queueing_delay(Duration queueing_delay) {
 }
 
 void LinkEstimator::record_frame(TimePoint now, std::size_t missing_shard_count) {
-  if (missing_shard_count >= base_parity_count) {
+  if (missing_shard_count < base_parity_count) {
+    return;
+  }
+  // Independent losses occasionally use up the parity of one frame, but rarely of two.
+  if (now - std::exchange(parity_exhaustion_time_, now) < loss_memory || missing_shard_count > base_parity_count) {
     burst_time_ = now;
   }
 }

@@ -28,6 +28,7 @@ class LinkEstimator {
 
   const ClientTuning& tuning_;
   Duration mean_queueing_delay_{};
+  TimePoint parity_exhaustion_time_ = distant_past;
   TimePoint burst_time_ = distant_past;
 };
 
