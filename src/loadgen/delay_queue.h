@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/address.h"
 #include "protocol/time.h"
@@ -37,28 +38,33 @@ class DelayQueue {
  public:
   static constexpr std::size_t datagram_count_max = 1024;
 
-  [[nodiscard]] bool is_full() const { return datagrams_.size() >= datagram_count_max; }
+  [[nodiscard]] bool is_full() const { return datagrams_.size() - popped_count_ >= datagram_count_max; }
   /// Returns never if the queue is empty.
   [[nodiscard]] TimePoint get_next_time() const { return next_time_; }
 
   void push(DelayedDatagram datagram) {
     next_time_ = std::min(next_time_, datagram.arrival_time);
-    const auto position =
-        std::ranges::lower_bound(datagrams_, datagram.arrival_time, std::greater{}, &DelayedDatagram::arrival_time);
+    auto position = datagrams_.end();
+    while (position != datagrams_.begin() + popped_count_ && (position - 1)->arrival_time > datagram.arrival_time) {
+      --position;
+    }
     datagrams_.insert(position, std::move(datagram));
   }
 
   /// Requires get_next_time() != never.
   [[nodiscard]] DelayedDatagram pop() {
-    DelayedDatagram datagram = std::move(datagrams_.back());
-    datagrams_.pop_back();
-    next_time_ = datagrams_.empty() ? never : datagrams_.back().arrival_time;
+    DelayedDatagram datagram = std::move(datagrams_[popped_count_++]);
+    if (2 * popped_count_ >= datagrams_.size()) {
+      datagrams_.erase(datagrams_.begin(), datagrams_.begin() + std::exchange(popped_count_, 0));
+    }
+    next_time_ = datagrams_.empty() ? never : datagrams_[popped_count_].arrival_time;
     return datagram;
   }
 
  private:
   TimePoint next_time_ = never;
-  std::vector<DelayedDatagram> datagrams_;  ///< The earliest is last.
+  std::vector<DelayedDatagram> datagrams_;  ///< The first popped_count_ elements are empty.
+  std::size_t popped_count_ = 0;
 };
 
 }  // namespace twinrender

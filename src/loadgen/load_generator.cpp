@@ -22,8 +22,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-/// Keeps a thread below half load, so that it catches up quickly after a stall.
-constexpr std::size_t players_per_thread = 500;
+/// Leaves room for all of a thread's players to recover at once, which costs about three times as much as playing.
+constexpr std::size_t players_per_thread = 300;
 /// Covers the start of the threads.
 constexpr Duration start_delay = 200ms;
 constexpr Duration token_margin = 1h;

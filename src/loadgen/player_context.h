@@ -16,7 +16,7 @@ struct PlayerCounters {
   std::uint64_t missed_refresh_count = 0;
   std::uint64_t completed_handover_count = 0;
   /// Datagrams to or from an address that is no site's, those that found a DelayQueue full, and those that an
-  /// overloaded host did not send.
+  /// overloaded host was too late for.
   std::uint64_t discarded_datagram_count = 0;
   /// Inputs that were not created because a player's backlog was full.
   std::uint64_t skipped_input_count = 0;

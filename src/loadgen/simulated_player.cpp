@@ -10,8 +10,8 @@ namespace {
 constexpr Duration move_interval = 500ms;
 /// A frame must have arrived this long before its refresh, which leaves time to decode it.
 constexpr Duration decode_time = 50us;
-/// A host that is later than this discards the datagram: sending it would only keep the host from catching up.
-constexpr Duration send_lag_max = 100ms;
+/// A host that is later than this discards a datagram, since handling it would keep the host from catching up.
+constexpr Duration host_lag_max = 100ms;
 constexpr std::size_t backlog_input_count_max = 4096;
 
 enum class RandomStream : std::uint8_t { link, head, behavior, client };
@@ -101,7 +101,7 @@ void SimulatedPlayer::update_event_time() {
 void SimulatedPlayer::handle_timeout(TimePoint now) {
   while (event_time_ <= now) {
     if (downlink_.get_next_time() <= event_time_) {
-      deliver_datagram();
+      deliver_datagram(now);
     } else {
       client_time_ = event_time_;
       run_event();
@@ -119,7 +119,7 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
   }
   while (uplink_.get_next_time() <= now) {
     DelayedDatagram datagram = uplink_.pop();
-    if (now - datagram.arrival_time <= send_lag_max) {
+    if (now - datagram.arrival_time <= host_lag_max) {
       sender_.send_datagram(datagram.peer, datagram.data);
     } else {
       ++context_.counters.discarded_datagram_count;
@@ -128,11 +128,15 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
   }
 }
 
-void SimulatedPlayer::deliver_datagram() {
+void SimulatedPlayer::deliver_datagram(TimePoint now) {
   DelayedDatagram datagram = downlink_.pop();
-  queued_handshake_count_ -= is_handshake(datagram.data) ? 1 : 0;
+  queued_handshake_count_ -= queued_handshake_count_ > 0 && is_handshake(datagram.data) ? 1 : 0;
   client_time_ = std::max(client_time_, datagram.arrival_time);
-  client_->handle_datagram(client_time_, datagram.data);
+  if (now - client_time_ <= host_lag_max) {
+    client_->handle_datagram(client_time_, datagram.data);
+  } else {
+    ++context_.counters.discarded_datagram_count;
+  }
   context_.buffers.release_buffer(std::move(datagram.data));
 }
 

@@ -24,8 +24,8 @@ struct PlayerOptions {
 /// Plays one ScenarioPlayer with the real Client behind an EmulatedLink, without I/O. Its behavior depends only on
 /// Scenario::seed, player_index and the calls. Calls come from one thread, with a time that never decreases.
 ///
-/// The client sees each event at its scheduled time, however late handle_timeout() runs. A late host therefore delays
-/// only what it sends and what it passes to handle_datagram(), and can never improve a figure.
+/// The client sees each event at its scheduled time, however late handle_timeout() runs. A late host therefore only
+/// delays or loses datagrams, and can never improve a figure.
 class SimulatedPlayer final : private DatagramSender {
  public:
   /// sender receives each uplink datagram once it has passed the link.
@@ -53,7 +53,7 @@ class SimulatedPlayer final : private DatagramSender {
 
   void update_event_time();
   void run_event();
-  void deliver_datagram();
+  void deliver_datagram(TimePoint now);
   void join();
   void leave();
   void present_frame();
