@@ -12,7 +12,8 @@ namespace {
 void compare_policies(std::string_view name, const Scenario& scenario, std::string_view id_prefix = "") {
   fmt::print("{:<34}", name);
   for (std::size_t index = 0; index < selection_policy_names.size(); ++index) {
-    const SelectionFigures figures = SelectionTrial(scenario, static_cast<SelectionPolicy>(index)).play_players(id_prefix);
+    const SelectionFigures figures =
+        SelectionTrial(scenario, static_cast<SelectionPolicy>(index)).play_players(id_prefix);
     fmt::print(" | {:7.0f} {:5.1f} {:5.1f} {:6.1f} {:6.0f}", figures.handover_count, figures.get_return_percent(),
                figures.get_overdue_percent(), figures.get_mean_distance_m(), figures.repeating_player_count);
   }

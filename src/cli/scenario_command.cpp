@@ -54,7 +54,8 @@ void print_summary(const std::filesystem::path& path) {
 }
 
 void run_generate(const CLI::App& command, GenerateArguments& arguments) {
-  const auto preset = static_cast<Preset>(std::ranges::find(preset_names, arguments.preset_name) - preset_names.begin());
+  const auto preset =
+      static_cast<Preset>(std::ranges::find(preset_names, arguments.preset_name) - preset_names.begin());
   const auto check_flag = [&](const std::string& flag, bool is_applicable) {
     if (command.count(flag) > 0 && !is_applicable) {
       throw InputError(fmt::format("{} does not apply to the {} preset", flag, arguments.preset_name));
@@ -88,14 +89,16 @@ void add_generate_command(CLI::App& parent) {
   command->add_option("preset", arguments->preset_name, "The kind of traffic")
       ->required()
       ->check(CLI::IsMember(std::vector<std::string>(preset_names.begin(), preset_names.end())));
-  command->add_option("--output", arguments->output_directory, "Directory for scenario.toml and its tables")->required();
+  command->add_option("--output", arguments->output_directory, "Directory for scenario.toml and its tables")
+      ->required();
   command->add_option("--players", options.player_count, "Number of players")->check(make_range(1, player_count_max));
   command->add_option("--seed", options.seed, "Random seed")
       ->check(make_range(0, std::numeric_limits<std::int64_t>::max()))
       ->capture_default_str();
   command->add_option("--sites", options.sites_path, "CSV of site positions: latitude,longitude");
   command->add_option("--routes", options.tram_routes_path, "CSV of tram routes: route_id,latitude,longitude");
-  command->add_option("--train-routes", options.train_routes_path, "CSV of railway lines, with the columns of --routes");
+  command->add_option("--train-routes", options.train_routes_path,
+                      "CSV of railway lines, with the columns of --routes");
   command->add_option("--site-count", options.site_count, "Number of sites; by default one per 133 players")
       ->check(make_range(2, site_count_max));
   command->add_option("--duration", options.duration_s, "Length of the run")->check(make_seconds_validator(10));
@@ -104,10 +107,11 @@ void add_generate_command(CLI::App& parent) {
       ->capture_default_str();
   command->add_option("--churn", options.churn_session_s, "Replace players constantly; the mean session length")
       ->check(make_seconds_validator(5));
-  command->add_option("--event-players", options.event_player_count, "crowd-event: players at the event; by default 1/8")
+  command
+      ->add_option("--event-players", options.event_player_count, "crowd-event: players at the event; by default 1/8")
       ->check(make_range(0, player_count_max));
-  CLI::Option* cpu_limited =
-      command->add_flag("--cpu-limited", options.is_cpu_limited, "arrival-burst: CPU limits the site, not max_sessions");
+  CLI::Option* cpu_limited = command->add_flag("--cpu-limited", options.is_cpu_limited,
+                                               "arrival-burst: CPU limits the site, not max_sessions");
   command->add_option("--render-extra-cost", options.render_extra_cost, "Extra work per frame there, in about 1 µs")
       ->check(make_range(0, render_extra_cost_max))
       ->needs(cpu_limited)

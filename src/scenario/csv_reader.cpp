@@ -34,7 +34,10 @@ void CsvReader::ParserDeleter::operator()(csv_parser* parser) const {
 }
 
 CsvReader::CsvReader(std::filesystem::path path, std::uintmax_t file_size_max)
-    : path_(std::move(path)), file_(open_input_file(path_, file_size_max)), parser_(new csv_parser), chunk_(chunk_size) {
+    : path_(std::move(path)),
+      file_(open_input_file(path_, file_size_max)),
+      parser_(new csv_parser),
+      chunk_(chunk_size) {
   csv_init(parser_.get(), CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   // Spaces belong to the field (RFC 4180), so that identifiers stay exact.
   csv_set_space_func(parser_.get(), [](unsigned char) { return 0; });
@@ -75,8 +78,8 @@ std::optional<std::size_t> CsvReader::find_column(std::string_view name) const {
 std::size_t CsvReader::get_column(std::string_view name) const {
   const std::optional<std::size_t> column = find_column(name);
   if (!column) {
-    throw_error_at(header_line_number_, fmt::format("missing column {:?}; the header row has {:?}", name,
-                                                    fmt::join(column_names_, ", ")));
+    throw_error_at(header_line_number_,
+                   fmt::format("missing column {:?}; the header row has {:?}", name, fmt::join(column_names_, ", ")));
   }
   return *column;
 }

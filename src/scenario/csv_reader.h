@@ -42,12 +42,13 @@ class CsvReader {
   [[nodiscard]] Number get_number(std::size_t column, Number minimum = std::numeric_limits<Number>::lowest(),
                                   Number maximum = std::numeric_limits<Number>::max()) const;
 
-  /// Like get_number, but returns nothing for an absent column or an empty field.
+  /// Like get_number, but returns nothing for an absent column or a blank field.
   template <typename Number>
   [[nodiscard]] std::optional<Number> find_number(std::optional<std::size_t> column,
                                                   Number minimum = std::numeric_limits<Number>::lowest(),
                                                   Number maximum = std::numeric_limits<Number>::max()) const {
-    return column && !get_text(*column).empty() ? std::optional(get_number(*column, minimum, maximum)) : std::nullopt;
+    const bool is_present = column && get_text(*column).find_first_not_of(' ') != std::string_view::npos;
+    return is_present ? std::optional(get_number(*column, minimum, maximum)) : std::nullopt;
   }
 
   /// Returns the line on which the current row starts, from 1.

@@ -175,8 +175,8 @@ Scenario load_scenario(const std::filesystem::path& path) {
                                       find_indexes(event, "players", player_indexes),
                                       find_indexes(event, "sites", site_indexes), read_link_values(event)});
     });
-    reader.read_tables("faults",
-                       [&](TomlReader& fault) { scenario.faults.push_back(read_fault(fault, scenario, site_indexes)); });
+    reader.read_tables(
+        "faults", [&](TomlReader& fault) { scenario.faults.push_back(read_fault(fault, scenario, site_indexes)); });
   });
   return scenario;
 }

@@ -28,8 +28,9 @@ std::vector<std::uint32_t> estimate_peak_loads(const Scenario& scenario) {
       }
       const PlanePosition position = player.get_position(time_s);
       nearby_sites.update(sites, projection, position);
-      const NearbySite nearest = std::ranges::min(
-          nearby_sites.get_sites(), {}, [&](const NearbySite& site) { return get_squared_length(site.position - position); });
+      const NearbySite nearest = std::ranges::min(nearby_sites.get_sites(), {}, [&](const NearbySite& site) {
+        return get_squared_length(site.position - position);
+      });
       ++loads[nearest.index][sample];
     }
   }

@@ -119,7 +119,9 @@ void TomlReader::throw_error(std::string_view key, std::string_view cause) const
   throw InputError(fmt::format("{}:{}: {}", path_.string(), (node ? *node : table_).source().begin.line, cause));
 }
 
-void TomlReader::throw_missing_key(std::string_view key) const { throw_error(key, fmt::format("missing key {}", key)); }
+void TomlReader::throw_missing_key(std::string_view key) const {
+  throw_error(key, fmt::format("missing key {}", key));
+}
 
 const toml::node* TomlReader::find_node(std::string_view key, bool (*has_expected_type)(const toml::node&),
                                         std::string_view type_name) {

@@ -77,7 +77,8 @@ inline Scenario make_boundary_scenario(double radius_m, double speed, double noi
     const double phase = random.draw_angle();
     ScenarioPlayer stayer{.id = "stay"};
     for (int second = 0; second <= scenario.duration_s; ++second) {
-      stayer.waypoints.push_back({1.0 * second, center + make_polar_offset(radius_m, phase + second * speed / radius_m)});
+      stayer.waypoints.push_back(
+          {1.0 * second, center + make_polar_offset(radius_m, phase + second * speed / radius_m)});
     }
     scenario.players.push_back(stayer);
     const PlanePosition velocity = make_polar_offset(speed, random.draw_uniform(-1, 1) * std::numbers::pi / 3);

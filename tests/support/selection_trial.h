@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <utility>
 
 #include "scenario/generator/random_stream.h"
 #include "scenario/site_load.h"

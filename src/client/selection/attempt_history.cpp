@@ -11,7 +11,9 @@ constexpr Duration attempt_window = 30s;
 constexpr Duration first_backoff = 2s;
 constexpr int backoff_doubling_count_max = 5;
 
-void push_time(std::array<TimePoint, 3>& times, TimePoint now) { times = {times[1], times[2], now}; }
+void push_time(std::array<TimePoint, 3>& times, TimePoint now) {
+  times = {times[1], times[2], now};
+}
 
 }  // namespace
 
@@ -30,7 +32,8 @@ void AttemptHistory::record_refusal(TimePoint now, const std::string& site_id, D
 
 void AttemptHistory::record_failure(TimePoint now, const std::string& site_id) {
   SiteRecord& record = touch_record(site_id);
-  record.retry_time = now + add_jitter(first_backoff * (1 << std::min(record.failure_count, backoff_doubling_count_max)));
+  record.retry_time =
+      now + add_jitter(first_backoff * (1 << std::min(record.failure_count, backoff_doubling_count_max)));
   ++record.failure_count;
   // The source of a recovery fails at the time of the departure, and was not an attempt's destination.
   if (record.departure_time != now) {
@@ -76,6 +79,8 @@ SiteRecord& AttemptHistory::touch_record(const std::string& site_id) {
 }
 
 /// Adds up to half of delay, so that the players of one tram do not retry together.
-Duration AttemptHistory::add_jitter(Duration delay) { return delay + delay / 2048 * static_cast<int>(random_() % 1024); }
+Duration AttemptHistory::add_jitter(Duration delay) {
+  return delay + delay / 2048 * static_cast<int>(random_() % 1024);
+}
 
 }  // namespace twinrender

@@ -9,7 +9,7 @@ namespace {
 constexpr double pedestrian_acceleration_density = 0.03;
 constexpr double vehicle_acceleration_density = 4;
 /// How often a player changes from one model to the other.
-constexpr double model_change_rate_per_s = 0.02;
+constexpr double model_change_rate_per_s = 0.01;
 /// Standard deviations per axis of the velocity before any is measured, in m/s.
 constexpr double pedestrian_initial_speed = 1;
 constexpr double vehicle_initial_speed = 12;
@@ -26,9 +26,14 @@ constexpr double noise_window_sample_count = 24;
 constexpr double noise_residual_ratio_max = 6;
 constexpr double noise_variance_min = 1;
 
+/// Predictions use only the share of the squared speed that exceeds this many variances of the velocity, because an
+/// extrapolated estimation error moves players who stand still.
+constexpr double velocity_variance_count = 6;
 constexpr Duration extrapolation_max = 6s;
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
 
 }  // namespace
 
@@ -72,7 +77,7 @@ void PositionFilter::add_sample(TimePoint now, PlanePosition position) {
 }
 
 PlanePosition PositionFilter::predict_position(TimePoint time) const {
-  return estimate_.position + estimate_.velocity * to_seconds(std::min(time - estimate_time_, extrapolation_max));
+  return estimate_.position + significant_velocity_ * to_seconds(std::min(time - estimate_time_, extrapolation_max));
 }
 
 PositionFilter::Motion PositionFilter::mix_models(double vehicle_weight) const {
@@ -123,17 +128,23 @@ void PositionFilter::update_models(const Sample& sample) {
   const double likelihood_ratio = std::exp(pedestrian_.correct(sample.position, noise_variance_) -
                                            vehicle_.correct(sample.position, noise_variance_));
   vehicle_probability_ = vehicle_prior / (vehicle_prior + (1 - vehicle_prior) * likelihood_ratio);
-  estimate_ = mix_models(vehicle_probability_);
-  estimate_time_ = sample.time;
+  update_estimate(sample.time);
 }
 
 void PositionFilter::restart_models(const Sample& sample) {
   pedestrian_ = {sample.position, {}, noise_variance_, 0, pedestrian_initial_speed * pedestrian_initial_speed};
   vehicle_ = {sample.position, {}, noise_variance_, 0, vehicle_initial_speed * vehicle_initial_speed};
   vehicle_probability_ = initial_vehicle_probability;
-  estimate_ = mix_models(vehicle_probability_);
-  estimate_time_ = sample.time;
+  update_estimate(sample.time);
   consecutive_outlier_count_ = 0;
+}
+
+void PositionFilter::update_estimate(TimePoint time) {
+  estimate_ = mix_models(vehicle_probability_);
+  estimate_time_ = time;
+  const double squared_speed = get_squared_length(estimate_.velocity);
+  const double squared_error = velocity_variance_count * estimate_.velocity_variance;
+  significant_velocity_ = estimate_.velocity * (1 - squared_error / std::max(squared_speed, squared_error));
 }
 
 }  // namespace twinrender

@@ -7,18 +7,15 @@
 namespace twinrender {
 namespace {
 
-/// A destination must be this much closer than the serving site. At 50 m a handover starts to become overdue.
-constexpr double margin_min_m = 30;
-/// The margin is also at least this many standard deviations of the estimated position.
-constexpr double margin_deviation_count = 3.5;
-constexpr Duration switch_lead = 1500ms;
-constexpr Duration prediction_horizon = 3s;
+/// A destination must be closer than the serving site by a margin, which grows with the position noise: 30 m at 5 m
+/// of noise and 40 m at 25 m. At 50 m a handover starts to become overdue.
+constexpr double margin_base_m = 28;
+constexpr double margin_noise_ratio = 0.5;
+constexpr Duration switch_lead = 1200ms;
+constexpr Duration prediction_horizon = 2500ms;
 
 /// A player does not go back to a site sooner than this after leaving it.
 constexpr Duration return_delay = 10s;
-/// For dwell_time after a handover, the next one needs a displacement that the position noise cannot explain.
-constexpr Duration dwell_time = 30s;
-constexpr double dwell_radius_deviation_count = 5;
 
 /// The round trip that distance explains.
 constexpr Duration round_trip_per_m = 6us;
@@ -47,7 +44,7 @@ void SiteSelector::add_position(TimePoint now, GeoPosition position) {
     projection_.emplace(position);
   }
   filter_.add_sample(now, projection_->project(position));
-  position_time_ = now;
+  dwell_timer_.update(now, filter_);
   if (is_first) {
     update_site_positions();
   }
@@ -57,8 +54,7 @@ void SiteSelector::add_position(TimePoint now, GeoPosition position) {
 void SiteSelector::record_switch(TimePoint now, const std::string& site_id) {
   if (serving_site_id_ && *serving_site_id_ != site_id) {
     history_.record_handover(now, *serving_site_id_, site_id);
-    handover_time_ = now;
-    handover_position_ = filter_.predict_position(now);
+    dwell_timer_.start(now, filter_);
   }
   serving_site_id_ = site_id;
   serving_site_position_ = find_site_position(site_id);
@@ -75,7 +71,9 @@ void SiteSelector::record_refusal(TimePoint now, const std::string& site_id, Dur
   history_.record_refusal(now, site_id, retry_delay);
 }
 
-void SiteSelector::record_failure(TimePoint now, const std::string& site_id) { history_.record_failure(now, site_id); }
+void SiteSelector::record_failure(TimePoint now, const std::string& site_id) {
+  history_.record_failure(now, site_id);
+}
 
 std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, bool must_leave) {
   must_leave = must_leave || !serving_site_position_;
@@ -83,9 +81,8 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, bool
     return std::nullopt;
   }
   const Trajectory trajectory = predict_trajectory(now);
-  const double margin_m = policy_ == SelectionPolicy::undamped
-                              ? 0
-                              : std::max(margin_min_m, margin_deviation_count * filter_.get_uncertainty_m());
+  const double margin_m =
+      policy_ == SelectionPolicy::undamped ? 0 : margin_base_m + margin_noise_ratio * filter_.get_noise_m();
   const auto get_squared_distance_max = [&](PlanePosition position) {
     return must_leave ? std::numeric_limits<double>::infinity()
                       : std::pow(std::max(get_distance_m(position, *serving_site_position_) - margin_m, 0.0), 2);
@@ -151,7 +148,7 @@ SiteSelector::Trajectory SiteSelector::predict_trajectory(TimePoint now) const {
 }
 
 PlanePosition SiteSelector::get_position() const {
-  return policy_ == SelectionPolicy::undamped ? filter_.get_raw_position() : filter_.predict_position(position_time_);
+  return policy_ == SelectionPolicy::undamped ? filter_.get_raw_position() : filter_.get_position();
 }
 
 std::optional<PlanePosition> SiteSelector::find_site_position(const std::string& site_id) const {
@@ -168,13 +165,12 @@ bool SiteSelector::is_damped(TimePoint now, const SiteRecord* record) const {
   if (policy_ == SelectionPolicy::undamped) {
     return false;
   }
-  if (record && now - record->departure_time < return_delay) {
+  if (!filter_.is_settled() || (record && now - record->departure_time < return_delay)) {
     return true;
   }
   // A player who took the next best site after a refusal or a failure does not dwell there.
-  const bool was_unavailable = record && record->retry_time > handover_time_ - return_delay;
-  return !was_unavailable && now - handover_time_ < dwell_time &&
-         get_distance_m(get_position(), handover_position_) < dwell_radius_deviation_count * filter_.get_noise_m();
+  const bool was_unavailable = record && record->retry_time > dwell_timer_.get_start_time() - return_delay;
+  return !was_unavailable && dwell_timer_.is_holding(now, filter_);
 }
 
 double SiteSelector::get_delay_penalty_m(const SiteRecord* record) const {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "client/selection/attempt_history.h"
+#include "client/selection/dwell_timer.h"
 #include "client/selection/nearby_sites.h"
 #include "client/selection/position_filter.h"
 
@@ -13,9 +14,9 @@ namespace twinrender {
 enum class SelectionPolicy : std::uint8_t {
   /// Compares sites along the player's extrapolated trajectory.
   predictive,
-  /// Compares sites at the filtered position alone. It makes fewer handovers, but riders stay on farther sites and
-  /// are overdue more often, so it is off. Turn it on where headings are erratic and overlaps are expensive.
-  /// See journal/site-selection.md.
+  /// Compares sites at the filtered position alone. It makes about 2% fewer handovers, and half as many are overdue
+  /// after abrupt reversals. It is off because riders switch 1.2 s later and stay on farther sites. Turn it on where
+  /// players often reverse at speed. See journal/site-selection.md.
   hysteresis,
   /// Takes the site nearest to the latest sample. It reacts soonest, but ping-pongs on every boundary, so it is for
   /// comparisons only. See journal/site-selection.md.
@@ -67,14 +68,12 @@ class SiteSelector {
   std::shared_ptr<const SiteList> sites_;
   std::optional<Projection> projection_;  ///< Around the first position.
   PositionFilter filter_;
-  TimePoint position_time_;
   NearbySiteCache nearby_sites_;
   AttemptHistory history_;
+  DwellTimer dwell_timer_;
 
   std::optional<std::string> serving_site_id_;
   std::optional<PlanePosition> serving_site_position_;  ///< Absent if the site is not in sites_.
-  TimePoint handover_time_ = distant_past;
-  PlanePosition handover_position_;
 };
 
 }  // namespace twinrender

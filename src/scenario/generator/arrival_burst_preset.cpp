@@ -18,8 +18,11 @@ constexpr double resident_load_share = 0.85;
 /// A quarter of the residents leave between the bursts, which makes room for the whole first one. Half leave later.
 constexpr std::array<double, 4> resident_leave_time_shares{0.4, 0.8, 0.8, 1};
 
-constexpr double approach_speed = 10;  ///< In m/s.
-constexpr double approach_length_max_m = 70;
+/// In m/s. The faster the approach, the less position noise spreads the arrivals.
+constexpr double approach_speed = 15;
+constexpr double approach_length_max_m = 120;
+/// The reference noise of 5 m would spread the requests of a burst over more than 1 s.
+constexpr double position_noise_m = 2;
 
 /// Returns a track that crosses from source's cell into destination's at crossing_s, and stops there.
 Track make_approach(PlanePosition source, PlanePosition destination, double crossing_s) {
@@ -49,7 +52,8 @@ Scenario generate_arrival_burst(const GeneratorOptions& options) {
   for (std::size_t index = 0; index < bursts.size(); ++index) {
     const Track track = make_approach(district.sites[district.find_neighbor(0)], district.sites[0],
                                       bursts[index].arrival_time_share * duration_s);
-    const auto player_count = static_cast<std::size_t>(bursts[index].player_count * involved_count / arrival_burst_player_count);
+    const auto player_count =
+        static_cast<std::size_t>(bursts[index].player_count * involved_count / arrival_burst_player_count);
     for (std::size_t count = 0; count < player_count; ++count) {
       builder.add_player(fmt::format("burst{}", index + 1), translate_track(track, random.draw_offset(1)), duration_s);
     }
@@ -63,6 +67,7 @@ Scenario generate_arrival_burst(const GeneratorOptions& options) {
   }
 
   Scenario scenario = builder.finish_scenario();
+  scenario.link.position_noise_m = position_noise_m;
   ScenarioSite& site = scenario.sites.front();
   if (options.is_cpu_limited) {
     site.worker_count = 1;

@@ -34,7 +34,8 @@ Track generate_wander(const Boundary& boundary, double duration_s, RandomStream&
     const PlanePosition on_boundary = boundary.center + boundary.along * random.draw_uniform(-50, 50);
     const PlanePosition goal = on_boundary + boundary.across * random.draw_uniform(-20, 20);
     track.push_back(
-        {track.empty() ? 0 : track.back().time_s + 1 + get_distance_m(track.back().position, goal) / walking_speed, goal});
+        {track.empty() ? 0 : track.back().time_s + 1 + get_distance_m(track.back().position, goal) / walking_speed,
+         goal});
   }
   return track;
 }

@@ -25,7 +25,8 @@ struct CityRoute {
 
 std::vector<PlanePosition> project_all(const Projection& projection, const std::vector<GeoPosition>& positions) {
   std::vector<PlanePosition> projected(positions.size());
-  std::ranges::transform(positions, projected.begin(), [&](GeoPosition position) { return projection.project(position); });
+  std::ranges::transform(positions, projected.begin(),
+                         [&](GeoPosition position) { return projection.project(position); });
   return projected;
 }
 
@@ -78,7 +79,8 @@ std::vector<PlanePosition> synthesize_route(PlanePosition through, double radius
 }
 
 /// Appends candidates to sites until it has site_count, nearest to the center first.
-void add_nearest_sites(std::vector<PlanePosition> candidates, std::size_t site_count, std::vector<PlanePosition>& sites) {
+void add_nearest_sites(std::vector<PlanePosition> candidates, std::size_t site_count,
+                       std::vector<PlanePosition>& sites) {
   std::ranges::stable_sort(candidates, {}, get_squared_length);
   for (const double spacing_m : {site_spacing_min_m, 1.0}) {
     for (const PlanePosition candidate : candidates) {
@@ -181,7 +183,8 @@ District select_district(const GeneratorOptions& options, std::size_t site_count
   }
   const auto synthetic_route_count = city_routes.empty() ? 2 + std::lround(std::sqrt(district.sites.size())) : 0;
   for (int index = 0; index < synthetic_route_count; ++index) {
-    const PlanePosition through = index < 2 ? PlanePosition{} : district.sites[random.draw_index(district.sites.size())];
+    const PlanePosition through =
+        index < 2 ? PlanePosition{} : district.sites[random.draw_index(district.sites.size())];
     add_covered_routes(synthesize_route(through, radius_m, random), index % 6 == 5, radius_m, district);
   }
   if (district.routes.empty()) {

@@ -25,9 +25,13 @@ constexpr std::array<PresetDefinition, preset_names.size()> preset_definitions{{
     {generate_faults, 2000, 125},
 }};
 
-double round_thousandths(double value) { return std::round(value * 1e3) / 1e3; }
+double round_thousandths(double value) {
+  return std::round(value * 1e3) / 1e3;
+}
 /// Rounds to about 1 cm.
-double round_degrees(double degrees) { return std::round(degrees * 1e7) / 1e7; }
+double round_degrees(double degrees) {
+  return std::round(degrees * 1e7) / 1e7;
+}
 
 void write_sites(const Scenario& scenario, const std::filesystem::path& path) {
   CsvWriter writer(path, "site_id,latitude,longitude,max_sessions,backhaul_ms,worker_count,render_extra_cost");
@@ -107,12 +111,14 @@ Scenario generate_scenario(const GeneratorOptions& options) {
   return definition.generate(completed_options);
 }
 
-std::filesystem::path write_generated_scenario(const GeneratorOptions& options, const std::filesystem::path& directory) {
+std::filesystem::path write_generated_scenario(const GeneratorOptions& options,
+                                               const std::filesystem::path& directory) {
   const Scenario scenario = generate_scenario(options);
   const std::filesystem::path sites_path = directory / "sites.csv";
   std::error_code error;
   if (options.sites_path && std::filesystem::equivalent(*options.sites_path, sites_path, error)) {
-    throw InputError(fmt::format("{}: the output would replace this input; choose another --output", sites_path.string()));
+    throw InputError(
+        fmt::format("{}: the output would replace this input; choose another --output", sites_path.string()));
   }
   std::filesystem::create_directories(directory, error);
   if (error) {

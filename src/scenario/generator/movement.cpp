@@ -13,7 +13,7 @@ struct Range {
 };
 
 struct VehicleProfile {
-  Range cruise_speed;  ///< In m/s.
+  Range cruise_speed;   ///< In m/s.
   double acceleration;  ///< In m/s².
   Range stop_spacing_m;
   Range dwell_s;
@@ -45,7 +45,9 @@ std::vector<PlanePosition> drive_route(const Route& route, double offset_m, doub
     const double speed = std::min(profile.cruise_speed.draw(random), std::sqrt(leg_m * profile.acceleration));
     const double ramp_s = speed / profile.acceleration;
     const double leg_s = leg_m / speed + ramp_s;
-    const auto get_ramp_m = [&](double time_s) { return profile.acceleration * std::pow(std::max(time_s, 0.0), 2) / 2; };
+    const auto get_ramp_m = [&](double time_s) {
+      return profile.acceleration * std::pow(std::max(time_s, 0.0), 2) / 2;
+    };
     const int sample_count = static_cast<int>(leg_s + profile.dwell_s.draw(random));
     for (int second = 1; second <= sample_count; ++second) {
       const double time_s = std::min<double>(second, leg_s);
@@ -63,7 +65,8 @@ Track simplify_track(const Track& track) {
   auto start = track.begin();
   for (auto end = std::next(start); end != track.end(); ++end) {
     const bool is_accurate = std::all_of(std::next(start), end, [&](const Waypoint& waypoint) {
-      return get_distance_m(waypoint.position, interpolate_position(*start, *end, waypoint.time_s)) <= track_error_max_m;
+      return get_distance_m(waypoint.position, interpolate_position(*start, *end, waypoint.time_s)) <=
+             track_error_max_m;
     });
     if (!is_accurate) {
       start = std::prev(end);

@@ -41,7 +41,9 @@ class TrafficGenerator {
     for (const Route& route : district_.routes) {
       for (std::size_t index = 0; index < route.points.size(); ++index) {
         stops_by_site_[district_.find_nearest_site(route.points[index])].push_back({&route, index});
-        const auto get_center_distance_m = [](Stop stop) { return get_distance_m({}, stop.route->points[stop.point_index]); };
+        const auto get_center_distance_m = [](Stop stop) {
+          return get_distance_m({}, stop.route->points[stop.point_index]);
+        };
         if (!center_stop_.route || get_center_distance_m({&route, index}) < get_center_distance_m(center_stop_)) {
           center_stop_ = {&route, index};
         }
@@ -64,10 +66,12 @@ class TrafficGenerator {
       const double seat_count = std::min(random_.draw_uniform(24, 60), std::max(player_count / 12, 1.0));
       const std::size_t group_size = std::min<std::size_t>(std::lround(seat_count), rider_count_max - rider_count);
       rider_count += group_size;
-      const double planned_handovers_per_s = options_.handovers_per_s * rider_count / (rider_share_planned * player_count);
-      const Ride ride = vehicle_index < crossing_count
-                            ? generate_ride_through(center_stop_, duration_s_ * (0.25 + 0.5 * (vehicle_index + 0.5) / crossing_count))
-                            : select_ride((planned_handovers_per_s - handovers_per_s) / group_size);
+      const double planned_handovers_per_s =
+          options_.handovers_per_s * rider_count / (rider_share_planned * player_count);
+      const Ride ride =
+          vehicle_index < crossing_count
+              ? generate_ride_through(center_stop_, duration_s_ * (0.25 + 0.5 * (vehicle_index + 0.5) / crossing_count))
+              : select_ride((planned_handovers_per_s - handovers_per_s) / group_size);
       handovers_per_s += ride.handovers_per_s * group_size;
       for (std::size_t index = 0; index < group_size; ++index) {
         add_sessions("rider", translate_track(ride.track, random_.draw_offset(vehicle_radius_m)));
@@ -80,8 +84,8 @@ class TrafficGenerator {
     std::vector<double> weights;
     std::vector<double> radii_m;
     for (std::size_t index = 0; index < district_.sites.size(); ++index) {
-      const bool is_hotspot = index % 20 == 3;
-      weights.push_back(is_hotspot ? random_.draw_uniform(5, 7) : random_.draw_uniform(0.5, 1.5));
+      const bool is_hotspot = index % 10 == 3;
+      weights.push_back(is_hotspot ? random_.draw_uniform(6, 12) : random_.draw_uniform(0.5, 1.5));
       const double spacing_m = get_distance_m(district_.sites[index], district_.sites[district_.find_neighbor(index)]);
       radii_m.push_back(std::clamp(0.7 * spacing_m, 60.0, 400.0));
     }
@@ -97,7 +101,8 @@ class TrafficGenerator {
   /// as any other, so vehicles are frequent where sites are dense.
   Ride select_ride(double handovers_per_s) {
     Ride best;
-    for (int count = 0; count < ride_candidate_count_max && (count == 0 || best.handovers_per_s < handovers_per_s); ++count) {
+    for (int count = 0; count < ride_candidate_count_max && (count == 0 || best.handovers_per_s < handovers_per_s);
+         ++count) {
       const std::vector<Stop>& stops = stops_by_site_[random_.draw_index(stops_by_site_.size())];
       const Stop stop = stops[random_.draw_index(stops.size())];
       Ride ride = generate_ride_through(stop, duration_s_ / 2 + random_.draw_uniform(-60, 60));
@@ -120,7 +125,8 @@ class TrafficGenerator {
         selector.record_switch(now, selector.rank_sites(1).front().id);
       } else if (const std::optional<SiteDescriptor> site = selector.propose_handover(now, false)) {
         selector.record_switch(now, site->id);
-        ride.handovers_per_s += elapsed / 1.0s > ScenarioBuilder::warmup_s ? 1 / (duration_s_ - ScenarioBuilder::warmup_s) : 0;
+        ride.handovers_per_s +=
+            elapsed / 1.0s > ScenarioBuilder::warmup_s ? 1 / (duration_s_ - ScenarioBuilder::warmup_s) : 0;
       }
     }
     return ride;
@@ -138,8 +144,9 @@ class TrafficGenerator {
       return;
     }
     while (join_s < duration_s_) {
-      const double length_s = session_length_min_s + random_.draw(std::exponential_distribution(
-                                                         1 / (*options_.churn_session_s - session_length_min_s)));
+      const double length_s =
+          session_length_min_s +
+          random_.draw(std::exponential_distribution(1 / (*options_.churn_session_s - session_length_min_s)));
       const double leave_s = join_s + length_s + session_length_min_s < duration_s_ ? join_s + length_s : duration_s_;
       builder_.add_player(id_prefix, track, join_s, leave_s, builder_.draw_taps_per_s());
       join_s = leave_s;

@@ -72,8 +72,8 @@ ScenarioPlayer& ScenarioBuilder::add_player(std::string_view id_prefix, const Tr
 Scenario ScenarioBuilder::finish_scenario() {
   const std::vector<std::uint32_t> peak_loads = estimate_peak_loads(scenario_);
   for (std::size_t index = 0; index < peak_loads.size(); ++index) {
-    scenario_.sites[index].max_sessions =
-        std::min<std::uint32_t>(std::lround(1.5 * peak_loads[index] + players_per_site), scenario_limits::session_count_max);
+    scenario_.sites[index].max_sessions = std::min<std::uint32_t>(
+        std::lround(1.5 * peak_loads[index] + players_per_site), scenario_limits::session_count_max);
   }
   return std::move(scenario_);
 }

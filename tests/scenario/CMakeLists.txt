@@ -1,0 +1,1 @@
+twinrender_add_test(scenario twinrender_scenario)
