@@ -1,0 +1,96 @@
+# Site selection
+
+## Problem
+
+A client sees its position twice a second, with 5 m of noise per axis on the reference link and 25 m in a bad street. It
+must leave a site within 5 s of another being 50 m closer (else the handover is *overdue*), must not go back within 10 s
+(a *return*), and at 25 m of noise may change site once in 30 s if it stays on a boundary. The design study suggested
+hysteresis and a time-to-trigger, as radio networks use (ns-3's defaults are 3 dB and 256 ms); it had no measurements of
+site selection to repeat.
+
+Taking the nearest site shows the failure: 1,000 players who stand on a boundary make about 55,000 handovers in 115 s, all
+returns.
+
+## Method
+
+All figures are simulated: `selection_comparison` plays scenarios against the selector alone, with 0.7 s per handover and
+1 s of rest after it. The constants were tuned on seed 1 of its built-in families, which are walkers, trams, trains and
+shuttles that turn or reverse instantly among randomly placed sites, and players who circle or cross a boundary. The
+comparison at the end uses another seed and generated Melbourne scenarios. Two Melbourne presets with seed 1 were looked
+at once before tuning; none was used to choose a constant.
+
+## Design
+
+- **Filter.** Two constant-velocity Kalman filters, a pedestrian's and a vehicle's, mixed by likelihood (IMM). The noise is
+  estimated from each sample's distance to the line through its neighbors. Samples beyond 4 standard deviations plus 25 m
+  are dropped, and three in a row restart the filter, so a real jump is followed in 1.5 s.
+- **Margin.** A destination must be closer by 28 m plus half the noise, both 1.2 s and 2.5 s ahead.
+- **No return for 10 s**, unless the serving site drains. Returns are therefore 0 by construction, and a quick reversal
+  shows up as an overdue handover instead.
+- **Dwell.** For 30 s after a handover, the next needs a displacement of 7 times the noise, unless the player is riding.
+- **Backoff.** A refusal delays only that site, by its retry delay plus up to 50%. A failure doubles that site's backoff
+  from 2 s to 64 s, and limits the player to three attempts in 30 s.
+
+## What each change gained
+
+At 25 m of noise. Each row compares two runs that differ only in that change, but the rows have different baselines.
+
+| Change | Figure | Without | With |
+| --- | --- | --- | --- |
+| Dwell | Standing players with two handovers in 30 s, of 600 | 164 | 0 |
+| Dwell, its cost | Overdue, trams among sites 100 m apart | 0.0% | 16.0% |
+| Predict only with significant velocity | Overdue, walkers who leave | 5.2% | 1.3% |
+| Margin from the noise, not from the filter's uncertainty | Handovers of 600 standing players | 552 | 182 |
+| Model change rate 0.005/s, not 0.02/s (0.01 was chosen) | The same | 552 | 269 |
+| Dwell radius of 7 deviations, not 5 | Circling at 5 m/s among four sites: players with two handovers in 30 s, of 2,500 | 107 | 0 |
+| The same, its cost | Overdue, trams among sites 100 m apart | 16.4% | 33.1% |
+| Riders exempt from dwell | The same | 33.1% | 6.7% |
+| No handover in the first 8 samples | Players with two handovers in 30 s, of 15,000 who stay | 14 | 2 |
+
+Wrong guesses:
+
+- Scaling the margin with the filter's own uncertainty seemed principled, and gave three times the handovers.
+- Plain extrapolation was worse than none for walkers (5.8% overdue against 1.8%). The likely cause is that velocity error
+  moved them to a wrong site, where the dwell then held them.
+- Exempting players from the dwell by speed alone cut the trams' overdue share from 16.0% to 4.5%, but tripled the repeats
+  of players who circle among four sites (21 to 63 of 600). Requiring recent travel as well separates the two.
+- The last repeats were blamed on outliers that looked like travel. Excluding jumps changed little (20 to 14). A trace
+  showed that nearly all followed a handover in the first 4 s, before the noise estimate had converged.
+- Tripling either model's acceleration noise, or doubling the noise window, gained nothing worth keeping.
+
+## Comparison of the policies
+
+`selection_comparison --seed 2027 --players 1000`, and generated scenarios with seed 11. Each cell is returns, overdue
+share and mean distance to the serving site. Distance sets pose age, at 6 µs of round trip per meter.
+
+| Scenario | Noise | `predictive` | `hysteresis` | `undamped` |
+| --- | --- | --- | --- | --- |
+| Melbourne rush hour, 2,000 players | 5 m | 0%, 0.0%, 86.3 m | 0%, 0.0%, 86.8 m | 59%, 0.0%, 85.7 m |
+| Melbourne rush hour, 100,000 players | 5 m | 0%, 0.0%, 209.1 m | 0%, 0.0%, 209.6 m | 48%, 0.0%, 208.6 m |
+| Walkers, sites 100 m apart | 5 m | 0%, 0.0%, 53.3 m | 0%, 0.0%, 53.3 m | 85%, 0.0%, 50.6 m |
+| Trams, 100 m | 5 m | 0%, 0.0%, 62.1 m | 0%, 0.0%, 64.9 m | 36%, 0.0%, 59.7 m |
+| Trams, 2 km | 5 m | 0%, 0.0%, 988.1 m | 0%, 0.2%, 988.3 m | 40%, 0.0%, 987.8 m |
+| Trains, 300 m | 5 m | 0%, 0.0%, 182.6 m | 0%, 0.0%, 187.5 m | 3%, 0.0%, 183.2 m |
+| Shuttles, 2 km (the worst at 5 m) | 5 m | 0%, 2.5%, 993.5 m | 0%, 1.4%, 993.6 m | 32%, 0.0%, 993.0 m |
+| Melbourne boundary, 1,000 who leave | 25 m | 0%, 1.5%, 43.9 m | 0%, 1.4%, 43.9 m | 89%, 0.0%, 49.7 m |
+| Trams, 300 m | 25 m | 0%, 2.4%, 154.5 m | 0%, 2.4%, 155.3 m | 79%, 0.0%, 156.4 m |
+| Trams, 100 m | 25 m | 0%, **7.3%**, 72.3 m | 0%, 7.7%, 74.1 m | 68%, 0.0%, 71.8 m |
+| Trams, 30 m (the worst) | 25 m | 0%, **17.6%**, 184.9 m | 0%, 17.6%, 186.2 m | 46%, 0.0%, 174.2 m |
+| Shuttles, 300 m | 25 m | 0%, **8.3%**, 158.1 m | 0%, 7.7%, 158.4 m | 77%, 0.0%, 156.0 m |
+
+The 3,000 players who stay in the Melbourne boundary scenario make 2,226 handovers against 117,073 undamped, 53 times
+fewer, and none makes two in 30 s.
+
+The two damped policies are close, because the filter and the damping do most of the work. `predictive` is the default: it
+keeps riders up to 5 m closer, and starts their handovers 1.2 s earlier, which leaves time for a refusal and a retry.
+`hysteresis` makes about 2% fewer handovers, and copes better with instant reversals.
+
+Misses, all at 25 m of noise: more than 5% of handovers are overdue for trams among sites 100 m apart or closer, and for
+shuttles (8% to 16%). That is the price of the dwell. Of 1,000 players who circle at a radius of 50 m and 5 m/s, 5 make two
+handovers in 30 s; those who circle at 30 m and 3 m/s make none, but are 5.6% overdue.
+
+## Cost
+
+Each player caches its 16 nearest sites, and scans the shared list again only when an uncached site could have become the
+nearest. With 750 sites, `selection_benchmark` gives 73 ns per call at 1 m/s, 176 ns at 10 m/s and 352 ns at 30 m/s, scans
+included, on one core of a busy AMD EPYC.
