@@ -19,7 +19,7 @@ class CreaturesGame final : public Game {
   }
 
   [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
-    return create_frame_codec(name.empty() ? "lz4" : name, profile_.frame_format);
+    return create_frame_codec(name.empty() ? "tile" : name, profile_.frame_format);
   }
 
   [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
