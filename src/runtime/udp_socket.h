@@ -10,8 +10,8 @@ namespace twinrender {
 
 struct UdpOptions {
   /// Uses UDP_SEGMENT and UDP_GRO, so that the datagrams of one send_segments() call pass the kernel's network stack
-  /// once. It is off until the baseline has been recorded. See journal/udp-transport.md.
-  bool is_offload_enabled = false;
+  /// once. Turn it off for a network device without checksum offload. See journal/udp-transport.md.
+  bool is_offload_enabled = true;
 };
 
 /// Totals since the socket was opened.
