@@ -30,7 +30,8 @@ seal 1,100 bytes. Four threads that share the library's manager took 62 to 88 ns
 ## Decision
 
 Both implement `AesGcm` and pass the same byte-level vectors. `TWINRENDER_USE_IPSEC_MB` selects Intel's library. It
-exists only for x86-64 and adds 16 MB to a program, while a client must also build for phones, so OpenSSL is the default.
+exists only for x86-64 and adds 16 MB to a program, while a client must also build for phones, so OpenSSL stays for
+other processors. On x86-64 Intel's library is the default, since it is the faster one wherever it exists.
 
 The key changes every 2^23 datagrams, derived from the packet number. That needs no message, and lets a stream start
 at any packet number. A forged packet number costs the receiver one key derivation and changes no state.

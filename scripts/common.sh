@@ -52,9 +52,13 @@ install_raft() {
 }
 
 # Installs libraft and the missing packages of the list files in the arguments, which have one name per line.
+# A name with the suffix :amd64 applies to that architecture only.
 install_dependencies() {
   local package missing_packages=()
   while read -r package; do
+    if [[ "$package" == *:* && "${package#*:}" != "$(dpkg --print-architecture)" ]]; then
+      continue
+    fi
     if [[ -z "$(get_installed_version "$package")" ]]; then
       missing_packages+=("$package")
     fi
