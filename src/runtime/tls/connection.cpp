@@ -58,8 +58,8 @@ void Connection::start() {
   // These fail only if the peer has reset the connection, which the first read then reports.
   std::error_code ignored;
   peer_endpoint_ = socket_.remote_endpoint(ignored);
-  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  socket_.non_blocking(true, ignored);
+  std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  std::ignore = socket_.non_blocking(true, ignored);
   schedule_liveness_check();
   process_input();
 }
@@ -91,7 +91,7 @@ void Connection::close(const std::string& reason) {
     return;
   }
   std::error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
   resume_timer_.cancel();
   liveness_timer_.cancel();
   asio::post(node_.io_context, [this, self = shared_from_this(), reason] { handler_->handle_close(*this, reason); });
@@ -170,9 +170,10 @@ void Connection::handle_frame(const ConnectionFrame& frame) {
     return;
   } else if (delay_ == Duration{} && delayed_messages_.empty()) {
     handler_->handle_message(*this, frame.payload);
-  } else if ((delayed_byte_count_ += frame_header_size + frame.payload.size()) > feed_queue_size_max) {
+  } else if (delayed_byte_count_ > feed_queue_size_max) {
     throw ConnectionError(fmt::format("the delayed messages exceed {} bytes", feed_queue_size_max));
   } else {
+    delayed_byte_count_ += frame_header_size + frame.payload.size();
     delayed_messages_.push_back({Clock::now() + delay_, Bytes(frame.payload.begin(), frame.payload.end())});
     schedule_resume(delayed_messages_.front().release_time);
   }

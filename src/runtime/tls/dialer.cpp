@@ -52,14 +52,14 @@ void Dialer::connect_to(const asio::ip::tcp::resolver::results_type& endpoints) 
   // Successive attempts try each address of a name.
   const asio::ip::tcp::endpoint endpoint = *std::next(endpoints.begin(), failure_count_ % endpoints.size());
   std::error_code ignored;  // async_connect reports a socket that cannot be opened.
-  socket_.close(ignored);
-  socket_.open(endpoint.protocol(), ignored);
+  std::ignore = socket_.close(ignored);
+  std::ignore = socket_.open(endpoint.protocol(), ignored);
   // Otherwise this socket's ephemeral port could keep a restarting node on this machine from listening on it.
-  socket_.set_option(asio::socket_base::reuse_address(true), ignored);
+  std::ignore = socket_.set_option(asio::socket_base::reuse_address(true), ignored);
   timer_.expires_after(connect_timeout);
   timer_.async_wait([this, self = shared_from_this()](std::error_code error) {
     if (!error) {
-      socket_.cancel(error);
+      std::ignore = socket_.cancel(error);
     }
   });
   socket_.async_connect(endpoint, [this, self = shared_from_this()](std::error_code error) {
