@@ -15,6 +15,9 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werr
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # At -O3, GCC 12 reports these falsely inside std::vector::insert and std::string's operator+.
   add_compile_options(-Wno-stringop-overflow -Wno-stringop-overread -Wno-array-bounds -Wno-restrict)
+else()
+  # Clang 19 reports a deprecated call inside libstdc++ 12's std::stable_sort.
+  add_compile_options(-Wno-deprecated-declarations)
 endif()
 if(TWINRENDER_SANITIZERS)
   add_compile_options(-fsanitize=${TWINRENDER_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
