@@ -38,4 +38,5 @@ thread 160 ns per frame; formatting and writing happen on a background thread.
 
 The design study includes an independent checker in Python. On real runs with every fault action, some of them starved
 of CPU so that four promises failed, its figures and its set of violated promises equalled those of `report.json` and of
-`check`. Violation counts differ by design: a wrong digest counts once per claim here, and once per frame there.
+`check`. They also agreed on all 48 randomly corrupted copies of one history, 26 of which violated a promise.
+Violation counts differ by design: a wrong digest counts once per claim here, and once per frame there.

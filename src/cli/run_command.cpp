@@ -59,13 +59,14 @@ int execute_run(const RunOptions& options) try {
     output.remove_results(settings.scenario_path);
   }
   const std::vector<std::string> failures = run_host(scenario, settings, output);
-  const bool have_promises_held = settings.distributed || report_run(scenario, settings.scenario_path, output,
-                                                                     std::vector<OutputLayout>{output}, {});
-  if (settings.distributed) {
-    fmt::print("Host {} finished with {} failures.\n", options.host_name, failures.size());
-    std::ranges::for_each(failures, [](const std::string& failure) { fmt::print("{}\n", failure); });
+  if (!settings.distributed) {
+    return report_run(scenario, settings.scenario_path, output, std::array{OutputLayout{output.root}}, {}) ? 0 : 1;
   }
-  return have_promises_held && failures.empty() ? 0 : 1;
+  fmt::print("Host {} finished with {} failures.\n", options.host_name, failures.size());
+  for (const std::string& failure : failures) {
+    fmt::print("{}\n", failure);
+  }
+  return failures.empty() ? 0 : 1;
 } catch (const Interrupted& interruption) {
   fmt::print(stderr, "Interrupted; every process of the run is stopped.\n");
   return signal_status_base + interruption.signal_number;

@@ -173,7 +173,7 @@ void HistoryChecker::record_leave(std::size_t player_index) {
     player.summary.runs.push_back(player.run);
   }
   player.summary.unacknowledged_created_us = player.inputs.finish();
-  std::ranges::stable_sort(player.summary.attempts, {}, &AttemptEntry::start_us);
+  std::ranges::sort(player.summary.attempts, {}, &AttemptEntry::start_us);
   summary_.players.push_back(std::move(player.summary));
   players_[player_index].reset();
 }

@@ -25,7 +25,7 @@ constexpr std::streamoff log_tail_size_max = 16'384;
 [[noreturn]] void execute_in_child(pid_t parent_pid, char* const* arguments, const char* log_path) {
   const int log_descriptor = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644);
   // The parent may have died before prctl took effect.
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setpgid(0, 0) == 0 &&
+  if (log_descriptor >= 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setpgid(0, 0) == 0 &&
       dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0) {
     closefrom(STDERR_FILENO + 1);
     execv(arguments[0], arguments);

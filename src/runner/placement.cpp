@@ -42,6 +42,11 @@ NearestSites sample_nearest_sites(const Scenario& scenario, const ScenarioPlayer
   return nearest_sites;
 }
 
+/// Ties go by site_index, so that the order does not depend on the standard library.
+void sort_sites(std::span<LoadedSite> sites, const auto& get_key) {
+  std::ranges::sort(sites, {}, [&](const LoadedSite& site) { return std::pair(get_key(site), site.site_index); });
+}
+
 void sort_along_longer_axis(std::span<LoadedSite> sites) {
   const auto get_east = [](const LoadedSite& site) { return site.position.east_m; };
   const auto get_north = [](const LoadedSite& site) { return site.position.north_m; };
@@ -50,9 +55,9 @@ void sort_along_longer_axis(std::span<LoadedSite> sites) {
     return get_coordinate(last) - get_coordinate(first);
   };
   if (get_extent(get_east) >= get_extent(get_north)) {
-    std::ranges::stable_sort(sites, {}, get_east);
+    sort_sites(sites, get_east);
   } else {
-    std::ranges::stable_sort(sites, {}, get_north);
+    sort_sites(sites, get_north);
   }
 }
 
@@ -89,7 +94,7 @@ void assign_edge_hosts(std::span<LoadedSite> sites, std::span<const Host> hosts,
     slots.insert(slots.end(), static_cast<std::size_t>(std::ceil(sites_per_edge_host * hosts[host_index].weight)),
                  host_index);
   }
-  std::ranges::stable_sort(sites, {}, &LoadedSite::load);
+  sort_sites(sites, [](const LoadedSite& site) { return site.load; });
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
     site_hosts[sites[(2 * slot + 1) * sites.size() / (2 * slots.size())].site_index] = slots[slot];
   }

@@ -177,7 +177,7 @@ bool report_run(const Scenario& scenario, const std::filesystem::path& scenario_
   for (const FaultRecord& fault : external_faults) {
     append_external_fault(fault, run.hosts, faults);
   }
-  std::ranges::stable_sort(faults, {}, &FaultRecord::start_us);
+  std::ranges::sort(faults, {}, &FaultRecord::start_us);
 
   const Evaluation evaluation = evaluate_history(scenario, run.summary, faults, run.site_loads);
   ReportJson report{{"scenario",
