@@ -1,0 +1,50 @@
+# Load generator
+
+## Problem
+
+Every published figure is taken at a simulated player, and one thread plays hundreds of them. A late generator must
+never improve a figure, and should cost about 12 µs per displayed frame, the design study's estimate.
+
+## Design
+
+- **The client runs in event time.** `SimulatedPlayer` passes each timeout and refresh to the client with its scheduled
+  time, however late the thread is. A datagram enters the emulated link at a clock reading taken after it was read, so
+  a frame that was read after its refresh cannot count. Lateness only delays datagrams. Polling once a millisecond adds
+  about 0.5 ms in each direction.
+- **Stream datagrams wait for the player's next event** and are then delivered with their own arrival times. A frame
+  takes three timer expiries: the request, its departure from the link, and the refresh. Only a handshake reply has a
+  timer of its own.
+- **Players share sockets** and are told apart by session id. Their uplink datagrams are never merged: see
+  [udp-transport.md](udp-transport.md).
+
+## Cost
+
+The 12 µs target is **not met** in any measurement so far. All ran on a virtual machine whose cores and cache were
+saturated by compilers (load average about 40 on 20 cores), so they need repeating on an idle one. Each row is one 9 s
+run of 120 players of `rush-hour` on one thread, with UDP offload, at most one missed refresh, and start-up included.
+
+| Configuration | User, µs per frame | System, µs per frame |
+| --- | --- | --- |
+| LZ4, OpenSSL | 33.4 | 12.7 |
+| Also prefetching due datagrams (no gain; removed) | 34.0 | 13.9 |
+| Also Intel's AES-GCM | 28.9 | 11.9 |
+| Also the tile codec | 23.8 | 10.8 |
+
+In a profile of the first configuration, the kernel took 25%, LZ4 19% and OpenSSL 19%. An edge sent 5.2 KB per frame.
+At so few players the wake-ups count: 40 µs each is about 6 µs per frame.
+
+## Overload
+
+With more players on those contended cores, a stall of over 100 ms made every player of a thread start a recovery.
+Probes, parity and resends then multiplied the work: about 43 µs per player and tick in one run, and over 11 datagrams
+in another.
+
+| Attempt | Result |
+| --- | --- |
+| Expire all overdue timers, then read the sockets | With 1,000 players on one thread, a sweep never ended. No frame was displayed after 2 s, and the kernel dropped 697,412 datagrams. |
+| Read the sockets after every 2 ms of timers, and discard uplink datagrams that are over 100 ms late | On two threads, no kernel drops. Lag stayed at 0.3 to 1 s. |
+| Also discard downlink datagrams that late | With 300 players on one thread, lag stayed at 160 to 280 ms, against up to 345 ms. |
+
+Shedding bounds the lag, but on these cores an overloaded thread did not return to normal. The default is therefore one
+thread per 300 players, as far as there are cores. Discarded datagrams, socket drops and lag appear in every progress
+line, and a run with high lag is spoiled.
