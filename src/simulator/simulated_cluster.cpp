@@ -219,7 +219,12 @@ bool SimulatedCluster::run_until(const Condition& condition, Duration timeout) {
 
 bool SimulatedCluster::run_until_phase(std::string_view player_id, HandoverPhase phase, Duration timeout) {
   SimulatedDevice& player = get_player(player_id);
-  return run_until([&] { return player.get_status().phase == phase; }, timeout);
+  return run_until(
+      [&] {
+        const ClientStatus status = player.get_status();
+        return status.phase == phase && !status.serving_site_id.empty();
+      },
+      timeout);
 }
 
 bool SimulatedCluster::run_until_served_by(std::string_view player_id, std::string_view site_id, Duration timeout) {

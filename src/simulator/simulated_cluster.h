@@ -37,6 +37,7 @@ class SimulatedCluster {
   void advance_time(Duration duration);
   /// Tests condition every millisecond. Returns false if it is still false after timeout.
   [[nodiscard]] bool run_until(const Condition& condition, Duration timeout);
+  /// The phases of the join do not count.
   [[nodiscard]] bool run_until_phase(std::string_view player_id, HandoverPhase phase, Duration timeout = 60s);
   [[nodiscard]] bool run_until_served_by(std::string_view player_id, std::string_view site_id, Duration timeout = 60s);
   void run_to_end();
