@@ -49,6 +49,7 @@ void FrameRequester::send_updates(TimePoint now, Duration lead) {
   update.send_time = now.time_since_epoch();
   update.timeline_id = timeline_id_;
   update.tick = tick;
+  update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   update.pose = poses_.assign_pose(tick);
   update.parity_count = link.get_parity_count(now, streams_.is_in_handover());
   update.may_request_resend = link.should_request_resends(now);

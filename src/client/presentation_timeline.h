@@ -36,6 +36,7 @@ class PresentationTimeline {
   [[nodiscard]] Duration get_refresh_interval() const { return refresh_interval_; }
   /// Changes with every correction.
   [[nodiscard]] std::uint8_t get_id() const { return id_; }
+  [[nodiscard]] std::uint64_t get_clock_epoch() const { return clock_epoch_; }
   [[nodiscard]] std::uint64_t get_correction_count() const { return correction_count_; }
 
  private:

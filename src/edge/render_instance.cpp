@@ -69,6 +69,7 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
     record_->role = update.role;
   }
   echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
+  client_clock_epoch_ = update.clock_epoch;
   schedule_.add_update(now, update);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
 
@@ -112,6 +113,13 @@ void RenderInstance::run_tick(TimePoint now) {
 }
 
 bool RenderInstance::render_frame(TimePoint now, Tick tick) {
+  // A cold restart of the logic tier sets the clock back. A tick that the client requested on the previous clock would
+  // block all earlier ticks, since none is rendered after a later one.
+  const TickClock& clock = context_.view->clock;
+  if (client_clock_epoch_ != static_cast<std::uint8_t>(clock.get_epoch()) &&
+      std::cmp_greater(tick, count_ticks(clock.read(now).tick_time))) {
+    return false;
+  }
   const std::optional<StateAtTick> state = context_.view->find_state(tick);
   const SessionView* session = state ? state->version->find_session(get_identity().session_id) : nullptr;
   if (session == nullptr || std::ranges::count(session->epochs, get_identity().epoch) == 0 || !renderer_->is_ready()) {

@@ -46,6 +46,7 @@ class RenderInstance {
   TimePoint next_site_update_time_ = distant_past;
   StreamEpoch reported_epoch_ = 0;
 
+  std::uint8_t client_clock_epoch_ = 0;
   bool has_pose_history_ = false;
   std::vector<ViewPose> pose_history_;  ///< Empty again once replayed.
   std::uint32_t warmup_tick_count_ = 0;

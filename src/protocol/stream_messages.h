@@ -45,6 +45,7 @@ struct StreamUpdate {
   StreamRole role{};
   /// Changes whenever the client maps ticks to other display times.
   std::uint8_t timeline_id = 0;
+  std::uint8_t clock_epoch = 0;  ///< The low bits of the epoch of the tick clock that the client follows.
   Tick tick = 0;
   PoseSample pose;
   /// The frame must leave the edge at most this long after the earliest possible arrival of this update.
@@ -55,8 +56,8 @@ struct StreamUpdate {
   InputBatch inputs;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.send_time, self.role, self.timeline_id, self.tick, self.pose, self.render_budget, self.parity_count,
-          self.may_request_resend, self.site_update_checksum, self.inputs);
+    visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.tick, self.pose, self.render_budget,
+          self.parity_count, self.may_request_resend, self.site_update_checksum, self.inputs);
   }
 };
 

@@ -96,8 +96,9 @@ bool FeedConnection::is_responsive(TimePoint now) const {
   return pong_count_ > 0 && unanswered_ping_time_ >= now - round_trip_.get_value() - pong_timeout;
 }
 
-TickClockReading FeedConnection::read_clock(TimePoint now) const {
-  return pong_count_ > 0 ? clock_.read(now) : TickClockReading{};
+TickClockReading FeedConnection::read_clock(TimePoint now, std::uint64_t current_epoch) const {
+  const bool is_superseding = current_epoch != 0 && clock_.get_epoch() > current_epoch;
+  return pong_count_ > 0 || is_superseding ? clock_.read(now) : TickClockReading{};
 }
 
 }  // namespace twinrender

@@ -19,7 +19,7 @@ void FeedTiming::update_clock(TimePoint now, std::span<const std::optional<FeedC
     if (!connection || now - connection->get_receive_time() > clock_source_timeout) {
       continue;
     }
-    const TickClockReading reading = connection->read_clock(now);
+    const TickClockReading reading = connection->read_clock(now, clock_.get_epoch());
     if (reading.epoch > best_reading.epoch ||
         (reading.epoch == best_reading.epoch && connection->get_path_delay() < best_path_delay)) {
       best_reading = reading;
