@@ -16,8 +16,10 @@ constexpr Duration urgent_reply_timeout = 120ms;
 constexpr Duration twin_silence_max = 300ms;
 constexpr Duration urgent_silence_max = 150ms;
 constexpr Duration gate_timeout = get_tick_duration(180);
-/// Outlasts a leader failover, during which no attach commits.
-constexpr Duration first_frame_timeout = 700ms;
+/// Outlasts a leader failover, during which no attach commits, and lets a fourth site succeed within 2 s.
+constexpr Duration first_frame_timeout = 450ms;
+/// No other site is probed during an attempt, so one that cannot settle a suspicion of the source must end.
+constexpr Duration suspicion_timeout = 300ms;
 constexpr Duration settling_time = 1s;
 constexpr Duration site_retry_delay = 1s;
 constexpr Duration retry_delay_max = 10s;
@@ -66,6 +68,9 @@ void HandoverController::supervise(TimePoint now) {
   }
   health_ = streams_.serving ? monitor_.assess(now, *streams_.serving, context_.timeline.get_current_tick(now))
                              : SourceHealth::silent;
+  if (health_ == SourceHealth::healthy) {
+    healthy_time_ = now;
+  }
   if (streams_.attempt) {
     supervise_attempt(now);
   }
@@ -120,6 +125,9 @@ std::optional<AttemptReason> HandoverController::find_cancellation(TimePoint now
   if (attempt.is_urgent) {
     return now - attempt.urgent_time > first_frame_timeout + path_allowance ? std::optional(AttemptReason::twin_late)
                                                                             : std::nullopt;
+  }
+  if (now - healthy_time_ > suspicion_timeout) {
+    return AttemptReason::twin_late;
   }
   if (streams_.serving->is_congested() && twin.is_congested()) {
     return AttemptReason::link_congested;
@@ -291,11 +299,16 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
     } else {
       context_.selector.record_failure(now, site_id);
     }
+    // One lagging twin is no evidence of a logic outage. Probes of the other sites show a real one again.
+    monitor_ = {};
     search_.reset();
   } else if (reason == AttemptReason::incompatible) {
     search_->exclude(site_id, never, reason);
   } else {
     search_->exclude(site_id, now + (retry_delay ? recovery_retry_delay : site_retry_delay / 2), reason);
+    if (outcome == AttemptOutcome::cancelled) {
+      search_->handle_cancellation(now, site_id);
+    }
   }
 }
 

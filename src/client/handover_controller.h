@@ -42,6 +42,7 @@ class HandoverController {
   StreamSet& streams_;
   std::optional<SiteSearch> search_;
   SourceMonitor monitor_;
+  TimePoint healthy_time_ = distant_past;  ///< When the source was last healthy.
   SourceHealth health_ = SourceHealth::healthy;
   StreamEpoch highest_epoch_ = 0;
   TimePoint next_search_time_ = distant_past;

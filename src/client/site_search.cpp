@@ -34,6 +34,7 @@ SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, 
     : context_(context),
       kind_(kind),
       start_time_(now),
+      backoff_start_time_(now),
       probed_count_(std::min(sites.size(), first_round_site_count)),
       round_start_time_(now) {
   for (SiteDescriptor& site : sites) {
@@ -66,7 +67,7 @@ void SiteSearch::send_probes(TimePoint now) {
     if (now >= candidate.next_probe_time) {
       send_handshake(now, context_, candidate, std::nullopt);
       candidate.next_probe_time =
-          now + std::clamp(get_age(now) / age_per_probe_interval, probe_interval,
+          now + std::clamp((now - backoff_start_time_) / age_per_probe_interval, probe_interval,
                            has_reply_ ? answered_probe_interval_max : unanswered_probe_interval_max);
     }
   }
@@ -79,6 +80,18 @@ void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptRea
       candidate.exclusion_reason = reason;
     }
   }
+}
+
+void SiteSearch::handle_cancellation(TimePoint now, const std::string& site_id) {
+  std::ranges::stable_partition(std::span(candidates_).first(probed_count_),
+                                [&](const Candidate& candidate) { return candidate.site.id != site_id; });
+  for (Candidate& candidate : candidates_) {
+    candidate.status.reset();
+    candidate.reply_time = distant_past;
+    candidate.next_probe_time = now;
+  }
+  backoff_start_time_ = now;
+  round_start_time_ = now;
 }
 
 bool SiteSearch::try_widen(TimePoint now) {

@@ -32,6 +32,9 @@ class SiteSearch {
   const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply);
   void send_probes(TimePoint now);
   void exclude(const std::string& site_id, TimePoint until, AttemptReason reason);
+  /// Starts a new round, since nothing was probed during the attempt and an outdated status is no refusal. The site
+  /// moves behind the other probed ones, so that two broken sites cannot take turns.
+  void handle_cancellation(TimePoint now, const std::string& site_id);
 
   /// Returns the site to ask now, or null. demand_count players are looking for a site at the same time: each picks a
   /// site in proportion to its room, so that they spread in one round without coordination.
@@ -54,6 +57,7 @@ class SiteSearch {
   ClientContext& context_;
   AttemptKind kind_;
   TimePoint start_time_;
+  TimePoint backoff_start_time_;
   std::vector<Candidate> candidates_;
   std::size_t probed_count_;
   /// When the latest probed sites were added, or the first reply came, whichever is later.

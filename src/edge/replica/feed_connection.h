@@ -38,8 +38,8 @@ class FeedConnection {
   [[nodiscard]] Duration get_path_delay() const;
   /// Returns true if the node answers pings in time, which proves both directions of the connection.
   [[nodiscard]] bool is_responsive(TimePoint now) const;
-  /// Returns no estimate until a pong has measured the path, unless the epoch supersedes current_epoch: the state of a
-  /// new epoch must never be used with the previous clock.
+  /// Returns the node's clock without the correction for get_path_delay(). Its epoch is 0 before the first pong, unless
+  /// it supersedes current_epoch: the state of a new epoch must never be used with the previous clock.
   [[nodiscard]] TickClockReading read_clock(TimePoint now, std::uint64_t current_epoch) const;
 
  private:

@@ -1,0 +1,57 @@
+// Failures that random seeds found, reduced to scripts. journal/simulator.md describes them.
+#include "protocol/datagram.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+void block_logic_tier(SimulatedCluster& cluster, std::string_view site_id) {
+  for (const auto& node : cluster.get_logic_nodes()) {
+    cluster.get_context().network.block(cluster.get_site(site_id).get_endpoint(), node->get_endpoint());
+  }
+}
+
+TEST(Recovery, JoinMovesOnFromThreeSitesThatAdmitButCannotCommit) {
+  Scenario scenario = create_street(4, 5);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  for (const char* site_id : {"s1", "s2", "s3"}) {
+    ASSERT_TRUE(
+        cluster.run_until([&] { return cluster.get_player("p1").get_status().destination_site_id == site_id; }, 1s));
+    block_logic_tier(cluster, site_id);
+  }
+  ASSERT_TRUE(cluster.run_until_served_by("p1", "s4"));
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_EQ(evaluation.get_figure("join_refusal_count"), 0);
+}
+
+TEST(Recovery, PlayerLeavesASourceAndATwinThatBothLoseTheirFeeds) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::warming));
+  cluster.get_site("s1").throttle_feed(0.01);
+  cluster.get_site("s2").throttle_feed(0.01);
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s3", 1s));
+}
+
+TEST(Recovery, ColdRestartOfTheLogicTierReplacesNoInstance) {
+  for (Duration downtime = 100ms; downtime <= 1500ms; downtime += 100ms) {
+    Scenario scenario = create_street(3, 5);
+    for (const double east_m : {0, 20, 300, 320, 600, 620}) {
+      add_player(scenario, east_m, east_m);
+    }
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(1s);
+    std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+    cluster.advance_time(downtime);
+    std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+    cluster.run_to_end();
+
+    const Evaluation evaluation = cluster.evaluate_run();
+    EXPECT_TRUE(have_promises_held(evaluation));
+    EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0) << "downtime_ms=" << downtime / 1ms;
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
