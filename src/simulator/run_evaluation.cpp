@@ -20,21 +20,29 @@ void truncate_route(ScenarioPlayer& player, double leave_time_s) {
   }
 }
 
+/// A suspended application creates no taps, so the workload check must expect none.
+void remove_taps(ScenarioPlayer& player, const SimulatedDevice::Outage& suspension) {
+  for (const TapInterval& taps : std::exchange(player.taps, {})) {
+    player.taps.push_back({taps.start_s, std::clamp(suspension.start_s, taps.start_s, taps.end_s), taps.taps_per_s});
+    player.taps.push_back({std::clamp(suspension.end_s, taps.start_s, taps.end_s), taps.end_s, taps.taps_per_s});
+  }
+}
+
 /// An outage is in an input's way if no outage-free acknowledgement_limit_s follow before the player leaves.
 /// evaluate_history() looks only at the outages near the leave, and so misses an earlier one that almost joins them.
 void excuse_blocked_inputs(const Scenario& scenario, const SimulatedDevice& device, const OutageMonitor& monitor,
                            PlayerSummary& player) {
-  std::vector<std::pair<double, double>> outages = device.get_outages();
+  std::vector<SimulatedDevice::Outage> outages = device.get_outages();
   for (const OutageMonitor::QuorumLoss& loss : monitor.get_quorum_losses()) {
-    outages.emplace_back(to_seconds(loss.start_time), to_seconds(loss.end_time));
+    outages.push_back({to_seconds(loss.start_time), to_seconds(loss.end_time)});
   }
   std::ranges::sort(outages);
   const double leave_s = std::min(scenario.players[player.player_index].waypoints.back().time_s, scenario.duration_s);
   std::erase_if(player.unacknowledged_created_us, [&](std::int64_t created_us) {
     double service_start_s = to_seconds(created_us * 1us);
-    for (const auto& [start_s, end_s] : outages) {
-      if (start_s < service_start_s + acknowledgement_limit_s) {
-        service_start_s = std::max(service_start_s, end_s);
+    for (const SimulatedDevice::Outage& outage : outages) {
+      if (outage.start_s < service_start_s + acknowledgement_limit_s) {
+        service_start_s = std::max(service_start_s, outage.end_s);
       }
     }
     return service_start_s + acknowledgement_limit_s > leave_s;
@@ -50,8 +58,11 @@ Evaluation evaluate_simulated_run(Scenario scenario, Duration end_time,
   // A player's clock may run ahead of the scenario's.
   double end_s = to_seconds(end_time);
   for (std::size_t player_index = 0; player_index < devices.size(); ++player_index) {
-    for (const auto& [outage_start_s, outage_end_s] : devices[player_index]->get_outages()) {
-      scenario.link_events.push_back(create_outage(outage_start_s, outage_end_s, std::vector{player_index}));
+    for (const SimulatedDevice::Outage& outage : devices[player_index]->get_outages()) {
+      scenario.link_events.push_back(create_outage(outage.start_s, outage.end_s, std::vector{player_index}));
+      if (outage.is_suspension) {
+        remove_taps(scenario.players[player_index], outage);
+      }
     }
     if (const std::optional<double> leave_time_s = devices[player_index]->get_leave_time_s()) {
       truncate_route(scenario.players[player_index], *leave_time_s);

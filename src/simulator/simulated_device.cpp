@@ -32,18 +32,19 @@ void SimulatedDevice::change_address() {
   ++address_.port;
 }
 
-void SimulatedDevice::record_outage(std::string_view cause, Duration duration) {
-  get_context().trace.log("{} {} for {:.3f} s", get_name(), cause, to_seconds(duration));
-  outages_.emplace_back(get_scenario_time_s(), get_scenario_time_s() + to_seconds(duration));
+void SimulatedDevice::record_outage(Duration duration, bool is_suspension) {
+  get_context().trace.log("{} {} for {:.3f} s", get_name(), is_suspension ? "is suspended" : "has no radio",
+                          to_seconds(duration));
+  outages_.push_back({get_scenario_time_s(), get_scenario_time_s() + to_seconds(duration), is_suspension});
 }
 
 void SimulatedDevice::suspend(Duration duration) {
-  record_outage("is suspended", duration);
+  record_outage(duration, true);
   execute([this, duration] { player_.suspend_until(read_clock() + duration); });
 }
 
 void SimulatedDevice::cut_radio(Duration duration) {
-  record_outage("has no radio", duration);
+  record_outage(duration, false);
   radio_return_time_ = std::max(radio_return_time_, read_clock() + duration);
 }
 

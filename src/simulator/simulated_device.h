@@ -11,6 +11,15 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   /// Receives each datagram that has passed the uplink.
   using DatagramHandler = std::function<void(const Address& destination, ByteView datagram)>;
 
+  /// In seconds of scenario time.
+  struct Outage {
+    double start_s = 0;
+    double end_s = 0;
+    bool is_suspension = false;
+
+    auto operator<=>(const Outage&) const = default;
+  };
+
   SimulatedDevice(SimulationContext& context, NodeClock clock, PlayerContext& player_context, std::size_t player_index,
                   PlayerOptions options, const Address& address, DatagramHandler datagram_handler);
 
@@ -33,8 +42,9 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   /// Leaves now, if that is before the scenario says so.
   void leave();
 
-  /// The suspensions, radio cuts and an early leave, in seconds of scenario time.
-  [[nodiscard]] const std::vector<std::pair<double, double>>& get_outages() const { return outages_; }
+  /// Returns the suspensions and radio cuts.
+  [[nodiscard]] const std::vector<Outage>& get_outages() const { return outages_; }
+  /// Returns the scenario time of the first call to leave().
   [[nodiscard]] std::optional<double> get_leave_time_s() const { return leave_time_s_; }
 
   /// datagram enters the emulated downlink.
@@ -45,7 +55,7 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   void finish_event() override { set_timer(player_.get_deadline()); }
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   [[nodiscard]] double get_scenario_time_s() const;
-  void record_outage(std::string_view cause, Duration duration);
+  void record_outage(Duration duration, bool is_suspension);
 
   TimePoint start_time_;
   TimePoint radio_return_time_ = distant_past;
@@ -53,7 +63,7 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   Address address_;
   DatagramHandler datagram_handler_;
   SimulatedPlayer player_;
-  std::vector<std::pair<double, double>> outages_;
+  std::vector<Outage> outages_;
   std::optional<double> leave_time_s_;
 };
 

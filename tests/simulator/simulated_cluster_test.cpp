@@ -85,6 +85,16 @@ TEST(SimulatedCluster, RequiresAnAcknowledgementAfterTwoSecondsWithoutAnOutage) 
   EXPECT_GT(count_input_violations(2100ms), 0);
 }
 
+TEST(SimulatedCluster, ExpectsNoTapsDuringASuspension) {
+  Scenario scenario = create_handover_scenario();
+  scenario.players[0].taps[0].taps_per_s = 20;
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_player("p1").suspend(9s);
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST(SimulatedCluster, DelaysFramesByTheirCost) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.get_site("s1").set_frame_cost(5ms);
