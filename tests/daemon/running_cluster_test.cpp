@@ -11,6 +11,7 @@
 #include "daemon/cluster_admin.h"
 #include "daemon/daemons.h"
 #include "daemon/keys.h"
+#include "runner/child_process.h"
 #include "support/temporary_directory.h"
 #include "twinrender/command_line.h"
 
@@ -46,17 +47,15 @@ class RunningClusterTest : public testing::Test {
     edge.feed_node_ids = {1};
     edge.load_log_path = directory.get_path() / "load.csv";
     generate_keys(config.keys_directory);
-    start_logic_node(1);
+    add_logic_node(1);
+    nodes.push_back(std::async(std::launch::async, [this, copy = config] { run_logic_daemon(copy, 1, true, *game); }));
     nodes.push_back(std::async(std::launch::async, [this, copy = config] { run_edge_daemon(copy, "north", *game); }));
     wait_until([&] { return make_client(edge).is_ready(); });
   }
 
-  void start_logic_node(NodeId id) {
+  void add_logic_node(NodeId id) {
     config.logic_nodes.push_back({make_node_config(7000 + id), id, id == 1, directory.get_path() / std::to_string(id)});
     write_cluster_config(config, config_path);
-    nodes.push_back(
-        std::async(std::launch::async, [this, id, copy = config] { run_logic_daemon(copy, id, id == 1, *game); }));
-    wait_until([&] { return ClusterAdmin(config).query_logic_nodes().back().status.has_value(); });
   }
 
   void TearDown() override {
@@ -133,13 +132,19 @@ TEST_F(RunningClusterTest, ANewKeyIssuesTokensOnlyOnceEveryEdgeHasIt) {
 
 TEST_F(RunningClusterTest, ALearnerJoinsAndLeaves) {
   start_cluster(false);
-  start_logic_node(2);
+  add_logic_node(2);
+  // libraft formats its trace messages in static buffers, so two nodes on two threads would race.
+  ChildProcess learner({TWINRENDER_PROGRAM, "logic", "--config", config_path, "--id", "2"},
+                       directory.get_path() / "learner.log");
   run_command({"member", "add", "2"});
   wait_until([&] { return make_client(config.logic_nodes[1]).is_ready(); });
   EXPECT_THAT(run_command({"member", "list"}), HasSubstr("learner"));
   run_command({"member", "remove", "1"}, 1);
   run_command({"member", "remove", "2"});
   EXPECT_EQ(ClusterAdmin(config).query_leader().members.size(), 1);
+  learner.send_signal(SIGTERM);
+  wait_until([&] { return learner.get_wait_status().has_value(); });
+  EXPECT_EQ(learner.get_wait_status(), 0);
 }
 
 TEST_F(RunningClusterTest, AnEdgeLosesItsFeedWhileEitherSideIsIsolated) {
