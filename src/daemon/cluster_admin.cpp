@@ -32,17 +32,6 @@ std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& 
   return replies;
 }
 
-/// A deposed leader may not know it yet, so the highest term counts.
-std::optional<LogicStatus> find_leader(const LogicReplies& replies) {
-  std::optional<LogicStatus> leader;
-  for (const auto& [status, error] : replies) {
-    if (status && status->consensus.is_ready_leader && (!leader || status->consensus.term > leader->consensus.term)) {
-      leader = status;
-    }
-  }
-  return leader;
-}
-
 std::string describe_missing_leader(const LogicReplies& replies) {
   std::string text = "no reachable logic node is the leader";
   for (const auto& [status, error] : replies) {
@@ -52,6 +41,16 @@ std::string describe_missing_leader(const LogicReplies& replies) {
 }
 
 }  // namespace
+
+std::optional<LogicStatus> find_leader(const LogicReplies& replies) {
+  std::optional<LogicStatus> leader;
+  for (const auto& [status, error] : replies) {
+    if (status && status->consensus.is_ready_leader && (!leader || status->consensus.term > leader->consensus.term)) {
+      leader = status;
+    }
+  }
+  return leader;
+}
 
 void check_replies(const EdgeReplies& replies) {
   std::string errors;

@@ -22,24 +22,25 @@ namespace {
 constexpr int exec_failure_status = 127;
 constexpr std::streamoff log_tail_size_max = 16'384;
 
-[[noreturn]] void execute_in_child(pid_t parent_pid, char* const* arguments, const char* log_path) {
+[[noreturn]] void execute_in_child(char* const* arguments, const char* log_path,
+                                   const std::function<bool()>& prepare_child) {
   const int log_descriptor = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644);
-  // The parent may have died before prctl took effect.
-  if (log_descriptor >= 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setpgid(0, 0) == 0 &&
-      dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0) {
+  if (log_descriptor >= 0 && dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0) {
     closefrom(STDERR_FILENO + 1);
-    execv(arguments[0], arguments);
+    if (prepare_child()) {
+      execv(arguments[0], arguments);
+    }
   }
   _exit(exec_failure_status);
 }
 
-/// posix_spawn cannot set PR_SET_PDEATHSIG. fork would copy the page tables of a large scenario for each of hundreds
-/// of nodes, and would return while the child can still be stopped ahead of its prctl.
-[[gnu::noinline]] pid_t spawn_process(char* const* arguments, const char* log_path) {
-  const pid_t parent_pid = getpid();
+/// posix_spawn cannot run prepare_child. fork would copy the page tables of a large scenario for each of hundreds of
+/// nodes, and would return before prepare_child has taken effect.
+[[gnu::noinline]] pid_t fork_and_execute(char* const* arguments, const char* log_path,
+                                         const std::function<bool()>& prepare_child) {
   const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions,clang-analyzer-security.insecureAPI.vfork): see above
   if (pid == 0) {
-    execute_in_child(parent_pid, arguments, log_path);  // NOLINT(clang-analyzer-unix.Vfork): only system calls
+    execute_in_child(arguments, log_path, prepare_child);  // NOLINT(clang-analyzer-unix.Vfork): only system calls
   }
   return pid;
 }
@@ -56,13 +57,21 @@ void wait_without_reaping(pid_t pid, int events) {
 
 }  // namespace
 
-ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& log_path) {
+pid_t spawn_process(std::vector<std::string> command, const std::filesystem::path& log_path,
+                    const std::function<bool()>& prepare_child) {
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& argument) { return argument.data(); });
+  return fork_and_execute(arguments.data(), log_path.c_str(), prepare_child);
+}
+
+ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& log_path) {
   std::promise<int> spawn_promise;
   std::future<int> spawn_error = spawn_promise.get_future();
   parent_thread_ = std::thread([&, promise = std::move(spawn_promise)]() mutable {
-    pid_ = spawn_process(arguments.data(), log_path.c_str());
+    pid_ = spawn_process(command, log_path, [parent_pid = getpid()] {
+      // The parent may have died before prctl took effect.
+      return prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setpgid(0, 0) == 0;
+    });
     promise.set_value(pid_ < 0 ? errno : 0);
     if (pid_ > 0) {
       reap_process();

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -15,6 +16,12 @@ struct ProcessUsage {
   double cpu_seconds = 0;  ///< User and system.
   std::uint64_t peak_rss_bytes = 0;
 };
+
+/// Starts command, which begins with the program's path, with standard output and error appended to log_path. Returns
+/// after the exec, or -1 with errno set. prepare_child runs in the child before the exec and may only make system
+/// calls; if it returns false, the child exits with status 127.
+[[nodiscard]] pid_t spawn_process(std::vector<std::string> command, const std::filesystem::path& log_path,
+                                  const std::function<bool()>& prepare_child);
 
 /// A process that cannot outlive this object or this process, even if it is stopped. Thread-safe.
 /// It has a process group of its own, so the terminal's signals do not reach it.

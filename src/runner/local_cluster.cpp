@@ -8,16 +8,19 @@
 #include "daemon/keys.h"
 
 namespace twinrender {
-namespace {
 
-/// A site's id is arbitrary text, so it is part of a file name only if it is plain.
-std::string get_edge_name(const std::string& site_id, std::size_t edge_index) {
-  const bool is_plain = std::ranges::all_of(
-      site_id, [](char character) { return absl::ascii_isalnum(character) || character == '-' || character == '_'; });
-  return is_plain ? "edge-" + site_id : fmt::format("edge-index.{}", edge_index);
+NodeCommand get_node_command(const LogicConfig& node) {
+  return {fmt::format("logic-{}", node.id), "logic", fmt::format("--id={}", node.id)};
 }
 
-}  // namespace
+NodeCommand get_node_command(const EdgeConfig& node) {
+  // A site's id is arbitrary text, so it is part of a file name only if it is plain.
+  const std::string& site_id = node.settings.site.id;
+  const bool is_plain = std::ranges::all_of(
+      site_id, [](char character) { return absl::ascii_isalnum(character) || character == '-' || character == '_'; });
+  return {is_plain ? "edge-" + site_id : fmt::format("edge-hash.{:016x}", std::hash<std::string>{}(site_id)), "edge",
+          "--site=" + site_id};
+}
 
 LocalCluster::LocalCluster(std::filesystem::path program, ClusterConfig config, std::filesystem::path config_path,
                            std::filesystem::path log_directory)
@@ -29,28 +32,25 @@ LocalCluster::LocalCluster(std::filesystem::path program, ClusterConfig config, 
   std::filesystem::create_directories(log_directory_);
 }
 
-std::unique_ptr<LocalNode> LocalCluster::create_node(std::string name, const char* subcommand,
-                                                     std::string identity_argument, const NodeConfig& node_config) {
+std::unique_ptr<LocalNode> LocalCluster::create_node(const NodeCommand& command, const NodeConfig& node_config) {
   // NOLINTNEXTLINE(modernize-make-unique): it cannot initialize an aggregate with an immovable member
-  std::unique_ptr<LocalNode> node(new LocalNode{
-      {std::move(name), {program_, subcommand, std::move(identity_argument), "--config", config_path_}, log_directory_},
-      {node_config.admin_address, admin_secret_}});
+  std::unique_ptr<LocalNode> node(
+      new LocalNode{{command.name, command.get_arguments(program_, config_path_), log_directory_},
+                    {node_config.admin_address, admin_secret_}});
   nodes_.push_back(node.get());
   return node;
 }
 
 void LocalCluster::start_logic_node(std::size_t logic_index, bool should_bootstrap) {
   const LogicConfig& config = config_.logic_nodes.at(logic_index);
-  LocalNode& node = *(logic_nodes_[logic_index] = create_node(fmt::format("logic-{}", config.id), "logic",
-                                                              fmt::format("--id={}", config.id), config));
+  LocalNode& node = *(logic_nodes_[logic_index] = create_node(get_node_command(config), config));
   node.data_directory = config.data_directory;
   node.process.start_process(should_bootstrap ? std::vector<std::string>{"--bootstrap"} : std::vector<std::string>{});
 }
 
 void LocalCluster::start_edge(std::size_t edge_index) {
   const EdgeConfig& config = config_.edges.at(edge_index);
-  const std::string& site_id = config.settings.site.id;
-  edges_[edge_index] = create_node(get_edge_name(site_id, edge_index), "edge", "--site=" + site_id, config);
+  edges_[edge_index] = create_node(get_node_command(config), config);
   edges_[edge_index]->process.start_process();
 }
 

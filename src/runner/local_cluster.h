@@ -8,6 +8,20 @@
 
 namespace twinrender {
 
+struct NodeCommand {
+  std::string name;  ///< Usable in a file name.
+  std::string subcommand;
+  std::string identity_argument;
+
+  [[nodiscard]] std::vector<std::string> get_arguments(const std::filesystem::path& program,
+                                                       const std::filesystem::path& config_path) const {
+    return {program, subcommand, identity_argument, "--config", config_path};
+  }
+};
+
+[[nodiscard]] NodeCommand get_node_command(const LogicConfig& node);
+[[nodiscard]] NodeCommand get_node_command(const EdgeConfig& node);
+
 struct LocalNode {
   SupervisedProcess process;
   AdminClient admin;
@@ -49,8 +63,7 @@ class LocalCluster {
   [[nodiscard]] const NodeMap& get_edges() const { return edges_; }
 
  private:
-  std::unique_ptr<LocalNode> create_node(std::string name, const char* subcommand, std::string identity_argument,
-                                         const NodeConfig& node_config);
+  std::unique_ptr<LocalNode> create_node(const NodeCommand& command, const NodeConfig& node_config);
 
   std::filesystem::path program_;
   ClusterConfig config_;
