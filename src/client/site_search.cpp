@@ -83,8 +83,11 @@ void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptRea
 }
 
 void SiteSearch::handle_cancellation(TimePoint now, const std::string& site_id) {
-  std::ranges::stable_partition(std::span(candidates_).first(probed_count_),
-                                [&](const Candidate& candidate) { return candidate.site.id != site_id; });
+  const std::span probed = std::span(candidates_).first(probed_count_);
+  const auto failed = std::ranges::find(probed, site_id, [](const Candidate& candidate) { return candidate.site.id; });
+  if (failed != probed.end()) {
+    std::rotate(failed, std::next(failed), probed.end());
+  }
   for (Candidate& candidate : candidates_) {
     candidate.status.reset();
     candidate.reply_time = distant_past;

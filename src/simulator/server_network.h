@@ -24,8 +24,8 @@ class ServerNetwork {
  public:
   static constexpr EndpointIndex radio_endpoint = 0;
 
-  ServerNetwork(std::size_t endpoint_count, SeededRandom random)
-      : endpoint_count_(endpoint_count), block_counts_(endpoint_count * endpoint_count), random_(random) {}
+  ServerNetwork(std::size_t endpoint_count, std::uint64_t seed)
+      : endpoint_count_(endpoint_count), block_counts_(endpoint_count * endpoint_count), random_(seed) {}
 
   /// Silently drops what source sends to destination. Blocks are counted, so overlapping faults end independently.
   void block(EndpointIndex source, EndpointIndex destination) { ++block_counts_[get_index(source, destination)]; }

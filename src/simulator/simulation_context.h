@@ -12,7 +12,7 @@ struct SimulationContext {
       : game(played_game),
         // Players use the low stream indexes of the same seed.
         random(seed, std::numeric_limits<std::uint64_t>::max()),
-        network(endpoint_count, SeededRandom(random())),
+        network(endpoint_count, random()),
         trace(scheduler, log_stream) {}
 
   const Game& game;
