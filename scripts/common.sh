@@ -38,13 +38,13 @@ install_raft() {
   echo "Installing libraft $raft_version from bookworm-backports"
   run_apt_get update
   if ! apt-get indextargets | grep --line-regexp 'Codename: bookworm-backports' >/dev/null; then
-    local mirrors
-    mapfile -t mirrors < <(list_bookworm_mirrors)
-    if ((${#mirrors[@]} == 0)); then
+    local mirror
+    mirror=$(list_bookworm_mirrors | sed -n 1p)
+    if [[ -z "$mirror" ]]; then
       echo "error: the APT sources name no mirror of Debian 12 (bookworm)" >&2
       exit 1
     fi
-    echo "deb ${mirrors[0]} bookworm-backports main" |
+    echo "deb $mirror bookworm-backports main" |
       run_as_root tee /etc/apt/sources.list.d/bookworm-backports.list >/dev/null
     run_apt_get update
   fi
@@ -54,7 +54,8 @@ install_raft() {
 # Installs libraft and the missing packages of the list files in the arguments, which have one name per line.
 # A name with the suffix :amd64 applies to that architecture only.
 install_dependencies() {
-  local package missing_packages=()
+  local packages package missing_packages=()
+  packages=$(grep --no-filename --invert-match --extended-regexp '^\s*(#|$)' "$@")
   while read -r package; do
     if [[ "$package" == *:* && "${package#*:}" != "$(dpkg --print-architecture)" ]]; then
       continue
@@ -62,7 +63,7 @@ install_dependencies() {
     if [[ -z "$(get_installed_version "$package")" ]]; then
       missing_packages+=("$package")
     fi
-  done < <(grep --no-filename --invert-match --extended-regexp '^\s*(#|$)' "$@")
+  done <<<"$packages"
   if ((${#missing_packages[@]} > 0)); then
     echo "Installing ${missing_packages[*]}"
     run_apt_get update

@@ -24,5 +24,7 @@ list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m flake8 
 list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m mypy --strict
 
 echo "clang-tidy"
-# The compilation database has warning options that only GCC knows.
-run-clang-tidy-19 -p build/release -j "$(nproc)" -quiet -extra-arg=-Wno-unknown-warning-option
+# The compilation database has warning options that only GCC knows, and Clang reports a deprecation inside
+# libstdc++ 12's std::stable_sort. The build still fails on a deprecation in this project's code.
+run-clang-tidy-19 -p build/release -j "$(nproc)" -quiet \
+  -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-deprecated-declarations
