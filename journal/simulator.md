@@ -1,0 +1,54 @@
+# Deterministic simulation
+
+## Problem
+
+The promises must hold under overlapping faults whose windows last milliseconds, such as a destination that loses its
+feed between admission and the attach record. A real run plays a dozen faults in two minutes and cannot be repeated. In
+the design study, a simulation of the log alone found that a rolled-back disk breaks 123 of 300 seeds without the rejoin
+gate. That experiment was not repeated; this simulator covers the whole service instead.
+
+## Decisions
+
+| Decision | Alternative, and why not |
+| --- | --- |
+| Host the real state machines, encryption and erasure code, with a 16x8 game | The real game costs 35 µs per simulated frame (839,681 frames in 29 CPU-seconds, 120 players). A random seed costs 0.13 CPU-seconds, or 19 µs per frame including the logic tier. Fake ciphers would skip the replay window and the key derivation. |
+| Derive outages from the state of the faults, sampled every 10 ms and rounded inwards | Deriving them from missing commits would excuse a stuck election. Counting overlapping fault records, as a real run does, cannot describe a partial partition. |
+| Use a few kinds of faults per seed | With all kinds in every seed, most gaps would fall into the 5 s after a cold restart, where no recovery limit applies. Not measured. |
+| Keep each player until it has completed a handover after the faults | A fixed quiet period would have to cover the selector's longest backoff, 96 s. A seed now lasts 24 simulated seconds on average. |
+| Pool freezes over all seeds | A seed has about 13 handovers, so its p99 is its maximum, and the faults include 10% radio loss. |
+
+## Bugs found
+
+The first 6,000 seeds found nothing in the service. Adding one fault, the failure of a recovery's destination, made 6 of
+the next 6,000 exceed the 2 s limit. `tests/simulator/recovery_regression_test.cpp` has scripts for the fixes, except for
+the probe interval.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Joins of 2.7 and 2.9 s beside a healthy site | Nothing is probed during an attempt. After a 700 ms attempt every reply was outdated, which counted as a refusal by all sites. The client waited, forgot the broken site and chose it again. | A cancellation starts a new round of probes. |
+| Recoveries of 2.4 s | Two or three sites admitted the player and could not commit. Each cost 700 ms, and a site's exclusion of 500 ms expired during the next attempt. | A failed site moves to the end of the ranking, and the first frame times out after 450 ms. |
+| A recovery of 2.05 s | After a cancellation, the client asked no site for 1.2 s. The probable cause is lost probes, which had slowed to one per 400 ms. | The probe interval restarts at 40 ms after a cancellation. |
+| A gap of 3.3 s | Source and twin both lost their feeds. The client probed no third site until the gate timed out. The lagging twin then counted as evidence of a logic outage, which cost another second. | A handover ends when the source has been suspect for 300 ms, and the evidence is discarded. |
+| Players replaced healthy instances after a cold restart of 0.6 to 0.8 s (no violation; seen in a log) | The tick clock restarts behind the clients' timelines. An edge rendered a tick requested on the old clock, could not render the earlier ones, and fell silent. | An update names its clock epoch, and an edge renders no future tick for another epoch. That left 3 of 17 recoveries in the test: the edge ignored a new epoch until the connection's first pong, and now adopts it at once. |
+
+Two failures were errors of the evaluation. Both corrections have a test.
+
+- An input was blocked by two outages 0.5 s apart, and only the second was counted. An input is now excused exactly when
+  no 2 s without an outage follow it.
+- A player suspended for several seconds created fewer taps than the workload check expected.
+
+## Planted bugs
+
+Seeds 1 to 200 on 3 voters:
+
+| Bug | First failing seed | Failing seeds | Detected by |
+| --- | --- | --- | --- |
+| `no_input_deduplication` | 1 | 200 | A frame's input digest |
+| `switch_to_older_tick` | 1 | 200 | The order of displayed ticks |
+| `acknowledge_before_commit` | 5 | 62 | Unequal state hashes, or a lost acknowledged input |
+| `no_rejoin_gate` | 16 | 19 | A truncation of committed entries, unequal state hashes, or a lost input |
+| `no_lease_expiry` | 18 | 17 | An instance that remains after all players have left |
+| `no_epoch_check` | 33 | 2 | A revived instance in the log |
+
+Wrong guess: the failure of a recovery's destination was added to make late attach records frequent. It left the
+detection rate of `no_epoch_check` at 1% (1 of 100 seeds before, 2 of 200 after), and found the bugs above instead.
