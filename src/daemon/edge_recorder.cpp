@@ -48,6 +48,7 @@ void EdgeRecorder::record_report(const EdgeReport& report, const EventLog& log) 
 void EdgeRecorder::complete_status(EdgeStatus& status) const {
   const std::scoped_lock lock(mutex_);
   status.utilization = utilization_;
+  status.handover_freeze_counts = metrics_.get_handover_freeze_counts();
   status.recent_attempts.assign(recent_attempts_.begin(), recent_attempts_.end());
 }
 

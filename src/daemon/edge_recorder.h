@@ -26,7 +26,7 @@ class EdgeRecorder {
 
   /// Runs on the thread of log.
   void record_report(const EdgeReport& report, const EventLog& log);
-  /// Thread-safe. Sets utilization and recent_attempts.
+  /// Thread-safe. Sets utilization, recent_attempts and handover_freeze_counts.
   void complete_status(EdgeStatus& status) const;
   [[nodiscard]] const EdgeMetrics& get_metrics() const { return metrics_; }
 

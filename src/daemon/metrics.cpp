@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include <numeric>
+
 namespace twinrender {
 namespace {
 
@@ -19,7 +21,10 @@ prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::
 }
 
 Buckets get_freeze_buckets() {
-  return {0, 0.015, 0.02, 0.035, 0.07, 0.15, 0.25, 0.5, 1, 2};
+  Buckets buckets;
+  std::ranges::transform(freeze_bucket_bounds_ms, std::back_inserter(buckets),
+                         [](int bound_ms) { return bound_ms / 1e3; });
+  return buckets;
 }
 
 Buckets get_phase_buckets() {
@@ -118,6 +123,14 @@ void EdgeMetrics::record_attempt(const AttemptSummary& summary) {
   if (summary.switched_after) {
     overlap_.Observe(to_seconds(*summary.switched_after));
   }
+}
+
+FreezeCounts EdgeMetrics::get_handover_freeze_counts() const {
+  FreezeCounts counts{};
+  std::ranges::transform(handover_freeze_.Collect().histogram.bucket, counts.begin(),
+                         &prometheus::ClientMetric::Bucket::cumulative_count);
+  std::adjacent_difference(counts.begin(), counts.end(), counts.begin());
+  return counts;
 }
 
 std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {

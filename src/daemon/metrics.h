@@ -26,6 +26,7 @@ class EdgeMetrics {
  public:
   EdgeMetrics();
   void record_attempt(const AttemptSummary& summary);
+  [[nodiscard]] FreezeCounts get_handover_freeze_counts() const;
   [[nodiscard]] std::string format_metrics(const EdgeStatus& status) const;
 
  private:

@@ -28,6 +28,10 @@ struct LogicStatus {
   SiteList sites;
 };
 
+/// The upper bounds of the freeze histograms. One more bucket holds the longer freezes.
+inline constexpr std::array<int, 10> freeze_bucket_bounds_ms{0, 15, 20, 35, 70, 150, 250, 500, 1000, 2000};
+using FreezeCounts = std::array<std::uint64_t, freeze_bucket_bounds_ms.size() + 1>;
+
 struct EdgeStatus {
   SiteDescriptor site;
   double cpu_seconds = 0;
@@ -39,6 +43,8 @@ struct EdgeStatus {
   std::vector<std::uint32_t> token_key_ids;
   /// Oldest first.
   std::vector<ReportedAttempt> recent_attempts;
+  /// The completed and cancelled handovers that clients have reported, by bucket.
+  FreezeCounts handover_freeze_counts{};
 
   [[nodiscard]] bool is_ready() const { return statistics.is_ready && !statistics.is_draining; }
 };
