@@ -21,8 +21,8 @@ class FrameBuffer {
 
   /// Returns the newest complete frame with a tick in [first_tick, last_tick], or null.
   [[nodiscard]] const ReceivedFrame* find_frame(Tick first_tick, Tick last_tick) const;
-  /// Returns how many shards of the first transmission of tick are missing, or nothing if none has arrived.
-  [[nodiscard]] std::optional<std::size_t> count_missing_shards(Tick tick) const;
+  /// Returns how many shards of the first transmission of tick are lost, or nothing if they may only be late.
+  [[nodiscard]] std::optional<std::size_t> count_lost_shards(TimePoint now, Tick tick) const;
   /// Frees the frames up to tick and ignores their later shards.
   void discard_through(Tick tick) { discarded_tick_ = std::max(discarded_tick_, tick); }
 
@@ -31,11 +31,12 @@ class FrameBuffer {
     Tick tick = 0;
     std::uint32_t payload_size = 0;
     std::size_t missing_shard_count = 0;
+    TimePoint first_shard_time;
     std::optional<ReceivedFrame> frame;
     ShardAssembler assembler;
   };
 
-  [[nodiscard]] Slot* acquire_slot(const FrameShard& shard);
+  [[nodiscard]] Slot* acquire_slot(TimePoint now, const FrameShard& shard);
 
   std::size_t payload_size_max_;
   /// The first free slot is reused, so that a steady stream touches only two or three.

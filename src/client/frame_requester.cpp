@@ -92,7 +92,9 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration round_trip) {
   const Tick tick = context_.timeline.get_tick_at_deadline(now + lead);
   if (std::exchange(resend_checked_tick_, tick) != tick) {
     for (Stream* stream : streams_.get_streams()) {
-      if (stream != nullptr && stream->get_first_frame() && stream->get_frames().find_frame(tick, tick) == nullptr) {
+      // If the previous frames are missing too, the stream is stalled, and resends would only add to its load.
+      if (stream != nullptr && stream->get_frames().find_frame(tick - 2, tick - 1) != nullptr &&
+          stream->get_frames().find_frame(tick, tick) == nullptr) {
         stream->send_repeatedly(ResendRequest{tick});
       }
     }

@@ -142,7 +142,7 @@ void Presenter::apply_transition(Tick tick, MutableByteView pixels) {
 
 void Presenter::record_refresh(TimePoint now, Tick due_tick, bool has_new_frame) {
   if (std::exchange(last_due_tick_, due_tick) != due_tick && streams_.serving) {
-    if (const auto missing_count = streams_.serving->get_frames().count_missing_shards(due_tick)) {
+    if (const auto missing_count = streams_.serving->get_frames().count_lost_shards(now, due_tick)) {
       context_.link.record_frame(now, *missing_count);
     }
   }

@@ -6,17 +6,16 @@ namespace twinrender {
 namespace {
 
 constexpr std::size_t first_round_site_count = 4;
-constexpr Duration probe_interval = 40ms;
-/// Probing slows down as a search ages, so that an outage causes no storm of probes.
-constexpr int age_per_probe_interval = 4;
-constexpr Duration unanswered_probe_interval_max = 200ms;
-constexpr Duration answered_probe_interval_max = 400ms;
+/// A site's probe interval doubles with each probe, so that a stall or an outage causes no storm of probes.
+constexpr Duration probe_interval_min = 50ms;
+constexpr Duration probe_interval_max = 400ms;
+/// While no site answers, the search adds one site at this interval.
+constexpr Duration widening_interval = 100ms;
 /// An older status no longer tells whether a site is alive.
 constexpr Duration status_lifetime = 600ms;
 /// A join can afford to wait for a lost probe of the nearest site to be repeated. A recovery cannot.
 constexpr Duration join_reply_timeout = 150ms;
 constexpr Duration recovery_reply_timeout = 30ms;
-constexpr Duration first_round_timeout = 100ms;
 
 }  // namespace
 
@@ -34,7 +33,6 @@ SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, 
     : context_(context),
       kind_(kind),
       start_time_(now),
-      backoff_start_time_(now),
       probed_count_(std::min(sites.size(), first_round_site_count)),
       round_start_time_(now) {
   for (SiteDescriptor& site : sites) {
@@ -55,20 +53,26 @@ const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& r
   candidate->reply_time = now;
   if (!std::exchange(has_reply_, true)) {
     round_start_time_ = now;
+    // The radio may just have returned, so the other sites get another chance at once.
+    for (Candidate& other : candidates_) {
+      if (!other.status && other.probe_interval > probe_interval_min) {
+        other.next_probe_time = now;
+      }
+    }
   }
   return &*candidate;
 }
 
 void SiteSearch::send_probes(TimePoint now) {
-  if (!has_reply_ && get_age(now) > first_round_timeout) {
-    try_widen(now);
+  if (!has_reply_) {
+    const auto added_count = static_cast<std::size_t>(get_age(now) / widening_interval);
+    probed_count_ = std::min(first_round_site_count + added_count, candidates_.size());
   }
   for (Candidate& candidate : std::span(candidates_).first(probed_count_)) {
     if (now >= candidate.next_probe_time) {
       send_handshake(now, context_, candidate, std::nullopt);
-      candidate.next_probe_time =
-          now + std::clamp((now - backoff_start_time_) / age_per_probe_interval, probe_interval,
-                           has_reply_ ? answered_probe_interval_max : unanswered_probe_interval_max);
+      candidate.probe_interval = std::clamp(2 * candidate.probe_interval, probe_interval_min, probe_interval_max);
+      candidate.next_probe_time = now + candidate.probe_interval;
     }
   }
 }
@@ -92,8 +96,8 @@ void SiteSearch::handle_cancellation(TimePoint now, const std::string& site_id) 
     candidate.status.reset();
     candidate.reply_time = distant_past;
     candidate.next_probe_time = now;
+    candidate.probe_interval = {};
   }
-  backoff_start_time_ = now;
   round_start_time_ = now;
 }
 

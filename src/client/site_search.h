@@ -13,6 +13,7 @@ struct Candidate {
   Duration round_trip{};
   TimePoint reply_time = distant_past;
   TimePoint next_probe_time = distant_past;
+  Duration probe_interval{};
   /// The site is passed over until then.
   TimePoint excluded_until = distant_past;
   AttemptReason exclusion_reason = AttemptReason::no_capacity;
@@ -57,7 +58,6 @@ class SiteSearch {
   ClientContext& context_;
   AttemptKind kind_;
   TimePoint start_time_;
-  TimePoint backoff_start_time_;
   std::vector<Candidate> candidates_;
   std::size_t probed_count_;
   /// When the latest probed sites were added, or the first reply came, whichever is later.
