@@ -2,6 +2,7 @@
 
 #include "client/frame_requester.h"
 #include "client/presenter.h"
+#include "protocol/prefetch.h"
 
 namespace twinrender {
 namespace {
@@ -95,6 +96,14 @@ bool Client::set_credentials(const SessionCredentials& credentials) {
   }
   current = credentials;
   return true;
+}
+
+void Client::prefetch_state() const {
+  prefetch_object(*implementation_);
+  if (Stream* stream = implementation_->streams.serving.get()) {
+    prefetch_object(*stream);
+    stream->get_frames().prefetch_slots();
+  }
 }
 
 void Client::handle_datagram(TimePoint now, MutableByteView datagram) {

@@ -69,6 +69,9 @@ class Client {
   /// Replaces credentials that are about to expire. Returns false if they name another session.
   bool set_credentials(const SessionCredentials& credentials);
 
+  /// Speeds up the next calls, for a thread that runs more clients than its cache holds.
+  void prefetch_state() const;
+
   /// Decrypts in place.
   void handle_datagram(TimePoint now, MutableByteView datagram);
   void handle_timeout(TimePoint now);

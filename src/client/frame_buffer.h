@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/erasure_code.h"
+#include "protocol/prefetch.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
@@ -23,6 +24,7 @@ class FrameBuffer {
   [[nodiscard]] const ReceivedFrame* find_frame(Tick first_tick, Tick last_tick) const;
   /// Returns how many shards of the first transmission of tick are lost, or nothing if they may only be late.
   [[nodiscard]] std::optional<std::size_t> count_lost_shards(TimePoint now, Tick tick) const;
+  void prefetch_slots() const { prefetch_span(std::span(slots_)); }
   /// Frees the frames up to tick and ignores their later shards.
   void discard_through(Tick tick) { discarded_tick_ = std::max(discarded_tick_, tick); }
 

@@ -17,7 +17,7 @@ std::optional<PresentedFrame> Presenter::present(TimePoint now, TimePoint displa
   const ReceivedFrame* frame = try_switch(now, display_time, due_tick, pixels);
   if (frame == nullptr) {
     frame = find_displayable_frame(streams_.serving.get(), due_tick);
-    if (frame != nullptr && !context_.codec.decode(frame->image, pixels)) {
+    if (frame != nullptr && !decode_frame(*frame, pixels)) {
       frame = nullptr;
     }
   }
@@ -53,6 +53,11 @@ std::optional<PresentedFrame> Presenter::present(TimePoint now, TimePoint displa
                         .receive_time = frame->receive_time};
 }
 
+bool Presenter::decode_frame(const ReceivedFrame& frame, MutableByteView pixels) {
+  prefetch_span(frame.image);
+  return context_.codec.decode(frame.image, pixels);
+}
+
 const ReceivedFrame* Presenter::find_displayable_frame(Stream* stream, Tick due_tick) const {
   if (stream == nullptr) {
     return nullptr;
@@ -81,7 +86,7 @@ const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time
     frame = attempt.stream->get_frames().find_frame(0, displayed_tick_);
   }
   const bool is_granted = frame != nullptr && (frame->header.is_granted || strategy == HandoverStrategy::ungated);
-  if (!is_granted || !(has_passed_gate || may_bypass_gate) || !context_.codec.decode(frame->image, pixels)) {
+  if (!is_granted || !(has_passed_gate || may_bypass_gate) || !decode_frame(*frame, pixels)) {
     return nullptr;
   }
   std::optional<Transition> transition =
@@ -94,8 +99,7 @@ const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time
 
 std::optional<Transition> Presenter::create_hard_cut(const ReceivedFrame* source_frame, ByteView twin_pixels) {
   Bytes& source_pixels = streams_.attempt->source_pixels;
-  if (source_pixels.empty() ||
-      (source_frame != nullptr && !context_.codec.decode(source_frame->image, source_pixels))) {
+  if (source_pixels.empty() || (source_frame != nullptr && !decode_frame(*source_frame, source_pixels))) {
     return std::nullopt;
   }
   return Transition(context_.settings.frame_format, source_pixels, twin_pixels, false);
@@ -112,7 +116,7 @@ void Presenter::compare_with_twin(const ReceivedFrame& source_frame, ByteView so
     attempt.source_pixels.assign(source_pixels.begin(), source_pixels.end());
   } else if (const auto* twin_frame = attempt.stream ? attempt.stream->get_frames().find_frame(tick, tick) : nullptr) {
     attempt.twin_pixels.resize(source_pixels.size());
-    if (context_.codec.decode(twin_frame->image, attempt.twin_pixels)) {
+    if (decode_frame(*twin_frame, attempt.twin_pixels)) {
       snapshot.twin = attempt.twin_pixels;
       snapshot.scores =
           attempt.gate.compare_pair({source_frame.header, source_pixels}, {twin_frame->header, attempt.twin_pixels});

@@ -17,6 +17,7 @@ class Presenter {
   void set_observer(std::function<void(const OverlapSnapshot&)> observer) { observer_ = std::move(observer); }
 
  private:
+  [[nodiscard]] bool decode_frame(const ReceivedFrame& frame, MutableByteView pixels);
   /// Returns the newest frame of stream that is due and follows the displayed one, or null.
   [[nodiscard]] const ReceivedFrame* find_displayable_frame(Stream* stream, Tick due_tick) const;
   /// Returns the twin's frame, decoded into pixels, if the client switches at this refresh.

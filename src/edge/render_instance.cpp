@@ -1,6 +1,7 @@
 #include "edge/render_instance.h"
 
 #include "protocol/overloaded.h"
+#include "protocol/prefetch.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -29,6 +30,12 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
       renderer_(context.game.create_renderer(context.renderer_settings)),
       input_forwarder_(now),
       receive_time_(now) {}
+
+void RenderInstance::prefetch_state() const {
+  prefetch_object(*this);
+  prefetch_object(*record_);
+  prefetch_object(*renderer_);
+}
 
 bool RenderInstance::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
   const std::optional<ByteView> plaintext = downlink_.open(now, source, datagram);
@@ -128,6 +135,9 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
   const PoseSample& pose = schedule_.get_pose();
   const std::uint64_t state_hash =
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
+  for (const Entity* entity : context_.entities) {
+    prefetch_object(*entity);
+  }
   const Scene scene{tick, state->state_tick, pose.pose, &session->avatar, context_.entities};
   if (frame_count_ == 0 && warm_up(scene)) {
     return false;

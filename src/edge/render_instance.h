@@ -11,6 +11,7 @@ class RenderInstance {
  public:
   RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> record, WorkerContext& context);
 
+  void prefetch_state() const;
   /// Returns false if datagram is malformed, forged or replayed.
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   [[nodiscard]] PendingFrame get_pending_frame() const { return schedule_.get_pending_frame(); }

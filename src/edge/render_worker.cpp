@@ -72,6 +72,7 @@ bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const D
     return false;
   }
   RenderInstance& instance = *instances_[entry->second];
+  instance.prefetch_state();
   const bool is_valid = instance.handle_datagram(now, source, datagram);
   pending_frames_[entry->second] = instance.get_pending_frame();
   return is_valid;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/address.h"
+#include "protocol/prefetch.h"
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -41,6 +42,14 @@ class DelayQueue {
   [[nodiscard]] bool is_full() const { return datagrams_.size() - popped_count_ >= datagram_count_max; }
   /// Returns never if the queue is empty.
   [[nodiscard]] TimePoint get_next_time() const { return next_time_; }
+
+  /// Prefetches the datagrams that arrive by time.
+  void prefetch_datagrams(TimePoint time) const {
+    for (auto datagram = datagrams_.begin() + popped_count_;
+         datagram != datagrams_.end() && datagram->arrival_time <= time; ++datagram) {
+      prefetch_span(std::span(datagram->data));
+    }
+  }
 
   void push(DelayedDatagram datagram) {
     next_time_ = std::min(next_time_, datagram.arrival_time);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "protocol/datagram.h"
+#include "protocol/prefetch.h"
 #include "runtime/address_text.h"
 #include "runtime/system_random.h"
 
@@ -109,6 +110,7 @@ void PlayerWorker::handle_datagram(const Address& source, ByteView datagram) {
 
 void PlayerWorker::handle_timer(std::uint32_t slot_index) {
   SimulatedPlayer& player = *players_[slot_index];
+  prefetch_object(player);
   if (const TimePoint now = Clock::now(); player.get_deadline() <= now) {
     const Duration lag = now - player.get_deadline();
     statistics_.record_lag(lag);

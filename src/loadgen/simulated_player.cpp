@@ -99,6 +99,10 @@ void SimulatedPlayer::update_event_time() {
 }
 
 void SimulatedPlayer::handle_timeout(TimePoint now) {
+  if (client_ && event_time_ <= now) {
+    client_->prefetch_state();
+    downlink_.prefetch_datagrams(now);
+  }
   while (event_time_ <= now) {
     if (downlink_.get_next_time() <= event_time_) {
       deliver_datagram(now);

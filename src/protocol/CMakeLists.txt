@@ -7,6 +7,7 @@ option(TWINRENDER_USE_IPSEC_MB "Compute AES-GCM with Intel's IPsec Multi-Buffer 
 if(TWINRENDER_USE_IPSEC_MB)
   find_library(ipsec_mb_library libIPSec_MB.a REQUIRED)
   target_link_libraries(twinrender_protocol PRIVATE ${ipsec_mb_library})
+  target_compile_definitions(twinrender_protocol PUBLIC TWINRENDER_USE_IPSEC_MB)
   set_source_files_properties(aes_gcm_openssl.cpp PROPERTIES HEADER_FILE_ONLY ON)
 else()
   set_source_files_properties(aes_gcm_ipsec_mb.cpp PROPERTIES HEADER_FILE_ONLY ON)

@@ -26,8 +26,6 @@ class AesGcm {
   [[nodiscard]] std::optional<ByteView> open(const Nonce& nonce, ByteView associated_data, MutableByteView sealed);
 
  private:
-  struct Key;
-
   [[nodiscard]] static Nonce get_nonce_mask(const SecretKey& key_material) {
     Nonce mask{};
     std::copy_n(key_material.begin() + 16, mask.size(), mask.begin());
@@ -39,7 +37,13 @@ class AesGcm {
     return nonce;
   }
 
+#ifdef TWINRENDER_USE_IPSEC_MB
+  /// Inline, so that it is prefetched with its stream.
+  alignas(64) std::array<std::uint8_t, 1024> key_schedule_;
+#else
+  struct Key;
   std::unique_ptr<Key> key_;
+#endif
   Nonce nonce_mask_;
 };
 

@@ -20,27 +20,27 @@ IMB_MGR* get_manager() {
   return shared_manager;
 }
 
+gcm_key_data* get_key_data(auto& key_schedule) {
+  static_assert(sizeof(gcm_key_data) <= sizeof key_schedule);
+  return reinterpret_cast<gcm_key_data*>(key_schedule.data());
+}
+
 }  // namespace
 
-struct AesGcm::Key {
-  ~Key() { OPENSSL_cleanse(&schedule, sizeof schedule); }
-
-  alignas(64) gcm_key_data schedule;
-};
-
-AesGcm::AesGcm(const SecretKey& key_material)
-    : key_(std::make_unique<Key>()), nonce_mask_(get_nonce_mask(key_material)) {
-  IMB_AES128_GCM_PRE(get_manager(), key_material.data(), &key_->schedule);
+AesGcm::AesGcm(const SecretKey& key_material) : nonce_mask_(get_nonce_mask(key_material)) {
+  IMB_AES128_GCM_PRE(get_manager(), key_material.data(), get_key_data(key_schedule_));
 }
 
 AesGcm::AesGcm(AesGcm&&) noexcept = default;
 AesGcm& AesGcm::operator=(AesGcm&&) noexcept = default;
-AesGcm::~AesGcm() = default;
+AesGcm::~AesGcm() {
+  OPENSSL_cleanse(key_schedule_.data(), key_schedule_.size());
+}
 
 void AesGcm::seal(const Nonce& nonce, ByteView associated_data, ByteView plaintext, MutableByteView sealed) {
   gcm_context_data context;
-  IMB_AES128_GCM_ENC(get_manager(), &key_->schedule, &context, sealed.data(), plaintext.data(), plaintext.size(),
-                     mask_nonce(nonce).data(), associated_data.data(), associated_data.size(),
+  IMB_AES128_GCM_ENC(get_manager(), get_key_data(key_schedule_), &context, sealed.data(), plaintext.data(),
+                     plaintext.size(), mask_nonce(nonce).data(), associated_data.data(), associated_data.size(),
                      sealed.last(tag_size).data(), tag_size);
 }
 
@@ -52,7 +52,7 @@ std::optional<ByteView> AesGcm::open(const Nonce& nonce, ByteView associated_dat
   gcm_context_data context;
   // The library leaves the tag unwritten if it rejects a parameter, and this value then matches no received tag.
   std::array<std::uint8_t, tag_size> tag{static_cast<std::uint8_t>(~sealed[text.size()])};
-  IMB_AES128_GCM_DEC(get_manager(), &key_->schedule, &context, text.data(), text.data(), text.size(),
+  IMB_AES128_GCM_DEC(get_manager(), get_key_data(key_schedule_), &context, text.data(), text.data(), text.size(),
                      mask_nonce(nonce).data(), associated_data.data(), associated_data.size(), tag.data(), tag_size);
   const bool is_authentic = CRYPTO_memcmp(tag.data(), sealed.last(tag_size).data(), tag_size) == 0;
   return is_authentic ? std::optional<ByteView>(text) : std::nullopt;

@@ -2,10 +2,8 @@
 
 #include <limits>
 
-#include "protocol/aes_gcm.h"
 #include "protocol/errors.h"
 #include "protocol/key_derivation.h"
-#include "protocol/replay_window.h"
 
 namespace twinrender {
 namespace {
@@ -42,18 +40,6 @@ AesGcm::Nonce make_stream_nonce(std::uint64_t packet_number) {
   std::memcpy(nonce.data(), &packet_number, sizeof packet_number);
   return nonce;
 }
-
-/// The key of one direction for packets_per_key consecutive packet numbers.
-struct StreamKey {
-  StreamKey(const SecretKey& stream_secret, DatagramType type, std::uint64_t packet_number)
-      : generation(packet_number / packets_per_key),
-        cipher(derive_key(stream_secret, "twinrender packet", type, generation)) {}
-
-  [[nodiscard]] bool covers(std::uint64_t packet_number) const { return packet_number / packets_per_key == generation; }
-
-  std::uint64_t generation;
-  AesGcm cipher;
-};
 
 }  // namespace
 
@@ -104,76 +90,57 @@ std::uint64_t compute_address_cookie(const SecretKey& secret, const Address& add
   return *decode_message<std::uint64_t>(derive_key(secret, "twinrender cookie", address, session_id, issue_time));
 }
 
-struct StreamCipher::State {
-  State(const SecretKey& stream_secret, const DatagramHeader& header, std::uint64_t first_packet_number)
-      : send_header(header),
-        receive_type(header.type == DatagramType::uplink ? DatagramType::downlink : DatagramType::uplink),
-        next_packet_number(first_packet_number),
-        send_key(stream_secret, header.type, first_packet_number),
-        receive_key(stream_secret, receive_type, 0),
-        secret(stream_secret) {}
-
-  DatagramHeader send_header;
-  DatagramType receive_type;
-  std::uint64_t next_packet_number;
-  StreamKey send_key;
-  StreamKey receive_key;
-  ReplayWindow window;
-  SecretKey secret;
-};
+StreamCipher::Key::Key(const SecretKey& stream_secret, DatagramType type, std::uint64_t packet_number)
+    : cipher(derive_key(stream_secret, "twinrender packet", type, packet_number / packets_per_key)),
+      generation(packet_number / packets_per_key) {}
 
 StreamCipher::StreamCipher(const SecretKey& session_key, const StreamIdentity& identity, DatagramType send_type,
                            std::uint64_t first_packet_number)
-    : state_(std::make_unique<State>(
-          derive_key(session_key, "twinrender stream", identity.session_id, identity.epoch, identity.worker_index,
-                     identity.boot_id, identity.nonce),
-          DatagramHeader{send_type, identity.worker_index, identity.session_id, identity.epoch}, first_packet_number)) {
-}
-
-StreamCipher::StreamCipher(StreamCipher&&) noexcept = default;
-StreamCipher& StreamCipher::operator=(StreamCipher&&) noexcept = default;
-StreamCipher::~StreamCipher() = default;
+    : secret_(derive_key(session_key, "twinrender stream", identity.session_id, identity.epoch, identity.worker_index,
+                         identity.boot_id, identity.nonce)),
+      send_header_{send_type, identity.worker_index, identity.session_id, identity.epoch},
+      receive_type_(send_type == DatagramType::uplink ? DatagramType::downlink : DatagramType::uplink),
+      next_packet_number_(first_packet_number),
+      send_key_(secret_, send_type, first_packet_number),
+      receive_key_(secret_, receive_type_, 0) {}
 
 void StreamCipher::seal(ByteView plaintext, Bytes& output) {
-  State& state = *state_;
   check_invariant(plaintext.size() <= stream_plaintext_size_max, "plaintext_size={} exceeds the maximum of {}",
                   plaintext.size(), stream_plaintext_size_max);
-  check_invariant(state.next_packet_number < std::numeric_limits<std::uint64_t>::max(),
-                  "session_id={} has exhausted its packet numbers", state.send_header.session_id);
-  const std::uint64_t packet_number = state.next_packet_number++;
-  if (!state.send_key.covers(packet_number)) {
-    state.send_key = StreamKey(state.secret, state.send_header.type, packet_number);
+  check_invariant(next_packet_number_ < std::numeric_limits<std::uint64_t>::max(),
+                  "session_id={} has exhausted its packet numbers", send_header_.session_id);
+  const std::uint64_t packet_number = next_packet_number_++;
+  if (!send_key_.covers(packet_number)) {
+    send_key_ = Key(secret_, send_header_.type, packet_number);
   }
   const std::size_t offset = output.size();
-  WireWriter{output}(state.send_header, packet_number);
+  WireWriter{output}(send_header_, packet_number);
   output.resize(offset + plaintext.size() + stream_overhead_size);
   const MutableByteView datagram = MutableByteView(output).subspan(offset);
-  state.send_key.cipher.seal(make_stream_nonce(packet_number), datagram.first(stream_prefix_size), plaintext,
-                             datagram.subspan(stream_prefix_size));
+  send_key_.cipher.seal(make_stream_nonce(packet_number), datagram.first(stream_prefix_size), plaintext,
+                        datagram.subspan(stream_prefix_size));
 }
 
 std::optional<OpenedDatagram> StreamCipher::open(MutableByteView datagram) {
-  State& state = *state_;
   if (!parse_datagram_header(datagram)) {
     return std::nullopt;
   }
   const std::uint64_t packet_number = *decode_message<std::uint64_t>(datagram.subspan(header_size));
-  if (!state.window.is_acceptable(packet_number)) {
+  if (!window_.is_acceptable(packet_number)) {
     return std::nullopt;
   }
   // A key of another generation replaces the current one only after it has authenticated the newest datagram.
-  std::optional<StreamKey> other_key;
-  StreamKey& key = state.receive_key.covers(packet_number)
-                       ? state.receive_key
-                       : other_key.emplace(state.secret, state.receive_type, packet_number);
+  std::optional<Key> other_key;
+  Key& key =
+      receive_key_.covers(packet_number) ? receive_key_ : other_key.emplace(secret_, receive_type_, packet_number);
   const std::optional<ByteView> plaintext = key.cipher.open(
       make_stream_nonce(packet_number), datagram.first(stream_prefix_size), datagram.subspan(stream_prefix_size));
   if (!plaintext) {
     return std::nullopt;
   }
-  const bool is_newest = state.window.insert(packet_number);
+  const bool is_newest = window_.insert(packet_number);
   if (other_key && is_newest) {
-    state.receive_key = std::move(*other_key);
+    receive_key_ = std::move(*other_key);
   }
   return OpenedDatagram{*plaintext, packet_number, is_newest};
 }

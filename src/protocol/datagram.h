@@ -1,11 +1,12 @@
 // The encrypted envelope of every datagram between client and edge.
 #pragma once
 
-#include <memory>
 #include <optional>
 
+#include "protocol/aes_gcm.h"
 #include "protocol/commands.h"
 #include "protocol/environment.h"
+#include "protocol/replay_window.h"
 #include "protocol/time.h"
 #include "protocol/token.h"
 
@@ -72,9 +73,6 @@ class StreamCipher {
   /// send_type is uplink at the client and downlink at the edge.
   StreamCipher(const SecretKey& session_key, const StreamIdentity& identity, DatagramType send_type,
                std::uint64_t first_packet_number = 0);
-  StreamCipher(StreamCipher&&) noexcept;
-  StreamCipher& operator=(StreamCipher&&) noexcept;
-  ~StreamCipher();
 
   /// Appends one datagram of plaintext.size() + stream_overhead_size bytes to output.
   void seal(ByteView plaintext, Bytes& output);
@@ -82,8 +80,25 @@ class StreamCipher {
   [[nodiscard]] std::optional<OpenedDatagram> open(MutableByteView datagram);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  /// The key of one direction for packets_per_key consecutive packet numbers.
+  struct Key {
+    Key(const SecretKey& stream_secret, DatagramType type, std::uint64_t packet_number);
+
+    [[nodiscard]] bool covers(std::uint64_t packet_number) const {
+      return packet_number / packets_per_key == generation;
+    }
+
+    AesGcm cipher;
+    std::uint64_t generation;
+  };
+
+  SecretKey secret_;
+  DatagramHeader send_header_;
+  DatagramType receive_type_;
+  std::uint64_t next_packet_number_;
+  Key send_key_;
+  Key receive_key_;
+  ReplayWindow window_;
 };
 
 }  // namespace twinrender

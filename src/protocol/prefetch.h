@@ -1,0 +1,22 @@
+// Other sessions evict a session's state from the cache between two of its frames. Requesting all of it at once
+// overlaps the misses that would otherwise occur one after another. See journal/edge-speed.md.
+#pragma once
+
+#include <span>
+
+namespace twinrender {
+
+template <typename Element>
+[[gnu::always_inline]] inline void prefetch_span(std::span<Element> elements) {
+  constexpr std::size_t cache_line_size = 64;
+  const auto bytes = std::as_bytes(elements);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_size) {
+    __builtin_prefetch(&bytes[offset]);
+  }
+}
+
+[[gnu::always_inline]] inline void prefetch_object(const auto& object) {
+  prefetch_span(std::span(&object, 1));
+}
+
+}  // namespace twinrender
