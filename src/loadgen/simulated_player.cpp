@@ -1,5 +1,6 @@
 #include "loadgen/simulated_player.h"
 
+#include "loadgen/move_payload.h"
 #include "loadgen/scenario_time.h"
 #include "loadgen/tap_process.h"
 #include "protocol/datagram.h"
@@ -7,7 +8,6 @@
 namespace twinrender {
 namespace {
 
-constexpr Duration move_interval = 500ms;
 /// A frame must have arrived this long before its refresh, which leaves time to decode it.
 constexpr Duration decode_time = 50us;
 /// A host that is later than this discards a datagram, since handling it would keep the host from catching up.
@@ -18,12 +18,6 @@ enum class RandomStream : std::uint8_t { link, head, behavior, client };
 
 SeededRandom create_random(const PlayerContext& context, std::size_t player_index, RandomStream stream) {
   return SeededRandom(context.scenario.seed, player_index << 8U | static_cast<std::size_t>(stream));
-}
-
-template <typename Integer>
-Integer to_centimeters(double meters) {
-  using Limits = std::numeric_limits<Integer>;
-  return static_cast<Integer>(std::clamp<double>(std::round(meters * 100), Limits::min(), Limits::max()));
 }
 
 bool is_handshake(ByteView datagram) {
@@ -204,14 +198,7 @@ void SimulatedPlayer::present_frame() {
 }
 
 Bytes SimulatedPlayer::encode_move(PlanePosition position) const {
-  const double time_s = to_seconds(client_time_ - start_time_);
-  const double interval_s = to_seconds(move_interval);
-  const PlanePosition previous = player_.get_position(time_s - interval_s);
-  const PlanePosition current = player_.get_position(time_s);
-  return context_.game.encode_move(
-      {to_centimeters<std::int32_t>(position.east_m), to_centimeters<std::int32_t>(position.north_m)},
-      {to_centimeters<std::int16_t>((current.east_m - previous.east_m) / interval_s),
-       to_centimeters<std::int16_t>((current.north_m - previous.north_m) / interval_s)});
+  return twinrender::encode_move(context_.game, player_, to_seconds(client_time_ - start_time_), position);
 }
 
 void SimulatedPlayer::schedule_tap() {
