@@ -1,7 +1,6 @@
 // Runs the node programs as threads of this process, so that ThreadSanitizer sees them, and operates them through the
 // command line.
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -12,6 +11,7 @@
 #include "daemon/daemons.h"
 #include "daemon/keys.h"
 #include "runner/child_process.h"
+#include "support/loopback_nodes.h"
 #include "support/temporary_directory.h"
 #include "twinrender/command_line.h"
 
@@ -19,21 +19,6 @@ namespace twinrender {
 namespace {
 
 using testing::HasSubstr;
-
-/// Each process has a loopback address of its own, so that concurrent tests can use the same ports.
-NodeConfig make_node_config(int port) {
-  const int id = getpid();
-  const std::string host = fmt::format("127.{}.{}.{}", 64 + id / 65536, id / 256 % 256, id % 256);
-  return {.address = fmt::format("{}:{}", host, port), .admin_address = fmt::format("{}:{}", host, port + 100)};
-}
-
-void wait_until(const std::function<bool()>& condition) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + 60s;
-  while (!condition()) {
-    check_invariant(std::chrono::steady_clock::now() < deadline, "the condition did not hold within 60 s");
-    std::this_thread::sleep_for(20ms);
-  }
-}
 
 class RunningClusterTest : public testing::Test {
  protected:
