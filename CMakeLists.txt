@@ -27,10 +27,13 @@ endif()
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-foreach(module protocol world imaging logic edge client scenario history runtime loadgen daemon simulator runner cli)
+foreach(module protocol world imaging logic edge client scenario history runtime loadgen daemon simulator runner
+    determinism cli sdk)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(games)
+include(cmake/install.cmake)
+include(cmake/package.cmake)
 
 if(TWINRENDER_BUILD_TESTS)
   enable_testing()

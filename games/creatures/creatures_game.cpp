@@ -19,7 +19,7 @@ class CreaturesGame final : public Game {
   }
 
   [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
-    return create_frame_codec(name.empty() ? "tile" : name, profile_.frame_format);
+    return create_frame_codec(name.empty() ? profile_.default_codec_name : name, profile_.frame_format);
   }
 
   [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
@@ -33,7 +33,8 @@ class CreaturesGame final : public Game {
                        .compatibility_id = 1,
                        .frame_format = creatures::frame_format,
                        .visible_entity_count_max = creatures::visible_entity_count_max,
-                       .warmup_tick_count = 12};
+                       .warmup_tick_count = 12,
+                       .default_codec_name = "tile"};
   creatures::Rules rules_;
 };
 

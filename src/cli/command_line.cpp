@@ -17,6 +17,8 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_scenario_command(app, context);
   add_simulate_command(app, context);
   add_cluster_command(app, context);
+  add_determinism_command(app, context);
+  add_client_settings_command(app, context);
   add_node_commands(app, context);
   add_keys_commands(app, context);
   add_status_command(app, context);

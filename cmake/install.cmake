@@ -1,0 +1,31 @@
+# Each component becomes one Debian package.
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+install(TARGETS twinrender COMPONENT program)
+install(FILES packaging/cluster.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT program)
+install(FILES packaging/twinrender-edge@.service packaging/twinrender-logic@.service
+  DESTINATION lib/systemd/system COMPONENT program)
+install(FILES packaging/common.conf DESTINATION lib/systemd/system/twinrender-.service.d COMPONENT program)
+
+foreach(name client server)
+  install(TARGETS twinrender_${name}_shared EXPORT twinrender
+    LIBRARY COMPONENT ${name} NAMELINK_COMPONENT development
+    INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+endforeach()
+
+install(DIRECTORY include/twinrender TYPE INCLUDE COMPONENT development)
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT development)
+
+# The libraries' dependencies are private, so the exported targets are the whole package configuration.
+set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/twinrender)
+install(EXPORT twinrender NAMESPACE twinrender:: FILE twinrender-config.cmake
+  DESTINATION ${config_directory} COMPONENT development)
+write_basic_package_version_file(twinrender-config-version.cmake COMPATIBILITY SameMajorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/twinrender-config-version.cmake DESTINATION ${config_directory} COMPONENT development)
+
+# The pkg-config file is relocatable, like the CMake package.
+file(RELATIVE_PATH pkgconfig_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(packaging/twinrender-client.pc.in twinrender-client.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/twinrender-client.pc
+  DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT development)

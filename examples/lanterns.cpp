@@ -1,0 +1,132 @@
+// A complete game server: a tap lights a lantern, which nearby players see over their camera image for 5 s.
+#include <twinrender/codecs.h>
+#include <twinrender/command_line.h>
+
+#include <algorithm>
+#include <cstring>
+#include <stdexcept>
+
+namespace {
+
+using namespace twinrender;
+
+constexpr int frame_size = 96;
+constexpr FrameFormat frame_format{frame_size, frame_size, true};
+constexpr std::int32_t view_range_cm = 4800;
+constexpr Tick lantern_lifetime = 5 * ticks_per_second;
+constexpr std::uint32_t lantern_kind = 1;
+
+/// A payload is a position or, at any other size, a tap. Positions are clamped, since players send them.
+bool decode_position(ByteView payload, WorldPosition& position) {
+  std::array<std::int32_t, 2> values{};
+  if (payload.size() != sizeof values) {
+    return false;
+  }
+  std::memcpy(values.data(), payload.data(), sizeof values);
+  constexpr std::int32_t limit_cm = 1'000'000'000;
+  position = {std::clamp(values[0], -limit_cm, limit_cm), std::clamp(values[1], -limit_cm, limit_cm)};
+  return true;
+}
+
+class LanternLogic final : public GameLogic {
+ public:
+  Entity open_session(World& /*world*/, SessionId /*session_id*/, ByteView join_payload) const override {
+    Entity avatar;
+    decode_position(join_payload, avatar.position);
+    return avatar;
+  }
+
+  void apply_input(World& world, SessionId session_id, ByteView payload) const override {
+    Entity entity = *world.find_entity(session_id);
+    if (!decode_position(payload, entity.position)) {
+      entity.id |= game_entity_bit;
+      entity.kind = lantern_kind;
+      world.set_timer(entity.id, world.get_tick() + lantern_lifetime);
+    }
+    world.put_entity(entity);
+  }
+
+  void handle_timer(World& world, EntityId id) const override { world.remove_entity(id); }
+  void close_session(World& /*world*/, SessionId /*session_id*/) const override {}
+};
+
+/// Draws a translucent map of the surroundings, with a compass mark.
+class LanternRenderer final : public Renderer {
+ public:
+  /// The glow follows the number of lanterns with a lag. It forgets its start, so a twin converges to its source.
+  void advance(const Scene& scene) override {
+    const auto lantern_count = std::ranges::count(scene.entities, lantern_kind, &Entity::kind);
+    glow_ += (static_cast<int>(std::min<std::ptrdiff_t>(lantern_count, 4)) * 16 * glow_unit - glow_) / 4;
+  }
+
+  void render(const Scene& scene, MutableByteView frame) override {
+    advance(scene);
+    const MutableByteView luma = frame.first(frame_format.get_luma_size());
+    const MutableByteView alpha = frame.last(frame_format.get_luma_size());
+    std::ranges::fill(frame, 128);
+    std::ranges::fill(luma, 40 + glow_ / glow_unit);
+    std::ranges::fill(alpha, 0);
+    std::ranges::fill(alpha.last(frame_size * frame_size / 4), 96);
+
+    // The maximum does not depend on the order of the entities, which differs between twins.
+    const auto draw_square = [&](int center_x, int center_y, std::uint8_t brightness) {
+      for (int y = std::max(center_y - 2, 0); y <= std::min(center_y + 2, frame_size - 1); ++y) {
+        for (int x = std::max(center_x - 2, 0); x <= std::min(center_x + 2, frame_size - 1); ++x) {
+          luma[y * frame_size + x] = std::max(luma[y * frame_size + x], brightness);
+          alpha[y * frame_size + x] = 255;
+        }
+      }
+    };
+    constexpr int cm_per_pixel = 2 * view_range_cm / frame_size;
+    for (const Entity* entity : scene.entities) {
+      draw_square(frame_size / 2 + (entity->position.east_cm - scene.avatar->position.east_cm) / cm_per_pixel,
+                  frame_size / 2 - (entity->position.north_cm - scene.avatar->position.north_cm) / cm_per_pixel,
+                  entity->kind == lantern_kind ? 235 : 150);
+    }
+    draw_square(scene.pose.yaw * frame_size / 65536, frame_size - 4, 200);
+  }
+
+ private:
+  static constexpr int glow_unit = 256;
+  int glow_ = 0;
+};
+
+class LanternGame final : public Game {
+ public:
+  [[nodiscard]] const GameProfile& get_profile() const override { return profile_; }
+  [[nodiscard]] const GameLogic& get_logic() const override { return logic_; }
+
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
+    if (!settings.defect.empty()) {
+      throw std::invalid_argument("lanterns has no defect named " + settings.defect);
+    }
+    return std::make_unique<LanternRenderer>();
+  }
+
+  [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
+    return create_frame_codec(name.empty() ? profile_.default_codec_name : name, frame_format);
+  }
+
+  [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity /*velocity*/) const override {
+    Bytes payload(sizeof position);
+    std::memcpy(payload.data(), &position, sizeof position);
+    return payload;
+  }
+
+  [[nodiscard]] Bytes encode_tap(const ViewPose& /*pose*/) const override { return {1}; }
+
+ private:
+  GameProfile profile_{.name = "lanterns",
+                       .compatibility_id = 0x4C414E5445524E31,
+                       .frame_format = frame_format,
+                       .view_range_cm = view_range_cm,
+                       .warmup_tick_count = 16,
+                       .default_codec_name = "lz4"};
+  LanternLogic logic_;
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return twinrender::run_command_line(argc, argv, LanternGame());
+}

@@ -1,0 +1,160 @@
+// The C API of libtwinrender_client: one player's connection. See docs/integration.md.
+//
+// No function waits for the network, resolves a name or throws. Each handle has one network thread and shares nothing
+// with other handles. Any thread may call any function, except during or after twinrender_client_destroy().
+#ifndef TWINRENDER_CLIENT_H
+#define TWINRENDER_CLIENT_H
+
+// NOLINTBEGIN(modernize-use-using, readability-identifier-naming): this is C, with C's naming conventions.
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define TWINRENDER_PAYLOAD_SIZE_MAX 128
+#define TWINRENDER_SITE_ID_SIZE_MAX 128
+
+typedef struct twinrender_client twinrender_client;
+
+/// Errors are negative.
+typedef enum twinrender_result {
+  TWINRENDER_OK = 0,
+  TWINRENDER_EMPTY = 1,  ///< There is no new frame or event.
+  TWINRENDER_ERROR_INVALID_ARGUMENT = -1,
+  TWINRENDER_ERROR_INVALID_CREDENTIALS = -2,
+  TWINRENDER_ERROR_INVALID_SITE = -3,
+  TWINRENDER_ERROR_INVALID_FRAME_FORMAT = -4,
+  TWINRENDER_ERROR_INVALID_CODEC = -5,
+  TWINRENDER_ERROR_PAYLOAD_TOO_LARGE = -6,
+  TWINRENDER_ERROR_QUEUE_FULL = -7,
+  TWINRENDER_ERROR_SESSION_CLOSED = -8,
+  TWINRENDER_ERROR_SYSTEM = -9,
+  TWINRENDER_ERROR_INTERNAL = -10,
+} twinrender_result;
+
+typedef struct twinrender_site {
+  const char* id;
+  double latitude;
+  double longitude;
+  const char* address;  ///< Numeric: "192.0.2.1:7101" or "[2001:db8::1]:7101".
+} twinrender_site;
+
+/// Planar I420, followed by a full-resolution alpha plane if has_alpha. Rows have no padding.
+typedef struct twinrender_frame_format {
+  uint32_t width;  ///< Both are multiples of 8, from 8 to 4096.
+  uint32_t height;
+  bool has_alpha;
+} twinrender_frame_format;
+
+/// twinrender_client_connect() copies everything but user_data. `twinrender client-settings` prints the values of
+/// sites, compatibility_id, frame_format and codec. Callbacks run under the handle's lock, and must not call this API.
+typedef struct twinrender_settings {
+  const char* credentials;  ///< As `twinrender token issue` prints them. They open one session, once.
+  const twinrender_site* sites;
+  size_t site_count;  ///< At least 1. The serving site sends changes to the list.
+  uint64_t compatibility_id;
+  twinrender_frame_format frame_format;
+  const char* codec;  ///< "tile" or "lz4". Set either this or decode_frame.
+  /// Decodes one frame, or returns false if encoded is malformed. Only twinrender_client_get_frame() calls it.
+  bool (*decode_frame)(void* user_data, const uint8_t* encoded, size_t encoded_size, uint8_t* pixels, size_t size);
+  /// The clock of every time in this API; null for CLOCK_MONOTONIC. It advances in real time and is from 0 to 2^61.
+  /// The network thread calls it too.
+  int64_t (*get_time_ns)(void* user_data);
+  void* user_data;
+  const uint8_t* join_payload;  ///< For GameLogic::open_session.
+  size_t join_payload_size;
+} twinrender_settings;
+
+/// Angles are in units of 1/65536 turn.
+typedef struct twinrender_pose {
+  uint16_t yaw;   ///< Clockwise from north.
+  int16_t pitch;  ///< Positive upwards.
+  int16_t roll;
+  uint16_t field_of_view;  ///< Horizontal.
+  int16_t east_mm;         ///< Head offset from the avatar.
+  int16_t north_mm;
+  int16_t up_mm;
+} twinrender_pose;
+
+typedef struct twinrender_frame {
+  uint64_t tick;            ///< Strictly increasing.
+  uint64_t state_tick;      ///< The last committed tick in the frame. The frame is predicted if it is below tick.
+  uint64_t input_sequence;  ///< The last input that the frame includes.
+  uint32_t epoch;           ///< Rises with each change of the render instance.
+  twinrender_pose pose;     ///< The rendered pose, for reprojection.
+  int64_t pose_time_ns;     ///< When that pose was set.
+  int64_t receive_time_ns;
+  char site_id[TWINRENDER_SITE_ID_SIZE_MAX + 1];
+} twinrender_frame;
+
+/// Each names the fields of twinrender_event that it sets. The others are zero or empty.
+typedef enum twinrender_event_type {
+  TWINRENDER_EVENT_INPUT_ACKNOWLEDGED = 1,  ///< input_sequence, tick
+  /// These three set outcome, reason, site_id and freeze_ns. A completed attempt is reported 1 s after its switch.
+  TWINRENDER_EVENT_JOIN_FINISHED = 2,
+  TWINRENDER_EVENT_HANDOVER_FINISHED = 3,
+  TWINRENDER_EVENT_RECOVERY_FINISHED = 4,
+  TWINRENDER_EVENT_JOIN_REFUSED = 5,     ///< reason. No site admits the player, and the client keeps trying.
+  TWINRENDER_EVENT_SESSION_EXPIRED = 6,  ///< Connect a new handle with new credentials.
+  TWINRENDER_EVENT_SITES_CHANGED = 7,
+} twinrender_event_type;
+
+typedef struct twinrender_event {
+  twinrender_event_type type;
+  uint64_t input_sequence;
+  uint64_t tick;  ///< At which the input was applied.
+  int64_t freeze_ns;
+  char outcome[16];                               ///< "completed", "cancelled", "refused" or "abandoned".
+  char reason[32];                                ///< Such as "closer_site", "no_capacity" or "incompatible".
+  char site_id[TWINRENDER_SITE_ID_SIZE_MAX + 1];  ///< The destination.
+} twinrender_event;
+
+typedef struct twinrender_status {
+  char serving_site_id[TWINRENDER_SITE_ID_SIZE_MAX + 1];      ///< Empty before the first frame.
+  char destination_site_id[TWINRENDER_SITE_ID_SIZE_MAX + 1];  ///< Empty unless a site is being asked or warming up.
+  size_t pending_input_count;
+  uint64_t rejected_datagram_count;
+  /// The cause once calls return TWINRENDER_ERROR_SYSTEM or TWINRENDER_ERROR_INTERNAL. It is then the only field set.
+  char failure[256];
+} twinrender_status;
+
+/// Returns a static string for any value.
+const char* twinrender_describe_result(int result);
+/// Returns the bytes of one decoded frame, or 0 if format is invalid.
+size_t twinrender_get_frame_size(twinrender_frame_format format);
+
+/// Sets *client to a new handle, or to null on an error. It joins after the first twinrender_client_set_position().
+twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client);
+/// Ends the session and joins the network thread, which first sends the release. client may be null.
+void twinrender_client_destroy(twinrender_client* client);
+
+/// Queues an input, which is applied exactly once and in order. sequence, which may be null, receives its number.
+twinrender_result twinrender_client_send_input(twinrender_client* client, const uint8_t* payload, size_t size,
+                                               uint64_t* sequence);
+/// Replaces the pose. The network thread samples it once per tick, so set it whenever the tracker has a new one.
+twinrender_result twinrender_client_set_pose(twinrender_client* client, const twinrender_pose* pose);
+/// Adds a position fix in degrees, which selects the site. Call it once or twice per second.
+twinrender_result twinrender_client_set_position(twinrender_client* client, double latitude, double longitude);
+/// refresh_rate_hz is from 10 to 1000. The default is 60.
+twinrender_result twinrender_client_set_refresh_rate(twinrender_client* client, double refresh_rate_hz);
+/// Replaces credentials that are about to expire by others for the same session.
+twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials);
+
+/// Call it once per refresh, as late as possible; display_time_ns is at most 1 s ahead. Decodes the frame for that
+/// refresh into pixels, whose size is at least twinrender_get_frame_size(), and fills frame, which may be null.
+/// TWINRENDER_EMPTY means that the previous image stays; pixels is then unspecified.
+twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t display_time_ns, uint8_t* pixels,
+                                              size_t size, twinrender_frame* frame);
+/// Takes the oldest event. The handle keeps the newest 4096.
+twinrender_result twinrender_client_poll_event(twinrender_client* client, twinrender_event* event);
+twinrender_result twinrender_client_get_status(twinrender_client* client, twinrender_status* status);
+
+#ifdef __cplusplus
+}
+#endif
+// NOLINTEND(modernize-use-using, readability-identifier-naming)
+
+#endif

@@ -1,0 +1,69 @@
+#include "cli/commands.h"
+#include "determinism/determinism_check.h"
+#include "determinism/input_stream.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+struct DeterminismArguments {
+  std::filesystem::path scenario_path;
+  std::uint64_t seed = 1;
+  std::size_t player_count = 32;
+  std::uint32_t duration_s = 60;
+  std::size_t rendered_player_count = 4;
+  std::filesystem::path output_path;
+  std::filesystem::path reference_path;
+};
+
+/// Returns the exit status.
+int run_determinism_check(const Game& game, const DeterminismArguments& arguments) {
+  const bool has_reference = !arguments.reference_path.empty();
+  const ChecksumList reference = has_reference ? read_checksums(arguments.reference_path) : ChecksumList{};
+  const Scenario scenario = arguments.scenario_path.empty()
+                                ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
+                                : load_scenario(arguments.scenario_path);
+  const DeterminismResult result = check_determinism(game, scenario, arguments.rendered_player_count);
+  if (!arguments.output_path.empty()) {
+    write_checksums(result.checksums, arguments.output_path);
+  }
+  if (const auto divergence = result.divergence ? result.divergence : find_divergence(result.checksums, reference)) {
+    fmt::print(
+        "{} diverged at tick {} {}\n", divergence->part, divergence->tick,
+        result.divergence ? "between two replicas in this process" : "from " + arguments.reference_path.string());
+    return 1;
+  }
+  if (has_reference && reference.size() != result.checksums.size()) {
+    throw InputError(fmt::format("{} has {} ticks, and this run has {}", arguments.reference_path.string(),
+                                 reference.size(), result.checksums.size()));
+  }
+  fmt::print("state and frames are equal in all {} ticks of {} players{}\n", result.checksums.size(),
+             scenario.players.size(), has_reference ? ", and match " + arguments.reference_path.string() : "");
+  return 0;
+}
+
+}  // namespace
+
+void add_determinism_command(CLI::App& app, CommandContext& context) {
+  const auto arguments = std::make_shared<DeterminismArguments>();
+  CLI::App* command = app.add_subcommand("determinism", "Replay inputs twice, and report the first divergent tick");
+  CLI::Option* scenario =
+      command->add_option("--scenario", arguments->scenario_path, "Take the inputs from this scenario");
+  const auto add_number = [&](const char* name, auto& value, const char* description) {
+    return command->add_option(name, value, description)->capture_default_str();
+  };
+  add_number("--seed", arguments->seed, "Random seed")->excludes(scenario);
+  add_number("--players", arguments->player_count, "Number of players")
+      ->check(CLI::Range(1, 10'000))
+      ->excludes(scenario);
+  add_number("--duration", arguments->duration_s, "Seconds of game time")
+      ->check(CLI::Range(1, 3600))
+      ->excludes(scenario);
+  add_number("--rendered-players", arguments->rendered_player_count, "Number of players whose frames are compared")
+      ->check(CLI::Range(0, 10'000));
+  command->add_option("--output", arguments->output_path, "Write the checksums of every tick to this file");
+  command->add_option("--compare", arguments->reference_path, "Compare with the --output of another build or machine");
+  command->callback([&context, arguments] { context.exit_status = run_determinism_check(context.game, *arguments); });
+}
+
+}  // namespace twinrender

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+
+#include "scenario/scenario.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct TickChecksums {
+  std::uint64_t inputs = 0;
+  std::uint64_t state = 0;
+  std::uint64_t frames = 0;
+
+  bool operator==(const TickChecksums&) const = default;
+};
+
+/// Index i holds tick i + 1.
+using ChecksumList = std::vector<TickChecksums>;
+
+struct Divergence {
+  Tick tick = 0;
+  std::string_view part;  ///< The first of "inputs", "state" and "frames" that differs; each causes the next.
+
+  bool operator==(const Divergence&) const = default;
+};
+
+struct DeterminismResult {
+  ChecksumList checksums;  ///< Of the first replica. It ends soon after a divergence.
+  std::optional<Divergence> divergence;
+};
+
+/// Plays scenario on two replicas of the game, which render the first rendered_player_count players.
+/// Throws InputError if a renderer does not become ready or a payload is too large.
+[[nodiscard]] DeterminismResult check_determinism(const Game& game, const Scenario& scenario,
+                                                  std::size_t rendered_player_count);
+/// Compares the ticks that both lists hold.
+[[nodiscard]] std::optional<Divergence> find_divergence(const ChecksumList& first, const ChecksumList& second);
+
+/// Both throw InputError with the path and cause.
+void write_checksums(const ChecksumList& checksums, const std::filesystem::path& path);
+[[nodiscard]] ChecksumList read_checksums(const std::filesystem::path& path);
+
+}  // namespace twinrender

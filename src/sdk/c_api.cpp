@@ -1,0 +1,248 @@
+#include "protocol/overloaded.h"
+#include "sdk/settings_conversion.h"
+
+using namespace twinrender;
+
+// NOLINTNEXTLINE(readability-identifier-naming): the C header names it.
+struct twinrender_client {
+  std::size_t frame_size;
+  ThreadedClient connection;
+};
+
+namespace {
+
+static_assert(TWINRENDER_PAYLOAD_SIZE_MAX == input_payload_size_max && TWINRENDER_SITE_ID_SIZE_MAX == site_id_size_max);
+
+constexpr double refresh_rate_min_hz = 10;
+constexpr double refresh_rate_max_hz = 1000;
+/// A display time further ahead than this was read from another clock.
+constexpr Duration display_time_offset_max = 1s;
+
+twinrender_result catch_errors(const auto& operation) noexcept {
+  try {
+    return operation();
+  } catch (const ArgumentError& error) {
+    return error.result;
+  } catch (const std::system_error&) {
+    return TWINRENDER_ERROR_SYSTEM;
+  } catch (const std::bad_alloc&) {
+    return TWINRENDER_ERROR_SYSTEM;
+  } catch (...) {
+    return TWINRENDER_ERROR_INTERNAL;
+  }
+}
+
+twinrender_result call_client(twinrender_client* handle, bool are_arguments_valid, const auto& operation) noexcept {
+  return handle != nullptr && are_arguments_valid
+             ? catch_errors([&] { return handle->connection.run_locked(operation); })
+             : TWINRENDER_ERROR_INVALID_ARGUMENT;
+}
+
+void copy_text(std::string_view text, std::span<char> destination) {
+  destination[text.copy(destination.data(), destination.size() - 1)] = '\0';
+}
+
+/// Converts between ViewPose and twinrender_pose.
+template <typename Pose>
+Pose convert_pose(const auto& pose) {
+  return {pose.yaw, pose.pitch, pose.roll, pose.field_of_view, pose.east_mm, pose.north_mm, pose.up_mm};
+}
+
+twinrender_frame convert_frame(const PresentedFrame& presented) {
+  twinrender_frame frame{.tick = presented.tick,
+                         .state_tick = presented.state_tick,
+                         .input_sequence = presented.input_sequence,
+                         .epoch = presented.epoch,
+                         .pose = convert_pose<twinrender_pose>(presented.pose),
+                         .pose_time_ns = presented.pose_time.time_since_epoch().count(),
+                         .receive_time_ns = presented.receive_time.time_since_epoch().count()};
+  copy_text(presented.site_id, frame.site_id);
+  return frame;
+}
+
+twinrender_event convert_event(const ClientEvent& client_event) {
+  twinrender_event event{.type = TWINRENDER_EVENT_INPUT_ACKNOWLEDGED};
+  std::visit(Overloaded{[&](const InputAcknowledged& input) {
+                          event.input_sequence = input.sequence;
+                          event.tick = input.tick;
+                        },
+                        [&](const AttemptFinished& attempt) {
+                          const AttemptSummary& summary = attempt.summary;
+                          event.type = summary.kind == AttemptKind::join       ? TWINRENDER_EVENT_JOIN_FINISHED
+                                       : summary.kind == AttemptKind::handover ? TWINRENDER_EVENT_HANDOVER_FINISHED
+                                                                               : TWINRENDER_EVENT_RECOVERY_FINISHED;
+                          event.freeze_ns = summary.freeze.count();
+                          copy_text(get_name(summary.outcome), event.outcome);
+                          copy_text(get_name(summary.reason), event.reason);
+                          copy_text(summary.destination_site_id, event.site_id);
+                        },
+                        [&](const JoinRefused& refusal) {
+                          event.type = TWINRENDER_EVENT_JOIN_REFUSED;
+                          copy_text(get_name(refusal.reason), event.reason);
+                        },
+                        [&](SessionExpired) { event.type = TWINRENDER_EVENT_SESSION_EXPIRED; },
+                        [&](SitesChanged) { event.type = TWINRENDER_EVENT_SITES_CHANGED; }},
+             client_event);
+  return event;
+}
+
+}  // namespace
+
+const char* twinrender_describe_result(int result) {
+  switch (result) {
+    case TWINRENDER_OK:
+      return "success";
+    case TWINRENDER_EMPTY:
+      return "there is no new frame or event";
+    case TWINRENDER_ERROR_INVALID_ARGUMENT:
+      return "a required pointer is null, or a size, position, rate or time is out of range";
+    case TWINRENDER_ERROR_INVALID_CREDENTIALS:
+      return "credentials must be the 104 hexadecimal digits of `twinrender token issue`, for the handle's session";
+    case TWINRENDER_ERROR_INVALID_SITE:
+      return "sites must not be empty, and each needs a unique id of 1 to 128 bytes, a position in degrees and a "
+             "numeric address with a port";
+    case TWINRENDER_ERROR_INVALID_FRAME_FORMAT:
+      return "width and height must be multiples of 8 from 8 to 4096";
+    case TWINRENDER_ERROR_INVALID_CODEC:
+      return "either codec must be \"tile\" or \"lz4\", or decode_frame must be set";
+    case TWINRENDER_ERROR_PAYLOAD_TOO_LARGE:
+      return "the payload exceeds TWINRENDER_PAYLOAD_SIZE_MAX";
+    case TWINRENDER_ERROR_QUEUE_FULL:
+      return "too many inputs are unacknowledged; send this one again later";
+    case TWINRENDER_ERROR_SESSION_CLOSED:
+      return "the session has ended; connect with new credentials";
+    case TWINRENDER_ERROR_SYSTEM:
+      return "the system refused memory, a socket or a thread; destroy the handle";
+    case TWINRENDER_ERROR_INTERNAL:
+      return "an invariant failed or a callback threw; read twinrender_status.failure and destroy the handle";
+    default:
+      return "unknown result";
+  }
+}
+
+size_t twinrender_get_frame_size(twinrender_frame_format format) {
+  return convert_frame_format(format).value_or(FrameFormat{}).get_frame_size();
+}
+
+twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client) {
+  if (client != nullptr) {
+    *client = nullptr;
+  }
+  if (settings == nullptr || client == nullptr) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  return catch_errors([&] {
+    const ClientSettings converted = convert_settings(*settings);
+    *client = new twinrender_client{
+        converted.frame_format.get_frame_size(),
+        ThreadedClient(converted, create_decoder(*settings, converted.frame_format), create_clock(*settings))};
+    return TWINRENDER_OK;
+  });
+}
+
+void twinrender_client_destroy(twinrender_client* client) {
+  delete client;
+}
+
+twinrender_result twinrender_client_send_input(twinrender_client* client, const uint8_t* payload, size_t size,
+                                               uint64_t* sequence) {
+  return call_client(client, payload != nullptr || size == 0, [&](Client& core, TimePoint now) {
+    const InputResult result = core.send_input(now, {payload, size});
+    if (sequence != nullptr) {
+      *sequence = result.sequence;
+    }
+    switch (result.status) {
+      case InputStatus::queued:
+        return TWINRENDER_OK;
+      case InputStatus::queue_full:
+        return TWINRENDER_ERROR_QUEUE_FULL;
+      case InputStatus::payload_too_large:
+        return TWINRENDER_ERROR_PAYLOAD_TOO_LARGE;
+      case InputStatus::session_closed:
+        return TWINRENDER_ERROR_SESSION_CLOSED;
+    }
+    return TWINRENDER_ERROR_INTERNAL;
+  });
+}
+
+twinrender_result twinrender_client_set_pose(twinrender_client* client, const twinrender_pose* pose) {
+  return call_client(client, pose != nullptr, [&](Client& core, TimePoint now) {
+    core.set_pose(now, convert_pose<ViewPose>(*pose));
+    return TWINRENDER_OK;
+  });
+}
+
+twinrender_result twinrender_client_set_position(twinrender_client* client, double latitude, double longitude) {
+  return call_client(client, is_valid_position({latitude, longitude}), [&](Client& core, TimePoint now) {
+    core.set_position(now, {latitude, longitude});
+    return TWINRENDER_OK;
+  });
+}
+
+twinrender_result twinrender_client_set_refresh_rate(twinrender_client* client, double refresh_rate_hz) {
+  const bool is_valid = refresh_rate_hz >= refresh_rate_min_hz && refresh_rate_hz <= refresh_rate_max_hz;
+  return call_client(client, is_valid, [&](Client& core, TimePoint /*now*/) {
+    core.set_refresh_interval(std::chrono::round<Duration>(1.0s / refresh_rate_hz));
+    return TWINRENDER_OK;
+  });
+}
+
+twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials) {
+  return catch_errors([&] {
+    const SessionCredentials parsed = parse_credentials(credentials);
+    return call_client(client, true, [&](Client& core, TimePoint /*now*/) {
+      return core.set_credentials(parsed) ? TWINRENDER_OK : TWINRENDER_ERROR_INVALID_CREDENTIALS;
+    });
+  });
+}
+
+twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t display_time_ns, uint8_t* pixels,
+                                              size_t size, twinrender_frame* frame) {
+  return call_client(client, pixels != nullptr, [&](Client& core, TimePoint now) {
+    const TimePoint display_time{Duration(display_time_ns)};
+    if (size < client->frame_size || display_time > now + display_time_offset_max) {
+      return TWINRENDER_ERROR_INVALID_ARGUMENT;
+    }
+    // The application was suspended after it had predicted display_time.
+    if (display_time < now - display_time_offset_max) {
+      return TWINRENDER_EMPTY;
+    }
+    const std::optional<PresentedFrame> presented = core.get_frame(now, display_time, {pixels, client->frame_size});
+    if (presented && frame != nullptr) {
+      *frame = convert_frame(*presented);
+    }
+    return presented ? TWINRENDER_OK : TWINRENDER_EMPTY;
+  });
+}
+
+twinrender_result twinrender_client_poll_event(twinrender_client* client, twinrender_event* event) {
+  return call_client(client, event != nullptr, [&](Client& core, TimePoint /*now*/) {
+    const std::optional<ClientEvent> client_event = core.poll_event();
+    if (client_event) {
+      *event = convert_event(*client_event);
+    }
+    return client_event ? TWINRENDER_OK : TWINRENDER_EMPTY;
+  });
+}
+
+twinrender_result twinrender_client_get_status(twinrender_client* client, twinrender_status* status) {
+  if (client == nullptr || status == nullptr) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  *status = {};
+  return catch_errors([&] {
+    try {
+      return client->connection.run_locked([&](Client& core, TimePoint /*now*/) {
+        const ClientStatus client_status = core.get_status();
+        status->pending_input_count = client_status.pending_input_count;
+        status->rejected_datagram_count = client_status.rejected_datagram_count;
+        copy_text(client_status.serving_site_id, status->serving_site_id);
+        copy_text(client_status.destination_site_id, status->destination_site_id);
+        return TWINRENDER_OK;
+      });
+    } catch (const std::exception& error) {
+      copy_text(error.what(), status->failure);
+      throw;
+    }
+  });
+}

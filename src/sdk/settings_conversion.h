@@ -1,0 +1,23 @@
+// Validates the C API's settings and converts them to the client's types.
+#pragma once
+
+#include "sdk/threaded_client.h"
+#include "twinrender/client.h"
+
+namespace twinrender {
+
+/// The functions below throw it, and the C API returns its result.
+struct ArgumentError {
+  twinrender_result result;
+};
+
+[[nodiscard]] bool is_valid_position(GeoPosition position);
+[[nodiscard]] std::optional<FrameFormat> convert_frame_format(const twinrender_frame_format& format);
+
+[[nodiscard]] SessionCredentials parse_credentials(const char* text);
+[[nodiscard]] ClientSettings convert_settings(const twinrender_settings& settings);
+[[nodiscard]] std::unique_ptr<FrameCodec> create_decoder(const twinrender_settings& settings,
+                                                         const FrameFormat& format);
+[[nodiscard]] ThreadedClient::Clock create_clock(const twinrender_settings& settings);
+
+}  // namespace twinrender

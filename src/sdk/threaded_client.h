@@ -1,0 +1,86 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "client/client.h"
+#include "runtime/system_random.h"
+#include "runtime/udp_socket.h"
+
+namespace twinrender {
+
+/// A Client with a socket and a network thread. Only that thread uses the socket, and never under the lock.
+class ThreadedClient final : private DatagramSender {
+ public:
+  using Clock = std::function<TimePoint()>;
+
+  /// Throws std::system_error if the system refuses a descriptor or a thread.
+  ThreadedClient(ClientSettings settings, std::unique_ptr<FrameCodec> codec, Clock clock);
+  /// Closes the session.
+  ~ThreadedClient() override;
+
+  /// Returns operation(client, now), called under the lock. Thread-safe. An exception may leave the client
+  /// inconsistent, so every later call throws it again.
+  auto run_locked(const auto& operation) {
+    std::unique_lock lock(mutex_);
+    if (failure_) {
+      std::rethrow_exception(failure_);
+    }
+    try {
+      const auto result = operation(client_, read_clock());
+      if (std::this_thread::get_id() != network_thread_id_ &&
+          (!outbox_.empty() || client_.get_deadline() < deadline_)) {
+        lock.unlock();
+        wakeup_.signal();
+      }
+      return result;
+    } catch (...) {
+      failure_ = std::current_exception();
+      throw;
+    }
+  }
+
+ private:
+  struct QueuedDatagrams {
+    Address destination;
+    Bytes data;
+    std::size_t segment_size = 0;
+  };
+
+  /// An eventfd.
+  struct Wakeup {
+    Wakeup();
+    Wakeup(const Wakeup&) = delete;
+    ~Wakeup();
+    void signal() const noexcept;
+
+    int descriptor;
+  };
+
+  void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
+  /// Never decreases, even if the clock does.
+  TimePoint read_clock() { return now_ = std::max(now_, clock_()); }
+  void run_network_thread(const std::stop_token& stop_token) noexcept;
+  /// Handles the client's timer, sends the outbox, and returns the time until the timer's next expiry.
+  Duration send_due_datagrams(bool should_close);
+  void receive_datagrams(Duration timeout);
+
+  std::unique_ptr<FrameCodec> codec_;
+  Clock clock_;
+  SystemRandom random_;
+  std::unique_ptr<UdpSocket> socket_;
+  Wakeup wakeup_;
+
+  /// Guards the members from here to network_thread_id_.
+  std::mutex mutex_;
+  Client client_;
+  std::vector<QueuedDatagrams> outbox_;
+  TimePoint now_;
+  TimePoint deadline_ = never;  ///< At which the network thread wakes by itself.
+  std::exception_ptr failure_;
+  std::thread::id network_thread_id_;
+
+  std::jthread network_thread_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,11 @@
+twinrender_add_test(sdk twinrender::client twinrender_cli twinrender_creatures)
+
+# Applies this project's warnings and linters to the examples.
+add_library(example_objects OBJECT ${PROJECT_SOURCE_DIR}/examples/lanterns.cpp ${PROJECT_SOURCE_DIR}/examples/play.c)
+target_include_directories(example_objects PRIVATE ${PROJECT_SOURCE_DIR}/include)
+
+# A program without the sanitizer's runtime cannot link an instrumented library.
+if(NOT TWINRENDER_SANITIZERS)
+  add_test(NAME sdk.installed_package COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_package_test.sh ${PROJECT_BINARY_DIR})
+  set_tests_properties(sdk.installed_package PROPERTIES TIMEOUT 900 PROCESSORS 2)
+endif()

@@ -1,0 +1,111 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "runtime/address_text.h"
+#include "runtime/udp_socket.h"
+#include "sdk/client_handle.h"
+
+namespace twinrender {
+namespace {
+
+/// Its one site never answers.
+class CApiArgumentsTest : public testing::Test {
+ protected:
+  twinrender_result connect_client() {
+    twinrender_client* handle = nullptr;
+    const twinrender_result result = twinrender_client_connect(&settings, &handle);
+    EXPECT_EQ(handle != nullptr, result == TWINRENDER_OK);
+    client.reset(handle);
+    return result;
+  }
+
+  /// Returns the result of connecting while field has value.
+  template <typename Value>
+  twinrender_result connect_with(Value& field, std::type_identity_t<Value> value) {
+    std::swap(field, value);
+    const twinrender_result result = connect_client();
+    field = value;
+    return result;
+  }
+
+  UdpSocket socket{resolve_address("127.0.0.1:0")};
+  std::string address = format_address(socket.get_local_address());
+  std::string credentials = format_credentials({.token = {.session_id = 7}});
+  std::array<twinrender_site, 2> sites{{{"a", 0, 0, address.c_str()}, {"a", 0, 0, address.c_str()}}};
+  twinrender_settings settings{credentials.c_str(), sites.data(), 1, 1, {16, 8, true}, "tile"};
+  ClientHandle client{nullptr, twinrender_client_destroy};
+  std::array<std::uint8_t, 320> buffer{};
+};
+
+TEST_F(CApiArgumentsTest, ConnectNamesTheInvalidSetting) {
+  ASSERT_EQ(connect_client(), TWINRENDER_OK);
+  const std::string negative_digit = "-1" + credentials.substr(2);
+  for (const char* text : {static_cast<const char*>(nullptr), "", "abc", negative_digit.c_str()}) {
+    EXPECT_EQ(connect_with(settings.credentials, text), TWINRENDER_ERROR_INVALID_CREDENTIALS);
+  }
+  for (const char* text : {static_cast<const char*>(nullptr), "localhost:1", "127.0.0.1", "127.0.0.1:0", "::1:1"}) {
+    EXPECT_EQ(connect_with(sites[0].address, text), TWINRENDER_ERROR_INVALID_SITE);
+  }
+  EXPECT_EQ(connect_with(sites[0].id, std::string(129, 'x').c_str()), TWINRENDER_ERROR_INVALID_SITE);
+  EXPECT_EQ(connect_with(sites[0].latitude, NAN), TWINRENDER_ERROR_INVALID_SITE);
+  EXPECT_EQ(connect_with(settings.site_count, 0), TWINRENDER_ERROR_INVALID_SITE);
+  EXPECT_EQ(connect_with(settings.site_count, 2), TWINRENDER_ERROR_INVALID_SITE);
+  for (const std::uint32_t width : {0U, 12U, 4104U}) {
+    EXPECT_EQ(connect_with(settings.frame_format.width, width), TWINRENDER_ERROR_INVALID_FRAME_FORMAT);
+  }
+  EXPECT_EQ(connect_with(settings.codec, "h264"), TWINRENDER_ERROR_INVALID_CODEC);
+  EXPECT_EQ(connect_with(settings.codec, nullptr), TWINRENDER_ERROR_INVALID_CODEC);
+  EXPECT_EQ(connect_with(settings.join_payload_size, 1), TWINRENDER_ERROR_INVALID_ARGUMENT);
+  settings.join_payload = buffer.data();
+  EXPECT_EQ(connect_with(settings.join_payload_size, 129), TWINRENDER_ERROR_PAYLOAD_TOO_LARGE);
+}
+
+TEST_F(CApiArgumentsTest, InvalidCallsFailAndLeaveTheHandleUsable) {
+  settings.get_time_ns = [](void*) { return std::int64_t{5}; };
+  ASSERT_EQ(connect_client(), TWINRENDER_OK);
+  twinrender_client* handle = client.get();
+  twinrender_status status;
+  ASSERT_EQ(twinrender_get_frame_size(settings.frame_format), buffer.size());
+  for (const twinrender_result result : {
+           twinrender_client_connect(&settings, nullptr),
+           twinrender_client_get_status(nullptr, &status),
+           twinrender_client_get_status(handle, nullptr),
+           twinrender_client_poll_event(handle, nullptr),
+           twinrender_client_set_pose(handle, nullptr),
+           twinrender_client_send_input(handle, nullptr, 1, nullptr),
+           twinrender_client_set_position(handle, 91, 0),
+           twinrender_client_set_position(handle, 0, NAN),
+           twinrender_client_set_refresh_rate(handle, 0),
+           twinrender_client_set_refresh_rate(handle, NAN),
+           twinrender_client_get_frame(handle, 5, buffer.data(), buffer.size() - 1, nullptr),
+           twinrender_client_get_frame(handle, INT64_MAX, buffer.data(), buffer.size(), nullptr),
+       }) {
+    EXPECT_EQ(result, TWINRENDER_ERROR_INVALID_ARGUMENT);
+  }
+  EXPECT_EQ(twinrender_client_get_frame(handle, INT64_MIN, buffer.data(), buffer.size(), nullptr), TWINRENDER_EMPTY);
+  EXPECT_EQ(twinrender_client_get_frame(handle, 5, buffer.data(), buffer.size(), nullptr), TWINRENDER_EMPTY);
+  EXPECT_EQ(twinrender_client_set_credentials(handle, format_credentials({.token = {.session_id = 8}}).c_str()),
+            TWINRENDER_ERROR_INVALID_CREDENTIALS);
+  EXPECT_EQ(twinrender_client_set_credentials(handle, credentials.c_str()), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_send_input(handle, buffer.data(), 129, nullptr), TWINRENDER_ERROR_PAYLOAD_TOO_LARGE);
+  for (int index = 0; index < 256; ++index) {
+    ASSERT_EQ(twinrender_client_send_input(handle, buffer.data(), 128, nullptr), TWINRENDER_OK);
+  }
+  EXPECT_EQ(twinrender_client_send_input(handle, buffer.data(), 1, nullptr), TWINRENDER_ERROR_QUEUE_FULL);
+  ASSERT_EQ(twinrender_client_get_status(handle, &status), TWINRENDER_OK);
+  EXPECT_EQ(status.pending_input_count, 256);
+}
+
+TEST_F(CApiArgumentsTest, AnExceptionFromACallbackBecomesAnErrorCode) {
+  settings.get_time_ns = [](void*) -> std::int64_t { throw std::runtime_error("no clock"); };
+  ASSERT_EQ(connect_client(), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_ERROR_INTERNAL);
+  twinrender_status status;
+  EXPECT_EQ(twinrender_client_get_status(client.get(), &status), TWINRENDER_ERROR_INTERNAL);
+  EXPECT_STREQ(status.failure, "no clock");
+  EXPECT_STRNE(twinrender_describe_result(TWINRENDER_ERROR_INTERNAL), twinrender_describe_result(-99));
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,215 @@
+// Plays through the shared library against node programs that run as threads, so that ThreadSanitizer sees both sides.
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <future>
+
+#include "daemon/cluster_admin.h"
+#include "daemon/daemons.h"
+#include "daemon/keys.h"
+#include "protocol/datagram.h"
+#include "protocol/handshake_messages.h"
+#include "runtime/address_text.h"
+#include "runtime/system_random.h"
+#include "sdk/client_handle.h"
+#include "sdk/modified_game.h"
+#include "support/loopback_nodes.h"
+#include "support/temporary_directory.h"
+
+namespace twinrender {
+namespace {
+
+/// Stands for the application's clock, which is unrelated to CLOCK_MONOTONIC.
+std::int64_t get_time_ns(void* /*user_data*/) {
+  return (std::chrono::steady_clock::now().time_since_epoch() + 1000h).count();
+}
+
+/// Relays handshakes between one client and an edge, each of which then sees the other with the next protocol version.
+class VersionRelay {
+ public:
+  VersionRelay(const EdgeConfig& edge, const SessionCredentials& credentials)
+      : socket_(resolve_address(edge.address)), edge_(resolve_address(edge.bind_address)), credentials_(credentials) {}
+
+  void relay_datagrams() {
+    socket_.receive([&](const Address& source, MutableByteView datagram) {
+      std::optional<Bytes> plaintext = open_handshake(credentials_.session_key, datagram);
+      ASSERT_TRUE(plaintext) << "a stream has started";
+      HandshakePrefix prefix = *decode_message<HandshakePrefix>(*plaintext);
+      ++prefix.version;
+      std::ranges::copy(encode_message(prefix), plaintext->begin());
+      reply_count += source == edge_ ? 1 : 0;
+      client_ = source == edge_ ? client_ : source;
+      socket_.send_datagram(source == edge_ ? client_ : edge_,
+                            seal_handshake(parse_datagram_header(datagram)->type, credentials_, *plaintext, random_));
+    });
+    socket_.flush();
+  }
+
+  int reply_count = 0;
+
+ private:
+  UdpSocket socket_;
+  Address edge_;
+  Address client_;
+  SessionCredentials credentials_;
+  SystemRandom random_;
+};
+
+class CApiClusterTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    config.keys_directory = directory.get_path() / "keys";
+    generate_keys(config.keys_directory);
+    credentials = issue_credentials(load_token_keys(config.keys_directory).front(), 7, std::time(nullptr) + 3600);
+    config.logic_nodes.push_back({make_node_config(7001), 1, true, directory.get_path() / "data"});
+    for (std::size_t index = 0; index < games.size(); ++index) {
+      EdgeConfig& edge = config.edges.emplace_back(EdgeConfig{make_node_config(7010 + index)});
+      edge.settings.site.id = index == 0 ? "west" : "east";
+      edge.settings.site.position.longitude = 0.002 * index;
+      edge.feed_node_ids = {1};
+      edge.drain_timeout_s = 0;
+      games[index].frame_hook = [this, index](auto&&...) { ++rendered_frame_counts[index]; };
+    }
+  }
+
+  void TearDown() override {
+    client.reset();
+    std::raise(SIGTERM);
+    for (std::future<void>& node : nodes) {
+      node.get();
+    }
+  }
+
+  /// Starts the cluster, and a client that knows only the site at site_index.
+  void start_session(std::size_t site_index) {
+    nodes.push_back(std::async(std::launch::async, [this] { run_logic_daemon(config, 1, true, games[0]); }));
+    for (std::size_t index = 0; index < games.size(); ++index) {
+      const EdgeConfig& edge = config.edges[index];
+      nodes.push_back(std::async(
+          std::launch::async, [this, &edge, index] { run_edge_daemon(config, edge.settings.site.id, games[index]); }));
+      wait_until([&] { return AdminClient(edge.admin_address, load_admin_secret(config.keys_directory)).is_ready(); });
+    }
+    const EdgeConfig& edge = config.edges[site_index];
+    const auto& [id, position, unused_address] = edge.settings.site;
+    const twinrender_site site{id.c_str(), position.latitude, position.longitude, edge.address.c_str()};
+    const std::string text = format_credentials(credentials);
+    const auto copy_frame = [](void*, const std::uint8_t* encoded, std::size_t size, std::uint8_t* output,
+                               std::size_t output_size) {
+      return size == output_size && std::copy_n(encoded, size, output);
+    };
+    const twinrender_settings settings{text.c_str(), &site, 1, 1, {16, 8, false}, nullptr, copy_frame, get_time_ns};
+    twinrender_client* handle = nullptr;
+    ASSERT_EQ(twinrender_client_connect(&settings, &handle), TWINRENDER_OK);
+    client.reset(handle);
+  }
+
+  /// Displays frames, standing at the site that does not serve, until is_done.
+  void play_until(const std::function<bool()>& is_done) {
+    const TimePoint deadline = std::chrono::steady_clock::now() + 240s;
+    for (int index = 0; !is_done() && !HasFailure(); ++index) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      const Duration wait = tick_period - Duration(get_time_ns(nullptr)) % tick_period;
+      const std::int64_t display_time_ns = get_time_ns(nullptr) + (wait + 1ms).count();
+      std::this_thread::sleep_for(wait);
+      const std::uint64_t previous_tick = frame.tick;
+      if (twinrender_client_get_frame(client.get(), display_time_ns, pixels.data(), pixels.size(), &frame) ==
+          TWINRENDER_OK) {
+        EXPECT_GT(frame.tick, previous_tick);
+      }
+      if (index % 15 == 0) {
+        const double longitude = std::string_view(frame.site_id) == "east" ? 0 : 0.002;
+        EXPECT_EQ(twinrender_client_set_position(client.get(), 0, longitude), TWINRENDER_OK);
+      }
+      for (twinrender_event event; twinrender_client_poll_event(client.get(), &event) == TWINRENDER_OK;) {
+        events.push_back(event);
+      }
+      if (relay) {
+        relay->relay_datagrams();
+      }
+    }
+  }
+
+  void play_until_event(twinrender_event_type type, std::string_view outcome, std::string_view reason) {
+    play_until([&] {
+      return std::ranges::any_of(events, [&](const twinrender_event& event) {
+        return event.type == type && event.outcome == outcome && event.reason == reason;
+      });
+    });
+  }
+
+  void give_east_another_protocol_version() {
+    config.edges[1].bind_address = make_node_config(7012).address;
+    relay.emplace(config.edges[1], credentials);
+  }
+
+  TemporaryDirectory directory;
+  ClusterConfig config;
+  SessionCredentials credentials;
+  std::array<ModifiedGame, 2> games;
+  std::array<std::atomic<int>, 2> rendered_frame_counts{};
+  std::vector<std::future<void>> nodes;
+  std::optional<VersionRelay> relay;
+  ClientHandle client{nullptr, twinrender_client_destroy};
+  std::array<std::uint8_t, 192> pixels{};
+  twinrender_frame frame{};
+  std::vector<twinrender_event> events;
+};
+
+TEST_F(CApiClusterTest, HandsOverBetweenIpv4AndIpv6AndShowsPoseAndInput) {
+  try {
+    config.edges[1].address = format_address(UdpSocket(resolve_address("[::1]:0")).get_local_address());
+  } catch (const std::system_error& error) {
+    std::puts(fmt::format("both sites use IPv4: {}", error.what()).c_str());
+  }
+  start_session(0);
+  play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
+  EXPECT_GT(rendered_frame_counts[0], 0);
+  EXPECT_GT(rendered_frame_counts[1], 0);
+
+  const twinrender_pose pose{1, 2, 3, 4, 5, 6, 7};
+  const std::uint8_t tap = 1;
+  const std::int64_t pose_time_ns = get_time_ns(nullptr);
+  const std::jthread input_thread([&] {
+    EXPECT_EQ(twinrender_client_set_pose(client.get(), &pose), TWINRENDER_OK);
+    EXPECT_EQ(twinrender_client_send_input(client.get(), &tap, 1, nullptr), TWINRENDER_OK);
+  });
+  play_until([&] { return frame.input_sequence == 1 && std::memcmp(&frame.pose, &pose, sizeof pose) == 0; });
+  EXPECT_GE(frame.pose_time_ns, pose_time_ns);
+  EXPECT_EQ(pixels.back(), 128);
+  play_until_event(TWINRENDER_EVENT_INPUT_ACKNOWLEDGED, "", "");
+}
+
+TEST_F(CApiClusterTest, AJoinWithAnotherCompatibilityIdIsRefused) {
+  games[1].profile.compatibility_id = 2;
+  start_session(1);
+  play_until_event(TWINRENDER_EVENT_JOIN_REFUSED, "", "incompatible");
+  EXPECT_EQ(rendered_frame_counts[1], 0);
+}
+
+TEST_F(CApiClusterTest, ATwinWithAnotherCompatibilityIdIsRefusedBeforeItRenders) {
+  games[1].profile.compatibility_id = 2;
+  start_session(0);
+  play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "refused", "incompatible");
+  play_until([&, tick = frame.tick] { return frame.tick > tick; });
+  EXPECT_STREQ(frame.site_id, "west");
+  EXPECT_EQ(rendered_frame_counts[1], 0);
+}
+
+TEST_F(CApiClusterTest, AJoinWithAnotherProtocolVersionIsRefused) {
+  give_east_another_protocol_version();
+  start_session(1);
+  play_until_event(TWINRENDER_EVENT_JOIN_REFUSED, "", "incompatible");
+  EXPECT_EQ(rendered_frame_counts[1], 0);
+}
+
+TEST_F(CApiClusterTest, ATwinWithAnotherProtocolVersionIsRefusedBeforeItRenders) {
+  give_east_another_protocol_version();
+  start_session(0);
+  play_until([&] { return relay->reply_count > 0; });
+  play_until([&, tick = frame.tick] { return frame.tick > tick + ticks_per_second; });
+  EXPECT_STREQ(frame.site_id, "west");
+  EXPECT_EQ(rendered_frame_counts[1], 0);
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "creatures/creatures_game.h"
+#include "determinism/determinism_check.h"
+#include "determinism/input_stream.h"
+#include "protocol/errors.h"
+#include "sdk/modified_game.h"
+#include "support/temporary_directory.h"
+#include "world/state_hash.h"
+
+namespace twinrender {
+namespace {
+
+DeterminismResult check_game(const Game& game, std::uint64_t seed = 1) {
+  return check_determinism(game, create_plaza_scenario(seed, 8, 5), 2);
+}
+
+void set_avatar_kind(World& world, SessionId session_id, std::uint32_t kind) {
+  Entity avatar = *world.find_entity(session_id);
+  avatar.kind = kind;
+  world.put_entity(avatar);
+}
+
+TEST(Determinism, TheStandInGameIsDeterministicAndItsChecksumsChange) {
+  const DeterminismResult result = check_game(*create_creatures_game());
+  EXPECT_EQ(result.divergence, std::nullopt);
+  ASSERT_EQ(result.checksums.size(), 300);
+  EXPECT_NE(result.checksums[100].state, result.checksums[200].state);
+  EXPECT_NE(result.checksums[100].frames, result.checksums[200].frames);
+}
+
+TEST(Determinism, FindsTheFirstTickAtWhichLogicReadsAGlobalCounter) {
+  ModifiedGame game;
+  std::uint32_t counter = 0;
+  Tick first_tick = 0;
+  game.input_hook = [&](World& world, SessionId session_id) {
+    if (world.get_tick() >= 130) {
+      first_tick = counter == 0 ? world.get_tick() : first_tick;
+      set_avatar_kind(world, session_id, ++counter);
+    }
+  };
+  const DeterminismResult result = check_game(game);
+  EXPECT_EQ(result.divergence, (Divergence{first_tick, "state"}));
+}
+
+TEST(Determinism, FindsStateOutsideTheWorldThatReplicasInLockstepWouldShare) {
+  ModifiedGame game;
+  std::array<Tick, 2> recent_input_ticks{};
+  game.input_hook = [&](World& world, SessionId session_id) {
+    if (recent_input_ticks[1] != world.get_tick()) {
+      recent_input_ticks = {recent_input_ticks[1], world.get_tick()};
+    }
+    set_avatar_kind(world, session_id, recent_input_ticks[0]);
+  };
+  EXPECT_EQ(check_game(game).divergence.value_or(Divergence{}).part, "state");
+}
+
+TEST(Determinism, FindsTheTickOfAnUnwrittenPixel) {
+  ModifiedGame game;
+  game.frame_hook = [](const Scene& scene, ByteView previous, MutableByteView frame) {
+    frame[5] = scene.tick == 137 ? previous[5] : frame[5];
+  };
+  EXPECT_EQ(check_game(game).divergence, (Divergence{137, "frames"}));
+}
+
+TEST(Determinism, FindsTheTickAtWhichARendererDependsOnEntityOrder) {
+  ModifiedGame game;
+  game.frame_hook = [](const Scene& scene, ByteView /*previous*/, MutableByteView frame) {
+    frame[5] = scene.tick >= 200 ? hash_entity(*scene.entities.front()) : frame[5];
+  };
+  EXPECT_EQ(check_game(game).divergence, (Divergence{200, "frames"}));
+}
+
+TEST(Determinism, AChecksumFileExposesAnotherBuild) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "checksums";
+  ModifiedGame game;
+  write_checksums(check_game(game).checksums, path);
+  const ChecksumList reference = read_checksums(path);
+  EXPECT_EQ(check_game(game).checksums, reference);
+  EXPECT_EQ(find_divergence(check_game(game, 2).checksums, reference), (Divergence{1, "inputs"}));
+
+  game.frame_hook = [](const Scene& scene, ByteView, MutableByteView frame) { frame[5] += scene.tick >= 250 ? 1 : 0; };
+  const DeterminismResult other_build = check_game(game);
+  EXPECT_EQ(other_build.divergence, std::nullopt);
+  EXPECT_EQ(find_divergence(other_build.checksums, reference), (Divergence{250, "frames"}));
+
+  std::ofstream(path, std::ios::app) << "301 0 x 0\n";
+  EXPECT_THAT([&] { return read_checksums(path); }, testing::ThrowsMessage<InputError>(testing::HasSubstr(":302:")));
+  EXPECT_THROW(std::ignore = read_checksums(directory.get_path() / "absent"), InputError);
+}
+
+}  // namespace
+}  // namespace twinrender
