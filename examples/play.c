@@ -21,6 +21,7 @@ struct Progress {
 
 static void exit_unless(bool condition, const char* message) {
   if (!condition) {
+    // NOLINTNEXTLINE(clang-analyzer-security.insecureAPI.*): glibc has no fprintf_s().
     fprintf(stderr, "error: %s\n", message);
     exit(EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe): only this thread calls it.
   }
