@@ -10,8 +10,7 @@ function(twinrender_add_shared_library name)
     VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${symbol_map})
 endfunction()
 
-# With OpenSSL's AES-GCM in the library itself, the linker leaves out Intel's, which adds 13 MB.
-twinrender_add_shared_library(client c_api.cpp settings_conversion.cpp threaded_client.cpp ../protocol/aes_gcm_openssl.cpp)
+twinrender_add_shared_library(client c_api.cpp settings_conversion.cpp threaded_client.cpp)
 target_link_libraries(twinrender_client_shared PRIVATE twinrender_client twinrender_udp Threads::Threads)
 
 twinrender_add_shared_library(server $<TARGET_OBJECTS:twinrender_cli> $<TARGET_OBJECTS:twinrender_imaging>)
