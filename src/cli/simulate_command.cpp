@@ -82,7 +82,13 @@ bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
                             .log_stream = arguments.get_log_stream()});
   cluster.run_to_end();
   const Evaluation evaluation = cluster.evaluate_run();
-  fmt::print("All figures are simulated, in virtual time.\n{}trace hash {:016x}\n{}", format_figures_text(evaluation),
+  std::uint64_t sent_byte_count = 0;
+  for (const auto& site : cluster.get_sites()) {
+    sent_byte_count += site->get_statistics().sent_byte_count;
+  }
+  fmt::print("All figures are simulated, in virtual time.\n{}", format_figures_text(evaluation));
+  fmt::print("Downlink         {} bytes per displayed frame, since each edge's last start\ntrace hash {:016x}\n{}",
+             sent_byte_count / std::max<std::uint64_t>(1, cluster.get_player_counters().frame_count),
              cluster.get_context().trace.get_hash(), format_verdict_text(evaluation.violations));
   return evaluation.violations.is_empty();
 }
