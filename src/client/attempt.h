@@ -24,6 +24,10 @@ struct Attempt {
   Bytes source_pixels;
 };
 
+/// source is null for a join.
+[[nodiscard]] std::unique_ptr<Attempt> create_attempt(TimePoint now, const ClientContext& context, AttemptKind kind,
+                                                      StreamEpoch epoch, const Stream* source, const Candidate& destination);
+
 /// A completed attempt whose freeze and flicker are still being measured.
 struct SettlingSwitch {
   TimePoint start_time;
@@ -40,11 +44,18 @@ struct StreamSet {
   std::unique_ptr<SettlingSwitch> settling;
   /// The latest tick whose pose has been sent.
   Tick requested_tick = 0;
+  /// Maintained only with ClientTuning::handover_extra_lead.
+  bool is_near_boundary = false;
 
   [[nodiscard]] Stream* get_twin() const { return attempt ? attempt->stream.get() : nullptr; }
   [[nodiscard]] bool is_in_handover() const { return attempt || settling; }
   /// Returns the serving stream and the twin. Either may be null.
   [[nodiscard]] std::array<Stream*, 2> get_streams() const { return {serving.get(), get_twin()}; }
+
+  /// Returns why attempt must end now, if it must. suspicion_time is the time since serving was last healthy.
+  [[nodiscard]] std::optional<AttemptReason> find_cancellation(TimePoint now, Duration suspicion_time) const;
+  /// Requires attempt.
+  [[nodiscard]] AttemptSummary summarize_attempt(TimePoint now, AttemptOutcome outcome) const;
 };
 
 }  // namespace twinrender

@@ -13,13 +13,13 @@ struct ClientTuning {
   HandoverStrategy strategy = HandoverStrategy::gated;
   SelectionPolicy selection_policy = SelectionPolicy::predictive;
   SimilarityThresholds thresholds;
-  /// Requests a frame again when it is overdue. See journal/loss-recovery.md.
+  /// Requests an overdue frame again, on a lossy link and around a handover. See journal/loss-recovery.md.
   bool is_retransmission_enabled = true;
-  /// Raises the number of parity datagrams with the measured loss. See journal/loss-recovery.md.
+  /// Raises the number of parity datagrams on a lossy link and around a handover. See journal/loss-recovery.md.
   bool is_adaptive_parity_enabled = true;
-  /// Renders this much earlier from a twin request until 1 s after the switch. It bridges a radio blackout of that
-  /// length and raises pose age by as much, so it is off; turn it on where radio handovers coincide with site
-  /// changes. See journal/loss-recovery.md.
+  /// Renders this much earlier near a cell boundary and around a handover, which bridges a radio blackout of that
+  /// length. There it raises pose age by as much, above its guard, and it raises tap latency everywhere, so it is off.
+  /// Turn it on where the radio blacks out at cell boundaries. See journal/loss-recovery.md.
   Duration handover_extra_lead{};
 };
 

@@ -3,8 +3,6 @@
 namespace twinrender {
 namespace {
 
-/// The margin of a resend covers the edge's poll interval and the jitter of both directions.
-constexpr Duration resend_margin = 9ms;
 /// After a stall the client names at most this many overdue ticks.
 constexpr Tick backlog_tick_count_max = 4;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
@@ -19,8 +17,14 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   for (const Stream* stream : streams_.get_streams()) {
     round_trip = std::max(round_trip, stream != nullptr ? stream->get_round_trip() : Duration{});
   }
-  const Duration lead = context_.link.get_pose_lead(now, round_trip, timeline.get_latch_time()) +
-                        (streams_.is_in_handover() ? context_.settings.tuning.handover_extra_lead : Duration{});
+  const bool is_join = streams_.settling && streams_.settling->summary.kind == AttemptKind::join;
+  const RequestPlan plan =
+      context_.link.plan_requests(now, {.round_trip = round_trip,
+                                        .latch_time = timeline.get_latch_time(),
+                                        .stream_count = streams_.serving && streams_.get_twin() != nullptr ? 2U : 1U,
+                                        .is_in_handover = streams_.is_in_handover() && !is_join,
+                                        .is_near_boundary = streams_.is_near_boundary});
+  const Duration lead = plan.pose_lead;
 
   const Tick due_tick = timeline.get_tick_at_deadline(now + lead);
   Tick& requested_tick = streams_.requested_tick;
@@ -34,16 +38,14 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   requested_tick = std::max(requested_tick, std::min(hopeless_tick, due_tick - std::min<Tick>(due_tick, 1)));
   while (requested_tick < due_tick) {
     ++requested_tick;
-    send_updates(now, lead);
+    send_updates(now, plan);
   }
   const TimePoint update_time = timeline.get_arrival_deadline(requested_tick + 1) - lead;
-  return context_.link.should_request_resends(now) ? std::min(update_time, request_resends(now, round_trip))
-                                                   : update_time;
+  return plan.resend_lead ? std::min(update_time, request_resends(now, *plan.resend_lead)) : update_time;
 }
 
-void FrameRequester::send_updates(TimePoint now, Duration lead) {
+void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   const Tick tick = streams_.requested_tick;
-  const LinkEstimator& link = context_.link;
   UplinkMessage message;
   auto& update = std::get<StreamUpdate>(message);
   update.send_time = now.time_since_epoch();
@@ -51,17 +53,15 @@ void FrameRequester::send_updates(TimePoint now, Duration lead) {
   update.tick = tick;
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   update.pose = poses_.assign_pose(tick);
-  update.parity_count = link.get_parity_count(now, streams_.is_in_handover());
-  update.may_request_resend = link.should_request_resends(now);
+  update.parity_count = plan.parity_count;
+  update.may_request_resend = plan.resend_lead.has_value();
   context_.inputs.fill_batch(update.inputs);
   for (Stream* stream : streams_.get_streams()) {
     if (stream == nullptr) {
       continue;
     }
-    const Duration round_trip = stream->get_round_trip();
-    const Duration downlink_margin = std::min(link.get_downlink_margin(), (lead - round_trip) / 2);
     update.role = get_role(*stream);
-    update.render_budget = context_.timeline.get_arrival_deadline(tick) - now - round_trip - downlink_margin;
+    update.render_budget = context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - plan.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
     const bool needs_history = update.role < StreamRole::displayed && !stream->get_status().has_pose_history;
     if (needs_history && (stream->get_status().state_tick == 0 || tick % pose_history_interval_tick_count == 0)) {
@@ -87,8 +87,7 @@ StreamRole FrameRequester::get_role(const Stream& stream) const {
   return streams_.attempt->is_urgent ? StreamRole::replacement : StreamRole::twin;
 }
 
-TimePoint FrameRequester::request_resends(TimePoint now, Duration round_trip) {
-  const Duration lead = round_trip + resend_margin;
+TimePoint FrameRequester::request_resends(TimePoint now, Duration lead) {
   const Tick tick = context_.timeline.get_tick_at_deadline(now + lead);
   if (std::exchange(resend_checked_tick_, tick) != tick) {
     for (Stream* stream : streams_.get_streams()) {

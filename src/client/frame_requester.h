@@ -17,9 +17,9 @@ class FrameRequester {
   void send_inputs();
 
  private:
-  void send_updates(TimePoint now, Duration lead);
+  void send_updates(TimePoint now, const RequestPlan& plan);
   /// Asks again for frames that are overdue but can still make their refresh. Returns the time of the next check.
-  TimePoint request_resends(TimePoint now, Duration round_trip);
+  TimePoint request_resends(TimePoint now, Duration lead);
   [[nodiscard]] StreamRole get_role(const Stream& stream) const;
 
   ClientContext& context_;

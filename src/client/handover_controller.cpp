@@ -11,15 +11,6 @@ constexpr Duration handover_probe_timeout = 400ms;
 /// A search is replaced at this age, since the player has moved and sites may have been added.
 constexpr Duration search_lifetime = 5s;
 constexpr Duration request_interval = 35ms;
-constexpr Duration handover_reply_timeout = 300ms;
-constexpr Duration urgent_reply_timeout = 120ms;
-constexpr Duration twin_silence_max = 300ms;
-constexpr Duration urgent_silence_max = 150ms;
-constexpr Duration gate_timeout = get_tick_duration(180);
-/// Outlasts a leader failover, during which no attach commits, and lets a fourth site succeed within 2 s.
-constexpr Duration first_frame_timeout = 450ms;
-/// No other site is probed during an attempt, so one that cannot settle a suspicion of the source must end.
-constexpr Duration suspicion_timeout = 300ms;
 constexpr Duration settling_time = 1s;
 constexpr Duration site_retry_delay = 1s;
 constexpr Duration retry_delay_max = 10s;
@@ -70,6 +61,7 @@ void HandoverController::supervise(TimePoint now) {
                              : SourceHealth::silent;
   if (health_ == SourceHealth::healthy) {
     healthy_time_ = now;
+    sample_source(now);
   }
   if (streams_.attempt) {
     supervise_attempt(now);
@@ -93,49 +85,26 @@ void HandoverController::supervise_attempt(TimePoint now) {
   }
   attempt.is_urgent = has_source_failed() || is_reconnecting || attempt.summary.kind != AttemptKind::handover;
 
-  if (const std::optional<AttemptReason> reason = find_cancellation(now)) {
+  const Duration suspicion_time =
+      health_ == SourceHealth::healthy ? Duration{} : std::max<Duration>(now - healthy_time_, 1ns);
+  if (const std::optional<AttemptReason> reason = streams_.find_cancellation(now, suspicion_time)) {
     fail_attempt(now, attempt.stream ? AttemptOutcome::cancelled : AttemptOutcome::refused, *reason, std::nullopt);
   } else if (!attempt.stream && now - attempt.request_time >= request_interval) {
     send_attach_request(now);
   }
 }
 
-std::optional<AttemptReason> HandoverController::find_cancellation(TimePoint now) const {
-  const Attempt& attempt = *streams_.attempt;
-  const Duration age = now - attempt.start_time;
-  const Duration path_allowance = 2 * attempt.destination.round_trip;
-  if (attempt.summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy) {
-    return AttemptReason::source_returned;
-  }
-  if (!attempt.stream) {
-    const Duration timeout = attempt.is_urgent ? urgent_reply_timeout : handover_reply_timeout;
-    return age > timeout + path_allowance ? std::optional(AttemptReason::no_reply) : std::nullopt;
-  }
-  const Stream& twin = *attempt.stream;
-  if (twin.get_end_reason()) {
-    return twin.get_end_reason();
-  }
-  if (attempt.gate.get_divergent_tick()) {
-    return AttemptReason::state_mismatch;
-  }
-  const bool is_source_suspect = health_ != SourceHealth::healthy;
-  if (twin.get_silence(now) > (is_source_suspect ? urgent_silence_max : twin_silence_max) + path_allowance) {
-    return AttemptReason::twin_silent;
-  }
-  if (attempt.is_urgent) {
-    return now - attempt.urgent_time > first_frame_timeout + path_allowance ? std::optional(AttemptReason::twin_late)
-                                                                            : std::nullopt;
-  }
-  if (now - healthy_time_ > suspicion_timeout) {
-    return AttemptReason::twin_late;
-  }
-  if (streams_.serving->is_congested() && twin.is_congested()) {
-    return AttemptReason::link_congested;
-  }
-  if (age > gate_timeout) {
-    return attempt.gate.get_last_scores() ? AttemptReason::similarity_below_threshold : AttemptReason::twin_late;
-  }
-  return std::nullopt;
+void HandoverController::sample_source(TimePoint now) {
+  const Stream& source = *streams_.serving;
+  context_.timeline.require_delay(
+      now, context_.link.get_required_delay(source.get_status().feed_delay, source.get_round_trip()));
+  streams_.is_near_boundary =
+      context_.settings.tuning.handover_extra_lead > Duration{} && context_.selector.is_near_boundary(now);
+}
+
+void HandoverController::require_delay(TimePoint now, const Candidate& destination) {
+  context_.timeline.require_delay(
+      now, context_.link.get_required_delay(destination.status->feed_delay, destination.round_trip));
 }
 
 void HandoverController::search_handover(TimePoint now) {
@@ -144,8 +113,9 @@ void HandoverController::search_handover(TimePoint now) {
   }
   if (!search_ && !streams_.settling && now >= next_search_time_) {
     next_search_time_ = now + selection_interval;
-    context_.timeline.adapt_delay(std::max(streams_.serving->get_required_delay(), destination_delay_));
-    if (auto site = context_.selector.propose_handover(now, streams_.serving->get_status().should_leave)) {
+    const bool must_leave = streams_.serving->get_status().should_leave;
+    if (auto site = must_leave || context_.link.can_carry_twin() ? context_.selector.propose_handover(now, must_leave)
+                                                                 : std::nullopt) {
       search_.emplace(now, context_, AttemptKind::handover, SiteList{std::move(*site)});
     }
   }
@@ -154,8 +124,12 @@ void HandoverController::search_handover(TimePoint now) {
   }
   const Candidate& candidate = search_->get_best_candidate();
   if (candidate.status && !candidate.status->unavailability) {
-    context_.selector.record_round_trip(candidate.site.id, candidate.round_trip);
-    start_attempt(now, candidate);
+    // The gate compares equal state ticks, so the presentation delay must already suit the destination.
+    require_delay(now, candidate);
+    if (context_.timeline.is_steady(now) || search_->get_age(now) > 2 * handover_probe_timeout) {
+      context_.selector.record_round_trip(candidate.site.id, candidate.round_trip);
+      start_attempt(now, candidate);
+    }
   } else if (candidate.status) {
     context_.selector.record_refusal(now, candidate.site.id, site_retry_delay);
     search_.reset();
@@ -188,6 +162,7 @@ void HandoverController::search_replacement(TimePoint now) {
                                          : 1;
   const Tick state_tick_min = health_ == SourceHealth::lagging ? monitor_.get_leading_tick() : 0;
   if (const Candidate* candidate = search_->choose_site(now, demand_count, state_tick_min)) {
+    require_delay(now, *candidate);
     start_attempt(now, *candidate);
   } else if (const auto reason = kind == AttemptKind::join ? search_->get_refusal(now) : std::nullopt) {
     report_join_refusal(now, *reason);
@@ -202,31 +177,8 @@ void HandoverController::report_join_refusal(TimePoint now, AttemptReason reason
 }
 
 void HandoverController::start_attempt(TimePoint now, const Candidate& destination) {
-  const ClientSettings& settings = context_.settings;
-  const Stream* source = streams_.serving.get();
-  const AttemptKind kind = search_->get_kind();
-  AttachRequest request{.epoch = ++highest_epoch_,
-                        .source_epoch = source != nullptr ? source->get_epoch() : 0,
-                        .kind = kind,
-                        .compatibility_id = settings.compatibility_id,
-                        .source_pressure = source != nullptr ? source->get_status().pressure : std::uint8_t{0}};
-  if (!context_.is_session_open) {
-    request.join_payload = settings.join_payload;
-  }
-  AttemptSummary summary{.kind = kind,
-                         .reason = source != nullptr && source->get_status().should_leave
-                                       ? AttemptReason::source_draining
-                                       : AttemptReason::closer_site,
-                         .epoch = request.epoch,
-                         .source_site_id = source != nullptr ? source->get_site().id : "",
-                         .destination_site_id = destination.site.id};
-  streams_.attempt = std::make_unique<Attempt>(Attempt{.destination = destination,
-                                                       .request = std::move(request),
-                                                       .start_time = now,
-                                                       .summary = std::move(summary),
-                                                       .gate = {settings.frame_format, settings.tuning.thresholds},
-                                                       .is_urgent = kind != AttemptKind::handover,
-                                                       .urgent_time = now});
+  streams_.attempt =
+      create_attempt(now, context_, search_->get_kind(), ++highest_epoch_, streams_.serving.get(), destination);
   send_attach_request(now);
 }
 
@@ -256,38 +208,14 @@ void HandoverController::handle_attach_reply(TimePoint now, const AttachReply& r
   }
 }
 
-AttemptSummary HandoverController::summarize_attempt(TimePoint now, AttemptOutcome outcome) const {
-  const Attempt& attempt = *streams_.attempt;
-  AttemptSummary summary = attempt.summary;
-  summary.outcome = outcome;
-  summary.ended_after = now - attempt.start_time;
-  summary.matched_frame_count = attempt.gate.get_match_count();
-  summary.divergent_tick = attempt.gate.get_divergent_tick();
-  if (const std::optional<SimilarityScores>& scores = attempt.gate.get_last_scores()) {
-    summary.window_ssim_min = scores->window_ssim_min;
-    summary.mean_luma_difference = scores->mean_luma_difference;
-  }
-  if (const auto first_frame = attempt.stream ? attempt.stream->get_first_frame() : std::nullopt) {
-    summary.first_frame_after = first_frame->receive_time - attempt.start_time;
-    // Both instances render every tick from the twin's first to the last one requested.
-    const bool has_overlap = streams_.serving && streams_.requested_tick >= first_frame->tick && !attempt.is_urgent;
-    summary.extra_frame_count =
-        has_overlap ? static_cast<std::uint32_t>(streams_.requested_tick - first_frame->tick + 1) : 0;
-  }
-  return summary;
-}
-
 void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, AttemptReason reason,
                                       std::optional<Duration> retry_delay) {
-  AttemptSummary summary = summarize_attempt(now, outcome);
+  AttemptSummary summary = streams_.summarize_attempt(now, outcome);
   summary.reason = reason;
   const std::unique_ptr<Attempt> attempt = std::move(streams_.attempt);
   const std::string& site_id = summary.destination_site_id;
   if (attempt->stream) {
     attempt->stream->send_repeatedly(StreamRelease{.should_close_session = is_closed_});
-    destination_delay_ = reason == AttemptReason::twin_late || reason == AttemptReason::similarity_below_threshold
-                             ? attempt->stream->get_required_delay()
-                             : Duration{};
   }
   report(attempt->start_time, summary);
 
@@ -316,7 +244,7 @@ void HandoverController::complete_attempt(TimePoint now, TimePoint display_time,
   if (streams_.settling) {
     finish_settling();
   }
-  AttemptSummary summary = summarize_attempt(std::max(now, display_time), AttemptOutcome::completed);
+  AttemptSummary summary = streams_.summarize_attempt(std::max(now, display_time), AttemptOutcome::completed);
   const std::unique_ptr<Attempt> attempt = std::move(streams_.attempt);
   summary.switched_after = display_time - attempt->start_time;
   const bool is_comparison =
@@ -340,7 +268,6 @@ void HandoverController::complete_attempt(TimePoint now, TimePoint display_time,
   search_.reset();
   monitor_ = {};
   health_ = SourceHealth::healthy;
-  destination_delay_ = {};
 }
 
 void HandoverController::finish_settling() {

@@ -25,14 +25,14 @@ class HandoverController {
 
  private:
   void supervise_attempt(TimePoint now);
-  [[nodiscard]] std::optional<AttemptReason> find_cancellation(TimePoint now) const;
+  void sample_source(TimePoint now);
+  void require_delay(TimePoint now, const Candidate& destination);
   void search_handover(TimePoint now);
   void search_replacement(TimePoint now);
   void start_attempt(TimePoint now, const Candidate& destination);
   void send_attach_request(TimePoint now);
   void handle_attach_reply(TimePoint now, const AttachReply& reply);
   void fail_attempt(TimePoint now, AttemptOutcome outcome, AttemptReason reason, std::optional<Duration> retry_delay);
-  [[nodiscard]] AttemptSummary summarize_attempt(TimePoint now, AttemptOutcome outcome) const;
   void finish_settling();
   void report(TimePoint start_time, const AttemptSummary& summary);
   void report_join_refusal(TimePoint now, AttemptReason reason);
@@ -46,8 +46,6 @@ class HandoverController {
   SourceHealth health_ = SourceHealth::healthy;
   StreamEpoch highest_epoch_ = 0;
   TimePoint next_search_time_ = distant_past;
-  /// The presentation delay that the destination of a cancelled handover needs.
-  Duration destination_delay_{};
   bool is_closed_ = false;
 };
 

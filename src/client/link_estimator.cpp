@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/stream_messages.h"
-
 namespace twinrender {
 namespace {
 
@@ -19,12 +17,18 @@ constexpr Duration queueing_delay_max = 30ms;
 constexpr int averaging_sample_count = 128;
 /// The margin yields to this bound on pose age, unless jitter needs it.
 constexpr Duration pose_age_max = 49ms;
+/// A site reports its median feed delay. Nearly every tick arrives within this of it.
+constexpr Duration feed_margin = 5ms;
 
-constexpr std::uint8_t base_parity_count = 2;
-constexpr std::uint8_t lossy_parity_count = 4;
-constexpr std::uint8_t lossy_handover_parity_count = 6;
+constexpr int base_parity_count = 2;
+/// Added on a lossy link, and added around a handover, where a loss may precede its detection.
+constexpr int extra_parity_count = 2;
 /// A link counts as lossy for this long after a frame has lost more than the base parity.
 constexpr Duration loss_memory = 20s;
+/// The margin of a resend covers the edge's poll interval and the jitter of both directions.
+constexpr Duration resend_margin = 9ms;
+/// A frame that is less overdue than this is usually still in flight.
+constexpr Duration overdue_time_min = 6ms;
 
 }  // namespace
 
@@ -34,6 +38,7 @@ void LinkEstimator::record_queueing_delay(Duration queueing_delay) {
 }
 
 void LinkEstimator::record_frame(TimePoint now, std::size_t missing_shard_count) {
+  missing_shard_count_ += missing_shard_count;
   if (missing_shard_count < base_parity_count) {
     return;
   }
@@ -43,34 +48,53 @@ void LinkEstimator::record_frame(TimePoint now, std::size_t missing_shard_count)
   }
 }
 
-bool LinkEstimator::is_lossy(TimePoint now) const {
-  return now - burst_time_ < loss_memory;
-}
-
 Duration LinkEstimator::get_jitter_margin() const {
   return margin_per_queueing_delay * std::max(mean_queueing_delay_ - base_queueing_delay, Duration{});
-}
-
-Duration LinkEstimator::get_pose_lead(TimePoint now, Duration round_trip, Duration latch_time) const {
-  const Duration bounded_lead = pose_age_max - latch_time;
-  const Duration preferred_lead = should_request_resends(now) ? std::max(bounded_lead, round_trip + base_margin)
-                                                              : round_trip + base_margin + get_jitter_margin();
-  return std::max(std::min(preferred_lead, bounded_lead), round_trip + margin_min + get_jitter_margin() / 2);
 }
 
 Duration LinkEstimator::get_downlink_margin() const {
   return (base_margin + get_jitter_margin()) * 9 / 20;
 }
 
-std::uint8_t LinkEstimator::get_parity_count(TimePoint now, bool is_in_handover) const {
-  if (!tuning_.is_adaptive_parity_enabled || !is_lossy(now)) {
-    return base_parity_count;
-  }
-  return is_in_handover ? lossy_handover_parity_count : lossy_parity_count;
+Duration LinkEstimator::get_required_delay(Duration feed_delay, Duration round_trip) const {
+  return std::clamp<Duration>(feed_delay, {}, 1s) + feed_margin + round_trip / 2 + get_downlink_margin() +
+         tuning_.handover_extra_lead;
 }
 
-bool LinkEstimator::should_request_resends(TimePoint now) const {
-  return tuning_.is_retransmission_enabled && is_lossy(now);
+RequestPlan LinkEstimator::plan_requests(TimePoint now, const StreamConditions& conditions) const {
+  const bool is_lossy = now - burst_time_ < loss_memory;
+  const Duration round_trip = conditions.round_trip;
+  const auto stream_count = static_cast<int>(conditions.stream_count);
+
+  // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it. A single
+  // stream keeps one parity shard, since a bandwidth sample takes two shards.
+  const int spare_count = bandwidth_.get_spare_shard_count(stream_count);
+  const int risk_count = (is_lossy ? 1 : 0) + (conditions.is_in_handover ? 1 : 0);
+  const int preferred_parity_count =
+      base_parity_count + (tuning_.is_adaptive_parity_enabled ? risk_count * extra_parity_count : 0);
+  const int parity_count = std::clamp(spare_count / stream_count, stream_count == 1 ? 1 : 0, preferred_parity_count);
+  const bool may_resend = tuning_.is_retransmission_enabled &&
+                          std::cmp_greater_equal(spare_count - stream_count * parity_count, resend_extra_shard_count);
+
+  const Duration lead_min = round_trip + margin_min + get_jitter_margin() / 2;
+  const Duration lead_max = std::max(pose_age_max - conditions.latch_time, lead_min);
+  const Duration resend_lead = round_trip + resend_margin;
+  const Duration resendable_lead = resend_lead + overdue_time_min + round_trip;
+  const Duration lead = is_lossy && may_resend && lead_max >= resendable_lead
+                            ? lead_max
+                            : std::min(round_trip + base_margin + get_jitter_margin(), lead_max);
+  const Duration blackout_lead =
+      conditions.is_in_handover || conditions.is_near_boundary ? tuning_.handover_extra_lead : Duration{};
+  // A frame may wait in the radio's queue behind the other stream's.
+  const Duration extra_lead = blackout_lead + (stream_count - 1) * bandwidth_.get_transmission_time(parity_count);
+
+  RequestPlan plan{.pose_lead = lead + extra_lead,
+                   .downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2) + extra_lead,
+                   .parity_count = static_cast<std::uint8_t>(parity_count)};
+  if (may_resend && (risk_count > 0 || blackout_lead > Duration{}) && lead + blackout_lead >= resendable_lead) {
+    plan.resend_lead = resend_lead;
+  }
+  return plan;
 }
 
 }  // namespace twinrender

@@ -1,11 +1,31 @@
 #pragma once
 
+#include "client/bandwidth_estimator.h"
 #include "client/client_settings.h"
 
 namespace twinrender {
 
-/// Learns the radio's jitter and loss over the whole session, because a twin's few frames cannot show their tails, and
-/// derives the timing margins and the loss protection of every stream.
+struct StreamConditions {
+  Duration round_trip{};  ///< Of the slowest stream.
+  Duration latch_time{};
+  std::size_t stream_count = 1;
+  bool is_in_handover = false;
+  bool is_near_boundary = false;
+};
+
+/// How the client asks for the next frames.
+struct RequestPlan {
+  /// How long before a frame's arrival deadline its pose is sent.
+  Duration pose_lead{};
+  /// How much earlier than necessary a frame leaves the edge, at the least.
+  Duration downlink_margin{};
+  std::uint8_t parity_count = 0;
+  /// How long before its arrival deadline a missing frame is requested again. Absent if it is not.
+  std::optional<Duration> resend_lead;
+};
+
+/// Learns the radio's jitter, loss and bandwidth over the whole session, because a twin's few frames cannot show their
+/// tails, and derives the timing margins and the loss protection of every stream. See journal/loss-recovery.md.
 class LinkEstimator {
  public:
   explicit LinkEstimator(const ClientTuning& tuning) : tuning_(tuning) {}
@@ -14,22 +34,27 @@ class LinkEstimator {
   void record_queueing_delay(Duration queueing_delay);
   /// Records how many shards of a frame's first transmission had not arrived by its refresh.
   void record_frame(TimePoint now, std::size_t missing_shard_count);
+  void record_shard(TimePoint now, StreamEpoch epoch, const FrameShard& shard) {
+    bandwidth_.record_shard(now, epoch, shard);
+  }
 
-  /// Returns how long before a frame's arrival deadline its pose is sent, on a path with this round trip.
-  [[nodiscard]] Duration get_pose_lead(TimePoint now, Duration round_trip, Duration latch_time) const;
-  /// Returns how much earlier than necessary a frame leaves the edge, at the least.
-  [[nodiscard]] Duration get_downlink_margin() const;
-  [[nodiscard]] std::uint8_t get_parity_count(TimePoint now, bool is_in_handover) const;
-  [[nodiscard]] bool should_request_resends(TimePoint now) const;
+  [[nodiscard]] RequestPlan plan_requests(TimePoint now, const StreamConditions& conditions) const;
+  /// Returns the presentation delay with which the frames of a site need no prediction.
+  [[nodiscard]] Duration get_required_delay(Duration feed_delay, Duration round_trip) const;
+  /// False if a second stream would overload the downlink even without parity.
+  [[nodiscard]] bool can_carry_twin() const { return bandwidth_.get_spare_shard_count(2) >= 0; }
+  [[nodiscard]] std::uint64_t get_missing_shard_count() const { return missing_shard_count_; }
 
  private:
-  [[nodiscard]] bool is_lossy(TimePoint now) const;
   [[nodiscard]] Duration get_jitter_margin() const;
+  [[nodiscard]] Duration get_downlink_margin() const;
 
   const ClientTuning& tuning_;
+  BandwidthEstimator bandwidth_;
   Duration mean_queueing_delay_{};
   TimePoint parity_exhaustion_time_ = distant_past;
   TimePoint burst_time_ = distant_past;
+  std::uint64_t missing_shard_count_ = 0;
 };
 
 }  // namespace twinrender

@@ -7,13 +7,14 @@ namespace {
 
 /// Exceeds the difference between two sites' clock estimates, so that a switch causes no correction.
 constexpr Duration drift_tolerance = 7ms;
-constexpr Duration deferred_drift_tolerance = 20ms;
+/// Prediction hides a deferred correction of this size.
+constexpr Duration deferred_error_max = 100ms;
 /// A display time may precede a due time by this much, through rounding and jitter.
 constexpr Duration display_time_tolerance = 1ms;
 constexpr Duration latch_time_max = 50ms;
 constexpr Duration delay_max = 200ms;
-constexpr Duration delay_increase_min = 8ms;
-constexpr Duration delay_decrease_min = 16ms;
+/// Keeps a small rise of the required delay from repeating another tick.
+constexpr Duration delay_headroom = 3ms;
 constexpr double rate_tolerance = 0.005;
 
 std::int64_t divide_down(Duration dividend, Duration divisor) {
@@ -29,7 +30,7 @@ void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReadi
   }
   clock_epoch_ = clock_.get_epoch();
   anchor_tick_ = get_current_tick(now);
-  anchor_due_time_ = clock_.get_seal_time(anchor_tick_) + delay_ + latch_time_;
+  anchor_due_time_ = clock_.get_seal_time(anchor_tick_) + get_target_delay() + latch_time_;
   if (last_display_time_ && is_phase_locked()) {
     anchor_due_time_ = *last_display_time_ -
                        refresh_interval_ * divide_down(*last_display_time_ - anchor_due_time_, refresh_interval_);
@@ -50,7 +51,7 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
   if (is_phase_locked()) {
     lock_phase(display_time);
   }
-  correct_delay(should_defer_correction ? deferred_drift_tolerance : drift_tolerance);
+  correct_delay(display_time, should_defer_correction ? deferred_error_max : Duration{});
 }
 
 void PresentationTimeline::lock_phase(TimePoint display_time) {
@@ -58,24 +59,42 @@ void PresentationTimeline::lock_phase(TimePoint display_time) {
   anchor_due_time_ += offset - refresh_interval_ * divide_down(offset + refresh_interval_ / 2, refresh_interval_);
 }
 
-void PresentationTimeline::correct_delay(Duration tolerance) {
-  const Duration error = anchor_due_time_ - (clock_.get_seal_time(anchor_tick_) + delay_ + latch_time_);
+Duration PresentationTimeline::get_delay() const {
+  return anchor_due_time_ - latch_time_ - clock_.get_seal_time(anchor_tick_);
+}
+
+Duration PresentationTimeline::get_target_delay() const {
+  return std::max(required_delay_ + delay_headroom, default_delay);
+}
+
+// A repeated tick is a missed refresh, so it waits until the frames are about to need prediction.
+Duration PresentationTimeline::get_delay_min() const {
+  return std::max(required_delay_, default_delay - tick_period);
+}
+
+void PresentationTimeline::correct_delay(TimePoint display_time, Duration tolerance) {
+  const Duration delay = get_delay();
+  const Duration error = delay - get_target_delay();
   const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
-  // A repeated tick is a missed refresh, so it waits until the frames are about to need prediction.
-  const Duration unused_delay = std::min(delay_ - required_delay_, tick_period);
-  if (error < -std::max(tolerance, unused_delay) || error > phase_range + tolerance) {
+  if (delay < get_delay_min() - tolerance || error > phase_range + drift_tolerance + tolerance) {
     anchor_due_time_ -= is_phase_locked() ? refresh_interval_ * divide_down(error, refresh_interval_) : error;
+    correction_end_time_ = std::max(display_time, anchor_due_time_) + refresh_interval_;
     ++id_;
     ++correction_count_;
   }
 }
 
-void PresentationTimeline::adapt_delay(Duration required_delay) {
-  required_delay_ = required_delay;
-  const Duration target = std::clamp(required_delay, default_delay, delay_max);
-  if (target >= delay_ + delay_increase_min || required_delay <= delay_ - delay_decrease_min) {
-    delay_ = target;
-  }
+void PresentationTimeline::require_delay(TimePoint now, Duration required_delay) {
+  required_delays_.add_sample(now, std::min(required_delay, delay_max));
+  required_delay_ = required_delays_.get_value();
+}
+
+bool PresentationTimeline::is_steady(TimePoint now) const {
+  return now > correction_end_time_ && get_delay() >= get_delay_min();
+}
+
+Tick PresentationTimeline::get_tick_step_max() const {
+  return is_phase_locked() ? 1 : static_cast<Tick>(count_ticks(refresh_interval_)) + 1;
 }
 
 bool PresentationTimeline::is_phase_locked() const {

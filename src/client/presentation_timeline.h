@@ -18,11 +18,13 @@ class PresentationTimeline {
   /// Follows the display's phase and the tick clock's drift. A correction repeats or skips a tick, so it is put off
   /// while should_defer_correction, as long as the error stays small.
   void handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction);
-  /// Adopts required_delay at the next correction if it differs enough from the current delay.
-  void adapt_delay(Duration required_delay);
+  /// Raises the delay to required_delay at the next correction, and keeps it there for 5 to 10 s.
+  void require_delay(TimePoint now, Duration required_delay);
 
   /// The remaining functions require is_started().
   [[nodiscard]] bool is_started() const { return clock_epoch_ != 0; }
+  /// True if the delay suffices, and the latest correction has ended with a new frame.
+  [[nodiscard]] bool is_steady(TimePoint now) const;
   /// Returns the newest tick that is due at display_time.
   [[nodiscard]] Tick get_due_tick(TimePoint display_time) const;
   /// Returns the time by which the frame of tick must have arrived.
@@ -34,6 +36,8 @@ class PresentationTimeline {
   /// Returns how long before a refresh the application asks for its frame.
   [[nodiscard]] Duration get_latch_time() const { return latch_time_; }
   [[nodiscard]] Duration get_refresh_interval() const { return refresh_interval_; }
+  /// Returns the most ticks that become due from one refresh to the next: above 1 on a display slower than the ticks.
+  [[nodiscard]] Tick get_tick_step_max() const;
   /// Changes with every correction.
   [[nodiscard]] std::uint8_t get_id() const { return id_; }
   [[nodiscard]] std::uint64_t get_clock_epoch() const { return clock_epoch_; }
@@ -45,14 +49,20 @@ class PresentationTimeline {
   /// True if a tick lasts a whole number of refreshes, so that due times can coincide with refreshes.
   [[nodiscard]] bool is_phase_locked() const;
   void lock_phase(TimePoint display_time);
-  /// Moves the due times to the target delay if they are more than tolerance from it.
-  void correct_delay(Duration tolerance);
+  /// Returns the time from the seal of a tick to its arrival deadline.
+  [[nodiscard]] Duration get_delay() const;
+  [[nodiscard]] Duration get_target_delay() const;
+  /// Returns the delay below which a tick is repeated.
+  [[nodiscard]] Duration get_delay_min() const;
+  /// Moves the due times to the target delay if they are more than tolerance outside the accepted range.
+  void correct_delay(TimePoint display_time, Duration tolerance);
 
   Duration refresh_interval_;
   TickClock clock_;
   std::uint64_t clock_epoch_ = 0;
-  Duration delay_ = default_delay;
+  WindowedExtremum<Duration, std::greater<>> required_delays_{5s};
   Duration required_delay_{};
+  TimePoint correction_end_time_ = distant_past;
   WindowedExtremum<Duration, std::greater<>> latch_times_{1s};
   Duration latch_time_{};
   std::optional<TimePoint> last_display_time_;

@@ -9,7 +9,9 @@ constexpr Tick frame_age_tick_count_max = 12;
 }  // namespace
 
 std::optional<PresentedFrame> Presenter::present(TimePoint now, TimePoint display_time, MutableByteView pixels) {
-  context_.timeline.handle_refresh(now, display_time, streams_.is_in_handover());
+  // A correction during a gap in the frames is invisible.
+  const bool is_in_gap = !streams_.serving || (streams_.attempt && streams_.attempt->is_urgent);
+  context_.timeline.handle_refresh(now, display_time, streams_.is_in_handover() && !is_in_gap);
   if (!context_.timeline.is_started()) {
     return std::nullopt;
   }
@@ -119,7 +121,7 @@ void Presenter::compare_with_twin(const ReceivedFrame& source_frame, ByteView so
     if (decode_frame(*twin_frame, attempt.twin_pixels)) {
       snapshot.twin = attempt.twin_pixels;
       snapshot.scores =
-          attempt.gate.compare_pair({source_frame.header, source_pixels}, {twin_frame->header, attempt.twin_pixels});
+          attempt.gate.compare_pair({source_frame.header, source_pixels}, {twin_frame->header, attempt.twin_pixels}, context_.timeline.get_tick_step_max());
       snapshot.matched_frame_count = attempt.gate.get_match_count();
     }
   }

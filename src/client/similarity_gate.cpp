@@ -16,7 +16,7 @@ void SimilarityGate::compare_state(const FrameHeader& source, const FrameHeader&
   }
 }
 
-std::optional<SimilarityScores> SimilarityGate::compare_pair(const DecodedFrame& source, const DecodedFrame& twin) {
+std::optional<SimilarityScores> SimilarityGate::compare_pair(const DecodedFrame& source, const DecodedFrame& twin, Tick tick_step_max) {
   compare_state(source.header, twin.header);
   transition_.reset();
   const std::uint32_t previous_count = std::exchange(match_count_, 0);
@@ -26,7 +26,7 @@ std::optional<SimilarityScores> SimilarityGate::compare_pair(const DecodedFrame&
   }
   last_scores_ = compare_frames(format_, source.pixels, twin.pixels);
   if (last_scores_->meets(thresholds_)) {
-    match_count_ = source.header.tick == matched_tick_ + 1 ? previous_count + 1 : 1;
+    match_count_ = source.header.tick - matched_tick_ <= tick_step_max ? previous_count + 1 : 1;
     matched_tick_ = source.header.tick;
   }
   if (match_count_ >= required_match_count &&

@@ -12,6 +12,8 @@ constexpr Duration congested_queueing_delay = 20ms;
 constexpr std::uint32_t congested_round_trip_count = 6;
 /// A longer round trip comes from a suspended application or a paused edge.
 constexpr Duration round_trip_max = 500ms;
+constexpr Duration path_change_min = 8ms;
+constexpr Duration path_change_time_max = 200ms;
 
 }  // namespace
 
@@ -37,6 +39,7 @@ bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
   receive_time_ = now;
   std::visit(Overloaded{
                  [&](const FrameShard& shard) {
+                   context_.link.record_shard(now, epoch_, shard);
                    if (const std::optional<StreamStatus> status = frames_.add_shard(now, shard)) {
                      first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
                      context_.is_session_open = true;
@@ -60,13 +63,25 @@ void Stream::handle_status(TimePoint now, const StreamStatus& status) {
   }
   const Duration client_time = now.time_since_epoch();
   if (status.echoed_time <= client_time && status.echoed_time >= client_time - round_trip_max) {
-    const Duration round_trip = client_time - status.echoed_time;
-    round_trip_.add_sample(now, round_trip);
-    const Duration queueing_delay = round_trip - get_round_trip();
-    context_.link.record_queueing_delay(queueing_delay);
-    queued_round_trip_count_ = queueing_delay > congested_queueing_delay ? queued_round_trip_count_ + 1 : 0;
-    context_.timeline.add_clock_reading(now, status.clock, get_round_trip() / 2);
+    handle_round_trip(now, client_time - status.echoed_time, status.clock);
   }
+}
+
+void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock) {
+  if (round_trip < get_round_trip() - path_change_min) {
+    path_change_time_ = now;
+  }
+  round_trip_.add_sample(now, round_trip);
+  const Duration queueing_delay = round_trip - get_round_trip();
+  queued_round_trip_count_ = queueing_delay > congested_queueing_delay ? queued_round_trip_count_ + 1 : 0;
+  // A standing queue or a longer path is not jitter, and the least round trip follows it.
+  if (!is_congested()) {
+    context_.link.record_queueing_delay(queueing_delay);
+  }
+  // Right after a path has shortened, a round trip consists of the old uplink and the new downlink. Half of it would
+  // overstate the downlink, and the clock keeps its earliest estimate for seconds.
+  const Duration path_delay = now - path_change_time_ < path_change_time_max ? Duration{} : get_round_trip() / 2;
+  context_.timeline.add_clock_reading(now, clock, path_delay);
 }
 
 void Stream::handle_site_update(const SiteUpdate& update) {
@@ -94,10 +109,6 @@ void Stream::send_repeatedly(const UplinkMessage& message) {
 
 bool Stream::is_congested() const {
   return queued_round_trip_count_ >= congested_round_trip_count;
-}
-
-Duration Stream::get_required_delay() const {
-  return std::clamp<Duration>(status_.feed_delay, {}, 1s) + get_round_trip() / 2 + context_.link.get_downlink_margin();
 }
 
 }  // namespace twinrender

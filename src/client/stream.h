@@ -36,11 +36,10 @@ class Stream {
   [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_value(); }
   /// True if the last several round trips have all waited in a queue.
   [[nodiscard]] bool is_congested() const;
-  /// Returns the presentation delay with which this stream's frames need no prediction.
-  [[nodiscard]] Duration get_required_delay() const;
 
  private:
   void handle_status(TimePoint now, const StreamStatus& status);
+  void handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock);
   void handle_site_update(const SiteUpdate& update);
 
   ClientContext& context_;
@@ -50,6 +49,7 @@ class Stream {
   TimePoint receive_time_;
   std::optional<FirstFrame> first_frame_;
   WindowedMinimum<Duration> round_trip_{1s};
+  TimePoint path_change_time_ = distant_past;
   std::uint32_t queued_round_trip_count_ = 0;
   StreamEpoch epoch_;
   std::uint32_t site_update_checksum_ = 0;

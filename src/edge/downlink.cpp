@@ -6,9 +6,8 @@
 namespace twinrender {
 namespace {
 
-constexpr std::size_t retained_frame_count = 6;
-/// A resend follows a burst of losses, which may still be going on.
-constexpr std::size_t resend_extra_shard_count = 8;
+/// A client can request a frame again for this many ticks after it was rendered.
+constexpr std::size_t retained_frame_count = 8;
 constexpr Duration challenge_interval = 25ms;
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 constexpr Tick unrequested_tick_count_max = 12;
 /// The client's downlink margin lets a frame that leaves this late still arrive in time.
 constexpr Duration lateness_max = 12ms;
-/// A state that trails by this many ticks will not arrive before the deadline, so waiting only loses margin.
+/// A state that would still trail by this many ticks at the deadline has stalled, so waiting only loses margin.
 constexpr Tick stalled_state_tick_count = 3;
 constexpr Duration render_budget_max = 1s;
 /// Bounds the distance of a tick from the first one of its timeline, so that time arithmetic cannot overflow.
@@ -19,7 +19,8 @@ constexpr Tick timeline_tick_count_max = Tick{1} << 32U;
 
 bool PendingFrame::is_due(TimePoint now, Tick state_tick) const {
   return now + edge_poll_interval / 2 >= deadline ||
-         (has_pose && (state_tick >= tick || tick - state_tick >= stalled_state_tick_count));
+         (has_pose && (state_tick >= tick ||
+                       tick - state_tick >= stalled_state_tick_count + static_cast<Tick>(count_ticks(deadline - now))));
 }
 
 void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update) {
@@ -69,8 +70,8 @@ void FrameSchedule::skip_late_ticks(TimePoint now) {
 }
 
 const PoseSample& FrameSchedule::get_pose() const {
-  for (Tick age = 0; age < poses_.size() && age < next_tick_; ++age) {
-    if (const NamedPose& entry = poses_[(next_tick_ - age) % poses_.size()]; entry.tick == next_tick_ - age) {
+  for (Tick tick = next_tick_; tick <= newest_pose_tick_; ++tick) {
+    if (const NamedPose& entry = poses_[tick % poses_.size()]; entry.tick == tick) {
       return entry.sample;
     }
   }

@@ -22,7 +22,7 @@ class FrameSchedule {
   [[nodiscard]] PendingFrame get_pending_frame() const;
   /// Passes over ticks that can no longer reach their refresh.
   void skip_late_ticks(TimePoint now);
-  /// Returns the pose for the pending tick, or the nearest earlier one.
+  /// Returns the pose for the pending tick. If that is lost, it returns the next later one, or else the latest.
   [[nodiscard]] const PoseSample& get_pose() const;
   void finish_tick(bool is_rendered);
 

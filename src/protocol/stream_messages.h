@@ -12,6 +12,8 @@ namespace twinrender {
 inline constexpr std::size_t inputs_per_update_max = 32;
 inline constexpr std::size_t acknowledgements_per_status_max = 32;
 inline constexpr std::size_t parity_count_max = 8;
+/// A resend has this many shards more than the frame has data shards, since a burst of losses may still be going on.
+inline constexpr std::size_t resend_extra_shard_count = 8;
 inline constexpr std::size_t pose_history_count_max = 60;
 inline constexpr Tick pose_history_stride = 2;
 

@@ -140,6 +140,18 @@ SiteList SiteSelector::rank_sites(std::size_t count_max) const {
   return ranked_sites;
 }
 
+bool SiteSelector::is_near_boundary(TimePoint now) const {
+  const PlanePosition position = filter_.predict_position(now);
+  double nearest_m = std::numeric_limits<double>::infinity();
+  double second_m = nearest_m;
+  for (const NearbySite& site : nearby_sites_.get_sites()) {
+    const double distance_m = get_distance_m(position, site.position);
+    second_m = std::min(second_m, std::max(nearest_m, distance_m));
+    nearest_m = std::min(nearest_m, distance_m);
+  }
+  return second_m < nearest_m + margin_base_m;
+}
+
 SiteSelector::Trajectory SiteSelector::predict_trajectory(TimePoint now) const {
   if (policy_ == SelectionPolicy::predictive) {
     return {filter_.predict_position(now + switch_lead), filter_.predict_position(now + prediction_horizon)};

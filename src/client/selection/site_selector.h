@@ -49,6 +49,8 @@ class SiteSelector {
   /// Returns up to count_max sites, best first and regardless of backoff, for a join or a recovery. It is empty
   /// before the first position.
   [[nodiscard]] SiteList rank_sites(std::size_t count_max) const;
+  /// True if the two nearest sites are about equally far away.
+  [[nodiscard]] bool is_near_boundary(TimePoint now) const;
 
  private:
   /// Where the player is expected at the switch and some seconds later.

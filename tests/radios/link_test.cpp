@@ -1,0 +1,174 @@
+#include "radio_fixture.h"
+
+namespace twinrender {
+namespace {
+
+TEST(Jitter, TwoMillisecondsWithDuplicatesKeepTheGuards) {
+  Scenario scenario = create_riders(40, 3);
+  scenario.link = {.jitter_ms = 2, .duplicate_percent = 5};
+  const Evaluation evaluation = run_scenario(scenario);
+  expect_handovers_without_freeze(evaluation, 120);
+  EXPECT_TRUE(evaluation.have_guards_passed()) << format_figures_text(evaluation);
+}
+
+class IndependentLoss : public testing::TestWithParam<double> {};
+
+TEST_P(IndependentLoss, FreezesNoHandover) {
+  Scenario scenario = create_riders(40);
+  scenario.link.loss_percent = GetParam();
+  expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 40);
+}
+
+TEST_P(IndependentLoss, FreezesNoHandoverWhenItStartsSuddenly) {
+  Scenario scenario = create_riders(60);
+  // The handovers start between 3.5 and 5.5 s.
+  scenario.link_events = {{.start_s = 4.5, .end_s = 7, .overrides = {{&LinkParameters::loss_percent, GetParam()}}}};
+  expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 60);
+}
+
+INSTANTIATE_TEST_SUITE_P(Percent, IndependentLoss, testing::Values(1, 2, 5));
+
+TEST(BurstLoss, FreezesHandoversOnlyWithoutRecovery) {
+  Scenario scenario = create_riders(40, 2);
+  scenario.link = {.loss_percent = 1, .loss_burst_packets = 3};
+  const Evaluation evaluation = run_scenario(scenario);
+  expect_handovers_without_freeze(evaluation, 80);
+  EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
+
+  scenario.client.is_adaptive_parity_enabled = false;
+  scenario.client.is_retransmission_enabled = false;
+  EXPECT_GT(run_scenario(scenario).get_figure("freeze_p99_ms"), 0);
+}
+
+TEST(RadioBlackout, IsBridgedByTheExtraLead) {
+  Scenario scenario = create_riders(30);
+  scenario.link.handover_blackout_ms = 40;
+  EXPECT_GT(run_scenario(scenario).get_figure("freeze_p99_ms"), 0);
+
+  scenario.client.handover_extra_lead = 40ms;
+  const Evaluation evaluation = run_scenario(scenario);
+  expect_handovers_without_freeze(evaluation, 30);
+  EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);
+}
+
+struct Path {
+  double delay_ms = 0;
+  double backhaul_ms = 0;
+};
+
+LinkEvent create_delay_event(double start_s, double end_s, std::size_t site_index, double delay_ms) {
+  return {start_s, end_s, std::nullopt, std::vector{site_index}, {{&LinkParameters::base_delay_ms, delay_ms}}};
+}
+
+TEST(PathDelay, EveryPairOfPathsHandsOverWithoutAFreeze) {
+  const std::vector<Path> paths{{1, 1}, {1, 30}, {15, 15}, {40, 1}, {40, 30}};
+  for (const Path& source : paths) {
+    for (const Path& destination : paths) {
+      SCOPED_TRACE(fmt::format("delay_ms={} to {}, backhaul_ms={} to {}", source.delay_ms, destination.delay_ms,
+                               source.backhaul_ms, destination.backhaul_ms));
+      Scenario scenario = create_riders(8);
+      scenario.link_events = {create_delay_event(0, 10, 0, source.delay_ms),
+                              create_delay_event(0, 10, 1, destination.delay_ms)};
+      scenario.sites[0].backhaul_ms = source.backhaul_ms;
+      scenario.sites[1].backhaul_ms = destination.backhaul_ms;
+      const Evaluation evaluation = run_scenario(scenario);
+      expect_handovers_without_freeze(evaluation, 8);
+      EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
+    }
+  }
+}
+
+TEST(PathDelay, HandoverAfterAChangeHasNoFreeze) {
+  for (const auto& [old_delay_ms, new_delay_ms] : {std::pair{1, 40}, {40, 1}, {3, 15}, {15, 3}}) {
+    SCOPED_TRACE(fmt::format("delay_ms={} to {}", old_delay_ms, new_delay_ms));
+    Scenario scenario = create_riders(20);
+    scenario.link.base_delay_ms = old_delay_ms;
+    scenario.link_events = {{.start_s = 3, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
+    expect_handovers_without_freeze(run_scenario(scenario), 20);
+  }
+}
+
+TEST(PathDelay, ShorterPathDuringAHandoverCausesNoFreeze) {
+  Scenario scenario = create_riders(20);
+  scenario.link_events = {{.start_s = 0, .end_s = 5, .overrides = {{&LinkParameters::base_delay_ms, 40}}}};
+  expect_handovers_without_freeze(run_scenario(scenario), 20);
+}
+
+TEST(PathMtu, NoDatagramExceeds1200Bytes) {
+  Scenario scenario = create_riders(20);
+  // An MTU of 1,280 bytes, less the IPv6 and UDP headers.
+  scenario.link.payload_bytes_max = 1232;
+  scenario.codec_name = "raw";
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  std::size_t size_max = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    size_max = std::max(size_max, datagram.data.size());
+    return true;
+  });
+  cluster.run_to_end();
+  expect_handovers_without_freeze(cluster.evaluate_run(), 20);
+  EXPECT_GT(size_max, 1100);
+  EXPECT_LE(size_max, 1200);
+}
+
+TEST(PathMtu, TwinWhoseFramesDoNotFitIsCancelled) {
+  Scenario scenario = create_riders(1);
+  scenario.link_events = {{0, 10, std::nullopt, std::vector<std::size_t>{1}, {{&LinkParameters::payload_bytes_max, 500}}}};
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_attempts("p1").empty(); }, 9s));
+  EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_silent");
+  EXPECT_TRUE(cluster.run_until([&] { return count_instances(cluster) == 1; }, 200ms));
+  cluster.run_to_end();
+  EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, 0);
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
+/// Returns the scenario with a downlink that has room for stream_count streams with their base parity.
+Scenario limit_bandwidth(Scenario scenario, double stream_count) {
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  cluster.advance_time(2s);
+  double bit_count = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    bit_count += datagram.direction == LinkDirection::downlink ? 8.0 * static_cast<double>(datagram.data.size() + 28) : 0;
+    return true;
+  });
+  cluster.advance_time(1s);
+  scenario.link.bandwidth_kbit_per_s = stream_count * bit_count / 1000 / static_cast<double>(scenario.players.size());
+  return scenario;
+}
+
+TEST(SharedBandwidth, TwoStreamsAt70PercentLoseNoFrame) {
+  const Evaluation evaluation = run_scenario(limit_bandwidth(create_riders(10), 2 / 0.7), get_creatures_game());
+  expect_handovers_without_freeze(evaluation, 10);
+  EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);
+}
+
+TEST(SharedBandwidth, TwinIsThrottledOrPostponedWithoutRoomForTwoStreams) {
+  for (const double stream_count : {1.0, 1.3, 1.6}) {
+    SCOPED_TRACE(stream_count);
+    const Evaluation evaluation = run_scenario(limit_bandwidth(create_riders(10), stream_count), get_creatures_game());
+    EXPECT_TRUE(have_promises_held(evaluation));
+    EXPECT_LE(evaluation.get_figure("missed_refreshes_percent"), 0.05);
+    if (stream_count > 1.5) {
+      expect_handovers_without_freeze(evaluation, 10);
+    }
+  }
+}
+
+TEST(SharedBandwidth, LossRecoveryDoesNotProlongCongestion) {
+  Scenario scenario = create_riders(1);
+  scenario.players.front().waypoints.back().position = {};
+  const double kbit_per_s = limit_bandwidth(scenario, 1).link.bandwidth_kbit_per_s;
+  scenario.link.bandwidth_kbit_per_s = 1.2 * kbit_per_s;
+  scenario.link_events = {{.start_s = 3, .end_s = 4, .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 0.3 * kbit_per_s}}}};
+  FrameLog log;
+  SimulatedCluster cluster(scenario, get_creatures_game(), {.history = &log});
+  cluster.run_to_end();
+  EXPECT_GT(cluster.get_player("p1").get_status().missing_shard_count, 0);
+  EXPECT_EQ(cluster.get_site("s1").get_statistics().retransmitted_frame_count, 0);
+  EXPECT_LT(get_longest_gap(log.get_frames(), 5'000'000), tick_period + 1ms);
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
+}  // namespace
+}  // namespace twinrender
