@@ -26,7 +26,8 @@ struct Attempt {
 
 /// source is null for a join.
 [[nodiscard]] std::unique_ptr<Attempt> create_attempt(TimePoint now, const ClientContext& context, AttemptKind kind,
-                                                      StreamEpoch epoch, const Stream* source, const Candidate& destination);
+                                                      StreamEpoch epoch, const Stream* source,
+                                                      const Candidate& destination);
 
 /// A completed attempt whose freeze and flicker are still being measured.
 struct SettlingSwitch {

@@ -14,6 +14,7 @@ constexpr Duration spacing_max = 2 * tick_period;
 constexpr double sample_weight = 1.0 / 32;
 /// About 2.5 standard errors of the mean, at sample_weight.
 constexpr double deviation_allowance = 0.4;
+constexpr double ns_per_byte_min = 1;
 constexpr double utilization_max = 0.85;
 /// The shard's fields, the envelope, and the IPv4 and UDP headers.
 constexpr std::size_t packet_overhead_size = datagram_size_max - shard_size_max + 28;
@@ -30,26 +31,36 @@ void BandwidthEstimator::record_shard(TimePoint now, StreamEpoch epoch, const Fr
       now - previous.time > spacing_max) {
     return;
   }
-  data_shard_count_ = static_cast<int>(get_shard_layout(shard.payload_size, shard_size_max).data_count);
-  packet_size_ = static_cast<double>(shard.data.size() + packet_overhead_size);
+  const auto packet_size = static_cast<double>(shard.data.size() + packet_overhead_size);
+  packet_sizes_.add_sample(now, packet_size);
+  data_sizes_.add_sample(
+      now, packet_size * static_cast<double>(get_shard_layout(shard.payload_size, shard_size_max).data_count));
   const double error =
-      static_cast<double>((now - previous.time).count()) / (shard.index - previous.index) / packet_size_ -
+      static_cast<double>((now - previous.time).count()) / (shard.index - previous.index) / packet_size -
       mean_ns_per_byte_;
   mean_ns_per_byte_ += sample_weight * error;
   mean_deviation_ns_per_byte_ += sample_weight * (std::abs(error) - mean_deviation_ns_per_byte_);
 }
 
-double BandwidthEstimator::get_ns_per_shard() const {
-  return std::max(mean_ns_per_byte_ - deviation_allowance * mean_deviation_ns_per_byte_, 0.0) * packet_size_;
+double BandwidthEstimator::get_ns_per_byte() const {
+  return std::max(mean_ns_per_byte_ - deviation_allowance * mean_deviation_ns_per_byte_, ns_per_byte_min);
 }
 
-int BandwidthEstimator::get_spare_shard_count(int stream_count) const {
-  const double available_ns = utilization_max * static_cast<double>(tick_period.count());
-  return static_cast<int>(available_ns / std::max(get_ns_per_shard(), 1.0)) - stream_count * data_shard_count_;
+int BandwidthEstimator::get_spare_shard_count(int frame_count) const {
+  if (!packet_sizes_.has_value()) {
+    return shard_count_max;
+  }
+  const double available_size = utilization_max * static_cast<double>(tick_period.count()) / get_ns_per_byte();
+  return static_cast<int>(
+      std::floor((available_size - frame_count * data_sizes_.get_value()) / packet_sizes_.get_value()));
 }
 
 Duration BandwidthEstimator::get_transmission_time(int parity_count) const {
-  return std::min(Duration(std::llround(get_ns_per_shard() * (data_shard_count_ + parity_count))), tick_period);
+  if (!packet_sizes_.has_value()) {
+    return {};
+  }
+  const double size = data_sizes_.get_value() + parity_count * packet_sizes_.get_value();
+  return std::min(Duration(std::llround(get_ns_per_byte() * size)), tick_period);
 }
 
 }  // namespace twinrender

@@ -10,8 +10,8 @@ class BandwidthEstimator {
  public:
   void record_shard(TimePoint now, StreamEpoch epoch, const FrameShard& shard);
 
-  /// Returns how many shards per tick fit beside the data shards of stream_count streams. Negative on overload.
-  [[nodiscard]] int get_spare_shard_count(int stream_count) const;
+  /// Returns how many shards per tick fit beside the data shards of frame_count frames. Negative on overload.
+  [[nodiscard]] int get_spare_shard_count(int frame_count) const;
   /// Returns how long a frame with parity_count parity shards occupies the link.
   [[nodiscard]] Duration get_transmission_time(int parity_count) const;
 
@@ -24,14 +24,14 @@ class BandwidthEstimator {
   };
 
   /// Returns a lower confidence bound, so that jitter alone does not look like a bottleneck.
-  [[nodiscard]] double get_ns_per_shard() const;
+  [[nodiscard]] double get_ns_per_byte() const;
 
   Arrival previous_arrival_;
   double mean_ns_per_byte_ = 0;
   double mean_deviation_ns_per_byte_ = 0;
-  /// Of the latest sampled frame.
-  int data_shard_count_ = 1;
-  double packet_size_ = 0;
+  /// The largest recent sizes on the wire: of one shard, and of a frame's data shards.
+  WindowedExtremum<double, std::greater<>> packet_sizes_{1s};
+  WindowedExtremum<double, std::greater<>> data_sizes_{1s};
 };
 
 }  // namespace twinrender

@@ -148,7 +148,7 @@ ClientStatus Client::get_status() const {
   ClientStatus status{.phase = streams.settling ? HandoverPhase::switched : HandoverPhase::idle,
                       .pending_input_count = implementation_->context.inputs.get_pending_count(),
                       .rejected_datagram_count = implementation_->rejected_datagram_count,
-                      .missing_shard_count = implementation_->context.link.get_missing_shard_count(),
+                      .lost_datagram_count = implementation_->context.link.get_lost_datagram_count(),
                       .drift_correction_count = implementation_->context.timeline.get_correction_count()};
   if (streams.serving) {
     status.serving_site_id = streams.serving->get_site().id;

@@ -49,7 +49,7 @@ struct ClientStatus {
   std::string_view destination_site_id;  ///< Empty if phase is idle or switched.
   std::size_t pending_input_count = 0;
   std::uint64_t rejected_datagram_count = 0;  ///< Malformed, unauthenticated or replayed.
-  std::uint64_t missing_shard_count = 0;      ///< Of displayed streams: lost, or later than their refresh.
+  std::uint64_t lost_datagram_count = 0;      ///< On the downlink.
   /// Ticks skipped or repeated to follow the tick clock's drift against the display.
   std::uint64_t drift_correction_count = 0;
 };

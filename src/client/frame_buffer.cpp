@@ -6,13 +6,10 @@ namespace twinrender {
 namespace {
 
 constexpr std::size_t slot_count_max = 16;
-/// The shards of a frame leave together and arrive within this time. Counting late shards as lost would add parity and
-/// resends to an edge that is late because it is overloaded.
-constexpr Duration shard_spread_max = 10ms;
 
 }  // namespace
 
-FrameBuffer::Slot* FrameBuffer::acquire_slot(TimePoint now, const FrameShard& shard) {
+FrameBuffer::Slot* FrameBuffer::acquire_slot(const FrameShard& shard) {
   if (const auto slot = std::ranges::find(slots_, shard.tick, &Slot::tick); slot != slots_.end()) {
     return slot->payload_size == shard.payload_size ? &*slot : nullptr;
   }
@@ -23,8 +20,6 @@ FrameBuffer::Slot* FrameBuffer::acquire_slot(TimePoint now, const FrameShard& sh
   }
   slot->tick = shard.tick;
   slot->payload_size = shard.payload_size;
-  slot->missing_shard_count = shard.shard_count;
-  slot->first_shard_time = now;
   slot->frame.reset();
   slot->assembler.reset(shard.payload_size, get_shard_layout(shard.payload_size, shard_size_max));
   return &*slot;
@@ -34,14 +29,8 @@ std::optional<StreamStatus> FrameBuffer::add_shard(TimePoint now, const FrameSha
   if (shard.tick <= discarded_tick_ || shard.payload_size == 0 || shard.payload_size > payload_size_max_) {
     return std::nullopt;
   }
-  Slot* slot = acquire_slot(now, shard);
-  if (slot == nullptr) {
-    return std::nullopt;
-  }
-  if (shard.index < shard.shard_count && slot->missing_shard_count > 0) {
-    --slot->missing_shard_count;
-  }
-  if (slot->assembler.is_complete()) {
+  Slot* slot = acquire_slot(shard);
+  if (slot == nullptr || slot->assembler.is_complete()) {
     return std::nullopt;
   }
   slot->assembler.add_shard(shard.index, shard.data);
@@ -68,14 +57,6 @@ const ReceivedFrame* FrameBuffer::find_frame(Tick first_tick, Tick last_tick) co
     }
   }
   return newest;
-}
-
-std::optional<std::size_t> FrameBuffer::count_lost_shards(TimePoint now, Tick tick) const {
-  const auto slot = std::ranges::find(slots_, tick, &Slot::tick);
-  if (slot == slots_.end() || now - slot->first_shard_time < shard_spread_max) {
-    return std::nullopt;
-  }
-  return slot->missing_shard_count;
 }
 
 }  // namespace twinrender

@@ -22,8 +22,6 @@ class FrameBuffer {
 
   /// Returns the newest complete frame with a tick in [first_tick, last_tick], or null.
   [[nodiscard]] const ReceivedFrame* find_frame(Tick first_tick, Tick last_tick) const;
-  /// Returns how many shards of the first transmission of tick are lost, or nothing if they may only be late.
-  [[nodiscard]] std::optional<std::size_t> count_lost_shards(TimePoint now, Tick tick) const;
   void prefetch_slots() const { prefetch_span(std::span(slots_)); }
   /// Frees the frames up to tick and ignores their later shards.
   void discard_through(Tick tick) { discarded_tick_ = std::max(discarded_tick_, tick); }
@@ -32,13 +30,11 @@ class FrameBuffer {
   struct Slot {
     Tick tick = 0;
     std::uint32_t payload_size = 0;
-    std::size_t missing_shard_count = 0;
-    TimePoint first_shard_time;
     std::optional<ReceivedFrame> frame;
     ShardAssembler assembler;
   };
 
-  [[nodiscard]] Slot* acquire_slot(TimePoint now, const FrameShard& shard);
+  [[nodiscard]] Slot* acquire_slot(const FrameShard& shard);
 
   std::size_t payload_size_max_;
   /// The first free slot is reused, so that a steady stream touches only two or three.

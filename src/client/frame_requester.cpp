@@ -3,6 +3,8 @@
 namespace twinrender {
 namespace {
 
+/// A frame is requested again only if one at most this many ticks older has arrived.
+constexpr Tick resend_gap_tick_count = 2;
 /// After a stall the client names at most this many overdue ticks.
 constexpr Tick backlog_tick_count_max = 4;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
@@ -61,7 +63,8 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
       continue;
     }
     update.role = get_role(*stream);
-    update.render_budget = context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - plan.downlink_margin;
+    update.render_budget =
+        context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - plan.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
     const bool needs_history = update.role < StreamRole::displayed && !stream->get_status().has_pose_history;
     if (needs_history && (stream->get_status().state_tick == 0 || tick % pose_history_interval_tick_count == 0)) {
@@ -90,9 +93,10 @@ StreamRole FrameRequester::get_role(const Stream& stream) const {
 TimePoint FrameRequester::request_resends(TimePoint now, Duration lead) {
   const Tick tick = context_.timeline.get_tick_at_deadline(now + lead);
   if (std::exchange(resend_checked_tick_, tick) != tick) {
+    const Tick gap_tick_count = resend_gap_tick_count + count_ticks(context_.settings.tuning.handover_extra_lead);
     for (Stream* stream : streams_.get_streams()) {
       // If the previous frames are missing too, the stream is stalled, and resends would only add to its load.
-      if (stream != nullptr && stream->get_frames().find_frame(tick - 2, tick - 1) != nullptr &&
+      if (stream != nullptr && stream->get_newest_tick() + gap_tick_count >= tick &&
           stream->get_frames().find_frame(tick, tick) == nullptr) {
         stream->send_repeatedly(ResendRequest{tick});
       }

@@ -21,8 +21,7 @@ constexpr Duration pose_age_max = 49ms;
 constexpr Duration feed_margin = 5ms;
 
 constexpr int base_parity_count = 2;
-/// Added on a lossy link, and added around a handover, where a loss may precede its detection.
-constexpr int extra_parity_count = 2;
+constexpr int parity_step = 2;
 /// A link counts as lossy for this long after a frame has lost more than the base parity.
 constexpr Duration loss_memory = 20s;
 /// The margin of a resend covers the edge's poll interval and the jitter of both directions.
@@ -37,13 +36,13 @@ void LinkEstimator::record_queueing_delay(Duration queueing_delay) {
       (std::min(queueing_delay, queueing_delay_max) - mean_queueing_delay_) / averaging_sample_count;
 }
 
-void LinkEstimator::record_frame(TimePoint now, std::size_t missing_shard_count) {
-  missing_shard_count_ += missing_shard_count;
-  if (missing_shard_count < base_parity_count) {
+void LinkEstimator::record_losses(TimePoint now, std::uint64_t loss_count) {
+  lost_datagram_count_ += loss_count;
+  if (loss_count < base_parity_count) {
     return;
   }
   // Independent losses occasionally use up the parity of one frame, but rarely of two.
-  if (now - std::exchange(parity_exhaustion_time_, now) < loss_memory || missing_shard_count > base_parity_count) {
+  if (now - std::exchange(parity_exhaustion_time_, now) < loss_memory || loss_count > base_parity_count) {
     burst_time_ = now;
   }
 }
@@ -66,35 +65,35 @@ RequestPlan LinkEstimator::plan_requests(TimePoint now, const StreamConditions& 
   const Duration round_trip = conditions.round_trip;
   const auto stream_count = static_cast<int>(conditions.stream_count);
 
-  // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it. A single
-  // stream keeps one parity shard, since a bandwidth sample takes two shards.
+  // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it.
   const int spare_count = bandwidth_.get_spare_shard_count(stream_count);
-  const int risk_count = (is_lossy ? 1 : 0) + (conditions.is_in_handover ? 1 : 0);
-  const int preferred_parity_count =
-      base_parity_count + (tuning_.is_adaptive_parity_enabled ? risk_count * extra_parity_count : 0);
-  const int parity_count = std::clamp(spare_count / stream_count, stream_count == 1 ? 1 : 0, preferred_parity_count);
   const bool may_resend = tuning_.is_retransmission_enabled &&
-                          std::cmp_greater_equal(spare_count - stream_count * parity_count, resend_extra_shard_count);
+                          bandwidth_.get_spare_shard_count(2 * stream_count) >=
+                              stream_count * (base_parity_count + static_cast<int>(resend_extra_shard_count));
 
   const Duration lead_min = round_trip + margin_min + get_jitter_margin() / 2;
   const Duration lead_max = std::max(pose_age_max - conditions.latch_time, lead_min);
   const Duration resend_lead = round_trip + resend_margin;
   const Duration resendable_lead = resend_lead + overdue_time_min + round_trip;
-  const Duration lead = is_lossy && may_resend && lead_max >= resendable_lead
-                            ? lead_max
-                            : std::min(round_trip + base_margin + get_jitter_margin(), lead_max);
   const Duration blackout_lead =
       conditions.is_in_handover || conditions.is_near_boundary ? tuning_.handover_extra_lead : Duration{};
+  const Duration base_lead = std::min(round_trip + base_margin + get_jitter_margin(), lead_max);
+  const Duration lead =
+      is_lossy && may_resend && lead_max >= resendable_lead ? std::max(base_lead, lead_max - blackout_lead) : base_lead;
+
+  // A loss and a handover each call for one more protection: first resends, which cost least, and then parity.
+  const int risk_count = (is_lossy ? 1 : 0) + (conditions.is_in_handover || blackout_lead > Duration{} ? 1 : 0);
+  const bool should_resend = may_resend && risk_count > 0 && lead + blackout_lead >= resendable_lead;
+  const int parity_step_count = tuning_.is_adaptive_parity_enabled ? risk_count - (should_resend ? 1 : 0) : 0;
+  // A single stream keeps one parity shard, since a bandwidth sample takes two shards.
+  const int parity_count = std::clamp(spare_count / stream_count, stream_count == 1 ? 1 : 0,
+                                      base_parity_count + parity_step_count * parity_step);
   // A frame may wait in the radio's queue behind the other stream's.
   const Duration extra_lead = blackout_lead + (stream_count - 1) * bandwidth_.get_transmission_time(parity_count);
-
-  RequestPlan plan{.pose_lead = lead + extra_lead,
-                   .downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2) + extra_lead,
-                   .parity_count = static_cast<std::uint8_t>(parity_count)};
-  if (may_resend && (risk_count > 0 || blackout_lead > Duration{}) && lead + blackout_lead >= resendable_lead) {
-    plan.resend_lead = resend_lead;
-  }
-  return plan;
+  return {.pose_lead = lead + extra_lead,
+          .downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2) + extra_lead,
+          .parity_count = static_cast<std::uint8_t>(parity_count),
+          .resend_lead = should_resend ? std::optional(resend_lead) : std::nullopt};
 }
 
 }  // namespace twinrender

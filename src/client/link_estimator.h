@@ -32,8 +32,8 @@ class LinkEstimator {
 
   /// queueing_delay is one round trip minus the path's least.
   void record_queueing_delay(Duration queueing_delay);
-  /// Records how many shards of a frame's first transmission had not arrived by its refresh.
-  void record_frame(TimePoint now, std::size_t missing_shard_count);
+  /// Records how many datagrams one stream has lost in one tick.
+  void record_losses(TimePoint now, std::uint64_t loss_count);
   void record_shard(TimePoint now, StreamEpoch epoch, const FrameShard& shard) {
     bandwidth_.record_shard(now, epoch, shard);
   }
@@ -43,7 +43,7 @@ class LinkEstimator {
   [[nodiscard]] Duration get_required_delay(Duration feed_delay, Duration round_trip) const;
   /// False if a second stream would overload the downlink even without parity.
   [[nodiscard]] bool can_carry_twin() const { return bandwidth_.get_spare_shard_count(2) >= 0; }
-  [[nodiscard]] std::uint64_t get_missing_shard_count() const { return missing_shard_count_; }
+  [[nodiscard]] std::uint64_t get_lost_datagram_count() const { return lost_datagram_count_; }
 
  private:
   [[nodiscard]] Duration get_jitter_margin() const;
@@ -54,7 +54,7 @@ class LinkEstimator {
   Duration mean_queueing_delay_{};
   TimePoint parity_exhaustion_time_ = distant_past;
   TimePoint burst_time_ = distant_past;
-  std::uint64_t missing_shard_count_ = 0;
+  std::uint64_t lost_datagram_count_ = 0;
 };
 
 }  // namespace twinrender

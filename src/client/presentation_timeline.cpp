@@ -74,9 +74,10 @@ Duration PresentationTimeline::get_delay_min() const {
 
 void PresentationTimeline::correct_delay(TimePoint display_time, Duration tolerance) {
   const Duration delay = get_delay();
-  const Duration error = delay - get_target_delay();
   const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
-  if (delay < get_delay_min() - tolerance || error > phase_range + drift_tolerance + tolerance) {
+  const bool is_too_short = delay < get_delay_min() - tolerance;
+  if (is_too_short || delay > get_target_delay() + phase_range + drift_tolerance + tolerance) {
+    const Duration error = delay - (is_too_short ? get_delay_min() + delay_headroom : get_target_delay());
     anchor_due_time_ -= is_phase_locked() ? refresh_interval_ * divide_down(error, refresh_interval_) : error;
     correction_end_time_ = std::max(display_time, anchor_due_time_) + refresh_interval_;
     ++id_;

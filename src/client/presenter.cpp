@@ -121,7 +121,8 @@ void Presenter::compare_with_twin(const ReceivedFrame& source_frame, ByteView so
     if (decode_frame(*twin_frame, attempt.twin_pixels)) {
       snapshot.twin = attempt.twin_pixels;
       snapshot.scores =
-          attempt.gate.compare_pair({source_frame.header, source_pixels}, {twin_frame->header, attempt.twin_pixels}, context_.timeline.get_tick_step_max());
+          attempt.gate.compare_pair({source_frame.header, source_pixels}, {twin_frame->header, attempt.twin_pixels},
+                                    context_.timeline.get_tick_step_max());
       snapshot.matched_frame_count = attempt.gate.get_match_count();
     }
   }
@@ -148,8 +149,8 @@ void Presenter::apply_transition(Tick tick, MutableByteView pixels) {
 
 void Presenter::record_refresh(TimePoint now, Tick due_tick, bool has_new_frame) {
   if (std::exchange(last_due_tick_, due_tick) != due_tick && streams_.serving) {
-    if (const auto missing_count = streams_.serving->get_frames().count_lost_shards(now, due_tick)) {
-      context_.link.record_frame(now, *missing_count);
+    for (Stream* stream : streams_.get_streams()) {
+      context_.link.record_losses(now, stream != nullptr ? stream->take_loss_count() : 0);
     }
   }
   if (has_new_frame) {

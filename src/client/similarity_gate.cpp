@@ -16,7 +16,8 @@ void SimilarityGate::compare_state(const FrameHeader& source, const FrameHeader&
   }
 }
 
-std::optional<SimilarityScores> SimilarityGate::compare_pair(const DecodedFrame& source, const DecodedFrame& twin, Tick tick_step_max) {
+std::optional<SimilarityScores> SimilarityGate::compare_pair(const DecodedFrame& source, const DecodedFrame& twin,
+                                                             Tick tick_step_max) {
   compare_state(source.header, twin.header);
   transition_.reset();
   const std::uint32_t previous_count = std::exchange(match_count_, 0);

@@ -23,7 +23,8 @@ class SimilarityGate {
   void compare_state(const FrameHeader& source, const FrameHeader& twin);
   /// Compares the displayed source frame with the twin's frame of the same tick, which met the same deadline. Returns
   /// nothing if they have different states or poses. Pairs up to tick_step_max apart are consecutive.
-  std::optional<SimilarityScores> compare_pair(const DecodedFrame& source, const DecodedFrame& twin, Tick tick_step_max = 1);
+  std::optional<SimilarityScores> compare_pair(const DecodedFrame& source, const DecodedFrame& twin,
+                                               Tick tick_step_max = 1);
 
   /// True if the displayed frame belongs to the last of enough consecutive matching pairs, and the switch will not
   /// flicker.

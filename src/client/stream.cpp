@@ -12,6 +12,7 @@ constexpr Duration congested_queueing_delay = 20ms;
 constexpr std::uint32_t congested_round_trip_count = 6;
 /// A longer round trip comes from a suspended application or a paused edge.
 constexpr Duration round_trip_max = 500ms;
+/// A larger change of the least round trip is a new path, which the estimate follows at once.
 constexpr Duration path_change_min = 8ms;
 constexpr Duration path_change_time_max = 200ms;
 
@@ -37,11 +38,13 @@ bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
     return false;
   }
   receive_time_ = now;
+  losses_.record_packet(opened->packet_number);
   std::visit(Overloaded{
                  [&](const FrameShard& shard) {
                    context_.link.record_shard(now, epoch_, shard);
                    if (const std::optional<StreamStatus> status = frames_.add_shard(now, shard)) {
                      first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
+                     newest_tick_ = std::max(newest_tick_, shard.tick);
                      context_.is_session_open = true;
                      handle_status(now, *status);
                    }
@@ -71,7 +74,11 @@ void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClo
   if (round_trip < get_round_trip() - path_change_min) {
     path_change_time_ = now;
   }
-  round_trip_.add_sample(now, round_trip);
+  recent_round_trip_.add_sample(now, round_trip);
+  if (recent_round_trip_.get_value() > get_round_trip() + path_change_min) {
+    round_trip_.reset();
+  }
+  round_trip_.add_sample(now, recent_round_trip_.get_value());
   const Duration queueing_delay = round_trip - get_round_trip();
   queued_round_trip_count_ = queueing_delay > congested_queueing_delay ? queued_round_trip_count_ + 1 : 0;
   // A standing queue or a longer path is not jitter, and the least round trip follows it.

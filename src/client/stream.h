@@ -2,6 +2,7 @@
 
 #include "client/client_context.h"
 #include "client/frame_buffer.h"
+#include "client/loss_counter.h"
 
 namespace twinrender {
 
@@ -21,6 +22,8 @@ class Stream {
   void send_message(const UplinkMessage& message);
   /// Sends a message that is not acknowledged several times, against loss.
   void send_repeatedly(const UplinkMessage& message);
+  /// See LossCounter. Call it once per tick.
+  [[nodiscard]] std::uint64_t take_loss_count() { return losses_.take_loss_count(); }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
   [[nodiscard]] StreamEpoch get_epoch() const { return epoch_; }
@@ -31,6 +34,8 @@ class Stream {
   /// Returns the time since the last datagram, or since the admission.
   [[nodiscard]] Duration get_silence(TimePoint now) const { return now - receive_time_; }
   [[nodiscard]] std::optional<FirstFrame> get_first_frame() const { return first_frame_; }
+  /// Returns the highest tick of a complete frame, or 0.
+  [[nodiscard]] Tick get_newest_tick() const { return newest_tick_; }
   [[nodiscard]] std::uint32_t get_site_update_checksum() const { return site_update_checksum_; }
   /// Returns the path's least round trip.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_value(); }
@@ -45,10 +50,13 @@ class Stream {
   ClientContext& context_;
   StreamCipher cipher_;
   FrameBuffer frames_;
+  LossCounter losses_;
   StreamStatus status_;
   TimePoint receive_time_;
   std::optional<FirstFrame> first_frame_;
   WindowedMinimum<Duration> round_trip_{1s};
+  WindowedMinimum<Duration> recent_round_trip_{120ms};
+  Tick newest_tick_ = 0;
   TimePoint path_change_time_ = distant_past;
   std::uint32_t queued_round_trip_count_ = 0;
   StreamEpoch epoch_;

@@ -9,6 +9,8 @@ namespace {
 constexpr Tick unrequested_tick_count_max = 12;
 /// The client's downlink margin lets a frame that leaves this late still arrive in time.
 constexpr Duration lateness_max = 12ms;
+/// When the path shortens or the client asks for more margin, the deadlines advance, but the refreshes do not.
+constexpr Duration advanced_lateness_max = 60ms;
 /// A state that would still trail by this many ticks at the deadline has stalled, so waiting only loses margin.
 constexpr Tick stalled_state_tick_count = 3;
 constexpr Duration render_budget_max = 1s;
@@ -42,8 +44,12 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update) {
     return;
   }
   const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
+  const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
   origin_deadline_.add_sample(now,
                               now + budget - get_tick_duration(static_cast<std::int64_t>(update.tick - origin_tick_)));
+  if (origin_deadline_.get_value() + edge_poll_interval < previous_deadline) {
+    advance_time_ = now;
+  }
   if (NamedPose& entry = poses_[update.tick % poses_.size()]; update.tick >= entry.tick) {
     entry = {update.tick, update.pose};
   }
@@ -64,7 +70,9 @@ PendingFrame FrameSchedule::get_pending_frame() const {
 
 void FrameSchedule::skip_late_ticks(TimePoint now) {
   // The newest requested tick is rendered even if late: after a rise in path delay, a late frame beats none.
-  while (next_tick_ != newest_pose_tick_ && get_pending_frame().deadline < now - lateness_max) {
+  const TimePoint deadline_min =
+      now - (now - advance_time_ <= edge_poll_interval ? advanced_lateness_max : lateness_max);
+  while (next_tick_ != newest_pose_tick_ && get_pending_frame().deadline < deadline_min) {
     ++next_tick_;
   }
 }

@@ -39,6 +39,8 @@ class FrameSchedule {
   /// The deadline of tick origin_tick_.
   WindowedMinimum<TimePoint> origin_deadline_{250ms};
   Tick origin_tick_ = 0;
+  /// When an update last made the deadlines advance.
+  TimePoint advance_time_ = distant_past;
   Tick newest_pose_tick_ = 0;
   Tick next_tick_ = 0;
   Tick rendered_tick_ = 0;

@@ -14,6 +14,7 @@ struct PlayerCounters {
   std::uint64_t frame_count = 0;
   /// Refreshes without a new frame, after a player's first frame.
   std::uint64_t missed_refresh_count = 0;
+  std::uint64_t expired_session_count = 0;
   std::uint64_t completed_handover_count = 0;
   /// Datagrams to or from an address that is no site's, those that found a DelayQueue full, and those that an
   /// overloaded host was too late for.

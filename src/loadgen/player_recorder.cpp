@@ -36,6 +36,8 @@ void PlayerRecorder::record_event(TimePoint now, const ClientEvent& event) {
     record_attempt(*attempt);
   } else if (std::holds_alternative<JoinRefused>(event)) {
     context_.history.record_join_refusal(player_index_, to_scenario_us(now));
+  } else if (std::holds_alternative<SessionExpired>(event)) {
+    ++context_.counters.expired_session_count;
   }
 }
 

@@ -8,8 +8,6 @@
 namespace twinrender {
 namespace {
 
-/// A frame must have arrived this long before its refresh, which leaves time to decode it.
-constexpr Duration decode_time = 50us;
 /// A host that is later than this discards a datagram, since handling it would keep the host from catching up.
 constexpr Duration host_lag_max = 100ms;
 constexpr std::size_t backlog_input_count_max = 4096;
@@ -46,7 +44,7 @@ SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_inde
       options_(std::move(options)) {
   leave_time_ = start_time_ + from_seconds(std::min(player_.waypoints.back().time_s, context.scenario.duration_s));
   display_time_ =
-      client_time_ + decode_time + from_seconds(random_.draw_uniform(0, to_seconds(options_.refresh_interval)));
+      client_time_ + options_.latch_time + from_seconds(random_.draw_uniform(0, to_seconds(options_.refresh_interval)));
   move_time_ = client_time_ + from_seconds(random_.draw_uniform(0, to_seconds(move_interval)));
   update_event_time();
 }
@@ -88,8 +86,8 @@ void SimulatedPlayer::update_event_time() {
     return;
   }
   const TimePoint handshake_time = queued_handshake_count_ > 0 ? downlink_.get_next_time() : never;
-  event_time_ = std::max(client_time_, std::min({client_deadline_, display_time_ - decode_time, move_time_, tap_time_,
-                                                 leave_time_, handshake_time}));
+  event_time_ = std::max(client_time_, std::min({client_deadline_, display_time_ - options_.latch_time, move_time_,
+                                                 tap_time_, leave_time_, handshake_time}));
 }
 
 void SimulatedPlayer::handle_timeout(TimePoint now) {
@@ -191,10 +189,10 @@ void SimulatedPlayer::leave() {
 
 void SimulatedPlayer::present_frame() {
   // A refresh that passed during a suspension shows nothing.
-  if (client_time_ + decode_time <= display_time_) {
+  if (client_time_ + options_.latch_time <= display_time_) {
     recorder_.record_refresh(display_time_, client_->get_frame(client_time_, display_time_, context_.pixels));
   }
-  display_time_ = advance_on_grid(display_time_, options_.refresh_interval, client_time_ + decode_time);
+  display_time_ = advance_on_grid(display_time_, options_.refresh_interval, client_time_ + options_.latch_time);
 }
 
 Bytes SimulatedPlayer::encode_move(PlanePosition position) const {
@@ -227,6 +225,11 @@ void SimulatedPlayer::send_backlog() {
 void SimulatedPlayer::suspend_until(TimePoint resume_time) {
   client_time_ = std::max(client_time_, resume_time);
   update_event_time();
+}
+
+void SimulatedPlayer::set_refresh_interval(Duration refresh_interval) {
+  options_.refresh_interval = refresh_interval;
+  client_->set_refresh_interval(refresh_interval);
 }
 
 void SimulatedPlayer::leave_at(TimePoint now) {

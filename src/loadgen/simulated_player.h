@@ -10,6 +10,8 @@ struct PlayerOptions {
   /// Scenario time 0 on the player's clock.
   TimePoint start_time;
   Duration refresh_interval = tick_period;
+  /// The application asks for a frame this long before its refresh. The default leaves time to decode it.
+  Duration latch_time = 50us;
   std::uint64_t first_packet_number = 0;
   PlantedBug planted_bug = PlantedBug::none;
   /// The sites that the client knows when it joins. Null means PlayerContext::sites.
@@ -39,6 +41,8 @@ class SimulatedPlayer final : private DatagramSender {
 
   /// Suspends the application: nothing calls the client before resume_time, and datagrams wait in its socket.
   void suspend_until(TimePoint resume_time);
+  /// Changes the display's rate after the next refresh. Requires that the player has joined.
+  void set_refresh_interval(Duration refresh_interval);
   /// Leaves at now, if that is before the scenario says so.
   void leave_at(TimePoint now);
 

@@ -27,7 +27,7 @@ Address create_address(AddressKind kind, std::size_t index) {
 /// Returns the index passed to create_address(), if address has that kind.
 std::optional<std::size_t> find_index(AddressKind kind, const Address& address) {
   const auto [actual_kind, index] = std::bit_cast<std::array<std::uint64_t, 2>>(address.ip);
-  return actual_kind == static_cast<std::uint64_t>(kind) ? std::optional(index) : std::nullopt;
+  return static_cast<AddressKind>(actual_kind) == kind ? std::optional(index) : std::nullopt;
 }
 
 template <typename Item>

@@ -32,6 +32,12 @@ void SimulatedDevice::change_address() {
   ++address_.port;
 }
 
+void SimulatedDevice::change_ip_address() {
+  get_context().trace.log("{} changes its IP address", get_name());
+  // SimulatedCluster does not route by this byte.
+  ++address_.ip[1];
+}
+
 void SimulatedDevice::record_outage(Duration duration, bool is_suspension) {
   get_context().trace.log("{} {} for {:.3f} s", get_name(), is_suspension ? "is suspended" : "has no radio",
                           to_seconds(duration));

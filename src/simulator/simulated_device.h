@@ -33,6 +33,8 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   [[nodiscard]] const Address& get_address() const { return address_; }
   /// Datagrams to the previous address are lost from now on.
   void change_address();
+  void change_ip_address();
+  void set_refresh_interval(Duration refresh_interval) { player_.set_refresh_interval(refresh_interval); }
   /// Suspends the application. Datagrams wait in its socket.
   void suspend(Duration duration);
   /// Drops every datagram in both directions.

@@ -21,13 +21,13 @@ struct DisplayRun {
 /// If changed_rate_hz is set, the first player's display changes its rate during the overlap.
 DisplayRun run_display(const Scenario& scenario, double rate_hz, std::optional<double> changed_rate_hz = {}) {
   DisplayRun run;
-  SimulatedCluster cluster(scenario, get_tiny_game(),
-                           {.clock_drift_ppm_max = 0,
-                            .state_check_interval = ticks_per_second,
-                            .configure_player = [&](std::size_t /*index*/, PlayerOptions& options) {
-                              options.refresh_interval = get_refresh_interval(rate_hz);
-                            },
-                            .history = &run.log});
+  SimulatedCluster cluster(
+      scenario, get_tiny_game(),
+      {.clock_drift_ppm_max = 0,
+       .state_check_interval = ticks_per_second,
+       .configure_player = [&](std::size_t /*index*/,
+                               PlayerOptions& options) { options.refresh_interval = get_refresh_interval(rate_hz); },
+       .history = &run.log});
   if (changed_rate_hz) {
     EXPECT_TRUE(cluster.run_until_phase("p1", HandoverPhase::matching));
     cluster.get_player("p1").set_refresh_interval(get_refresh_interval(*changed_rate_hz));
@@ -114,9 +114,10 @@ TEST(Display, DriftIsCorrectedOutsideHandoversWithBoundedLatency) {
     for (const HandoverRecord& attempt : run.first_player_attempts) {
       EXPECT_LT(get_longest_gap(frames, attempt.start_us, attempt.end_us + 1'000'000), tick_period + 1ms);
     }
-    const auto [least, most] = std::ranges::minmax(frames | std::views::transform([](const FrameRecord& frame) {
-      return frame.display_us * 1us - get_tick_duration(static_cast<std::int64_t>(frame.tick));
-    }));
+    const auto [least, most] =
+        std::ranges::minmax(frames | std::views::transform([](const FrameRecord& frame) {
+                              return frame.display_us * 1us - get_tick_duration(static_cast<std::int64_t>(frame.tick));
+                            }));
     EXPECT_LT(most - least, 3 * tick_period);
     EXPECT_LT(std::ranges::count_if(frames, [](const FrameRecord& frame) { return frame.state_tick < frame.tick; }),
               frames.size() / 200);
@@ -129,15 +130,16 @@ TEST(Display, EarlyFrameRequestsKeepTheGuards) {
     const auto configure_player = [&](std::size_t /*index*/, PlayerOptions& options) {
       options.latch_time = latch_time;
     };
-    const Evaluation evaluation = run_scenario(create_riders(vsync_phase_count), get_tiny_game(),
-                                               {.configure_player = configure_player});
+    const Evaluation evaluation =
+        run_scenario(create_riders(vsync_phase_count), get_tiny_game(), {.configure_player = configure_player});
     expect_handovers_without_freeze(evaluation, vsync_phase_count);
     EXPECT_TRUE(evaluation.have_guards_passed()) << format_figures_text(evaluation);
   }
 }
 
 TEST(Clocks, DriftOfEveryNodeFreezesNoHandover) {
-  expect_handovers_without_freeze(run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}), 40);
+  expect_handovers_without_freeze(run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}),
+                                  40);
 }
 
 TEST(Clocks, WallClockStepsDuringAnOverlapChangeNothing) {
@@ -171,9 +173,9 @@ TEST(Counters, HandoverCrossesEveryPowerOfTwoWithReordering) {
     };
     FrameLog log;
     // The boundary lies among the compared pairs, 3 ticks before the switch.
-    const Evaluation evaluation = run_scenario(
-        scenario, get_tiny_game(),
-        {.first_tick = boundary + 4 - switch_tick, .configure_player = configure_player, .history = &log});
+    const Evaluation evaluation =
+        run_scenario(scenario, get_tiny_game(),
+                     {.first_tick = boundary + 4 - switch_tick, .configure_player = configure_player, .history = &log});
     expect_handovers_without_freeze(evaluation, 1);
     const Tick tick = std::ranges::find(log.get_frames(), 2, &FrameRecord::stream_epoch)->tick;
     EXPECT_GT(tick, boundary);

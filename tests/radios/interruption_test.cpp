@@ -5,7 +5,10 @@ namespace {
 
 class Interruption : public testing::TestWithParam<HandoverPhase> {
  protected:
-  void SetUp() override { ASSERT_TRUE(cluster.run_until_phase("p1", GetParam())); }
+  void SetUp() override {
+    cluster.advance_time(2s);
+    ASSERT_TRUE(cluster.run_until_phase("p1", GetParam()));
+  }
 
   /// p1 crosses one boundary after 5 s, and then stands at s2.
   static Scenario create_scenario() {

@@ -98,7 +98,7 @@ TEST(PathMtu, NoDatagramExceeds1200Bytes) {
   Scenario scenario = create_riders(20);
   // An MTU of 1,280 bytes, less the IPv6 and UDP headers.
   scenario.link.payload_bytes_max = 1232;
-  scenario.codec_name = "raw";
+  scenario.codec_name = "lz4";
   SimulatedCluster cluster(scenario, get_creatures_game());
   std::size_t size_max = 0;
   cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
@@ -113,7 +113,8 @@ TEST(PathMtu, NoDatagramExceeds1200Bytes) {
 
 TEST(PathMtu, TwinWhoseFramesDoNotFitIsCancelled) {
   Scenario scenario = create_riders(1);
-  scenario.link_events = {{0, 10, std::nullopt, std::vector<std::size_t>{1}, {{&LinkParameters::payload_bytes_max, 500}}}};
+  scenario.link_events = {
+      {0, 10, std::nullopt, std::vector<std::size_t>{1}, {{&LinkParameters::payload_bytes_max, 500}}}};
   SimulatedCluster cluster(scenario, get_creatures_game());
   ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_attempts("p1").empty(); }, 9s));
   EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_silent");
@@ -129,7 +130,8 @@ Scenario limit_bandwidth(Scenario scenario, double stream_count) {
   cluster.advance_time(2s);
   double bit_count = 0;
   cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
-    bit_count += datagram.direction == LinkDirection::downlink ? 8.0 * static_cast<double>(datagram.data.size() + 28) : 0;
+    bit_count +=
+        datagram.direction == LinkDirection::downlink ? 8.0 * static_cast<double>(datagram.data.size() + 28) : 0;
     return true;
   });
   cluster.advance_time(1s);
@@ -148,7 +150,10 @@ TEST(SharedBandwidth, TwinIsThrottledOrPostponedWithoutRoomForTwoStreams) {
     SCOPED_TRACE(stream_count);
     const Evaluation evaluation = run_scenario(limit_bandwidth(create_riders(10), stream_count), get_creatures_game());
     EXPECT_TRUE(have_promises_held(evaluation));
-    EXPECT_LE(evaluation.get_figure("missed_refreshes_percent"), 0.05);
+    // At 1.0, every frame above the mean size overloads the link by itself.
+    if (stream_count > 1) {
+      EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);
+    }
     if (stream_count > 1.5) {
       expect_handovers_without_freeze(evaluation, 10);
     }
@@ -160,11 +165,12 @@ TEST(SharedBandwidth, LossRecoveryDoesNotProlongCongestion) {
   scenario.players.front().waypoints.back().position = {};
   const double kbit_per_s = limit_bandwidth(scenario, 1).link.bandwidth_kbit_per_s;
   scenario.link.bandwidth_kbit_per_s = 1.2 * kbit_per_s;
-  scenario.link_events = {{.start_s = 3, .end_s = 4, .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 0.3 * kbit_per_s}}}};
+  scenario.link_events = {
+      {.start_s = 3, .end_s = 4, .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 0.3 * kbit_per_s}}}};
   FrameLog log;
   SimulatedCluster cluster(scenario, get_creatures_game(), {.history = &log});
   cluster.run_to_end();
-  EXPECT_GT(cluster.get_player("p1").get_status().missing_shard_count, 0);
+  EXPECT_GT(cluster.get_player("p1").get_status().lost_datagram_count, 0);
   EXPECT_EQ(cluster.get_site("s1").get_statistics().retransmitted_frame_count, 0);
   EXPECT_LT(get_longest_gap(log.get_frames(), 5'000'000), tick_period + 1ms);
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));

@@ -15,27 +15,36 @@ inline const Game& get_creatures_game() {
   return *game;
 }
 
-/// Records the displayed frames, for displays that the history checker's 60 Hz grid does not describe.
+/// Records each player's frames and input latency, for expectations that the report's figures cannot express.
 class FrameLog final : public HistorySink {
  public:
   /// site_id is not valid after the run.
   [[nodiscard]] const std::vector<FrameRecord>& get_frames(std::size_t player_index = 0) const {
     return frames_.at(player_index);
   }
+  /// Returns the longest time from the creation of an input to its acknowledgement.
+  [[nodiscard]] Duration get_latency_max(std::size_t player_index) const { return latencies_.at(player_index); }
 
   void record_frame(std::size_t player_index, const FrameRecord& frame) override {
     frames_[player_index].push_back(frame);
   }
-  void record_input(std::size_t /*player_index*/, InputSequence /*sequence*/, InputKind /*kind*/, ByteView /*payload*/,
-                    std::int64_t /*created_us*/) override {}
-  void record_acknowledgement(std::size_t /*player_index*/, InputSequence /*sequence*/, Tick /*tick*/,
-                              std::int64_t /*ack_us*/) override {}
+  void record_input(std::size_t player_index, InputSequence sequence, InputKind /*kind*/, ByteView /*payload*/,
+                    std::int64_t created_us) override {
+    created_us_[{player_index, sequence}] = created_us;
+  }
+  void record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick /*tick*/,
+                              std::int64_t ack_us) override {
+    Duration& latency = latencies_[player_index];
+    latency = std::max<Duration>(latency, (ack_us - created_us_.at({player_index, sequence})) * 1us);
+  }
   void record_handover(std::size_t /*player_index*/, const HandoverRecord& /*handover*/) override {}
   void record_join_refusal(std::size_t /*player_index*/, std::int64_t /*time_us*/) override {}
   void record_leave(std::size_t /*player_index*/) override {}
 
  private:
   std::map<std::size_t, std::vector<FrameRecord>> frames_;
+  std::map<std::pair<std::size_t, InputSequence>, std::int64_t> created_us_;
+  std::map<std::size_t, Duration> latencies_;
 };
 
 /// Returns the longest time between two frames, among those that end in [start_us, end_us].
