@@ -27,8 +27,8 @@ endif()
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-foreach(module protocol world imaging logic edge client scenario history runtime loadgen daemon simulator runner
-    determinism cli sdk)
+foreach(module protocol world imaging logic edge client scenario history runtime loadgen daemon simulator web runner
+    dashboard determinism cli sdk)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(games)

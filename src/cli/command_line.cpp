@@ -19,6 +19,7 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_cluster_command(app, context);
   add_determinism_command(app, context);
   add_client_settings_command(app, context);
+  add_dashboard_command(app, context);
   add_node_commands(app, context);
   add_keys_commands(app, context);
   add_status_command(app, context);

@@ -24,6 +24,7 @@ void add_simulate_command(CLI::App& app, CommandContext& context);
 void add_cluster_command(CLI::App& app, CommandContext& context);
 void add_determinism_command(CLI::App& app, CommandContext& context);
 void add_client_settings_command(CLI::App& app, CommandContext& context);
+void add_dashboard_command(CLI::App& app, CommandContext& context);
 void add_node_commands(CLI::App& app, CommandContext& context);
 void add_keys_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <future>
@@ -28,8 +29,13 @@ void print_table(const std::vector<Row>& rows) {
   }
 }
 
+/// A control character in a site's id would break the row or command the terminal.
+std::string escape_cell(const std::string& text) {
+  return std::ranges::any_of(text, absl::ascii_iscntrl) ? fmt::format("{:?}", text) : text;
+}
+
 Row make_row(const auto&... cells) {
-  return {fmt::format("{}", cells)...};
+  return {escape_cell(fmt::format("{}", cells))...};
 }
 
 std::string format_milliseconds(Duration duration) {
@@ -46,10 +52,9 @@ Row make_status_row(const LogicStatus& status) {
 
 Row make_status_row(const EdgeStatus& status) {
   const EdgeStatistics& statistics = status.statistics;
-  return make_row(status.site.id, statistics.is_draining ? "draining" : (status.is_ready() ? "ready" : "not ready"),
-                  statistics.instance_count, statistics.twin_count, statistics.capacity,
-                  fmt::format("{:.0f}%", 100 * status.utilization), format_milliseconds(statistics.feed_lag),
-                  statistics.are_migrations_paused ? "paused" : "on");
+  return make_row(status.site.id, status.get_state_name(), statistics.instance_count, statistics.twin_count,
+                  statistics.capacity, fmt::format("{:.0f}%", 100 * status.utilization),
+                  format_milliseconds(statistics.feed_lag), statistics.are_migrations_paused ? "paused" : "on");
 }
 
 NodeId get_id(const LogicConfig& node) {

@@ -47,6 +47,9 @@ struct EdgeStatus {
   FreezeCounts handover_freeze_counts{};
 
   [[nodiscard]] bool is_ready() const { return statistics.is_ready && !statistics.is_draining; }
+  [[nodiscard]] std::string_view get_state_name() const {
+    return statistics.is_draining ? "draining" : (is_ready() ? "ready" : "not ready");
+  }
 };
 
 }  // namespace twinrender

@@ -21,7 +21,7 @@ constexpr std::array<std::string_view, 3> scenario_table_names{"sites", "waypoin
 
 /// Returns the existing paths that a run may have written, except for report.json.
 std::vector<fs::path> list_results(const OutputLayout& layout) {
-  std::vector<fs::path> paths{layout.get_cluster_directory(), layout.get_scenario_path(),
+  std::vector<fs::path> paths{layout.get_report_page_path(), layout.get_cluster_directory(), layout.get_scenario_path(),
                               layout.get_history_directory() / "faults.csv",
                               layout.get_history_directory() / "site_load.csv"};
   const auto add_files = [&](const fs::path& directory, std::string_view prefix, std::string_view suffix) {

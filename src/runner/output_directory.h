@@ -10,6 +10,7 @@ struct OutputLayout {
   std::filesystem::path root;
 
   [[nodiscard]] std::filesystem::path get_report_path() const { return root / "report.json"; }
+  [[nodiscard]] std::filesystem::path get_report_page_path() const { return root / "report.html"; }
   [[nodiscard]] std::filesystem::path get_log_directory() const { return root / "logs"; }
   [[nodiscard]] std::filesystem::path get_summary_directory() const { return root / "summaries"; }
   [[nodiscard]] std::filesystem::path get_host_directory() const { return root / "hosts"; }

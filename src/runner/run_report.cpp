@@ -6,6 +6,7 @@
 #include "history/history_tables.h"
 #include "protocol/errors.h"
 #include "runner/host_result.h"
+#include "runner/report_page.h"
 
 namespace twinrender {
 namespace {
@@ -193,13 +194,14 @@ bool report_run(const Scenario& scenario, const std::filesystem::path& scenario_
   report["faults"] = ReportJson::array();
   std::ranges::transform(faults, std::back_inserter(report["faults"]), format_fault_json);
   write_text_file(output.get_report_path(), serialize_report(report));
+  write_text_file(output.get_report_page_path(), build_report_page(report, scenario, run.summary, run.site_loads));
   if (!run.history_paths.empty()) {
     complete_history(run, faults, scenario_path, output);
   }
-  fmt::print("Scenario         {}: {} players, {} sites, {} s, {} faults\n{}{}Report           {}\n{}", scenario.name,
-             scenario.players.size(), scenario.sites.size(), scenario.duration_s, faults.size(),
+  fmt::print("Scenario         {}: {} players, {} sites, {} s, {} faults\n{}{}Report           {} and {}\n{}",
+             scenario.name, scenario.players.size(), scenario.sites.size(), scenario.duration_s, faults.size(),
              format_figures_text(evaluation), format_resources_text(report), output.get_report_path().string(),
-             format_verdict_text(evaluation.violations));
+             output.get_report_page_path().string(), format_verdict_text(evaluation.violations));
   return evaluation.violations.is_empty();
 }
 

@@ -5,8 +5,8 @@
 
 namespace twinrender {
 
-/// Merges the output directories of a run's hosts, writes report.json and prints the report. If the hosts recorded a
-/// history, it also completes the history directory. Returns whether every promise held.
+/// Merges the output directories of a run's hosts, writes report.json and report.html, and prints the report. If the
+/// hosts recorded a history, it also completes the history directory. Returns whether every promise held.
 ///
 /// external_faults were made by other means than the scenario. The target host:NAME stands for every node of that
 /// host. Throws InputError if the directories belong to different runs or to another scenario.

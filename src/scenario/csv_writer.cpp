@@ -24,7 +24,9 @@ void CsvWriter::flush() {
 
 void CsvWriter::append_text(std::string_view text) {
   const auto needs_quotes = [](char byte) { return byte == ',' || byte == '"' || byte == '\n' || byte == '\r'; };
-  if (std::ranges::none_of(text, needs_quotes)) {
+  // Quotes are the only way to mark text that resembles a spreadsheet formula without changing its bytes.
+  const auto starts_formula = [](char byte) { return byte == '=' || byte == '+' || byte == '-' || byte == '@'; };
+  if (std::ranges::none_of(text, needs_quotes) && (text.empty() || !starts_formula(text.front()))) {
     row_.append(text);
     return;
   }

@@ -1,0 +1,15 @@
+# Debian's interpreter, since it has the module of python3-selenium.
+find_program(TWINRENDER_PYTHON python3 HINTS /usr/bin REQUIRED)
+
+# Registers each unittest method of each *_test.py as a test of its own.
+file(GLOB test_paths CONFIGURE_DEPENDS *_test.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${test_paths})
+foreach(test_path ${test_paths})
+  file(STRINGS ${test_path} definitions REGEX "^    def test_")
+  foreach(definition ${definitions})
+    string(REGEX MATCH "test_[a-z0-9_]+" method ${definition})
+    add_test(NAME operations.${method} COMMAND ${TWINRENDER_PYTHON} -B ${test_path} -k *.${method})
+    set_tests_properties(operations.${method} PROPERTIES
+      ENVIRONMENT TWINRENDER_PROGRAM=$<TARGET_FILE:twinrender> PROCESSORS 2 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
+  endforeach()
+endforeach()
