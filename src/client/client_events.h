@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <variant>
 
 #include "protocol/handover.h"
+#include "protocol/site.h"
 
 namespace twinrender {
 
@@ -29,7 +31,9 @@ struct JoinRefused {
 /// The logic tier has ended the session. A new session needs new credentials.
 struct SessionExpired {};
 
-struct SitesChanged {};
+struct SitesChanged {
+  std::shared_ptr<const SiteList> sites;
+};
 
 using ClientEvent = std::variant<InputAcknowledged, AttemptFinished, JoinRefused, SessionExpired, SitesChanged>;
 

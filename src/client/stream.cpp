@@ -96,7 +96,7 @@ void Stream::handle_site_update(const SiteUpdate& update) {
   if (std::shared_ptr<const SiteList> sites = merge_site_update(*context_.settings.sites, update)) {
     context_.settings.sites = sites;
     context_.selector.set_sites(std::move(sites));
-    context_.events.push(SitesChanged{});
+    context_.events.push(SitesChanged{context_.settings.sites});
   }
 }
 

@@ -11,11 +11,19 @@ PlayerContext::PlayerContext(const Scenario& played_scenario, const Game& played
       projection(scenario.get_projection()),
       codec(game.create_codec(scenario.codec_name)),
       pixels(game.get_profile().frame_format.get_frame_size()) {
-  for (const SiteDescriptor& site : *sites) {
-    LinkSite& link_site = sites_by_address_[site.address] = {projection.project(site.position)};
+  add_sites(*sites);
+}
+
+void PlayerContext::add_sites(const SiteList& added_sites) {
+  for (const SiteDescriptor& site : added_sites) {
+    const auto [entry, is_new] =
+        sites_by_address_.try_emplace(site.address, LinkSite{projection.project(site.position)});
+    if (!is_new) {
+      continue;
+    }
     if (const auto match = std::ranges::find(scenario.sites, site.id, &ScenarioSite::id);
         match != scenario.sites.end()) {
-      link_site.index = match - scenario.sites.begin();
+      entry->second.index = match - scenario.sites.begin();
     }
   }
 }

@@ -29,6 +29,8 @@ struct PlayerContext {
   PlayerContext(const Scenario& played_scenario, const Game& played_game, std::shared_ptr<const SiteList> cluster_sites,
                 HistorySink& history_sink);
 
+  /// Makes sites reachable that a client has learned of from its edge.
+  void add_sites(const SiteList& added_sites);
   /// Returns null if address is no site's.
   [[nodiscard]] const LinkSite* find_site(const Address& address) const;
 

@@ -105,6 +105,9 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
     if (client_) {
       while (const std::optional<ClientEvent> event = client_->poll_event()) {
         recorder_.record_event(client_time_, *event);
+        if (const auto* change = std::get_if<SitesChanged>(&*event)) {
+          context_.add_sites(*change->sites);
+        }
       }
       client_deadline_ = client_->get_deadline();
     }
