@@ -3,7 +3,7 @@
 const clusterPollIntervalMs = 1000;
 const playerPollIntervalMs = 33;
 const requestTimeoutMs = 5000;
-const historyDurationS = 120;
+const historyDurationS = 100;
 // In the order of the site table.
 const siteStateColors = { unreachable: "failure", "not ready": "warning", draining: "muted", ready: "success" };
 const scoreLabels = {
@@ -180,8 +180,8 @@ function drawPair(pair) {
       ` ${relation} ${formatNumber(limit, "", 3)}`] };
   });
   drawTable(getElement("scores"), scores.map(({ label }) => label), [scores.map(({ cell }) => cell)]);
-  getElement("pair-status").textContent = `The gate's latest comparison of source and twin: tick ` +
-    `${formatNumber(pair.tick)}, after which ${pair.matched_frame_count} consecutive frames had matched.`;
+  getElement("pair-status").textContent = "Source and twin are the last pair that the gate compared: " +
+    `tick ${formatNumber(pair.tick)}, consecutive matches ${pair.matched_frame_count}.`;
 }
 
 async function pollPlayer() {

@@ -9,19 +9,25 @@ function getPeakLoad(site) {
 
 const busiestSites = sites.toSorted((first, second) => getPeakLoad(second) - getPeakLoad(first));
 
+function drawVerdict() {
+  const createBanner = (color, ...children) => createHtml("div", { class: `banner ${color}` }, ...children);
+  const banners = report.have_promises_held ? [createBanner("success", "All promises held.")]
+    : Object.entries(report.violations).map(([promise, { count, examples }]) =>
+      createBanner("failure", `Violated: ${promise} (count ${formatNumber(count)})`,
+        createHtml("ul", {}, examples.map((example) => createHtml("li", {}, example)))));
+  if (!report.have_guards_passed) {
+    const guards = Object.values(report.guards);
+    banners.push(createBanner("warning",
+      `${guards.filter((guard) => !guard.has_passed).length} of ${guards.length} guards did not pass.`));
+  }
+  getElement("verdict").replaceChildren(...banners);
+}
+
 function drawSummary() {
   const { scenario } = report;
   getElement("scenario-name").textContent = scenario.name;
   getElement("scenario-summary").textContent = `${formatNumber(scenario.player_count)} players, ` +
     `${scenario.site_count} sites, ${scenario.duration_s} s, strategy ${scenario.strategy}, seed ${scenario.seed}`;
-
-  const missedGuardCount = Object.values(report.guards).filter((guard) => !guard.has_passed).length;
-  const guardText = missedGuardCount === 0 ? "Every guard passed." : `Guards that did not pass: ${missedGuardCount}.`;
-  const banners = Object.entries(report.violations).map(([promise, { count, examples }]) =>
-    createHtml("div", { class: "banner failure" }, `Violated: ${promise} (count ${formatNumber(count)})`,
-      createHtml("ul", {}, examples.map((example) => createHtml("li", {}, example)))));
-  getElement("verdict").replaceChildren(...report.have_promises_held
-    ? [createHtml("div", { class: "banner success" }, `All promises held. ${guardText}`)] : banners);
 
   const formatMs = (name) => formatNumber(report[name], " ms");
   const freezeColor = report.freeze_p99_ms > freezeLimitMs ? "failure" : "success";
@@ -97,6 +103,7 @@ function drawCharts() {
     report.scenario.duration_s);
 }
 
+drawVerdict();
 drawSummary();
 drawTables();
 drawCharts();

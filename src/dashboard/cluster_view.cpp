@@ -11,7 +11,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t history_sample_count_max = 120;
+constexpr std::size_t history_sample_count_max = 100;
 constexpr std::size_t stored_attempt_count_max = 10'000;
 constexpr std::size_t shown_attempt_count_max = 12;
 constexpr double flow_window_s = 5;
