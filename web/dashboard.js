@@ -23,7 +23,7 @@ const playerMarker = createSvg("circle", { class: "player", r: 7 });
 async function sendRequest(path, options = {}) {
   const headers = { Authorization: `Bearer ${location.hash.slice(1)}` };
   const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(requestTimeoutMs) })
-    .catch(() => Promise.reject(new Error("The dashboard's server is unreachable.")));
+    .catch((error) => Promise.reject(new Error(`The dashboard's server is unreachable: ${error.message}`)));
   if (!response.ok) {
     throw new Error(response.status === 401
       ? "The token is missing or wrong. Open the URL that twinrender dashboard printed." : await response.text());
@@ -87,7 +87,7 @@ function isAboveFreezeLimit({ upper_bound_ms: bound }) {
 
 function drawClusterCharts() {
   drawBuckets(getElement("freeze"), cluster.freeze_buckets.map((bucket) => ({
-    label: bucket.upper_bound_ms === null ? "∞" : bucket.upper_bound_ms.toLocaleString("en-US", { notation: "compact" }),
+    label: bucket.upper_bound_ms?.toLocaleString("en-US", { notation: "compact" }) ?? "∞",
     count: bucket.count, color: isAboveFreezeLimit(bucket) ? "failure" : "success",
   })));
   const history = cluster.history.filter(({ unix_s: time }) => time > cluster.unix_s - historyDurationS);
@@ -114,9 +114,10 @@ function drawSites() {
   const filter = getElement("site-filter").value.toLowerCase();
   const isMatch = (site) => site.id.toLowerCase().includes(filter) || site.state === filter;
   const getRank = (site) => Object.keys(siteStateColors).indexOf(site.state);
-  drawTable(getElement("sites"), ["Site", "State", "Load", "Instances", "CPU", "Feed lag"], cluster.sites.filter(isMatch)
-    .sort((first, second) => getRank(first) - getRank(second) || getLoad(second) - getLoad(first))
-    .map(createSiteRow), "No site matches");
+  const listedSites = cluster.sites.filter(isMatch)
+    .sort((first, second) => getRank(first) - getRank(second) || getLoad(second) - getLoad(first));
+  drawTable(getElement("sites"), ["Site", "State", "Load", "Instances", "CPU", "Feed lag"],
+    listedSites.map(createSiteRow), "No site matches");
 
   projectOnMap = drawMap(getElement("map"), cluster.sites.map((site) => ({
     ...site, instanceCount: site.instance_count ?? 0, load: getLoad(site), isUnreachable: Boolean(site.error),
@@ -184,6 +185,15 @@ function drawPair(pair) {
     `tick ${formatNumber(pair.tick)}, consecutive matches ${pair.matched_frame_count}.`;
 }
 
+function describeTap(tap) {
+  if (!tap) {
+    return "Click the displayed frame to tap.";
+  }
+  return tap.tick
+    ? `Tap ${tap.number} acknowledged at tick ${formatNumber(tap.tick)} after ${formatSecondsAsMs(tap.latency_s)}.`
+    : `Tap ${tap.number} sent.`;
+}
+
 async function pollPlayer() {
   player = await sendRequest(`api/player?known_pair_tick=${knownPairTick}`);
   getElement("player-phase").replaceChildren(
@@ -196,10 +206,7 @@ async function pollPlayer() {
     knownPairTick = player.pair.tick;
     drawPair(player.pair);
   }
-  const { tap } = player;
-  getElement("tap-status").textContent = player.error ?? (!tap ? "Click the displayed frame to tap."
-    : tap.tick ? `Tap ${tap.number} acknowledged at tick ${formatNumber(tap.tick)} after ${formatSecondsAsMs(tap.latency_s)}.`
-      : `Tap ${tap.number} sent.`);
+  getElement("tap-status").textContent = player.error ?? describeTap(player.tap);
   drawPlayerMarker();
 }
 

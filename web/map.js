@@ -7,7 +7,7 @@ const metersPerDegree = 111195;
 const loadLevels = [
   { label: "load below 70%", color: "success", limit: 0.7 },
   { label: "below 90%", color: "warning", limit: 0.9 },
-  { label: "above", color: "failure", limit: Infinity },
+  { label: "90% or more", color: "failure", limit: Infinity },
 ];
 
 function getLoadColor(load) {
@@ -36,7 +36,7 @@ function createScaleBar(pixelsPerMeter) {
   const meters = computeTicks(50 / pixelsPerMeter, 1)[1];
   return createSvg("g", { class: "muted", transform: `translate(12 ${mapHeight - 10})` },
     createSvg("path", { class: "series", d: `M0 -4V0H${meters * pixelsPerMeter}V-4` }),
-    createSvg("text", { x: 4, y: -6 }, meters < 1000 ? formatNumber(meters, " m") : formatNumber(meters / 1000, " km")));
+    createSvg("text", { x: 4, y: -6 }, meters < 1000 ? `${meters} m` : `${meters / 1000} km`));
 }
 
 // The curve bends to one side, so that the two directions between a pair of sites stay apart.
@@ -76,10 +76,10 @@ function drawMap(container, sites, flows, extraLegend = []) {
         `${source} → ${destination}: ${count}`));
 
   const instanceCountMax = Math.max(findMaximum(sites.map((site) => site.instanceCount)), 1);
-  const selectedCount = sites.filter((site) => site.isSelected).length;
-  const markers = sites.toSorted((first, second) => Boolean(first.isSelected) - Boolean(second.isSelected)).map((site) => {
+  const selectedSites = sites.filter((site) => site.isSelected);
+  const markers = [...sites.filter((site) => !site.isSelected), ...selectedSites].map((site) => {
     const share = site.isUnreachable ? 0.5 : site.instanceCount / instanceCountMax;
-    const hasLabel = sites.length <= labeledSiteCountMax || (site.isSelected && selectedCount <= labeledSiteCountMax);
+    const hasLabel = (site.isSelected ? selectedSites : sites).length <= labeledSiteCountMax;
     return createSiteMarker(site, points.get(site.id), radiusMax * (0.45 + 0.55 * Math.sqrt(share)), hasLabel);
   });
   container.replaceChildren(

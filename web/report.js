@@ -32,7 +32,8 @@ function drawSummary() {
   const formatMs = (name) => formatNumber(report[name], " ms");
   const freezeColor = report.freeze_p99_ms > freezeLimitMs ? "failure" : "success";
   drawTiles(getElement("tiles"), [
-    { label: "Handover freeze p99", value: formatMs("freeze_p99_ms"), color: report.freeze_p99_ms === null ? "" : freezeColor,
+    { label: "Handover freeze p99", value: formatMs("freeze_p99_ms"),
+      color: report.freeze_p99_ms === null ? "" : freezeColor,
       note: `${formatMs("freeze_nothing_excluded_p99_ms")} with nothing excluded` },
     { label: "Handovers", value: formatNumber(report.handover_count),
       note: `${report.handover_cancelled_count} cancelled, ${report.handover_refused_count} refused` },
@@ -52,8 +53,9 @@ function drawTables() {
   drawTable(getElement("guards"), ["Figure", "Result", "Value", "Limit"],
     Object.entries(report.guards).map(createGuardRow));
   drawTable(getElement("attempts"), ["Kind", "Outcome", "Reason", "Count"],
-    Object.entries(report.attempts).flatMap(([kind, outcomes]) => Object.entries(outcomes).flatMap(([outcome, reasons]) =>
-      Object.entries(reasons).map(([reason, count]) => [kind, outcome, reason, formatNumber(count)]))));
+    Object.entries(report.attempts).flatMap(([kind, outcomes]) =>
+      Object.entries(outcomes).flatMap(([outcome, reasons]) =>
+        Object.entries(reasons).map(([reason, count]) => [kind, outcome, reason, formatNumber(count)]))));
   getElement("fault-card").hidden = report.faults.length === 0;
   drawTable(getElement("faults"), ["Number", "Action", "Target", "Start", "End"], report.faults.map((fault, index) => [
     index + 1, fault.action, fault.target, formatNumber(fault.start_us / 1e6, " s"),

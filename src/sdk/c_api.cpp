@@ -81,7 +81,7 @@ twinrender_event convert_event(const ClientEvent& client_event) {
                           copy_text(get_name(refusal.reason), event.reason);
                         },
                         [&](SessionExpired) { event.type = TWINRENDER_EVENT_SESSION_EXPIRED; },
-                        [&](SitesChanged) { event.type = TWINRENDER_EVENT_SITES_CHANGED; }},
+                        [&](const SitesChanged&) { event.type = TWINRENDER_EVENT_SITES_CHANGED; }},
              client_event);
   return event;
 }

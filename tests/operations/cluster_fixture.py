@@ -10,17 +10,15 @@ import unittest
 import urllib.request
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 PROGRAM = os.environ["TWINRENDER_PROGRAM"]
 TIMEOUT_S = 120  # Only a hung program reaches it.
 SITE_SPACING_DEGREES = 0.002
 HOSTILE_SITE_IDS = ["<script>alert(1)</script>", "</script>", "=1+1"]
 
-Result = TypeVar("Result")
 
-
-def wait_until(condition: Callable[[], Result | None]) -> Result:
+def wait_until(condition: Callable[[], Any]) -> Any:
     """Returns the first true result of condition."""
     deadline = time.monotonic() + TIMEOUT_S
     while not (result := condition()):

@@ -1,0 +1,63 @@
+#include "dashboard/cluster_view.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+using nlohmann::json;
+
+class ClusterViewTest : public testing::Test {
+ protected:
+  /// Each call is one second after the previous one.
+  json update_view(const std::optional<EdgeStatus>& reply) {
+    const ClusterConfig config{.edges = {{{}, {.site = status.site}}}};
+    return view_.update_view(++unix_s_, config, {}, {{reply, reply ? "" : "no reply"}});
+  }
+
+  void report_handover(SessionId session_id) {
+    status.recent_attempts.push_back({session_id, {.source_site_id = "b", .destination_site_id = "a"}});
+  }
+
+  EdgeStatus status{.site = {.id = "a"}, .cpu_seconds = 10};
+
+ private:
+  ClusterView view_;
+  double unix_s_ = 0;
+};
+
+TEST_F(ClusterViewTest, FreezeCountsOutlastAnEdgeRestart) {
+  status.handover_freeze_counts[2] = 5;
+  EXPECT_EQ(update_view(status)["freeze_buckets"][2], (json{{"upper_bound_ms", 20}, {"count", 5}}));
+  status.handover_freeze_counts[2] = 7;
+  EXPECT_EQ(update_view(status)["history"].back()["handovers_per_s"], 2);
+
+  json view = update_view(std::nullopt);
+  EXPECT_EQ(view["sites"][0]["state"], "unreachable");
+  EXPECT_EQ(view["freeze_buckets"][2]["count"], 7);
+
+  status.cpu_seconds = 1;
+  EXPECT_EQ(update_view(status)["freeze_buckets"][2]["count"], 14);
+}
+
+TEST_F(ClusterViewTest, ListsEachAttemptOnceAndExpiresItsFlow) {
+  report_handover(1);
+  EXPECT_TRUE(update_view(status)["flows"].empty());
+  report_handover(game_entity_bit - 1);
+  update_view(status);
+  json view = update_view(status);
+  ASSERT_EQ(view["attempts"].size(), 2);
+  EXPECT_EQ(view["attempts"][0]["session_id"], "9223372036854775807");
+  EXPECT_EQ(view["attempts"][0]["unix_s"], 2);
+  EXPECT_TRUE(view["attempts"][1]["unix_s"].is_null());
+  EXPECT_EQ(view["flows"], json::array({{{"source_site_id", "b"}, {"destination_site_id", "a"}, {"count", 1}}}));
+
+  for (int update_index = 0; update_index < 200; ++update_index) {
+    view = update_view(status);
+  }
+  EXPECT_TRUE(view["flows"].empty());
+  EXPECT_EQ(view["history"].size(), 100);
+}
+
+}  // namespace
+}  // namespace twinrender
