@@ -16,7 +16,7 @@ template <typename Element>
 }
 
 [[gnu::always_inline]] inline void prefetch_object(const auto& object) {
-  prefetch_span(std::span(&object, 1));
+  prefetch_span(std::span(reinterpret_cast<const std::byte*>(&object), sizeof object));
 }
 
 }  // namespace twinrender
