@@ -55,7 +55,6 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   update.tick = tick;
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   update.pose = poses_.assign_pose(tick);
-  update.parity_count = plan.parity_count;
   update.may_request_resend = plan.resend_lead.has_value();
   context_.inputs.fill_batch(update.inputs);
   for (Stream* stream : streams_.get_streams()) {
@@ -63,6 +62,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
       continue;
     }
     update.role = get_role(*stream);
+    update.parity_count = update.role == StreamRole::twin ? plan.twin_parity_count : plan.parity_count;
     update.render_budget =
         context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - plan.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();

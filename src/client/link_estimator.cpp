@@ -85,14 +85,15 @@ RequestPlan LinkEstimator::plan_requests(TimePoint now, const StreamConditions& 
   const int risk_count = (is_lossy ? 1 : 0) + (conditions.is_in_handover || blackout_lead > Duration{} ? 1 : 0);
   const bool should_resend = may_resend && risk_count > 0 && lead + blackout_lead >= resendable_lead;
   const int parity_step_count = tuning_.is_adaptive_parity_enabled ? risk_count - (should_resend ? 1 : 0) : 0;
-  // A single stream keeps one parity shard, since a bandwidth sample takes two shards.
-  const int parity_count = std::clamp(spare_count / stream_count, stream_count == 1 ? 1 : 0,
-                                      base_parity_count + parity_step_count * parity_step);
+  const int preferred_parity_count = base_parity_count + parity_step_count * parity_step;
+  const int parity_count = std::clamp((spare_count + stream_count - 1) / stream_count, 1, preferred_parity_count);
+  const int twin_parity_count = std::clamp(spare_count - parity_count, 0, preferred_parity_count);
   // A frame may wait in the radio's queue behind the other stream's.
   const Duration extra_lead = blackout_lead + (stream_count - 1) * bandwidth_.get_transmission_time(parity_count);
   return {.pose_lead = lead + extra_lead,
           .downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2) + extra_lead,
           .parity_count = static_cast<std::uint8_t>(parity_count),
+          .twin_parity_count = static_cast<std::uint8_t>(twin_parity_count),
           .resend_lead = should_resend ? std::optional(resend_lead) : std::nullopt};
 }
 

@@ -20,6 +20,8 @@ struct RequestPlan {
   /// How much earlier than necessary a frame leaves the edge, at the least.
   Duration downlink_margin{};
   std::uint8_t parity_count = 0;
+  /// Less than parity_count if bandwidth is short, since a twin's lost frame only delays the gate.
+  std::uint8_t twin_parity_count = 0;
   /// How long before its arrival deadline a missing frame is requested again. Absent if it is not.
   std::optional<Duration> resend_lead;
 };
@@ -41,8 +43,8 @@ class LinkEstimator {
   [[nodiscard]] RequestPlan plan_requests(TimePoint now, const StreamConditions& conditions) const;
   /// Returns the presentation delay with which the frames of a site need no prediction.
   [[nodiscard]] Duration get_required_delay(Duration feed_delay, Duration round_trip) const;
-  /// False if a second stream would overload the downlink even without parity.
-  [[nodiscard]] bool can_carry_twin() const { return bandwidth_.get_spare_shard_count(2) >= 0; }
+  /// False if a second stream would overload the downlink even with one parity shard between them.
+  [[nodiscard]] bool can_carry_twin() const { return bandwidth_.get_spare_shard_count(2) >= 1; }
   [[nodiscard]] std::uint64_t get_lost_datagram_count() const { return lost_datagram_count_; }
 
  private:
