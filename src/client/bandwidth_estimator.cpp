@@ -15,7 +15,7 @@ constexpr double sample_weight = 1.0 / 32;
 /// About 2.5 standard errors of the mean, at sample_weight.
 constexpr double deviation_allowance = 0.4;
 constexpr double ns_per_byte_min = 1;
-constexpr double utilization_max = 0.85;
+constexpr double utilization_max = 0.9;
 /// The shard's fields, the envelope, and the IPv4 and UDP headers.
 constexpr std::size_t packet_overhead_size = datagram_size_max - shard_size_max + 28;
 

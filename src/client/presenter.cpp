@@ -5,13 +5,13 @@ namespace {
 
 /// An older frame, such as one queued while the application was suspended, is not displayed.
 constexpr Tick frame_age_tick_count_max = 12;
+/// A repeated tick extends the frame before it, which must not be the last one of a handover.
+constexpr Duration correction_guard_time = get_tick_duration(3);
 
 }  // namespace
 
 std::optional<PresentedFrame> Presenter::present(TimePoint now, TimePoint display_time, MutableByteView pixels) {
-  // A correction during a gap in the frames is invisible.
-  const bool is_in_gap = !streams_.serving || (streams_.attempt && streams_.attempt->is_urgent);
-  context_.timeline.handle_refresh(now, display_time, streams_.is_in_handover() && !is_in_gap);
+  context_.timeline.handle_refresh(now, display_time, should_defer_correction(display_time));
   if (!context_.timeline.is_started()) {
     return std::nullopt;
   }
@@ -53,6 +53,15 @@ std::optional<PresentedFrame> Presenter::present(TimePoint now, TimePoint displa
                         .pose = header.pose.pose,
                         .pose_time = TimePoint(header.pose.sample_time),
                         .receive_time = frame->receive_time};
+}
+
+bool Presenter::should_defer_correction(TimePoint display_time) {
+  if (streams_.is_in_handover()) {
+    handover_display_time_ = display_time;
+  }
+  // A correction during a gap in the frames is invisible.
+  const bool is_in_gap = !streams_.serving || (streams_.attempt && streams_.attempt->is_urgent);
+  return !is_in_gap && display_time - handover_display_time_ < correction_guard_time;
 }
 
 bool Presenter::decode_frame(const ReceivedFrame& frame, MutableByteView pixels) {

@@ -17,6 +17,7 @@ class Presenter {
   void set_observer(std::function<void(const OverlapSnapshot&)> observer) { observer_ = std::move(observer); }
 
  private:
+  [[nodiscard]] bool should_defer_correction(TimePoint display_time);
   [[nodiscard]] bool decode_frame(const ReceivedFrame& frame, MutableByteView pixels);
   /// Returns the newest frame of stream that is due and follows the displayed one, or null.
   [[nodiscard]] const ReceivedFrame* find_displayable_frame(Stream* stream, Tick due_tick) const;
@@ -36,6 +37,7 @@ class Presenter {
   /// The tick that was due when the displayed frame appeared.
   Tick displayed_due_tick_ = 0;
   Tick last_due_tick_ = 0;
+  TimePoint handover_display_time_ = distant_past;  ///< Of the latest refresh during a handover.
   Duration freeze_{};
   std::function<void(const OverlapSnapshot&)> observer_;
 };

@@ -16,7 +16,9 @@ class IndependentLoss : public testing::TestWithParam<double> {};
 TEST_P(IndependentLoss, FreezesNoHandover) {
   Scenario scenario = create_riders(40);
   scenario.link.loss_percent = GetParam();
-  expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 40);
+  const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+  expect_handovers_without_freeze(evaluation, 40);
+  EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
 }
 
 TEST_P(IndependentLoss, FreezesNoHandoverWhenItStartsSuddenly) {
@@ -85,6 +87,30 @@ TEST(PathDelay, HandoverAfterAChangeHasNoFreeze) {
     scenario.link.base_delay_ms = old_delay_ms;
     scenario.link_events = {{.start_s = 3, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
     expect_handovers_without_freeze(run_scenario(scenario), 20);
+  }
+}
+
+TEST(PathDelay, BackhaulChangeAroundAHandoverCausesNoFreeze) {
+  for (const auto& [old_backhaul, new_backhaul] : {std::pair{1ms, 30ms}, {30ms, 1ms}}) {
+    for (const Duration change_time : {2s, 4s}) {
+      SCOPED_TRACE(fmt::format("new_backhaul_ms={} change_time_s={}", new_backhaul / 1ms, change_time / 1s));
+      Scenario scenario = create_riders(20, 2);
+      for (ScenarioSite& site : scenario.sites) {
+        site.backhaul_ms = static_cast<double>(old_backhaul / 1ms);
+      }
+      SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = 10});
+      cluster.advance_time(change_time);
+      for (const auto& site : cluster.get_sites()) {
+        for (FeedLink& link : site->get_feed_links()) {
+          link.set_delay(new_backhaul);
+        }
+      }
+      cluster.run_to_end();
+      const Evaluation evaluation = cluster.evaluate_run();
+      EXPECT_TRUE(have_promises_held(evaluation));
+      EXPECT_EQ(evaluation.get_figure("handover_count"), 40);
+      EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
+    }
   }
 }
 
