@@ -68,7 +68,8 @@ void LogicNetwork::send_to_peer(const Member& peer, Bytes message) {
 
 void LogicNetwork::send_message(ConnectionId connection_id, Bytes message) {
   if (const auto entry = edge_connections_.find(connection_id); entry != edge_connections_.end()) {
-    entry->second->send_message(std::move(message));
+    // An update must not wait for those of the other edges, or for a snapshot that follows the tick.
+    entry->second->send_message_now(std::move(message));
   }
 }
 

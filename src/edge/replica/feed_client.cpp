@@ -24,6 +24,9 @@ constexpr Duration return_delay_min = 5s;
 constexpr Tick standby_lag_max = count_ticks(standby_ping_interval) + 5;
 
 constexpr std::size_t command_queue_size_max = 1U << 20U;
+/// Commands leave at the first poll that is at most this long, plus the path delay, before a seal. It covers one poll
+/// interval of 4 ms, and 3 ms for the feed node to forward them to the leader.
+constexpr Duration command_lead_time = 7ms;
 
 }  // namespace
 
@@ -242,8 +245,16 @@ std::optional<ConnectionId> FeedClient::find_most_advanced(TimePoint now,
   return best_id;
 }
 
+/// Returns true once per tick, since a command that reaches the leader earlier only waits there for the seal.
+bool FeedClient::advance_command_tick(TimePoint now) {
+  const TimePoint horizon = now + connections_[*active_id_]->get_path_delay() + command_lead_time;
+  const Tick tick = count_ticks(get_clock().read(horizon).tick_time);
+  return std::exchange(command_tick_, tick) != tick;
+}
+
 void FeedClient::send_requests(TimePoint now) {
   const bool is_healthy = is_active_healthy(now);
+  const bool are_commands_due = !is_healthy || get_clock().get_epoch() == 0 || advance_command_tick(now);
   const Duration unhealthy_ping_interval =
       now - healthy_time_ < failover_duration_max ? failover_ping_interval : outage_ping_interval;
   std::optional<ConnectionId> command_target_id = is_healthy ? std::nullopt : find_most_advanced(now, std::nullopt);
@@ -251,7 +262,7 @@ void FeedClient::send_requests(TimePoint now) {
     command_target_id = active_id_ ? active_id_ : candidate_id_;
   }
   for (ConnectionId id = 0; id < connections_.size(); ++id) {
-    const ByteView commands = command_target_id == id ? ByteView(commands_) : ByteView{};
+    const ByteView commands = are_commands_due && command_target_id == id ? ByteView(commands_) : ByteView{};
     const Duration ping_interval = is_healthy ? standby_ping_interval : unhealthy_ping_interval;
     if (auto request =
             connections_[id] ? connections_[id]->take_request(now, ping_interval, !commands.empty()) : std::nullopt) {
@@ -261,7 +272,9 @@ void FeedClient::send_requests(TimePoint now) {
       sender_.send_message(id, encode_message(*request));
     }
   }
-  commands_.clear();
+  if (are_commands_due) {
+    commands_.clear();
+  }
 }
 
 }  // namespace twinrender

@@ -45,9 +45,9 @@ class FeedClient {
   void handle_disconnect(TimePoint now, ConnectionId connection_id);
   void handle_message(TimePoint now, ConnectionId connection_id, ByteView message);
 
-  /// Queues command until the next poll(). It may be lost.
+  /// Queues command until the last poll() from which it reaches the leader before the next seal. It may be lost.
   void submit_command(const Command& command);
-  /// Sends the queued commands in one message and runs the timers. The host calls it every 5 ms or more often.
+  /// Sends the commands that are due in one message and runs the timers. The host calls it every 5 ms or more often.
   void poll(TimePoint now);
   [[nodiscard]] FeedOutput take_output() { return std::exchange(output_, {}); }
 
@@ -71,6 +71,7 @@ class FeedClient {
   void end_subscription(ConnectionId connection_id);
   [[nodiscard]] std::optional<ConnectionId> find_most_advanced(TimePoint now,
                                                                std::optional<ConnectionId> excluded_id) const;
+  [[nodiscard]] bool advance_command_tick(TimePoint now);
   void send_requests(TimePoint now);
 
   FeedClientSettings settings_;
@@ -94,6 +95,8 @@ class FeedClient {
   Tick published_tick_ = 0;
   std::shared_ptr<const SiteList> published_sites_;
   Bytes commands_;
+  /// The tick at whose seal the last batch of commands was aimed.
+  Tick command_tick_ = 0;
   FeedOutput output_;
   FeedStatistics statistics_;
 };
