@@ -74,31 +74,44 @@ void spawn_creature(World& world, Cell cell) {
   world.set_timer(id, tick + creature_lifetime_tick_count_min + random % creature_lifetime_tick_count_min);
 }
 
-/// Returns false, without any change, unless payload is a move to a valid position.
-bool try_move(World& world, Entity& player, ByteView payload) {
+/// Returns nothing unless payload is a move to a valid position.
+std::optional<Move> decode_move(ByteView payload) {
   const std::optional<Move> move = decode_input<Move>(payload);
   const auto is_valid = [](std::int64_t coordinate) { return std::abs(coordinate) <= coordinate_max_cm; };
-  if (!move || !is_valid(move->position.east_cm) || !is_valid(move->position.north_cm)) {
+  return move && is_valid(move->position.east_cm) && is_valid(move->position.north_cm) ? move : std::nullopt;
+}
+
+Cell choose_spawn_cell(EntityId player_id, WorldPosition position, Tick tick) {
+  const Cell center = find_cell(position);
+  const std::uint32_t neighbor_index = hash_integer(player_id + tick) % 9;
+  return {center.column + neighbor_index % 3 - 1, center.row + neighbor_index / 3 - 1};
+}
+
+Cell find_aimed_cell(WorldPosition origin, std::uint16_t yaw) {
+  return find_cell({origin.east_cm + aim_distance_cm * compute_sine(yaw) / unit_length,
+                    origin.north_cm + aim_distance_cm * compute_cosine(yaw) / unit_length});
+}
+
+/// Returns false, without any change, unless payload is a move to a valid position.
+bool try_move(World& world, Entity& player, ByteView payload) {
+  const std::optional<Move> move = decode_move(payload);
+  if (!move) {
     return false;
   }
   player.position = move->position;
   player.velocity = move->velocity;
   player.position_tick = world.get_tick();
-  const Cell center = find_cell(player.position);
-  const std::uint32_t neighbor_index = hash_integer(player.id + player.position_tick) % 9;
-  spawn_creature(world, {center.column + neighbor_index % 3 - 1, center.row + neighbor_index / 3 - 1});
+  spawn_creature(world, choose_spawn_cell(player.id, player.position, player.position_tick));
   return true;
 }
 
 bool try_capture(World& world, WorldPosition origin, std::uint16_t yaw) {
-  const int sine = compute_sine(yaw);
-  const int cosine = compute_cosine(yaw);
-  const Cell cell = find_cell({origin.east_cm + aim_distance_cm * sine / unit_length,
-                               origin.north_cm + aim_distance_cm * cosine / unit_length});
-  const Entity* creature = world.find_entity(cell.get_creature_id());
+  const Entity* creature = world.find_entity(find_aimed_cell(origin, yaw).get_creature_id());
   if (creature == nullptr || creature->kind != creature_kind) {
     return false;
   }
+  const int sine = compute_sine(yaw);
+  const int cosine = compute_cosine(yaw);
   const int east = creature->position.east_cm - origin.east_cm;
   const int north = creature->position.north_cm - origin.north_cm;
   if (std::abs(east * cosine - north * sine) > east * sine + north * cosine) {
@@ -153,6 +166,14 @@ void Rules::apply_input(World& world, SessionId session_id, ByteView payload) co
   if (try_move(world, player, payload) || try_tap(world, player, payload)) {
     world.put_entity(player);
   }
+}
+
+EntityId Rules::predict_input_target(const Entity& avatar, Tick tick, ByteView payload) const {
+  if (const std::optional<Move> move = decode_move(payload)) {
+    return choose_spawn_cell(avatar.id, move->position, tick).get_creature_id();
+  }
+  const std::optional<Tap> tap = decode_input<Tap>(payload);
+  return tap ? find_aimed_cell(extrapolate_position(avatar, tick), tap->yaw).get_creature_id() : 0;
 }
 
 }  // namespace twinrender::creatures

@@ -68,6 +68,12 @@ class GameLogic {
   /// Returns the new session's avatar. The service sets its id and adds it to the world.
   virtual Entity open_session(World& world, SessionId session_id, ByteView join_payload) const = 0;
   virtual void apply_input(World& world, SessionId session_id, ByteView payload) const = 0;
+  /// Optional. Returns the entity other than the avatar that apply_input() will probably read, or 0, so that the
+  /// service can prefetch it. It is called a few inputs ahead. A wrong answer only costs time.
+  [[nodiscard]] virtual EntityId predict_input_target(const Entity& /*avatar*/, Tick /*tick*/,
+                                                      ByteView /*payload*/) const {
+    return 0;
+  }
   virtual void handle_timer(World& world, EntityId id) const = 0;
   /// The service removes the avatar afterwards.
   virtual void close_session(World& world, SessionId session_id) const = 0;

@@ -99,9 +99,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   void accept_commands(ByteView commands) {
-    const auto prefetch = [&](std::span<const SessionId> session_ids) {
+    const auto prefetch = [&](const InputPreview& inputs) {
       if (sequencer_) {
-        sequencer_->prefetch_sessions(session_ids);
+        sequencer_->prefetch_sessions(inputs.session_ids);
       }
     };
     const bool is_complete = visit_commands(commands, prefetch, [&](const Command& command, ByteView encoding) {

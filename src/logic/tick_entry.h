@@ -18,22 +18,30 @@ struct TickEntry {
 
 inline constexpr std::size_t command_batch_size = 32;
 
-/// Like visit_records<Command>(), but calls prefetch(std::span<const SessionId>) with the sessions of each batch's
-/// inputs before it visits the batch. A city's state exceeds the processor's caches, and this overlaps the misses.
+/// The inputs among a batch of commands.
+struct InputPreview {
+  absl::InlinedVector<SessionId, command_batch_size> session_ids;
+  absl::InlinedVector<ByteView, command_batch_size> payloads;
+};
+
+/// Like visit_records<Command>(), but calls prefetch(const InputPreview&) before it visits each batch. A city's state
+/// exceeds the processor's caches, and this overlaps the misses.
 [[nodiscard]] bool visit_commands(ByteView records, const auto& prefetch, const auto& visit) {
   absl::InlinedVector<std::pair<Command, ByteView>, command_batch_size> batch;
-  absl::InlinedVector<SessionId, command_batch_size> session_ids;
+  InputPreview inputs;
   const auto visit_batch = [&] {
-    prefetch(std::span<const SessionId>(session_ids));
+    prefetch(inputs);
     for (const auto& [command, encoding] : batch) {
       visit(command, encoding);
     }
     batch.clear();
-    session_ids.clear();
+    inputs.session_ids.clear();
+    inputs.payloads.clear();
   };
   const bool is_valid = visit_records<Command>(records, [&](Command& command, ByteView encoding) {
     if (const auto* input = std::get_if<InputCommand>(&command)) {
-      session_ids.push_back(input->session_id);
+      inputs.session_ids.push_back(input->session_id);
+      inputs.payloads.push_back(encoding.last(input->payload.size()));
     }
     batch.emplace_back(std::move(command), encoding);
     if (batch.size() == command_batch_size) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "world/grid.h"
-#include "world/prefetch.h"
 #include "world/sorted_ids.h"
 
 namespace twinrender {
@@ -18,11 +17,6 @@ class Cell {
   [[nodiscard]] const Entity* find_entity(EntityId id) const {
     const auto [index, is_found] = search_id(ids_, id);
     return is_found ? &entities_[index] : nullptr;
-  }
-
-  void prefetch_index() const {
-    prefetch_values(std::span(ids_));
-    __builtin_prefetch(positions_.data());
   }
 
   void put_entity(const Grid& grid, const Entity& entity) {

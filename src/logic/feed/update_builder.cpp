@@ -54,8 +54,15 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   }
   // Changes go to the viewers of the previous tick. A cell that becomes visible below is sent whole.
   const EntityStore& entities = state_.get_entities();
-  for (StoredCell* cell : entities.get_changed_cells()) {
-    add_cell_changes(*cell);
+  visible_changes_.clear();
+  std::ranges::copy_if(entities.get_changes(), std::back_inserter(visible_changes_),
+                       [&](const EntityChange& change) { return viewers_.contains(change.cell_key); });
+  std::ranges::sort(visible_changes_);
+  visible_changes_.erase(std::unique(visible_changes_.begin(), visible_changes_.end()), visible_changes_.end());
+  for (auto begin = visible_changes_.begin(); begin != visible_changes_.end();) {
+    const auto end = std::find_if(begin, visible_changes_.end(),
+                                  [&](const EntityChange& change) { return change.cell_key != begin->cell_key; });
+    add_cell_changes({std::exchange(begin, end), end});
   }
   for (const auto& [boot_id, input] : events.inputs) {
     if (Edge* edge = find_edge(boot_id)) {
@@ -84,17 +91,14 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   }
 }
 
-void UpdateBuilder::add_cell_changes(StoredCell& cell) {
-  const auto viewers = viewers_.find(cell.key);
-  if (viewers == viewers_.end()) {
-    return;
-  }
-  std::ranges::sort(cell.changed_ids);
-  cell.changed_ids.erase(std::unique(cell.changed_ids.begin(), cell.changed_ids.end()), cell.changed_ids.end());
-  CellChange change{.cell_key = cell.key};
+/// changes are those of one cell that has viewers, in ascending id order.
+void UpdateBuilder::add_cell_changes(std::span<const EntityChange> changes) {
+  const EntityStore& entities = state_.get_entities();
+  CellChange change{.cell_key = changes.front().cell_key};
   changed_entities_.clear();
-  for (const EntityId id : cell.changed_ids) {
-    if (const Entity* entity = cell.find_entity(id)) {
+  for (const auto& [cell_key, id] : changes) {
+    const Entity* entity = entities.find_entity(id);
+    if (entity != nullptr && entities.get_grid().get_cell_key(entity->position) == cell_key) {
       changed_entities_.push_back(*entity);
     } else {
       change.removed_ids.push_back(id);
@@ -103,7 +107,7 @@ void UpdateBuilder::add_cell_changes(StoredCell& cell) {
   change.entities = view_entity_records(changed_entities_);
   encoded_change_.clear();
   WireWriter{encoded_change_}(change);
-  for (Edge* edge : viewers->second) {
+  for (Edge* edge : viewers_.at(change.cell_key)) {
     edge->cell_changes.insert(edge->cell_changes.end(), encoded_change_.begin(), encoded_change_.end());
   }
 }
@@ -146,8 +150,9 @@ void UpdateBuilder::acquire_neighborhood(Edge& edge, CellKey center) {
       return;
     }
     viewers_[key].push_back(&edge);
-    if (const StoredCell* cell = state_.get_entities().find_cell(key)) {
-      WireWriter{edge.cell_changes}(CellChange{.cell_key = key, .entities = view_entity_records(cell->get_entities())});
+    state_.get_entities().copy_cell_entities(key, changed_entities_);
+    if (!changed_entities_.empty()) {
+      WireWriter{edge.cell_changes}(CellChange{.cell_key = key, .entities = view_entity_records(changed_entities_)});
     }
   });
 }

@@ -35,7 +35,7 @@ class UpdateBuilder {
   };
 
   [[nodiscard]] Edge* find_edge(BootId boot_id);
-  void add_cell_changes(StoredCell& cell);
+  void add_cell_changes(std::span<const EntityChange> changes);
   void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id);
   void move_avatar(Edge& edge, SessionId session_id, std::optional<CellKey> cell_key);
   void acquire_neighborhood(Edge& edge, CellKey center);
@@ -45,6 +45,7 @@ class UpdateBuilder {
   const LogicState& state_;
   absl::node_hash_map<BootId, Edge> edges_;
   absl::flat_hash_map<CellKey, absl::InlinedVector<Edge*, 6>> viewers_;
+  std::vector<EntityChange> visible_changes_;
   std::vector<Entity> changed_entities_;
   Bytes encoded_change_;
 };

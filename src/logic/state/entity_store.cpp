@@ -1,6 +1,5 @@
 #include "logic/state/entity_store.h"
 
-#include "logic/tick_entry.h"
 #include "world/entity_records.h"
 #include "world/nearest_entities.h"
 
@@ -23,34 +22,31 @@ std::uint64_t compute_squared_distance(WorldPosition first, WorldPosition second
 
 }  // namespace
 
-const Entity* EntityStore::find_entity(EntityId id) const {
-  const auto entry = entity_cells_.find(id);
-  return entry == entity_cells_.end() ? nullptr : entry->second->find_entity(id);
+void EntityStore::prefetch_entities(std::span<const EntityId> ids) const {
+  entities_.prefetch_records(ids);
 }
 
-/// Each loop resolves one step of the chain of dependent loads, for all entities.
-void EntityStore::prefetch_entities(std::span<const EntityId> ids) const {
-  for (const EntityId id : ids) {
-    entity_cells_.prefetch(id);
-  }
-  absl::InlinedVector<std::pair<const StoredCell*, EntityId>, command_batch_size> locations;
-  for (const EntityId id : ids) {
-    if (const auto entry = entity_cells_.find(id); entry != entity_cells_.end()) {
-      locations.emplace_back(entry->second, id);
-      prefetch_value(entry->second);
+void EntityStore::copy_cell_entities(CellKey key, std::vector<Entity>& entities) const {
+  entities.clear();
+  if (const auto cell = cell_ids_.find(key); cell != cell_ids_.end()) {
+    prefetch_entities(cell->second);
+    for (const EntityId id : cell->second) {
+      entities.push_back(*find_entity(id));
     }
   }
-  for (const auto& [cell, id] : locations) {
-    cell->prefetch_index();
-  }
-  for (const auto& [cell, id] : locations) {
-    prefetch_value(cell->find_entity(id));
-  }
 }
 
-const StoredCell* EntityStore::find_cell(CellKey key) const {
-  const auto entry = cells_.find(key);
-  return entry == cells_.end() ? nullptr : &entry->second;
+const Cell* EntityStore::load_query_cell(CellKey key) const {
+  if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
+    return &cell->second;
+  }
+  std::vector<Entity> entities;
+  copy_cell_entities(key, entities);
+  Cell* cell = entities.empty() ? nullptr : &query_cells_[key];
+  for (const Entity& entity : entities) {
+    cell->put_entity(grid_, entity);
+  }
+  return cell;
 }
 
 std::vector<const Entity*> EntityStore::find_nearest(WorldPosition center, std::int32_t range_cm,
@@ -75,27 +71,25 @@ std::vector<const Entity*> EntityStore::collect_candidates(WorldPosition center,
                                                            std::size_t count_max) const {
   std::vector<const Entity*> entities;
   if (!grid_.is_exact_within(range_cm)) {
-    const auto collect_cell = [&](const Cell& cell) {
-      for (const Entity& entity : cell.get_entities()) {
+    const auto collect_entities = [&](std::span<const Entity> candidates) {
+      for (const Entity& entity : candidates) {
         entities.push_back(&entity);
       }
     };
     if (range_cm <= grid_.get_view_range_cm()) {
       Grid::visit_neighborhood(grid_.get_cell_key(center), [&](CellKey key) {
-        if (const StoredCell* cell = find_cell(key)) {
-          collect_cell(*cell);
+        if (const Cell* cell = load_query_cell(key)) {
+          collect_entities(cell->get_entities());
         }
       });
     } else {
-      for (const auto& [key, cell] : cells_) {
-        collect_cell(cell);
-      }
+      collect_entities(entities_.get_records());
     }
     return entities;
   }
   NearestEntityQuery query(grid_, center, range_cm, count_max);
   grid_.visit_neighborhood(center, [&](CellKey key, SquaredDistance distance_min) {
-    if (const StoredCell* cell = query.is_in_range(distance_min) ? find_cell(key) : nullptr) {
+    if (const Cell* cell = query.is_in_range(distance_min) ? load_query_cell(key) : nullptr) {
       query.add_source(NearestEntityQuery::make_source(*cell, distance_min));
     }
   });
@@ -104,7 +98,7 @@ std::vector<const Entity*> EntityStore::collect_candidates(WorldPosition center,
 }
 
 void EntityStore::put_entity(const Entity& entity) {
-  if (!is_avatar(entity.id) || entity_cells_.contains(entity.id)) {
+  if (!is_avatar(entity.id) || find_entity(entity.id) != nullptr) {
     store_entity(entity);
   }
 }
@@ -117,91 +111,92 @@ void EntityStore::remove_entity(EntityId id) {
 
 void EntityStore::store_entity(Entity entity) {
   const CellKey key = grid_.get_cell_key(entity.position);
-  StoredCell*& cell = entity_cells_[entity.id];
-  if (cell != nullptr && cell->key != key) {
-    cell->remove_entity(entity.id);
-    record_change(*std::exchange(cell, nullptr), entity.id);
-    if (is_avatar(entity.id)) {
-      relocated_avatars_.push_back(entity.id);
+  if (Entity* stored = entities_.find(entity.id)) {
+    const CellKey previous_key = stored->position == entity.position ? key : grid_.get_cell_key(stored->position);
+    *stored = entity;
+    if (previous_key != key) {
+      remove_from_cell(previous_key, entity.id);
+      add_to_cell(key, entity.id);
+      if (is_avatar(entity.id)) {
+        relocated_avatars_.push_back(entity.id);
+      }
     }
+  } else {
+    entities_.insert(entity);
+    add_to_cell(key, entity.id);
   }
-  if (cell == nullptr) {
-    cell = &get_or_create_cell(key);
+  if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
+    cell->second.put_entity(grid_, entity);
   }
-  cell->put_entity(grid_, entity);
-  record_change(*cell, entity.id);
+  changes_.push_back({key, entity.id});
 }
 
 void EntityStore::erase_entity(EntityId id) {
   cancel_timer(id);
-  if (const auto entry = entity_cells_.extract(id)) {
-    entry.mapped()->remove_entity(id);
-    record_change(*entry.mapped(), id);
+  if (find_entity(id) != nullptr) {
+    remove_from_cell(get_cell_key(id), id);
+    entities_.erase(id);
   }
 }
 
-StoredCell& EntityStore::get_or_create_cell(CellKey key) {
-  StoredCell& cell = cells_[key];
-  cell.key = key;
-  return cell;
+void EntityStore::add_to_cell(CellKey key, EntityId id) {
+  std::vector<EntityId>& ids = cell_ids_[key];
+  ids.insert(ids.begin() + search_id(ids, id).index, id);
 }
 
-void EntityStore::record_change(StoredCell& cell, EntityId id) {
-  if (cell.changed_ids.empty()) {
-    changed_cells_.push_back(&cell);
+void EntityStore::remove_from_cell(CellKey key, EntityId id) {
+  std::vector<EntityId>& ids = cell_ids_.at(key);
+  ids.erase(ids.begin() + search_id(ids, id).index);
+  if (ids.empty()) {
+    cell_ids_.erase(key);
+    query_cells_.erase(key);
+  } else if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
+    cell->second.remove_entity(id);
   }
-  cell.changed_ids.push_back(id);
+  changes_.push_back({key, id});
 }
 
 void EntityStore::set_timer(EntityId id, Tick tick) {
   cancel_timer(id);
   const Tick due_tick = std::max(tick, tick_ + 1);
-  timers_.emplace(due_tick, id);
-  timer_ticks_.emplace(id, due_tick);
+  timers_.insert({id, due_tick});
+  timer_queue_.emplace(due_tick, id);
 }
 
 void EntityStore::cancel_timer(EntityId id) {
-  if (const auto entry = timer_ticks_.extract(id)) {
-    timers_.erase({entry.mapped(), id});
+  if (const Timer* timer = timers_.find(id)) {
+    timer_queue_.erase({timer->tick, id});
+    timers_.erase(id);
   }
 }
 
 std::optional<EntityId> EntityStore::take_due_timer() {
-  if (timers_.empty() || timers_.begin()->first > tick_) {
+  if (timer_queue_.empty() || timer_queue_.begin()->first > tick_) {
     return std::nullopt;
   }
-  const EntityId id = timers_.begin()->second;
+  const EntityId id = timer_queue_.begin()->second;
   cancel_timer(id);
   return id;
 }
 
 void EntityStore::begin_tick(Tick tick) {
   tick_ = tick;
-  for (StoredCell* cell : changed_cells_) {
-    cell->changed_ids.clear();
-    if (cell->get_entities().empty()) {
-      cells_.erase(cells_.find(cell->key));
-    }
-  }
-  changed_cells_.clear();
+  changes_.clear();
   relocated_avatars_.clear();
+  std::vector<EntityId> due_ids;
+  for (auto timer = timer_queue_.begin(); timer != timer_queue_.end() && timer->first <= tick; ++timer) {
+    due_ids.push_back(timer->second);
+  }
+  timers_.prefetch_records(due_ids);
+  prefetch_entities(due_ids);
 }
 
 void EntityStore::save(WireWriter& writer) const {
-  std::vector<std::pair<CellKey, ByteView>> cells;
-  cells.reserve(cells_.size());
-  for (const auto& [key, cell] : cells_) {
-    if (!cell.get_entities().empty()) {
-      cells.emplace_back(key, view_entity_records(cell.get_entities()));
-    }
-  }
-  std::ranges::sort(cells, {}, &std::pair<CellKey, ByteView>::first);
-  writer(tick_, std::uint64_t{entity_cells_.size()}, std::uint64_t{timers_.size()});
-  for (const auto& [key, records] : cells) {
-    writer.write_raw(records.data(), records.size());
-  }
-  for (const auto& [tick, id] : timers_) {
-    writer(tick, id);
+  const ByteView records = view_entity_records(entities_.get_records());
+  writer(tick_, std::uint64_t{get_entity_count()}, std::uint64_t{timer_queue_.size()});
+  writer.write_raw(records.data(), records.size());
+  for (const auto& [tick, id] : timer_queue_) {
+    writer(std::array{tick, id});
   }
 }
 
@@ -209,20 +204,15 @@ bool EntityStore::load(WireReader& reader) {
   std::uint64_t entity_count = 0;
   std::uint64_t timer_count = 0;
   reader(tick_, entity_count, timer_count);
-  const ByteView records = reader.read_raw(entity_count * sizeof(Entity));
-  entity_cells_.reserve(records.size() / sizeof(Entity));
-  const bool is_complete = visit_entity_records(records, [&](const Entity& entity) {
-    StoredCell& cell = get_or_create_cell(grid_.get_cell_key(entity.position));
-    cell.put_entity(grid_, entity);
-    entity_cells_.emplace(entity.id, &cell);
-  });
+  const bool is_complete = visit_entity_records(reader.read_raw(entity_count * sizeof(Entity)),
+                                                [&](const Entity& entity) { store_entity(entity); });
+  changes_ = {};
   for (std::uint64_t index = 0; index < timer_count && reader.is_valid(); ++index) {
-    std::pair<Tick, EntityId> timer;
-    reader(timer.first, timer.second);
-    timers_.insert(timers_.end(), timer);
-    timer_ticks_.emplace(timer.second, timer.first);
+    Timer timer;
+    reader(timer.tick, timer.id);
+    set_timer(timer.id, timer.tick);
   }
-  return is_complete && reader.is_valid() && entity_cells_.size() == entity_count;
+  return is_complete && reader.is_valid() && get_entity_count() == entity_count;
 }
 
 }  // namespace twinrender

@@ -2,18 +2,20 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
+#include "logic/state/id_table.h"
 #include "protocol/wire.h"
 #include "world/cell.h"
 
 namespace twinrender {
 
-struct StoredCell : Cell {
-  CellKey key = 0;
-  /// The entities that changed, entered or left in the current tick, in any order and with repeats.
-  absl::InlinedVector<EntityId, 3> changed_ids;
+/// An entity changed in a cell, entered it or left it.
+struct EntityChange {
+  CellKey cell_key = 0;
+  EntityId id = 0;
+
+  auto operator<=>(const EntityChange&) const = default;
 };
 
 /// The game's entities and timers on a logic node, with a record of the current tick's changes.
@@ -22,7 +24,7 @@ class EntityStore final : public World {
   explicit EntityStore(std::int32_t view_range_cm) : grid_(view_range_cm) {}
 
   [[nodiscard]] Tick get_tick() const override { return tick_; }
-  [[nodiscard]] const Entity* find_entity(EntityId id) const override;
+  [[nodiscard]] const Entity* find_entity(EntityId id) const override { return entities_.find(id); }
   [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
                                                         std::size_t count_max) const override;
   /// Ignores an avatar that has no session.
@@ -39,37 +41,47 @@ class EntityStore final : public World {
   void store_entity(Entity entity);
   void erase_entity(EntityId id);
 
-  /// Starts loading what a change of these entities reads.
   void prefetch_entities(std::span<const EntityId> ids) const;
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
-  [[nodiscard]] std::size_t get_entity_count() const { return entity_cells_.size(); }
-  [[nodiscard]] const StoredCell* find_cell(CellKey key) const;
+  [[nodiscard]] std::size_t get_entity_count() const { return entities_.get_records().size(); }
+  /// Replaces entities with those of the cell, in ascending id order.
+  void copy_cell_entities(CellKey key, std::vector<Entity>& entities) const;
   /// Requires that the entity exists.
-  [[nodiscard]] CellKey get_cell_key(EntityId id) const { return entity_cells_.at(id)->key; }
-  [[nodiscard]] std::span<StoredCell* const> get_changed_cells() const { return changed_cells_; }
+  [[nodiscard]] CellKey get_cell_key(EntityId id) const { return grid_.get_cell_key(find_entity(id)->position); }
+  /// Returns the current tick's changes, with repeats.
+  [[nodiscard]] std::span<const EntityChange> get_changes() const { return changes_; }
   /// Returns the avatars that moved to another cell in the current tick, with repeats.
   [[nodiscard]] std::span<const SessionId> get_relocated_avatars() const { return relocated_avatars_; }
 
-  /// The bytes depend only on logical state.
+  /// The bytes depend only on the sequence of changes.
   void save(WireWriter& writer) const;
   /// Requires an empty store. Returns false if the data is malformed.
   [[nodiscard]] bool load(WireReader& reader);
 
  private:
-  StoredCell& get_or_create_cell(CellKey key);
-  void record_change(StoredCell& cell, EntityId id);
+  struct Timer {
+    EntityId id = 0;
+    Tick tick = 0;
+  };
+
+  void add_to_cell(CellKey key, EntityId id);
+  void remove_from_cell(CellKey key, EntityId id);
+  /// Returns null if the cell is empty.
+  [[nodiscard]] const Cell* load_query_cell(CellKey key) const;
   void cancel_timer(EntityId id);
   [[nodiscard]] std::vector<const Entity*> collect_candidates(WorldPosition center, std::int32_t range_cm,
                                                               std::size_t count_max) const;
 
   Grid grid_;
   Tick tick_ = 0;
-  /// A cell that becomes empty stays until the next tick begins.
-  absl::node_hash_map<CellKey, StoredCell> cells_;
-  absl::flat_hash_map<EntityId, StoredCell*> entity_cells_;
-  absl::btree_set<std::pair<Tick, EntityId>> timers_;
-  absl::flat_hash_map<EntityId, Tick> timer_ticks_;
-  std::vector<StoredCell*> changed_cells_;
+  IdTable<Entity> entities_;
+  /// The ids in each cell that is not empty, in ascending order.
+  absl::flat_hash_map<CellKey, std::vector<EntityId>> cell_ids_;
+  /// Copies of the cells that find_nearest() has read, which every change updates. The other cells cost nothing.
+  mutable absl::node_hash_map<CellKey, Cell> query_cells_;
+  IdTable<Timer> timers_;
+  absl::btree_set<std::pair<Tick, EntityId>> timer_queue_;
+  std::vector<EntityChange> changes_;
   std::vector<SessionId> relocated_avatars_;
 };
 

@@ -30,10 +30,7 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   while (const std::optional<EntityId> id = entities_.take_due_timer()) {
     logic_.handle_timer(entities_, *id);
   }
-  const auto prefetch = [&](std::span<const SessionId> session_ids) {
-    sessions_.prefetch_sessions(session_ids);
-    entities_.prefetch_entities(session_ids);
-  };
+  const auto prefetch = [&](const InputPreview& inputs) { prefetch_inputs(inputs); };
   const bool is_valid = visit_commands(entry.commands, prefetch, [&](const Command& command, ByteView encoding) {
     // An input's encoding ends with its payload, and outlives the decoded copy.
     std::visit(Overloaded{[&](const InputCommand& input) { apply_input(input, encoding.last(input.payload.size())); },
@@ -46,6 +43,19 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   }
   sessions_.discard_tombstones(entry_number_);
   return events_;
+}
+
+void LogicState::prefetch_inputs(const InputPreview& inputs) const {
+  entities_.prefetch_entities(inputs.session_ids);
+  sessions_.prefetch_sessions(inputs.session_ids);
+  absl::InlinedVector<EntityId, command_batch_size> target_ids;
+  for (std::size_t index = 0; index < inputs.session_ids.size(); ++index) {
+    const SessionId session_id = inputs.session_ids[index];
+    if (const Entity* avatar = (session_id & game_entity_bit) == 0 ? entities_.find_entity(session_id) : nullptr) {
+      target_ids.push_back(logic_.predict_input_target(*avatar, get_tick(), inputs.payloads[index]));
+    }
+  }
+  entities_.prefetch_entities(target_ids);
 }
 
 void LogicState::apply_input(const InputCommand& command, ByteView payload) {

@@ -46,6 +46,7 @@ class LogicState {
   [[nodiscard]] const SiteList& get_sites() const { return sites_; }
 
  private:
+  void prefetch_inputs(const InputPreview& inputs) const;
   void apply_input(const InputCommand& command, ByteView payload);
   void apply_command(const AttachCommand& command);
   void apply_command(const DetachCommand& command);

@@ -1,25 +1,9 @@
 #include "logic/state/session_table.h"
 
-#include "world/prefetch.h"
-
 namespace twinrender {
 
-const Session* SessionTable::find(SessionId session_id) const {
-  const auto entry = session_indexes_.find(session_id);
-  return entry == session_indexes_.end() ? nullptr : &sessions_[entry->second];
-}
-
-Session* SessionTable::find(SessionId session_id) {
-  return const_cast<Session*>(std::as_const(*this).find(session_id));
-}
-
 void SessionTable::prefetch_sessions(std::span<const SessionId> session_ids) const {
-  for (const SessionId session_id : session_ids) {
-    session_indexes_.prefetch(session_id);
-  }
-  for (const SessionId session_id : session_ids) {
-    prefetch_value(find(session_id));
-  }
+  sessions_.prefetch_records(session_ids);
 }
 
 bool SessionTable::can_open(SessionId session_id, Tick request_tick) const {
@@ -27,21 +11,12 @@ bool SessionTable::can_open(SessionId session_id, Tick request_tick) const {
 }
 
 Session& SessionTable::open(SessionId session_id) {
-  session_indexes_.emplace(session_id, sessions_.size());
-  Session& session = sessions_.emplace_back();
-  session.id = session_id;
-  return session;
+  return sessions_.insert({.id = session_id});
 }
 
 void SessionTable::close(SessionId session_id, std::uint64_t entry_number, Tick tick) {
-  const std::uint32_t index = session_indexes_.at(session_id);
-  set_instances(sessions_[index], {});
-  session_indexes_[sessions_.back().id] = index;
-  session_indexes_.erase(session_id);
-  if (index + 1 < sessions_.size()) {
-    sessions_[index] = std::move(sessions_.back());
-  }
-  sessions_.pop_back();
+  set_instances(*find(session_id), {});
+  sessions_.erase(session_id);
   tombstones_.push_back({session_id, entry_number, tick});
   closed_session_ids_.insert(session_id);
 }
@@ -70,9 +45,10 @@ void SessionTable::discard_tombstones(std::uint64_t entry_number) {
 
 std::vector<SessionId> SessionTable::find_expired(std::uint64_t entry_number) const {
   std::vector<SessionId> session_ids;
-  for (std::size_t index = entry_number % expiry_slice_count; index < sessions_.size(); index += expiry_slice_count) {
-    if (entry_number - sessions_[index].activity_entry_number >= session_timeout_entry_count) {
-      session_ids.push_back(sessions_[index].id);
+  const std::span<const Session> sessions = sessions_.get_records();
+  for (std::size_t index = entry_number % expiry_slice_count; index < sessions.size(); index += expiry_slice_count) {
+    if (entry_number - sessions[index].activity_entry_number >= session_timeout_entry_count) {
+      session_ids.push_back(sessions[index].id);
     }
   }
   return session_ids;
@@ -89,15 +65,14 @@ std::vector<SessionId> SessionTable::list_sessions(BootId boot_id) const {
 }
 
 void SessionTable::save(WireWriter& writer) const {
-  writer(sessions_, tombstones_, request_tick_min_);
+  writer(sessions_.get_records(), tombstones_, request_tick_min_);
 }
 
 void SessionTable::load(WireReader& reader) {
-  reader(sessions_, tombstones_, request_tick_min_);
-  session_indexes_.reserve(sessions_.size());
-  for (std::uint32_t index = 0; index < sessions_.size(); ++index) {
-    session_indexes_.emplace(sessions_[index].id, index);
-    index_instances(sessions_[index]);
+  std::vector<Session> sessions;
+  reader(sessions, tombstones_, request_tick_min_);
+  for (Session& session : sessions) {
+    index_instances(sessions_.insert(std::move(session)));
   }
   for (const Tombstone& tombstone : tombstones_) {
     closed_session_ids_.insert(tombstone.session_id);

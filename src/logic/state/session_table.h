@@ -1,11 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
+#include "logic/state/id_table.h"
 #include "protocol/feed_messages.h"
 
 namespace twinrender {
@@ -45,8 +45,8 @@ struct Session {
 /// or close().
 class SessionTable {
  public:
-  [[nodiscard]] const Session* find(SessionId session_id) const;
-  [[nodiscard]] Session* find(SessionId session_id);
+  [[nodiscard]] const Session* find(SessionId session_id) const { return sessions_.find(session_id); }
+  [[nodiscard]] Session* find(SessionId session_id) { return sessions_.find(session_id); }
   void prefetch_sessions(std::span<const SessionId> session_ids) const;
   /// Returns false if the session has a tombstone, or had one that may have been discarded since request_tick.
   [[nodiscard]] bool can_open(SessionId session_id, Tick request_tick) const;
@@ -59,7 +59,7 @@ class SessionTable {
   [[nodiscard]] std::vector<SessionId> find_expired(std::uint64_t entry_number) const;
   /// Returns the sessions with an instance on the edge, in ascending order.
   [[nodiscard]] std::vector<SessionId> list_sessions(BootId boot_id) const;
-  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_records().size(); }
   [[nodiscard]] std::size_t get_instance_count() const { return instances_by_edge_.size(); }
 
   void save(WireWriter& writer) const;
@@ -78,11 +78,10 @@ class SessionTable {
   void index_instances(const Session& session);
 
   /// The order follows from the log alone, so snapshots and the expiry scan need no sorting.
-  std::vector<Session> sessions_;
+  IdTable<Session> sessions_;
   std::deque<Tombstone> tombstones_;  ///< Oldest first.
   Tick request_tick_min_ = 0;
 
-  absl::flat_hash_map<SessionId, std::uint32_t> session_indexes_;
   absl::flat_hash_set<SessionId> closed_session_ids_;
   absl::btree_set<std::tuple<BootId, SessionId, StreamEpoch>> instances_by_edge_;
 };

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <new>
+#include <vector>
+
+namespace twinrender {
+
+/// Aligns arrays to cache lines, and requests transparent huge pages for large ones. With 4 KiB pages, nearly every
+/// random access to a city's tables also misses the TLB. See journal/logic-tier-speed.md.
+template <typename Value>
+struct HugePageAllocator {
+  using value_type = Value;  // NOLINT(readability-identifier-naming): required of an allocator
+
+  static Value* allocate(std::size_t count) {
+    void* memory = ::operator new(count * sizeof(Value), get_alignment(count));
+    if (is_large(count)) {
+      madvise(memory, count * sizeof(Value), MADV_HUGEPAGE);
+    }
+    return static_cast<Value*>(memory);
+  }
+  static void deallocate(Value* values, std::size_t count) { ::operator delete(values, get_alignment(count)); }
+  bool operator==(const HugePageAllocator&) const = default;
+
+ private:
+  static constexpr std::size_t cache_line_size = 64;
+  static constexpr std::size_t huge_page_size = 2U << 20U;
+
+  static bool is_large(std::size_t count) { return count * sizeof(Value) >= huge_page_size; }
+  static std::align_val_t get_alignment(std::size_t count) {
+    return std::align_val_t{is_large(count) ? huge_page_size : cache_line_size};
+  }
+};
+
+template <typename Value>
+using HugePageVector = std::vector<Value, HugePageAllocator<Value>>;
+
+}  // namespace twinrender
