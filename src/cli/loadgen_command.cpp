@@ -82,6 +82,9 @@ void add_loadgen_command(CLI::App& app, CommandContext& context) {
   command->add_option("--strategy", arguments->strategy_name, "Override the scenario's handover strategy")
       ->check(CLI::IsMember(std::vector<std::string>(handover_strategy_names.begin(), handover_strategy_names.end())));
   command->add_option("--picture", settings.picture_path, "Write a PNG of one completed handover");
+  command->add_option_function<std::string>(
+      "--relay", [&settings](const std::string& text) { settings.local_relay = resolve_address(text); },
+      "This host's relay, as started by run --relay");
   command->add_option("--start-unix-us", arguments->start_unix_us, "Wall-clock time of scenario time 0; default: now")
       ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 52U));
   command->callback([arguments, &context] { context.exit_status = run_loadgen(*arguments, context.game) ? 0 : 1; });

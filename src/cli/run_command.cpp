@@ -83,6 +83,10 @@ void add_distributed_options(CLI::App& command, RunOptions& options) {
   }
   command.add_option("--data-directory", options.distributed.data_directory, "For logic data; default: $TMPDIR")
       ->needs(hosts);
+  command
+      .add_flag("--relay", options.distributed.is_relay_enabled,
+                "Bundle the players' datagrams between hosts; equal on all hosts")
+      ->needs(hosts);
   command.add_flag("--resume", options.distributed.should_resume, "Restart this host's nodes on their existing data")
       ->needs(hosts);
 }

@@ -126,7 +126,8 @@ void run_load_generator(const Scenario& scenario, const Game& game, const LoadGe
       .token_key = settings.token_key,
       .token_expiry_unix_s = system_clock::to_time_t(start_time + from_seconds(scenario.duration_s) + token_margin),
       .start_time = Clock::now() + (start_time - system_clock::now()),
-      .overlap_recorder = settings.picture_path.empty() ? nullptr : &overlap_recorder};
+      .overlap_recorder = settings.picture_path.empty() ? nullptr : &overlap_recorder,
+      .local_relay = settings.local_relay};
 
   const std::vector<std::size_t>& player_indexes = settings.player_indexes;
   const std::size_t thread_count =

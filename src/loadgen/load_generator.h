@@ -20,6 +20,9 @@ struct LoadGeneratorSettings {
   bool is_history_enabled = false;
   /// 0 chooses it from the number of players and the available cores.
   std::size_t thread_count = 0;
+  /// This host's DatagramRelay. With it, traffic to other hosts takes about a twentieth of the packets. It is off
+  /// because it adds up to 2 ms each way; turn it on if the network limits the packet rate. See journal/full-city.md.
+  std::optional<Address> local_relay;
   /// Empty for no picture.
   std::filesystem::path picture_path;
   /// Scenario time 0, which load generators on several machines share. Absent means at once.

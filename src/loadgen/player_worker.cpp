@@ -20,6 +20,15 @@ constexpr std::size_t socket_count_max = 16;
 
 }  // namespace
 
+void PlayerWorker::SharedSocket::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
+  if (relay_ != nullptr && relay_->is_remote(destination)) {
+    // A player's link passes on one datagram at a time.
+    relay_->send_datagram(destination, data);
+  } else {
+    socket.send_segments(destination, data, segment_size);
+  }
+}
+
 PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std::size_t> player_indexes,
                            HistorySink& history)
     : settings_(settings),
@@ -27,6 +36,7 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
       player_indexes_(std::move(player_indexes)),
       // Random, since a cluster never reopens a closed session.
       first_session_id_((SystemRandom().draw<SessionId>() >> 2U) + 1),
+      relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
       timers_(player_indexes_.size(), Clock::now()) {
   std::ranges::sort(player_indexes_, {}, [&](std::size_t player_index) {
     return settings.scenario.players[player_index].waypoints.front().time_s;
@@ -34,8 +44,7 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
   const auto ipv6_site = std::ranges::find_if_not(*settings.sites, is_ipv4, &SiteDescriptor::address);
   const SiteDescriptor& peer = ipv6_site != settings.sites->end() ? *ipv6_site : settings.sites->front();
   while (sockets_.size() < std::min(player_indexes_.size() / players_per_socket + 1, socket_count_max)) {
-    sockets_.push_back(
-        std::make_unique<UdpSocket>(get_wildcard_address(peer.address), UdpOptions{.is_offload_enabled = true}));
+    sockets_.emplace_back(get_wildcard_address(peer.address), relay_.get());
   }
 }
 
@@ -46,14 +55,22 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
       remove_players(poll_time);
     }
     create_players(poll_time);
-    for (const auto& socket : sockets_) {
-      socket->receive([this](const Address& source, MutableByteView datagram) { handle_datagram(source, datagram); });
+    const auto handler = [this](const Address& source, ByteView datagram) { handle_datagram(source, datagram); };
+    for (SharedSocket& shared : sockets_) {
+      shared.socket.receive(handler);
+    }
+    if (relay_) {
+      relay_->receive(handler);
     }
     // A late worker catches up in steps, so that it keeps reading its sockets.
     const TimePoint step_time = std::min<TimePoint>(Clock::now(), timers_.get_time() + 2 * poll_interval);
     timers_.expire_timers(step_time, [this](std::uint32_t slot_index) { handle_timer(slot_index); });
-    for (const auto& socket : sockets_) {
-      socket->flush();
+    for (SharedSocket& shared : sockets_) {
+      shared.socket.flush();
+    }
+    if (relay_) {
+      // The last pass sends the last players' releases.
+      relay_->flush(finished_count_ < player_indexes_.size() ? poll_time : poll_time + 1s);
     }
     {
       const std::scoped_lock lock(progress_mutex_);
@@ -79,7 +96,7 @@ void PlayerWorker::create_players(TimePoint now) {
     if (OverlapRecorder* recorder = settings_.overlap_recorder) {
       options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
     }
-    UdpSocket& socket = *sockets_[slot_index % sockets_.size()];
+    SharedSocket& socket = sockets_[slot_index % sockets_.size()];
     players_.push_back(std::make_unique<SimulatedPlayer>(context_, player_index, std::move(options), socket));
     timers_.schedule(slot_index, players_.back()->get_deadline());
   }
@@ -127,8 +144,8 @@ void PlayerWorker::handle_timer(std::uint32_t slot_index) {
 
 std::uint64_t PlayerWorker::count_socket_drops() const {
   std::uint64_t drop_count = 0;
-  for (const auto& socket : sockets_) {
-    const UdpCounters counters = socket->get_counters();
+  for (const SharedSocket& shared : sockets_) {
+    const UdpCounters counters = shared.socket.get_counters();
     drop_count += counters.receive_drop_count + counters.send_drop_count;
   }
   return drop_count;

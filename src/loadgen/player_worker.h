@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <stop_token>
 
 #include "history/summary.h"
+#include "loadgen/datagram_relay.h"
 #include "loadgen/overlap_recorder.h"
 #include "loadgen/simulated_player.h"
 #include "loadgen/timer_wheel.h"
@@ -20,6 +22,8 @@ struct PlayerWorkerSettings {
   std::int64_t token_expiry_unix_s = 0;
   TimePoint start_time;
   OverlapRecorder* overlap_recorder = nullptr;  ///< Optional.
+  /// See LoadGeneratorSettings.
+  std::optional<Address> local_relay;
 };
 
 struct WorkerProgress {
@@ -40,6 +44,19 @@ class PlayerWorker {
   [[nodiscard]] WorkerProgress take_progress();
 
  private:
+  /// One socket that several players share. It passes the datagrams for other hosts to the relay, if there is one.
+  class SharedSocket final : public DatagramSender {
+   public:
+    SharedSocket(const Address& bind_address, RelayClient* relay) : socket(bind_address), relay_(relay) {}
+
+    void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
+
+    UdpSocket socket;
+
+   private:
+    RelayClient* relay_;
+  };
+
   void create_players(TimePoint now);
   void remove_players(TimePoint now);
   void handle_datagram(const Address& source, ByteView datagram);
@@ -51,7 +68,8 @@ class PlayerWorker {
   /// In order of joining. A slot index is a position in it, and a session's id is first_session_id_ plus that index.
   std::vector<std::size_t> player_indexes_;
   SessionId first_session_id_;
-  std::vector<std::unique_ptr<UdpSocket>> sockets_;
+  std::unique_ptr<RelayClient> relay_;
+  std::deque<SharedSocket> sockets_;
   /// Grows as players join. An element is null once its player has finished.
   std::vector<std::unique_ptr<SimulatedPlayer>> players_;
   std::size_t finished_count_ = 0;

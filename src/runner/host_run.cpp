@@ -5,6 +5,7 @@
 #include "history/csv_fields.h"
 #include "history/definitions.h"
 #include "history/history_tables.h"
+#include "loadgen/datagram_relay.h"
 #include "protocol/errors.h"
 #include "runner/fault_injector.h"
 #include "runner/host_result.h"
@@ -12,6 +13,7 @@
 #include "runner/run_progress.h"
 #include "runner/run_workspace.h"
 #include "runner/system_information.h"
+#include "runtime/address_text.h"
 
 namespace twinrender {
 namespace {
@@ -24,6 +26,8 @@ constexpr Duration start_delay_per_waypoint = 2us;
 /// Nodes on several machines outlive the scenario by this, since the clocks of the players' machines differ.
 constexpr double distributed_end_margin_s = 2;
 constexpr double load_generator_exit_timeout_s = 120;
+/// Below the ports of the nodes.
+constexpr std::uint16_t relay_port = 9000;
 
 /// Checkpoints follow the load generator's progress line of each second. The last is at the scenario's end, so that
 /// CPU time covers scenario time.
@@ -60,6 +64,7 @@ class HostRun {
 
   std::vector<std::string> run_scenario() {
     start_nodes();
+    start_relay();
     const ScenarioClock clock(settings_.distributed ? settings_.distributed->start_unix_us : wait_for_start_time());
     result_.start_unix_us = clock.get_start_unix_us();
     start_load_generator();
@@ -94,6 +99,17 @@ class HostRun {
     fmt::print(stderr, "Started {} logic nodes and {} edges on {}; configuration {}\n",
                cluster_.get_logic_nodes().size(), cluster_.get_edges().size(), hosts_[host_index_].address,
                workspace_.get_config_path().string());
+  }
+
+  void start_relay() {
+    if (!settings_.distributed || !settings_.distributed->is_relay_enabled || cluster_.get_edges().empty()) {
+      return;
+    }
+    std::vector<Address> edges;
+    std::ranges::transform(config_.edges, std::back_inserter(edges),
+                           [](const EdgeConfig& edge) { return resolve_address(edge.address); });
+    relay_address_ = Address{edges[cluster_.get_edges().begin()->first].ip, relay_port};
+    relay_.emplace(*relay_address_, std::move(edges));
   }
 
   /// Throws if a process has exited: before scenario time there is nothing to report.
@@ -136,6 +152,9 @@ class HostRun {
                                        "--players-file=" + workspace_.get_players_path().string(),
                                        "--strategy=" + result_.strategy,
                                        fmt::format("--start-unix-us={}", result_.start_unix_us)};
+    if (relay_address_) {
+      arguments.push_back("--relay=" + format_address(*relay_address_));
+    }
     if (settings_.is_history_enabled) {
       arguments.emplace_back("--history");
     }
@@ -256,6 +275,8 @@ class HostRun {
   ClusterConfig config_;
   LocalCluster cluster_;
   SupervisedProcess load_generator_;
+  std::optional<Address> relay_address_;
+  std::optional<DatagramRelay> relay_;
   HostResult result_;
   std::filesystem::path result_path_;
   std::map<std::string, double> initial_cpu_seconds_;

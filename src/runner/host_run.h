@@ -18,6 +18,8 @@ struct DistributedRunSettings {
   std::filesystem::path data_directory;
   /// Restarts the host's nodes on their data after the previous invocation was killed. It starts no players.
   bool should_resume = false;
+  /// See LoadGeneratorSettings::local_relay.
+  bool is_relay_enabled = false;
 };
 
 struct RunSettings {

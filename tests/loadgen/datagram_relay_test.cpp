@@ -1,0 +1,54 @@
+#include "loadgen/datagram_relay.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/address_text.h"
+
+namespace twinrender {
+namespace {
+
+/// Calls poll until it returns true. The timeout only ends a failing test.
+bool wait_until(const std::function<bool()>& poll) {
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (!poll() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  return std::chrono::steady_clock::now() < deadline;
+}
+
+TEST(DatagramRelay, CarriesDatagramsBothWaysAndOnlyToKnownEdges) {
+  const Address edge_host = resolve_address("127.0.0.2:1");
+  const Address player_host = resolve_address("127.0.0.3:1");
+  UdpSocket edge({edge_host.ip, 0});
+  UdpSocket other_service({edge_host.ip, 0});
+  const std::uint16_t relay_port = UdpSocket({edge_host.ip, 0}).get_local_address().port;
+  const DatagramRelay relay({edge_host.ip, relay_port}, {edge.get_local_address(), player_host});
+  RelayClient client({player_host.ip, relay_port});
+  ASSERT_TRUE(client.is_remote(edge.get_local_address()));
+
+  client.send_datagram(other_service.get_local_address(), Bytes{1});
+  client.send_datagram(edge.get_local_address(), Bytes{2, 3});
+  client.flush(TimePoint{});
+  const Bytes frame(3000, 7);
+  ASSERT_TRUE(wait_until([&] {
+    return edge.receive([&](const Address& source, ByteView datagram) {
+      EXPECT_TRUE(std::ranges::equal(datagram, Bytes{2, 3}));
+      edge.send_segments(source, frame, 1000);
+    }) > 0;
+  }));
+  edge.flush();
+
+  std::vector<std::size_t> sizes;
+  ASSERT_TRUE(wait_until([&] {
+    client.receive([&](const Address& source, ByteView datagram) {
+      EXPECT_EQ(source, edge.get_local_address());
+      sizes.push_back(datagram.size());
+    });
+    return sizes.size() >= 3;
+  }));
+  EXPECT_EQ(sizes, std::vector<std::size_t>(3, 1000));
+  EXPECT_EQ(other_service.receive([](const Address&, ByteView) {}), 0U);
+}
+
+}  // namespace
+}  // namespace twinrender
