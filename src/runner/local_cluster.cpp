@@ -32,18 +32,18 @@ LocalCluster::LocalCluster(std::filesystem::path program, ClusterConfig config, 
   std::filesystem::create_directories(log_directory_);
 }
 
-std::unique_ptr<LocalNode> LocalCluster::create_node(const NodeCommand& command, const NodeConfig& node_config) {
+std::unique_ptr<SupervisedNode> LocalCluster::create_node(const NodeCommand& command, const NodeConfig& node_config) {
   // NOLINTNEXTLINE(modernize-make-unique): it cannot initialize an aggregate with an immovable member
-  std::unique_ptr<LocalNode> node(
-      new LocalNode{{command.name, command.get_arguments(program_, config_path_), log_directory_},
-                    {node_config.admin_address, admin_secret_}});
+  std::unique_ptr<SupervisedNode> node(
+      new SupervisedNode{{command.name, command.get_arguments(program_, config_path_), log_directory_},
+                         {node_config.admin_address, admin_secret_}});
   nodes_.push_back(node.get());
   return node;
 }
 
 void LocalCluster::start_logic_node(std::size_t logic_index, bool should_bootstrap) {
   const LogicConfig& config = config_.logic_nodes.at(logic_index);
-  LocalNode& node = *(logic_nodes_[logic_index] = create_node(get_node_command(config), config));
+  SupervisedNode& node = *(logic_nodes_[logic_index] = create_node(get_node_command(config), config));
   node.data_directory = config.data_directory;
   node.process.start_process(should_bootstrap ? std::vector<std::string>{"--bootstrap"} : std::vector<std::string>{});
 }
@@ -63,7 +63,7 @@ const SupervisedProcess* LocalCluster::find_unready_node() {
 
 std::vector<ProcessFailure> LocalCluster::take_failures() {
   std::vector<ProcessFailure> failures;
-  for (LocalNode* node : nodes_) {
+  for (SupervisedNode* node : nodes_) {
     if (std::optional<ProcessFailure> failure = node->process.take_failure()) {
       failures.push_back(std::move(*failure));
     }

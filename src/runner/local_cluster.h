@@ -22,7 +22,7 @@ struct NodeCommand {
 [[nodiscard]] NodeCommand get_node_command(const LogicConfig& node);
 [[nodiscard]] NodeCommand get_node_command(const EdgeConfig& node);
 
-struct LocalNode {
+struct SupervisedNode {
   SupervisedProcess process;
   AdminClient admin;
   std::filesystem::path data_directory;  ///< Empty for an edge.
@@ -42,13 +42,13 @@ struct LocalNode {
 class LocalCluster {
  public:
   /// Keyed by the index into ClusterConfig::logic_nodes or ClusterConfig::edges.
-  using NodeMap = std::map<std::size_t, std::unique_ptr<LocalNode>>;
+  using NodeMap = std::map<std::size_t, std::unique_ptr<SupervisedNode>>;
 
   /// config is the content of config_path. program is a twinrender executable.
   LocalCluster(std::filesystem::path program, ClusterConfig config, std::filesystem::path config_path,
                std::filesystem::path log_directory);
 
-  /// Set should_bootstrap for a new cluster only. Restarts through LocalNode::process never bootstrap.
+  /// Set should_bootstrap for a new cluster only. Restarts through SupervisedNode::process never bootstrap.
   void start_logic_node(std::size_t logic_index, bool should_bootstrap);
   void start_edge(std::size_t edge_index);
 
@@ -63,7 +63,7 @@ class LocalCluster {
   [[nodiscard]] const NodeMap& get_edges() const { return edges_; }
 
  private:
-  std::unique_ptr<LocalNode> create_node(const NodeCommand& command, const NodeConfig& node_config);
+  std::unique_ptr<SupervisedNode> create_node(const NodeCommand& command, const NodeConfig& node_config);
 
   std::filesystem::path program_;
   ClusterConfig config_;
@@ -72,7 +72,7 @@ class LocalCluster {
   std::string admin_secret_;
   NodeMap logic_nodes_;
   NodeMap edges_;
-  std::vector<LocalNode*> nodes_;  ///< In starting order.
+  std::vector<SupervisedNode*> nodes_;  ///< In starting order.
   std::size_t ready_count_ = 0;
 };
 

@@ -12,7 +12,7 @@ namespace twinrender {
 /// process gets the faults that remain. Thread-safe. A function throws if it cannot bring the node into that state.
 class NodeFaults {
  public:
-  explicit NodeFaults(LocalNode& node) : node_(node) {}
+  explicit NodeFaults(SupervisedNode& node) : node_(node) {}
 
   /// For FaultAction::restart it only sends SIGTERM. fault must outlive this object.
   void begin_fault(const Fault& fault);
@@ -27,7 +27,7 @@ class NodeFaults {
     return has_active_fault_ ? std::nullopt : node_.find_status(get_status);
   }
   [[nodiscard]] bool has_active_fault() const { return has_active_fault_; }
-  [[nodiscard]] LocalNode& get_node() const { return node_; }
+  [[nodiscard]] SupervisedNode& get_node() const { return node_; }
 
  private:
   struct AdminState {
@@ -41,7 +41,7 @@ class NodeFaults {
   void apply_active_faults();
   void apply_admin_state();
 
-  LocalNode& node_;
+  SupervisedNode& node_;
   std::mutex mutex_;
   std::list<const Fault*> active_faults_;
   std::atomic<bool> has_active_fault_ = false;
