@@ -1,2 +1,2 @@
-add_executable(feed_benchmark feed_benchmark.cpp synthetic_city.cpp)
-target_link_libraries(feed_benchmark PRIVATE benchmark::benchmark_main twinrender_logic twinrender_edge twinrender_creatures)
+add_executable(feed_benchmark feed_benchmark.cpp)
+target_link_libraries(feed_benchmark PRIVATE benchmark::benchmark_main twinrender_runner twinrender_edge twinrender_creatures)

@@ -8,12 +8,12 @@
 #include "edge/replica/world_version.h"
 #include "logic/feed/update_builder.h"
 #include "logic/sequencer.h"
-#include "synthetic_city.h"
+#include "runner/logic_benchmark/synthetic_city.h"
 
 namespace twinrender {
 namespace {
 
-constexpr int warmup_tick_count = 300;
+constexpr Tick warmup_tick_count = 300;
 constexpr int measured_tick_count = 600;
 constexpr BootId fed_edge_count = 150;
 constexpr std::size_t retained_version_count = 16;
@@ -41,10 +41,23 @@ void measure_stage(benchmark::State& state, const std::string& name, const auto&
 
 struct WarmCity {
   explicit WarmCity(const benchmark::State& arguments)
-      : generator(*game, arguments.range(0), arguments.range(1), arguments.range(2)) {
-    for (int tick = 0; tick < warmup_tick_count; ++tick) {
-      apply_commands(generator.generate_commands());
+      : size{static_cast<std::size_t>(arguments.range(0)), static_cast<std::size_t>(arguments.range(1)),
+             static_cast<std::size_t>(arguments.range(2))} {
+    while (logic.get_tick() < SyntheticCity::join_tick_count + warmup_tick_count) {
+      apply_commands(generate_commands());
     }
+  }
+
+  Bytes generate_commands() {
+    Bytes records;
+    for (BootId edge_index = 0; edge_index < size.edge_count; ++edge_index) {
+      if (logic.get_tick() < SyntheticCity::join_tick_count) {
+        generator.append_joins(edge_index, logic.get_tick(), records);
+      } else {
+        generator.append_commands(edge_index, logic.get_tick(), records);
+      }
+    }
+    return records;
   }
 
   const TickEvents& apply_commands(ByteView commands) {
@@ -52,7 +65,8 @@ struct WarmCity {
   }
 
   std::unique_ptr<Game> game = create_creatures_game();
-  SyntheticCity generator;
+  CitySize size;
+  SyntheticCity generator{*game, size};
   LogicState logic{game->get_profile(), game->get_logic()};
   UpdateBuilder builder{logic};
 };
@@ -60,7 +74,7 @@ struct WarmCity {
 /// A node that leads and also feeds the 150 edges around the center.
 void run_logic_tick(benchmark::State& state) {
   WarmCity city(state);
-  const BootId first_edge = city.generator.get_central_site() - fed_edge_count / 2;
+  const BootId first_edge = city.generator.get_central_edge() - fed_edge_count / 2;
   const auto take_updates = [&] {
     std::size_t size = 0;
     for (BootId boot_id = first_edge; boot_id < first_edge + fed_edge_count; ++boot_id) {
@@ -78,7 +92,7 @@ void run_logic_tick(benchmark::State& state) {
 
   Sequencer sequencer(city.logic, PlantedBug::none);
   for ([[maybe_unused]] auto iteration : state) {
-    const Bytes commands = city.generator.generate_commands();
+    const Bytes commands = city.generate_commands();
     measure_stage(state, "sequence_us", [&] {
       sequencer.retire_entry(city.logic.get_tick());
       std::ignore = visit_commands(
@@ -108,7 +122,7 @@ void run_logic_snapshot(benchmark::State& state) {
 /// The central edge applies a tick and runs one visibility query for each of its sessions.
 void run_edge_tick(benchmark::State& state) {
   WarmCity city(state);
-  const BootId boot_id = city.generator.get_central_site();
+  const BootId boot_id = city.generator.get_central_edge();
   city.builder.add_edge(boot_id);
   std::deque<WorldVersionPointer> versions{std::make_shared<WorldVersion>(city.game->get_profile())};
   absl::flat_hash_map<SessionId, VisibilityCache> caches;
@@ -131,7 +145,7 @@ void run_edge_tick(benchmark::State& state) {
             version.collect_visible_entities(*version.find_session(session_id), caches[session_id], entities));
       }
     });
-    city.builder.add_tick(city.apply_commands(city.generator.generate_commands()));
+    city.builder.add_tick(city.apply_commands(city.generate_commands()));
   }
   state.counters["query_ns"] = 1000 * state.counters["queries_us"] / state.counters["sessions"];
 }

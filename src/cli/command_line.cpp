@@ -16,6 +16,7 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_loadgen_command(app, context);
   add_scenario_command(app, context);
   add_simulate_command(app, context);
+  add_benchmark_command(app, context);
   add_cluster_command(app, context);
   add_determinism_command(app, context);
   add_client_settings_command(app, context);

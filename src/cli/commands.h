@@ -21,6 +21,7 @@ void add_report_command(CLI::App& app, CommandContext& context);
 void add_check_command(CLI::App& app, CommandContext& context);
 void add_scenario_command(CLI::App& app, CommandContext& context);
 void add_simulate_command(CLI::App& app, CommandContext& context);
+void add_benchmark_command(CLI::App& app, CommandContext& context);
 void add_cluster_command(CLI::App& app, CommandContext& context);
 void add_determinism_command(CLI::App& app, CommandContext& context);
 void add_client_settings_command(CLI::App& app, CommandContext& context);

@@ -1,5 +1,3 @@
-#include <sys/resource.h>
-
 #include <asio/signal_set.hpp>
 
 #include "daemon/admin_paths.h"
@@ -45,14 +43,6 @@ CommitLatency summarize_latencies(std::vector<Duration> latencies) {
   std::ranges::sort(latencies);
   const auto get_permille = [&](std::size_t permille) { return latencies[(latencies.size() * permille - 1) / 1000]; };
   return {latencies.size(), get_permille(500), get_permille(990), get_permille(999), latencies.back()};
-}
-
-/// The usual soft limit of 1,024 is too low for one connection per edge.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 class LogicDaemon {

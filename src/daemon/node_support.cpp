@@ -1,6 +1,7 @@
 #include "daemon/node_support.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <ctime>
 
@@ -29,6 +30,13 @@ void set_realtime_priority(int priority, EventLog& log) {
   if (priority != 0 && sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) != 0) {
     log.log_event("realtime_priority_refused", {{"cause", std::generic_category().message(errno)}});
   }
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 double get_cpu_seconds() {

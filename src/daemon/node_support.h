@@ -40,6 +40,8 @@ void require_emulation(const LocalNode& node);
 
 /// Applies to the calling thread, not to threads that it starts. Priority 0 changes nothing. A failure is logged.
 void set_realtime_priority(int priority, EventLog& log);
+/// The usual soft limit of 1,024 is too low for one connection per edge.
+void raise_descriptor_limit();
 /// Returns the user and system time of this process.
 [[nodiscard]] double get_cpu_seconds();
 

@@ -111,6 +111,21 @@ class RunCommandTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
+TEST_F(RunCommandTest, the_logic_benchmark_reports_its_load_and_leaves_nothing_behind) {
+  fs::create_directory(get_path("data"));
+  ASSERT_EQ(wait_for_exit(start_program({"benchmark", "logic", "--load=0.01", "--duration=2", "--voters=3",
+                                         "--data-directory", get_path("data")})),
+            0)
+      << read_log();
+  const nlohmann::json report = nlohmann::json::parse(std::ifstream(get_path("command.log")));
+  EXPECT_EQ(report["edge_kind"], "synthetic");
+  EXPECT_EQ(report["sessions"], 400);
+  EXPECT_EQ(report["nodes"].size(), 3);
+  EXPECT_GT(report["offered_inputs_per_s"], 0);
+  EXPECT_THAT(list_processes(), IsEmpty());
+  EXPECT_TRUE(fs::is_empty(get_path("data")));
+}
+
 TEST_F(RunCommandTest, a_run_with_overlapping_faults_is_safe_and_check_agrees_with_its_report) {
   write_scenario(5, format_fault(1, "pause", "edge:a", 1) + format_fault(1.2, "kill", "edge:a", 0.3) +
                         format_fault(2, "restart_old_disk", "logic:2", 0.2) +

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+
+#include "history/report_format.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct LogicBenchmarkSettings {
+  /// A multiple of 40,000 sessions at 300 sites, with 250 handovers per second and a crowd of 5,000.
+  double load = 1;
+  double duration_s = 30;
+  std::size_t voter_count = 5;
+  std::size_t learner_count = 0;
+  /// 0 for one per site.
+  std::size_t edge_count = 0;
+  /// 0 for enough threads for the edges and the load.
+  std::size_t thread_count = 0;
+  std::filesystem::path program;
+  /// The nodes' data and logs go to a temporary directory in it.
+  std::filesystem::path parent_directory;
+};
+
+/// Starts logic processes on loopback, drives them with synthetic edges and returns the measurements.
+[[nodiscard]] ReportJson run_logic_benchmark(const LogicBenchmarkSettings& settings, const Game& game);
+
+}  // namespace twinrender

@@ -1,0 +1,116 @@
+#include "runner/logic_benchmark/synthetic_city.h"
+
+#include <utility>
+
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::int32_t site_spacing_cm = 35'000;
+constexpr std::int32_t crowd_radius_cm = 15'000;
+constexpr std::size_t tram_player_count = 40;
+constexpr std::int32_t moves_per_second = 2;
+constexpr Tick move_interval = ticks_per_second / moves_per_second;
+/// Along each axis.
+constexpr std::int32_t tram_speed_max_cm_per_s = 700;
+constexpr std::int32_t walking_speed_max_cm_per_s = 150;
+constexpr std::int32_t crowd_speed_max_cm_per_s = 20;
+constexpr std::uint64_t crowd_taps_per_second = 8;
+
+}  // namespace
+
+SyntheticCity::SyntheticCity(const Game& game, const CitySize& size)
+    : game_(game),
+      sites_per_row_(static_cast<std::int32_t>(std::ceil(std::sqrt(size.site_count)))),
+      extent_cm_(sites_per_row_ * site_spacing_cm / 2),
+      players_by_edge_(size.edge_count) {
+  SeededRandom random(1);
+  const auto draw_offset = [&](std::int32_t range) {
+    return static_cast<std::int32_t>(random.draw_uniform(-range, range));
+  };
+  Player player;
+  for (std::size_t index = 0; index < size.player_count; ++index) {
+    const bool is_on_tram = index < size.player_count / 5;
+    if (!is_on_tram || index % tram_player_count == 0) {
+      player.is_in_crowd = index >= size.player_count - size.crowd_player_count;
+      player.move_phase = random() % move_interval;
+      const std::int32_t pedestrian_speed = player.is_in_crowd ? crowd_speed_max_cm_per_s : walking_speed_max_cm_per_s;
+      const std::int32_t speed = is_on_tram ? tram_speed_max_cm_per_s : pedestrian_speed;
+      player.velocity = {static_cast<std::int16_t>(draw_offset(speed)), static_cast<std::int16_t>(draw_offset(speed))};
+      const std::int32_t range_cm = player.is_in_crowd ? crowd_radius_cm : extent_cm_;
+      do {
+        player.position = {draw_offset(range_cm), draw_offset(range_cm)};
+      } while (player.is_in_crowd && std::hypot(player.position.east_cm, player.position.north_cm) > range_cm);
+      player.site_index = find_site(player.position);
+    }
+    player.session_id = random() & ~game_entity_bit;
+    players_by_edge_[get_edge(player.site_index)].push_back(player);
+  }
+}
+
+/// Four sites meet at the origin.
+std::uint32_t SyntheticCity::find_site(WorldPosition position) const {
+  const auto find_index = [&](std::int32_t coordinate_cm) {
+    return std::clamp((coordinate_cm + sites_per_row_ / 2 * site_spacing_cm) / site_spacing_cm, 0, sites_per_row_ - 1);
+  };
+  return find_index(position.north_cm) * sites_per_row_ + find_index(position.east_cm);
+}
+
+BootId SyntheticCity::get_edge(std::uint32_t site_index) const {
+  return site_index * players_by_edge_.size() / sites_per_row_ / sites_per_row_;
+}
+
+void SyntheticCity::append_joins(BootId edge_index, Tick tick, Bytes& records) const {
+  for (const Player& player : players_by_edge_[edge_index]) {
+    if ((player.session_id + tick) % join_tick_count == 0) {
+      WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, 0, get_edge(player.site_index),
+                                                game_.encode_move(player.position, player.velocity)}));
+    }
+  }
+}
+
+CommandCounts SyntheticCity::append_commands(BootId edge_index, Tick tick, Bytes& records) {
+  SeededRandom random(tick, edge_index);
+  CommandCounts counts;
+  for (Player& player : players_by_edge_[edge_index]) {
+    const auto append_input = [&](Bytes payload) {
+      const InputSequence confirmed_sequence = player.sequence++;
+      WireWriter{records}(
+          Command(InputCommand{player.session_id, player.sequence, confirmed_sequence, std::move(payload)}));
+      ++counts.input_count;
+    };
+    if (tick % move_interval == player.move_phase) {
+      counts.handover_count += advance_player(player, records) ? 1 : 0;
+      append_input(game_.encode_move(player.position, player.velocity));
+    }
+    if (random() % ticks_per_second < (player.is_in_crowd ? crowd_taps_per_second : 1)) {
+      append_input(game_.encode_tap({.yaw = static_cast<std::uint16_t>(random())}));
+    }
+  }
+  return counts;
+}
+
+/// A handover's source instance lasts until the next move.
+bool SyntheticCity::advance_player(Player& player, Bytes& records) const {
+  const auto advance_coordinate = [&](std::int32_t& coordinate_cm, std::int16_t& velocity) {
+    if (std::abs(coordinate_cm + velocity / moves_per_second) > extent_cm_) {
+      velocity = static_cast<std::int16_t>(-velocity);
+    }
+    coordinate_cm += velocity / moves_per_second;
+  };
+  advance_coordinate(player.position.east_cm, player.velocity.east_cm_per_s);
+  advance_coordinate(player.position.north_cm, player.velocity.north_cm_per_s);
+  if (player.has_source_instance) {
+    WireWriter{records}(Command(DetachCommand{player.session_id, player.epoch - 1}));
+  }
+  const std::uint32_t site_index = find_site(player.position);
+  player.has_source_instance = std::exchange(player.site_index, site_index) != site_index;
+  if (player.has_source_instance) {
+    const StreamEpoch source_epoch = player.epoch++;
+    WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, source_epoch, get_edge(site_index)}));
+  }
+  return player.has_source_instance;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "protocol/commands.h"
+#include "protocol/seeded_random.h"
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+struct CitySize {
+  std::size_t player_count = 0;
+  std::size_t site_count = 0;
+  std::size_t crowd_player_count = 0;
+  /// Each edge serves a run of consecutive sites. At most site_count.
+  std::size_t edge_count = site_count;
+};
+
+struct CommandCounts {
+  std::uint64_t input_count = 0;
+  std::uint64_t handover_count = 0;
+
+  void add(const CommandCounts& other) {
+    input_count += other.input_count;
+    handover_count += other.handover_count;
+  }
+};
+
+/// Generates the commands of a city whose sites lie on a square lattice. An edge's BootId is its index.
+///
+/// Every player sends 2 moves and 1 tap per second. A fifth ride trams in groups of 40 that share one position; the
+/// rest walk. Players hand over to the nearest site as they move, about once in 160 s. A crowd stands within 150 m of
+/// the city's center, taps 8 times per second and is spread over the 4 sites around it.
+///
+/// A player's commands always come from the edge at which it joined, so they stay in order without retransmission.
+/// Calls for different edges may run concurrently.
+class SyntheticCity {
+ public:
+  /// Any this many consecutive ticks of append_joins() cover all players.
+  static constexpr Tick join_tick_count = 2 * ticks_per_second;
+
+  SyntheticCity(const Game& game, const CitySize& size);
+
+  /// Both append Command records. A repeated join has no effect.
+  void append_joins(BootId edge_index, Tick tick, Bytes& records) const;
+  CommandCounts append_commands(BootId edge_index, Tick tick, Bytes& records);
+
+  [[nodiscard]] BootId get_central_edge() const { return get_edge(find_site({})); }
+
+ private:
+  struct Player {
+    SessionId session_id = 0;
+    WorldPosition position;
+    WorldVelocity velocity;
+    bool is_in_crowd = false;
+    bool has_source_instance = false;
+    std::uint8_t move_phase = 0;
+    std::uint32_t site_index = 0;
+    StreamEpoch epoch = 1;
+    InputSequence sequence = 0;
+  };
+
+  [[nodiscard]] std::uint32_t find_site(WorldPosition position) const;
+  [[nodiscard]] BootId get_edge(std::uint32_t site_index) const;
+  /// Returns true if the player starts a handover.
+  bool advance_player(Player& player, Bytes& records) const;
+
+  const Game& game_;
+  std::int32_t sites_per_row_;
+  std::int32_t extent_cm_;
+  std::vector<std::vector<Player>> players_by_edge_;
+};
+
+}  // namespace twinrender

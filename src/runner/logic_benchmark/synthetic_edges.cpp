@@ -1,0 +1,115 @@
+#include "runner/logic_benchmark/synthetic_edges.h"
+
+#include <fmt/core.h>
+
+#include "daemon/keys.h"
+#include "protocol/feed_messages.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Tick ping_interval = ticks_per_second / 4;
+/// The earliest that a real edge sends its batch before a seal.
+constexpr Duration command_lead_time = 7ms;
+
+}  // namespace
+
+void DriverStatistics::merge(const DriverStatistics& other) {
+  commands.add(other.commands);
+  update_count += other.update_count;
+  feed_byte_count += other.feed_byte_count;
+  snapshot_count += other.snapshot_count;
+  lost_connection_count += other.lost_connection_count;
+  seal_to_arrival.merge(other.seal_to_arrival);
+  send_delay.merge(other.send_delay);
+}
+
+SyntheticEdges::SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
+                               const std::atomic<BenchmarkPhase>& phase)
+    : view_range_cm_(profile.view_range_cm),
+      city_(city),
+      phase_(phase),
+      local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, false) {}
+
+void SyntheticEdges::add_edge(BootId edge_index, const LogicConfig& feed_node) {
+  Edge& edge = edges_.emplace_back(Edge{.index = edge_index});
+  edge.dialer = std::make_shared<Dialer>(
+      local_node_, feed_node.id, feed_node.address,
+      Dialer::Callbacks{
+          .handle_open = [&edge](Connection&) { edge.received_update_count = 0; },
+          .handle_message = [this, &edge](ByteView message) { handle_message(edge, message); },
+          .handle_close =
+              [this](Connection&) { statistics_.lost_connection_count += phase_ == BenchmarkPhase::measure ? 1 : 0; },
+          .handle_failure = [](const std::string&) {}});
+  edge.dialer->start();
+}
+
+DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) {
+  TimePoint send_time = Clock::now();
+  for (Tick tick = 0; !stop_token.stop_requested(); ++tick) {
+    const BenchmarkPhase phase = phase_;
+    // A delay during the startup does not carry over into the measurement.
+    send_time =
+        (phase < BenchmarkPhase::warm_up ? std::max(send_time, Clock::now() - tick_period) : send_time) + tick_period;
+    if (clock_.get_epoch() != 0) {
+      // Aligns to the nearest seal. A driver that is late skips no tick, so the offered load stays the same.
+      const Tick seal_tick = count_ticks(clock_.read(send_time + command_lead_time + tick_period / 2).tick_time);
+      send_time = clock_.get_seal_time(seal_tick) - command_lead_time;
+    }
+    local_node_.io_context.run_until(send_time);
+    for (Edge& edge : edges_) {
+      send_request(edge, tick, phase);
+      if (phase == BenchmarkPhase::measure) {
+        statistics_.send_delay.add((Clock::now() - send_time) / benchmark_time_unit);
+      }
+      local_node_.io_context.poll();
+    }
+  }
+  return statistics_;
+}
+
+void SyntheticEdges::send_request(Edge& edge, Tick tick, BenchmarkPhase phase) {
+  Bytes commands;
+  if (phase == BenchmarkPhase::join) {
+    city_.append_joins(edge.index, tick, commands);
+  } else if (phase > BenchmarkPhase::join) {
+    const CommandCounts counts = city_.append_commands(edge.index, tick, commands);
+    statistics_.commands.add(phase == BenchmarkPhase::measure ? counts : CommandCounts{});
+  }
+  FeedRequest request{.view_range_cm = view_range_cm_,
+                      .boot_id = edge.index,
+                      .subscription_id = 1,
+                      .received_update_count = edge.received_update_count,
+                      .commands = commands};
+  if ((tick + edge.index) % ping_interval == 0) {
+    request.ping_time = Clock::now().time_since_epoch();
+  }
+  if (Connection* connection = edge.dialer->find_connection()) {
+    connection->send_message_now(encode_message(request));
+  }
+}
+
+void SyntheticEdges::handle_message(Edge& edge, ByteView message) {
+  const TimePoint now = Clock::now();
+  const std::optional<FeedResponse> response = decode_message<FeedResponse>(message);
+  if (!response) {
+    throw std::runtime_error(fmt::format("edge_index={} received a malformed message", edge.index));
+  }
+  if (const auto* pong = std::get_if<FeedPong>(&*response)) {
+    // The least delay on loopback is below the histogram's resolution.
+    clock_.add_reading(now, pong->clock, 0s);
+    return;
+  }
+  const auto& update = std::get<FeedUpdate>(*response);
+  ++edge.received_update_count;
+  if (phase_ == BenchmarkPhase::measure && clock_.get_epoch() != 0) {
+    ++statistics_.update_count;
+    statistics_.feed_byte_count += message.size();
+    statistics_.snapshot_count += update.is_snapshot ? 1 : 0;
+    statistics_.seal_to_arrival.add((now - clock_.get_seal_time(update.tick)) / benchmark_time_unit);
+  }
+}
+
+}  // namespace twinrender

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <stop_token>
+
+#include "daemon/cluster_config.h"
+#include "history/histogram.h"
+#include "protocol/tick_clock.h"
+#include "runner/logic_benchmark/synthetic_city.h"
+#include "runtime/tls/dialer.h"
+
+namespace twinrender {
+
+enum class BenchmarkPhase : std::uint8_t { subscribe, join, warm_up, measure, finish };
+
+/// The resolution of the histograms below.
+inline constexpr Duration benchmark_time_unit = 50us;
+
+/// Covers BenchmarkPhase::measure.
+struct DriverStatistics {
+  CommandCounts commands;
+  std::uint64_t update_count = 0;
+  std::uint64_t feed_byte_count = 0;
+  /// A node sends an edge another snapshot after the edge has fallen behind.
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t lost_connection_count = 0;
+  Histogram seal_to_arrival;
+  /// From the scheduled time of an edge's command batch to its sending.
+  Histogram send_delay;
+
+  void merge(const DriverStatistics& other);
+};
+
+/// Edges that share a thread. Like a real edge, each has a TLS connection to its feed node, sends one command batch per
+/// tick, pings, and decodes and acknowledges updates. It keeps no replica, has no standby and retransmits nothing.
+class SyntheticEdges {
+ public:
+  SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
+                 const std::atomic<BenchmarkPhase>& phase);
+
+  void add_edge(BootId edge_index, const LogicConfig& feed_node);
+  /// Returns once stop_token is set.
+  DriverStatistics drive_edges(const std::stop_token& stop_token);
+
+ private:
+  struct Edge {
+    BootId index = 0;
+    std::shared_ptr<Dialer> dialer;
+    std::uint64_t received_update_count = 0;
+  };
+
+  void send_request(Edge& edge, Tick tick, BenchmarkPhase phase);
+  void handle_message(Edge& edge, ByteView message);
+
+  std::int32_t view_range_cm_;
+  SyntheticCity& city_;
+  const std::atomic<BenchmarkPhase>& phase_;
+  LocalNode local_node_;
+  std::deque<Edge> edges_;
+  TickClock clock_;
+  DriverStatistics statistics_;
+};
+
+}  // namespace twinrender
