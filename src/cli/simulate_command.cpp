@@ -2,6 +2,8 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "history/history_recorder.h"
+#include "history/history_tables.h"
 #include "history/report_format.h"
 #include "simulator/random_simulation.h"
 #include "simulator/simulated_cluster.h"
@@ -27,6 +29,7 @@ struct SimulateArguments {
   std::string bug_name;
   bool is_verbose = false;
   std::string scenario_path;
+  std::filesystem::path history_directory;
 
   [[nodiscard]] PlantedBug get_planted_bug() const {
     return bug_name.empty() ? PlantedBug::none : planted_bugs.at(bug_name);
@@ -76,15 +79,24 @@ bool simulate_seeds(const SimulateArguments& arguments) {
 bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
   Scenario scenario = load_scenario(arguments.scenario_path);
   scenario.seed = arguments.seed.value_or(scenario.seed);
-  SimulatedCluster cluster(std::move(scenario), game,
+  std::optional<HistoryRecorder> recorder;
+  if (!arguments.history_directory.empty()) {
+    recorder.emplace(scenario, arguments.history_directory, "simulated");
+  }
+  SimulatedCluster cluster(scenario, game,
                            {.planted_bug = arguments.get_planted_bug(),
                             .state_check_interval = ticks_per_second,
+                            .history = recorder ? &*recorder : nullptr,
                             .log_stream = arguments.get_log_stream()});
   cluster.run_to_end();
   const Evaluation evaluation = cluster.evaluate_run();
   std::uint64_t sent_byte_count = 0;
   for (const auto& site : cluster.get_sites()) {
     sent_byte_count += site->get_statistics().sent_byte_count;
+  }
+  if (recorder) {
+    recorder->finish();
+    write_site_loads(arguments.history_directory / "site_load.csv", cluster.get_site_loads());
   }
   fmt::print("All figures are simulated, in virtual time.\n{}", format_figures_text(evaluation));
   fmt::print("Downlink         {} bytes per displayed frame, since each edge's last start\ntrace hash {:016x}\n{}",
@@ -102,6 +114,9 @@ void add_simulate_command(CLI::App& app, CommandContext& context) {
       ->check(CLI::NonNegativeNumber);
   CLI::Option* scenario = command->add_option("--scenario", arguments->scenario_path,
                                               "Play this scenario file and its faults instead, and print the report");
+  command
+      ->add_option("--history", arguments->history_directory, "Write the scenario's history tables into this directory")
+      ->needs(scenario);
   command->add_option("--seeds", arguments->seed_count, "Number of consecutive seeds")
       ->check(CLI::Range(std::size_t{1}, seed_count_max))
       ->excludes(scenario);

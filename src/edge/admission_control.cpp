@@ -13,6 +13,8 @@ constexpr double prior_frame_count = 30;
 /// The share of the capacity that joins and ordinary handovers leave free. Exchanges between full sites may use its
 /// lower half, and only recoveries its upper half.
 constexpr double headroom_share = 0.04;
+/// An interval whose frames cost more than this multiple of the recent median had a scheduling stall.
+constexpr double outlier_cost_ratio = 2;
 constexpr double overload_utilization = 0.98;
 /// A worker is filled to this share before the next one starts, because each active worker pays for its wake-ups.
 constexpr double packing_utilization = 0.5;
@@ -38,10 +40,19 @@ void AdmissionControl::record_work(Duration interval, Duration busy_time, std::u
   const double utilization = std::min(1.0, get_seconds(busy_time) / get_seconds(interval) / worker_count_);
   utilization_ = std::lerp(utilization, utilization_, retained_share);
   if (frame_count > 0) {
-    busy_s_ = busy_s_ * retained_share + get_seconds(busy_time);
-    frame_count_ = frame_count_ * retained_share + static_cast<double>(frame_count);
+    const auto count = static_cast<double>(frame_count);
+    busy_s_ = busy_s_ * retained_share + count * limit_outlier(get_seconds(busy_time) / count);
+    frame_count_ = frame_count_ * retained_share + count;
     update_capacity();
   }
+}
+
+double AdmissionControl::limit_outlier(double frame_cost_s) {
+  recent_frame_costs_s_[sample_count_++ % recent_frame_costs_s_.size()] = frame_cost_s;
+  auto costs_s = recent_frame_costs_s_;
+  const std::span samples = std::span(costs_s).first(std::min(sample_count_, costs_s.size()));
+  std::ranges::sort(samples);
+  return std::min(frame_cost_s, outlier_cost_ratio * samples[(samples.size() - 1) / 2]);
 }
 
 double AdmissionControl::get_session_cost() const {
@@ -78,6 +89,12 @@ bool AdmissionControl::can_admit(AttemptKind kind, std::uint8_t source_pressure,
 
 bool AdmissionControl::is_overloaded() const {
   return is_enabled_ && utilization_ > overload_utilization;
+}
+
+std::size_t AdmissionControl::get_excess_count(std::size_t instance_count) const {
+  return utilization_ > utilization_max_ && instance_count > capacity_
+             ? instance_count - get_limit(AttemptKind::handover)
+             : 0;
 }
 
 std::size_t AdmissionControl::choose_worker(std::span<const std::uint32_t> instance_counts) const {

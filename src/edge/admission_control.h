@@ -23,12 +23,16 @@ class AdmissionControl {
   [[nodiscard]] bool can_admit(AttemptKind kind, std::uint8_t source_pressure, std::size_t instance_count) const;
   /// True while the workers have no slack, so that twins must yield to served sessions.
   [[nodiscard]] bool is_overloaded() const;
+  /// Returns how many served sessions should move elsewhere, because their cost has risen since their admission.
+  [[nodiscard]] std::size_t get_excess_count(std::size_t instance_count) const;
   /// Returns the worker for a new instance, given each worker's instance count.
   [[nodiscard]] std::size_t choose_worker(std::span<const std::uint32_t> instance_counts) const;
 
  private:
   /// Returns the share of one worker that one session takes.
   [[nodiscard]] double get_session_cost() const;
+  /// Records frame_cost_s, and returns it limited to a multiple of the recent median.
+  [[nodiscard]] double limit_outlier(double frame_cost_s);
   void update_capacity();
 
   std::uint32_t max_sessions_;
@@ -38,6 +42,8 @@ class AdmissionControl {
   /// Exponentially decayed totals, whose ratio is the cost of a frame.
   double busy_s_;
   double frame_count_;
+  std::array<double, 20> recent_frame_costs_s_{};
+  std::size_t sample_count_ = 0;
   double utilization_ = 0;
   std::uint32_t capacity_ = 0;
 };

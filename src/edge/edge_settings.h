@@ -2,10 +2,15 @@
 
 #include "protocol/planted_bugs.h"
 #include "protocol/site.h"
+#include "protocol/time.h"
 #include "protocol/token.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
+
+/// The host calls EdgeNode::poll() and EdgeNode::poll_worker() at this interval. Each wake-up costs as much as several
+/// frames, so the edge is driven by this timer and not by packet arrivals.
+inline constexpr Duration edge_poll_interval = 4ms;
 
 inline constexpr std::size_t worker_count_max = 64;
 inline constexpr std::string_view hidden_state_defect = "hidden_state";
@@ -20,6 +25,9 @@ struct EdgeSettings {
   /// false admits every request, to reproduce an arrival burst's overload. It gains nothing in production.
   /// See journal/admission.md.
   bool is_admission_enabled = true;
+  /// false admits twins while the feed lags, to reproduce the thrashing of an update flood. It gains nothing in
+  /// production. See journal/update-flood.md.
+  bool is_lag_refusal_enabled = true;
   std::vector<TokenKey> token_keys;
   std::size_t feed_node_count = 0;
   std::size_t preferred_feed_index = 0;

@@ -1,6 +1,6 @@
 #include "edge/frame_schedule.h"
 
-#include "edge/edge_node.h"
+#include "edge/edge_settings.h"
 
 namespace twinrender {
 namespace {

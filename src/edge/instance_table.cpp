@@ -112,9 +112,14 @@ void InstanceTable::request_departures(std::size_t count) {
   }
 }
 
-void InstanceTable::cancel_departures() {
+void InstanceTable::set_departure_count(std::size_t count) {
   for (auto& [key, entry] : entries_) {
-    entry.record->should_leave = false;
+    const bool should_leave = count > 0 && entry.record->is_displayed();
+    count -= should_leave ? 1 : 0;
+    // An unconditional store would invalidate the worker's cache line.
+    if (entry.record->should_leave != should_leave) {
+      entry.record->should_leave = should_leave;
+    }
   }
 }
 

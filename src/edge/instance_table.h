@@ -32,7 +32,8 @@ class InstanceTable {
   void drop_newest_twin();
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
-  void cancel_departures();
+  /// Asks exactly count displayed instances to hand over, and withdraws the request from all others.
+  void set_departure_count(std::size_t count);
 
   [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
   [[nodiscard]] std::span<const std::uint32_t> get_worker_instance_counts() const { return worker_instance_counts_; }

@@ -4,7 +4,8 @@
 #include <mutex>
 #include <utility>
 
-#include "edge/edge_node.h"
+#include "edge/edge_settings.h"
+#include "edge/edge_statistics.h"
 #include "edge/edge_view.h"
 
 namespace twinrender {

@@ -36,7 +36,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         peers_(peers),
         now_(now),
         state_(game.get_profile(), game.get_logic(), settings.consensus.planted_bug),
-        feed_(state_, clock_.get_clock(), edges),
+        feed_(state_, clock_.get_clock(), edges, settings.is_feed_skip_enabled),
         consensus_(now, settings.consensus, disk, *this, *this) {
     advance();
   }

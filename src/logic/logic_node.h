@@ -13,6 +13,9 @@ struct LogicSettings {
   ConsensusSettings consensus;
   /// The tick of a new cluster's first entry.
   Tick first_tick = 1;
+  /// false sends a lagging edge every tick, however far behind it is, to reproduce an update flood's backlog. It gains
+  /// nothing in production. See journal/update-flood.md.
+  bool is_feed_skip_enabled = true;
 };
 
 struct LogicStatistics {

@@ -16,6 +16,7 @@ struct ClusterOptions {
   /// Replaces the drawn drift of every player's clock.
   std::optional<double> player_clock_drift_ppm;
   Tick first_tick = 1;
+  bool is_feed_skip_enabled = true;  ///< See LogicSettings.
   std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
   /// The invariants of the logic tier are checked at multiples of this. Each check reads the whole state.
   Tick state_check_interval = 1;

@@ -79,7 +79,8 @@ NodeClock SimulatedCluster::draw_clock(std::optional<double> drift_ppm) {
 void SimulatedCluster::create_logic_nodes() {
   LogicSettings settings{.consensus = {.snapshot_interval_entry_count = options_.snapshot_interval_entry_count,
                                        .planted_bug = options_.planted_bug},
-                         .first_tick = options_.first_tick};
+                         .first_tick = options_.first_tick,
+                         .is_feed_skip_enabled = options_.is_feed_skip_enabled};
   for (NodeId id = 1; id <= scenario_.logic_voters + scenario_.logic_learners; ++id) {
     settings.consensus.seed_members.push_back({id, fmt::format("logic:{}", id), id <= scenario_.logic_voters});
   }

@@ -62,6 +62,7 @@ class SimulatedCluster {
   /// Returns the player's finished attempts. A completed one appears 1 s after its switch.
   [[nodiscard]] const std::vector<HandoverRecord>& get_attempts(std::string_view player_id) const;
   [[nodiscard]] const OutageMonitor& get_outages() const { return *outage_monitor_; }
+  [[nodiscard]] std::span<const SiteLoadRecord> get_site_loads() const { return site_loads_; }
   /// Returns whether no edge holds an instance or a reservation, and the leader's log holds no instance.
   [[nodiscard]] bool is_idle() const;
   /// Makes the remaining players leave, and returns the figures and the verdict. Call it once. Time may advance

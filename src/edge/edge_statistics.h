@@ -1,0 +1,40 @@
+#pragma once
+
+#include "edge/replica/feed_client.h"
+#include "protocol/handover.h"
+
+namespace twinrender {
+
+struct EdgeStatistics {
+  Tick state_tick = 0;
+  Duration feed_lag{};
+  bool is_ready = false;  ///< The feed is current, so the edge can admit.
+  bool is_draining = false;
+  bool are_migrations_paused = false;
+  std::uint32_t instance_count = 0;          ///< Served sessions, twins and reservations.
+  std::uint32_t twin_count = 0;              ///< Instances that no client displays yet.
+  std::uint32_t incoming_overlap_count = 0;  ///< Handovers in progress to this site.
+  std::uint32_t outgoing_overlap_count = 0;  ///< Handovers in progress from this site.
+  std::uint32_t capacity = 0;                ///< The lower of max_sessions and what the measured cost allows.
+  std::uint64_t rendered_frame_count = 0;
+  std::uint64_t predicted_frame_count = 0;
+  std::uint64_t retransmitted_frame_count = 0;
+  std::uint64_t sent_byte_count = 0;
+  std::uint64_t rejected_datagram_count = 0;  ///< Malformed, unauthenticated or replayed.
+  std::uint64_t rate_limited_input_count = 0;
+  std::uint64_t admitted_count = 0;
+  std::uint64_t refused_count = 0;
+  FeedStatistics feed;
+};
+
+struct LoadSample {
+  std::uint32_t peak_instance_count = 0;
+  double utilization = 0;
+};
+
+struct ReportedAttempt {
+  SessionId session_id = 0;
+  AttemptSummary summary;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,121 @@
+#include "edge/site_admission.h"
+
+namespace twinrender {
+namespace {
+
+/// With the client's jitter of up to 50%, a refused player moves in within about 3.5 s of room appearing.
+constexpr Duration refusal_retry_delay = 2s;
+
+}  // namespace
+
+SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
+  const auto get_spare_count = [&](AttemptKind kind) {
+    return static_cast<std::uint32_t>(std::max<std::size_t>(control_.get_limit(kind), site_.table.get_size()) -
+                                      site_.table.get_size());
+  };
+  return {.clock = site_.feed.get_clock().read(now),
+          .state_tick = site_.view.get_state_tick(),
+          .feed_delay = site_.view.feed_delay,
+          .unavailability = get_unavailability(now),
+          .join_spare_count = get_spare_count(AttemptKind::join),
+          .recovery_spare_count = get_spare_count(AttemptKind::recovery)};
+}
+
+std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const SessionCredentials& credentials,
+                                                      const Address& address, AttachRequest request) {
+  const SessionId session_id = credentials.token.session_id;
+  const InstanceRecord* record = site_.table.find(session_id, request.epoch);
+  if (record == nullptr) {
+    if (const std::optional<AttemptReason> reason = find_refusal(now, session_id, request)) {
+      ++refused_count_;
+      return Refusal{*reason, refusal_retry_delay};
+    }
+    record = start_instance(now, credentials, address, std::move(request));
+  }
+  return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce};
+}
+
+std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now) const {
+  if (drain_rate_) {
+    return AttemptReason::draining;
+  }
+  if (!site_.lag_monitor.can_render(now)) {
+    return AttemptReason::feed_lagging;
+  }
+  return std::nullopt;
+}
+
+std::optional<AttemptReason> SiteAdmission::find_refusal(TimePoint now, SessionId session_id,
+                                                         const AttachRequest& request) const {
+  if (request.compatibility_id != site_.profile.compatibility_id || request.kind > AttemptKind::join ||
+      (request.join_payload && request.join_payload->size() > input_payload_size_max)) {
+    return AttemptReason::incompatible;
+  }
+  if (request.epoch <= std::max(request.source_epoch, site_.table.get_highest_epoch(session_id))) {
+    return AttemptReason::stale_request;
+  }
+  if (const std::optional<AttemptReason> reason = get_unavailability(now)) {
+    return reason;
+  }
+  if (request.kind == AttemptKind::handover && are_migrations_paused_) {
+    return AttemptReason::migrations_paused;
+  }
+  if (request.kind == AttemptKind::handover && site_.settings.is_lag_refusal_enabled &&
+      !site_.lag_monitor.can_match_source(now)) {
+    return AttemptReason::feed_lagging;
+  }
+  if (!control_.can_admit(request.kind, request.source_pressure, site_.table.get_size())) {
+    return AttemptReason::no_capacity;
+  }
+  return std::nullopt;
+}
+
+const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const SessionCredentials& credentials,
+                                                    const Address& address, AttachRequest request) {
+  const SessionId session_id = credentials.token.session_id;
+  site_.table.remove_superseded(session_id, request.source_epoch);
+  const std::size_t worker_index = control_.choose_worker(site_.table.get_worker_instance_counts());
+  const auto record = std::make_shared<InstanceRecord>();
+  record->identity = {session_id, request.epoch, static_cast<std::uint8_t>(worker_index), site_.boot_id};
+  site_.random.fill(record->identity.nonce);
+  record->session_key = credentials.session_key;
+  record->address = address;
+  record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
+  site_.workers.get_worker(worker_index).add_instance(record);
+  site_.table.insert(now, record,
+                     {session_id, request.epoch, request.source_epoch, site_.boot_id, std::move(request.join_payload),
+                      site_.view.get_state_tick()});
+  ++admitted_count_;
+  peak_instance_count_ = std::max(peak_instance_count_, site_.table.get_size());
+  return record.get();
+}
+
+void SiteAdmission::regulate_load(Duration interval, WorkTotals work) {
+  InstanceTable& table = site_.table;
+  control_.record_work(interval, work.busy_time, work.frame_count);
+  if (control_.is_overloaded()) {
+    table.drop_newest_twin();
+  }
+  if (!drain_rate_) {
+    table.set_departure_count(control_.get_excess_count(table.get_size()));
+    return;
+  }
+  departure_credit_ += *drain_rate_ * std::chrono::duration<double>(interval).count();
+  const double count = std::floor(departure_credit_);
+  table.request_departures(static_cast<std::size_t>(std::min<double>(count, table.get_size())));
+  departure_credit_ -= count;
+}
+
+std::uint8_t SiteAdmission::get_pressure() const {
+  return drain_rate_ ? std::numeric_limits<std::uint8_t>::max() : control_.get_pressure(site_.table.get_size());
+}
+
+void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
+  statistics.is_draining = drain_rate_.has_value();
+  statistics.are_migrations_paused = are_migrations_paused_;
+  statistics.capacity = control_.get_capacity();
+  statistics.admitted_count = admitted_count_;
+  statistics.refused_count = refused_count_;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "edge/render_worker.h"
+
+namespace twinrender {
+
+/// The work of all workers since their start, or during an interval.
+struct WorkTotals {
+  Duration busy_time{};
+  std::uint64_t frame_count = 0;
+};
+
+/// A site's render workers.
+class WorkerPool {
+ public:
+  void add_worker(std::unique_ptr<RenderWorker> worker) { workers_.push_back(std::move(worker)); }
+  [[nodiscard]] RenderWorker& get_worker(std::size_t worker_index) const { return *workers_[worker_index]; }
+
+  [[nodiscard]] std::uint64_t sum_counters(Counter WorkerCounters::* counter) const {
+    std::uint64_t sum = 0;
+    for (const auto& worker : workers_) {
+      sum += (worker->get_counters().*counter).get_value();
+    }
+    return sum;
+  }
+
+  /// Returns the work since baseline, and advances baseline to the present.
+  [[nodiscard]] WorkTotals measure_work(WorkTotals& baseline) const {
+    const WorkTotals previous = std::exchange(
+        baseline, {Duration(sum_counters(&WorkerCounters::busy_ns)), sum_counters(&WorkerCounters::rendered_frames)});
+    return {baseline.busy_time - previous.busy_time, baseline.frame_count - previous.frame_count};
+  }
+
+ private:
+  std::vector<std::unique_ptr<RenderWorker>> workers_;
+};
+
+}  // namespace twinrender
