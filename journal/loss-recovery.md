@@ -1,0 +1,97 @@
+# Loss recovery
+
+## Problem
+
+One lost frame freezes a handover, and a handover's window has about 85 frames. The design study's model left 46% of
+handovers frozen at 1% loss in bursts of 3 with two parity shards. It had not tried retransmission or spreading in
+time, and had no answer to the 40 ms blackout of a radio handover. I repeated the burst case on the real state
+machines: p99 freeze 33.3 ms, and 0.73% of all refreshes missed.
+
+All figures are simulated, with `scripts/simulate_link.sh`, seed 1, about 1,100 handovers each. Times are in
+milliseconds and bytes are per displayed frame. That scenario spends 14% of its time in handovers, far more than rush
+hour does, so it overstates the cost of anything that applies only to handovers. The rejected options were
+measured on the code of the time.
+
+## Burst loss
+
+| Option | Freeze p99 / p99.9 | Missed | Pose age p99 | Tap p99 | Bytes |
+| --- | --- | --- | --- | --- | --- |
+| Two parity shards | 33.3 / 50 | 0.73% | 38 | 89 | 4,672 |
+| Adaptive parity: 4, and 6 in handovers | 16.7 / 33.3 | 0.30% | 39 | 86 | 6,840 |
+| Retransmission, with a 49 ms lead | 0 / 16.7 | 0.0052% | 50 | 85 | 4,735 |
+| Both in full (the first implementation) | 0 / 16.7 | 0.0055% | 49 | 85 | 6,856 |
+| Both in full, and both in every handover | 0 / 0 | 0.0039% | 49 | 86 | 6,868 |
+| **Retransmission first, parity for what remains** | 0 / 16.7 | 0.0055% | 50 | 86 | 5,028 |
+
+Parity is weak against bursts, because each shard cuts the loss by only a third. A resend is a new draw after the burst,
+costs almost no bandwidth, and needs 15 ms more pose age.
+
+The chosen rule counts two risks, a lossy link and a handover. The first risk enables resends and the second adds two
+parity shards. Where no resend fits, each risk adds parity. Against retransmission alone that halves the frozen
+handovers, from 4 to 2 of about 1,100, which is too few to be sure of. The combination is the default mainly because
+long paths have only parity. Full parity had the best p99.9, on one seed, but takes 37% more bytes on a bursty link and
+6.5% more on the reference link (4,940 against 4,637). Seeds 2 and 3 gave the default the same freeze figures.
+
+**Parity spread in time was not built.** It would send a frame's parity after the next frame's data. The link's loss
+model advances per packet, so only the packets in between help. I computed the loss of a frame with 2 data shards from
+that Markov chain:
+
+| Parity shards | Back to back | After the next frame |
+| --- | --- | --- |
+| 2 | 0.59% | 0.13% |
+| 4 | 0.26% | 0.028% |
+| 6 | 0.12% | |
+
+Even 0.028% freezes 2.4% of handovers, and the parity arrives 16.7 ms later. That is the pose age of a resend, with
+five times its missed refreshes and about 45% more bytes. It could help on a path too long for a resend, where the
+default misses: at 15 ms one way, p99 freeze is 16.7 ms.
+
+## Independent loss
+
+- At 2% and 5%, pose age p99 was 66 ms, because a lost pose was replaced by the previous one. With a 49 ms lead the next
+  pose arrives before the deadline, and using that one gave 49 ms.
+- Loss that starts suddenly precedes its detection, so every handover now enables resends. On the reference link that
+  costs 3 bytes per frame (4,637 against 4,634).
+- Loss was first counted by each frame's missing shards. That missed whole lost frames, which are most of the losses if
+  a frame has one data shard: a test with such frames froze a handover. Gaps in packet numbers see those, and do not
+  mistake a late edge for loss.
+- On a long path the first implementation's resend check preceded the frame's arrival, so it would have asked for every
+  frame again. A resend now needs a lead of two round trips plus 15 ms.
+
+## Limited bandwidth
+
+Congestion looks like loss, and the answer to loss was more traffic. The client now estimates the bandwidth from the
+spacing of a frame's shards, and spends only what is spare.
+
+- A resend takes 10 or more shards. Allowing resends whenever one fitted missed 0.5% of refreshes at 70% utilization.
+  Requiring room for one on every tick, and sizing by the largest recent frame, missed none.
+- At 4,000 kbit/s, equal shares left both streams without parity, and p99 freeze was 16.7 ms. Giving the displayed stream
+  the first shard made it 0. The 7 handovers that still froze lost a frame right after the switch, which had been
+  requested with the twin's share.
+
+## A 40 ms blackout
+
+| Option | Freeze p99 / p99.9 | Missed | Pose age p99 | Tap p99 | Bytes |
+| --- | --- | --- | --- | --- | --- |
+| Nothing (the first implementation) | 33.3 / 50 | 0.33% | 35 | 87 | 4,661 |
+| **The default, which treats the link as lossy** | 33.3 / 33.3 | 0.22% | 50 | 86 | 4,981 |
+| 40 ms more lead in handovers, alone | 50 / 50 | 0.29% | 76 | 87 | 4,671 |
+| Lead, resends and presentation delay, also near boundaries | 0 / 0 | 0.0047% | 76 | 119 | 5,090 |
+| The same without resends | 50 / 50 | 0.34% | 76 | 120 | 6,904 |
+| The same with prediction instead of the delay | 16.7 / 16.7 | 0.011% | 80 | 121 | 6,040 |
+| The same in handovers only | 0 / 0 | 0.011% | 76 | 120 | 5,022 |
+| The same with 35 ms | 16.7 / 16.7 | 0.007% | 71 | 114 | 5,086 |
+| The same with 30 ms | 16.7 / 16.7 | 0.016% | 66 | 110 | 5,075 |
+| The same with 20 ms | 16.7 / 16.7 | 0.17% | 55 | 99 | 5,066 |
+
+I expected an earlier render to suffice. It made the freeze longer: the blackout still swallows two or three frames,
+and the lead only buys the time to ask for them again. Prediction failed too, because two sites predict from different
+state ticks: 34% of frames were predicted and 427 of 1,079 handovers were cancelled. Rendering early near a boundary
+halves the missed refreshes, since the blackout follows the position and not the handover.
+
+A frame displayed at the end of a blackout has a pose from before it, so no scheme has both no freeze and a pose age
+below 40 ms plus the round trip and margins. The lead must be there before the first blackout, so it would cost every
+link its pose age guard. It stays off by default. **The default misses the freeze limit in blackouts.**
+
+Not tried: a second, speculative render of each tick near a boundary, displayed only if the fresh one is lost. It would
+age only the two or three frames in the blackout, but needs a second renderer, since renderers have temporal state.
