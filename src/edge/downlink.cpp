@@ -13,9 +13,9 @@ constexpr Duration challenge_interval = 25ms;
 }  // namespace
 
 Downlink::Downlink(const InstanceRecord& record, WorkerContext& context)
-    : context_(context),
+    : cipher_(record.session_key, record.identity, DatagramType::downlink),
+      context_(context),
       record_(record),
-      cipher_(record.session_key, record.identity, DatagramType::downlink),
       address_(record.address) {}
 
 std::optional<ByteView> Downlink::open(TimePoint now, const Address& source, MutableByteView datagram) {
@@ -115,7 +115,7 @@ void Downlink::send_shards(FrameShard header, ByteView padded_payload, std::size
                       : parity.subspan((index - first_parity_index) * layout.shard_size, layout.shard_size);
     seal_message(header);
   }
-  flush(address_, context_.datagrams.size() / (end_index - first_index));
+  flush(address_, context_.plaintext.size() + stream_overhead_size);
 }
 
 void Downlink::seal_message(const DownlinkMessage& message) {

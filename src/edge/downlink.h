@@ -39,9 +39,9 @@ class Downlink {
   void seal_message(const DownlinkMessage& message);
   void flush(const Address& address, std::size_t segment_size);
 
+  StreamCipher cipher_;
   WorkerContext& context_;
   const InstanceRecord& record_;
-  StreamCipher cipher_;
   Address address_;
   std::optional<PathValidation> validation_;
   std::size_t parity_count_ = 0;
