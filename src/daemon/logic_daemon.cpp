@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <asio/signal_set.hpp>
 
 #include "daemon/admin_paths.h"
@@ -43,6 +45,13 @@ CommitLatency summarize_latencies(std::vector<Duration> latencies) {
   std::ranges::sort(latencies);
   const auto get_permille = [&](std::size_t permille) { return latencies[(latencies.size() * permille - 1) / 1000]; };
   return {latencies.size(), get_permille(500), get_permille(990), get_permille(999), latencies.back()};
+}
+
+/// A snapshot's buffers then reuse the pages of the previous one, without a page fault for every 4 KiB. The process
+/// keeps its peak memory. Call it before any thread starts.
+void retain_freed_memory() {
+  mallopt(M_MMAP_MAX, 0);         // NOLINT(concurrency-mt-unsafe): no other thread runs
+  mallopt(M_TRIM_THRESHOLD, -1);  // NOLINT(concurrency-mt-unsafe): no other thread runs
 }
 
 class LogicDaemon {
@@ -238,6 +247,7 @@ class LogicDaemon {
 
 void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game) {
   raise_descriptor_limit();
+  retain_freed_memory();
   LogicDaemon(cluster, cluster.get_logic_node(id), should_bootstrap, game).run();
 }
 

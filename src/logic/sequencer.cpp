@@ -19,25 +19,29 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
 }
 
 bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
-  const auto record = inputs_.find(command.session_id);
-  const bool is_in_flight = record != inputs_.end();
+  InputRecord* record = inputs_.find(command.session_id);
+  const bool is_in_flight = record != nullptr;
   const Session* session = is_in_flight ? nullptr : state_.get_sessions().find(command.session_id);
   if (!is_in_flight && session == nullptr) {
     return true;
   }
-  const InputSequence last_sequence = is_in_flight ? record->second.sequence : session->inputs.input_sequence;
+  const InputSequence last_sequence = is_in_flight ? record->sequence : session->inputs.input_sequence;
   if (command.sequence > last_sequence + 1 ||
       (command.sequence <= last_sequence && planted_bug_ != PlantedBug::no_input_deduplication)) {
     return true;
   }
-  const bool is_first_in_entry = !is_in_flight || record->second.entry_number != open_entry_.number;
+  const bool is_first_in_entry = !is_in_flight || record->entry_number != open_entry_.number;
   if (commands_.size() + encoding.size() > (is_first_in_entry ? entry_input_size_max : entry_input_size_max / 2)) {
     return false;
   }
   if (is_first_in_entry) {
     open_entry_.input_session_ids.push_back(command.session_id);
   }
-  inputs_[command.session_id] = {std::max(last_sequence, command.sequence), open_entry_.number};
+  if (!is_in_flight) {
+    record = &inputs_.insert({.id = command.session_id});
+  }
+  record->sequence = std::max(last_sequence, command.sequence);
+  record->entry_number = open_entry_.number;
   commands_.insert(commands_.end(), encoding.begin(), encoding.end());
   return true;
 }
@@ -77,10 +81,11 @@ std::optional<TimePoint> Sequencer::retire_entry(Tick tick) {
 }
 
 void Sequencer::erase_records(const EntryRecord& entry) {
+  inputs_.prefetch_records(entry.input_session_ids);
   for (const SessionId session_id : entry.input_session_ids) {
-    if (const auto record = inputs_.find(session_id);
-        record != inputs_.end() && record->second.entry_number == entry.number) {
-      inputs_.erase(record);
+    if (const InputRecord* record = inputs_.find(session_id);
+        record != nullptr && record->entry_number == entry.number) {
+      inputs_.erase(session_id);
     }
   }
   for (const AttachKey& key : entry.attaches) {

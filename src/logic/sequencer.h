@@ -18,6 +18,7 @@ class Sequencer {
   /// Speeds up add_command() for the inputs of these sessions.
   void prefetch_sessions(std::span<const SessionId> session_ids) const {
     state_.get_sessions().prefetch_sessions(session_ids);
+    inputs_.prefetch_records(session_ids);
   }
   /// Takes a valid command and its encoding. Returns false if the open entry is too full for it.
   bool add_command(const Command& command, ByteView encoding);
@@ -43,6 +44,7 @@ class Sequencer {
 
   /// A session's last input in flight.
   struct InputRecord {
+    SessionId id = 0;
     InputSequence sequence = 0;
     std::uint64_t entry_number = 0;
   };
@@ -56,7 +58,7 @@ class Sequencer {
   Bytes commands_;
   EntryRecord open_entry_;
   std::deque<EntryRecord> sealed_entries_;
-  absl::flat_hash_map<SessionId, InputRecord> inputs_;
+  IdTable<InputRecord> inputs_;
   absl::flat_hash_set<AttachKey> attaches_;
 };
 

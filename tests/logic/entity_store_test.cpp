@@ -35,6 +35,27 @@ TEST(EntityStore, FindNearestEqualsBruteForce) {
   }
 }
 
+TEST(EntityStore, FindNearestSeesChangesAfterAnEarlierQuery) {
+  constexpr std::int32_t range_cm = 15'000;
+  std::mt19937 random(1);
+  std::uniform_int_distribution coordinate(-range_cm, range_cm);
+  EntityStore store(range_cm);
+  std::vector<Entity> entities;
+  for (std::uint32_t step = 0; step < 3000; ++step) {
+    const Entity entity{
+        .id = game_entity_bit | random() % 40, .position = {coordinate(random), coordinate(random)}, .kind = step};
+    std::erase_if(entities, [&](const Entity& other) { return other.id == entity.id; });
+    if (step % 3 == 0) {
+      store.remove_entity(entity.id);
+    } else {
+      store.put_entity(entities.emplace_back(entity));
+    }
+    ASSERT_EQ(copy_entities(store.find_nearest(entity.position, range_cm, 20)),
+              find_nearest_by_brute_force(entities, entity.position, range_cm, 20))
+        << "step=" << step;
+  }
+}
+
 TEST(EntityStore, TimersRunOnceInALaterTick) {
   EntityStore store(15'000);
   store.begin_tick(10);

@@ -39,6 +39,19 @@ class FeedClientTest : public testing::Test, public FeedCluster {
   FeedStatistics initial;
 };
 
+TEST_F(FeedClientTest, CommandsCostOneMessagePerTick) {
+  constexpr InputSequence input_count = 250;
+  constexpr std::uint64_t ping_count = 4;
+  const std::uint64_t message_count = nodes[0]->uplink.message_count;
+  for (InputSequence sequence = 1; sequence <= input_count; ++sequence) {
+    client.submit_command(make_tap(1, sequence, sequence - 1));
+    run_for(4ms);
+  }
+  EXPECT_LE(nodes[0]->uplink.message_count - message_count, ticks_per_second + ping_count + 1);
+  run_for(50ms);
+  EXPECT_EQ(version->find_session(1)->input_sequence, input_count);
+}
+
 TEST_F(FeedClientTest, StandbyCostsFourPingsPerSecond) {
   const std::uint64_t message_count = nodes[1]->downlink.message_count;
   run_for(5s);

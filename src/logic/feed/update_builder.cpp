@@ -54,16 +54,7 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   }
   // Changes go to the viewers of the previous tick. A cell that becomes visible below is sent whole.
   const EntityStore& entities = state_.get_entities();
-  visible_changes_.clear();
-  std::ranges::copy_if(entities.get_changes(), std::back_inserter(visible_changes_),
-                       [&](const EntityChange& change) { return viewers_.contains(change.cell_key); });
-  std::ranges::sort(visible_changes_);
-  visible_changes_.erase(std::unique(visible_changes_.begin(), visible_changes_.end()), visible_changes_.end());
-  for (auto begin = visible_changes_.begin(); begin != visible_changes_.end();) {
-    const auto end = std::find_if(begin, visible_changes_.end(),
-                                  [&](const EntityChange& change) { return change.cell_key != begin->cell_key; });
-    add_cell_changes({std::exchange(begin, end), end});
-  }
+  add_entity_changes(entities);
   for (const auto& [boot_id, input] : events.inputs) {
     if (Edge* edge = find_edge(boot_id)) {
       WireWriter{edge->inputs}(input);
@@ -88,6 +79,22 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   }
   for (auto& [boot_id, edge] : edges_) {
     edge.update.site_changes = events.site_changes;
+  }
+}
+
+void UpdateBuilder::add_entity_changes(const EntityStore& entities) {
+  visible_changes_.clear();
+  std::ranges::copy_if(entities.get_changes(), std::back_inserter(visible_changes_),
+                       [&](const EntityChange& change) { return viewers_.contains(change.cell_key); });
+  std::ranges::sort(visible_changes_);
+  visible_changes_.erase(std::unique(visible_changes_.begin(), visible_changes_.end()), visible_changes_.end());
+  std::vector<EntityId> changed_ids(visible_changes_.size());
+  std::ranges::transform(visible_changes_, changed_ids.begin(), &EntityChange::id);
+  entities.prefetch_entities(changed_ids);
+  for (auto begin = visible_changes_.begin(); begin != visible_changes_.end();) {
+    const auto end = std::find_if(begin, visible_changes_.end(),
+                                  [&](const EntityChange& change) { return change.cell_key != begin->cell_key; });
+    add_cell_changes({std::exchange(begin, end), end});
   }
 }
 

@@ -35,6 +35,7 @@ class UpdateBuilder {
   };
 
   [[nodiscard]] Edge* find_edge(BootId boot_id);
+  void add_entity_changes(const EntityStore& entities);
   void add_cell_changes(std::span<const EntityChange> changes);
   void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id);
   void move_avatar(Edge& edge, SessionId session_id, std::optional<CellKey> cell_key);

@@ -7,6 +7,8 @@
 
 namespace twinrender {
 
+inline constexpr std::size_t table_alignment = 64;  ///< A cache line.
+
 /// Aligns arrays to cache lines, and requests transparent huge pages for large ones. With 4 KiB pages, nearly every
 /// random access to a city's tables also misses the TLB. See journal/logic-tier-speed.md.
 template <typename Value>
@@ -24,12 +26,11 @@ struct HugePageAllocator {
   bool operator==(const HugePageAllocator&) const = default;
 
  private:
-  static constexpr std::size_t cache_line_size = 64;
   static constexpr std::size_t huge_page_size = 2U << 20U;
 
   static bool is_large(std::size_t count) { return count * sizeof(Value) >= huge_page_size; }
   static std::align_val_t get_alignment(std::size_t count) {
-    return std::align_val_t{is_large(count) ? huge_page_size : cache_line_size};
+    return std::align_val_t{is_large(count) ? huge_page_size : table_alignment};
   }
 };
 

@@ -26,7 +26,8 @@ struct Instance {
 
 using InstanceList = absl::InlinedVector<Instance, 2>;
 
-struct Session {
+/// The alignment keeps it within two cache lines.
+struct alignas(table_alignment) Session {
   SessionId id = 0;
   std::uint64_t activity_entry_number = 0;  ///< The last entry with an input, attach or renewal.
   StreamEpoch highest_epoch = 0;
