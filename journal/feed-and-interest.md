@@ -55,6 +55,6 @@ These two pairs are wall-clock times. The largest remaining cost, 23% of the sam
 game names itself, which the service cannot prefetch. With the crowd of 15,000, a node that leads, applies and feeds
 needed 21.6 ms per tick on the loaded machine, so the design target is not met there. The next option is to keep
 entities in the hash table itself, which shortens that chain from five misses to two and makes snapshots slower (on
-paper).
+paper). [logic-tier-speed.md](logic-tier-speed.md) continues from here.
 
 Expiry checks one session in 64 per entry, which needs no timer state and took 0.3% of the samples.

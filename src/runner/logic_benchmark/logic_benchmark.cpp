@@ -100,6 +100,7 @@ class LogicBenchmark {
     phase_ = BenchmarkPhase::join;
     wait_until("all players have joined",
                [&] { return take_sample().get_newest().statistics.session_count == size_.player_count; });
+    initial_term_ = take_sample().get_newest().consensus.term;
     run_phase(BenchmarkPhase::warm_up, warmup_s);
     const Sample first = take_sample();
     run_phase(BenchmarkPhase::measure, settings_.duration_s);
@@ -223,7 +224,7 @@ class LogicBenchmark {
             {"updates_per_edge_per_s", compute_rate(driver.update_count / size_.edge_count, 1)},
             {"repeated_feed_snapshots", driver.snapshot_count},
             {"lost_connections", driver.lost_connection_count},
-            {"elections", last.get_newest().consensus.term - first.get_newest().consensus.term},
+            {"elections", last.get_newest().consensus.term - initial_term_},
             {"has_logic_tier_kept_up", driver.update_count > 0 && applied_rate >= applied_share_min * offered_rate &&
                                            get_percentile(driver.seal_to_arrival, 99) <= arrival_time_max},
             {"has_driver_kept_up", offered_rate > 0 && get_percentile(driver.send_delay, 99) <= tick_period},
@@ -243,6 +244,8 @@ class LogicBenchmark {
   ClusterConfig config_;
   LocalCluster cluster_;
   std::atomic<BenchmarkPhase> phase_ = BenchmarkPhase::subscribe;
+  /// Before the warm-up, since an election during it loses inputs too.
+  std::uint64_t initial_term_ = 0;
   std::stop_source stop_source_;
   /// Last, since their destructors wait for threads that use the members above.
   std::vector<std::future<DriverStatistics>> driver_results_;
