@@ -14,6 +14,7 @@ rollbacks and no gate.
 | The study's gate: run Raft while recovering, but withhold timeouts and filter votes | 0 of 4,000 seeds failed (not repeated). In a cold restart a lagging node has to vote before it has caught up, and the library must be reinitialized when its leader times out. |
 | Wait for a majority only | Rejected on paper. A node may have voted for a candidate whose other requests are still in flight. Only that candidate knows the term. |
 | **Recover outside Raft: ask all voters, copy the best log, then start the library** | Chosen. A node either recovers or participates, so no message needs filtering. The same copier serves followers that need a snapshot. |
+| **Also pass once a leader has committed a new entry** | Added after the [fault check](fault-check.md): with one of five voters dead, two successive restarts halted the cluster for good. |
 
 ## Why it is safe
 
@@ -23,6 +24,10 @@ rollbacks and no gate.
   entry only while the source's log is more up-to-date than the node's own, so that entry never committed.
 - A candidate's term is durable before its requests leave, so the node learns every term in which it voted. It assumes
   that it has voted in the highest. Votes need no record on disk.
+- A silent voter may be a candidate that holds a forgotten vote. It asked for that vote before the gate began, so its
+  request names a log without any entry appended since. Once a majority has stored such an entry, that majority rejects
+  the request, and it had not granted it earlier, or it would have refused the entry's term. The leader of that entry
+  also holds every acknowledged entry that can still commit.
 - A voter whose removal has not committed can still be a candidate, so the gate waits for it. Entry records carry the
   commit index, so that a cold restart knows when the removal did commit.
 - A learner may have forgotten its promotion. One that passed with a majority leaves Raft when it sees itself as a
@@ -39,6 +44,7 @@ transfers. It compares every applied entry with one common history, and then req
 | Build | Failed seeds, 3 voters | Failed seeds, 5 voters |
 | --- | --- | --- |
 | **With the gate** | **0 of 23,000** | **0 of 23,000** |
+| With the gate and the new-entry rule | Not repeated | 0 of 6,000 |
 | `PlantedBug::no_rejoin_gate` | 227 of 500 | 230 of 500 |
 | `PlantedBug::acknowledge_before_commit` | 403 of 500 | 459 of 500 |
 

@@ -45,6 +45,29 @@ TEST_F(Rejoin, old_disk_waits_for_the_voter_that_holds_the_entries) {
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
 }
 
+TEST(RejoinOfFive, every_voter_restarts_in_turn_while_one_is_dead) {
+  TestCluster cluster({.voter_count = 5});
+  cluster.run_for(1s);
+  cluster.stop_node(1);
+  for (const NodeId id : {2, 3, 4, 5}) {
+    cluster.restart_with_files(id, {});
+    ASSERT_TRUE(cluster.wait_for_progress({2, 3, 4, 5}, 1s)) << "id=" << id;
+  }
+}
+
+TEST(RejoinOfFive, replies_of_a_majority_do_not_suffice_without_a_new_commit) {
+  TestCluster cluster({.voter_count = 5});
+  cluster.run_for(1s);
+  const NodeId dead_id = cluster.get_leader_id() % 5 + 1;
+  const NodeId first_id = dead_id % 5 + 1;
+  cluster.stop_node(dead_id);
+  cluster.restart_with_files(first_id, {});
+  cluster.restart_with_files(first_id % 5 + 1, {});
+  cluster.run_for(3s);
+  EXPECT_FALSE(cluster.is_caught_up(first_id));
+  EXPECT_THAT(cluster.get_node(first_id).consensus->get_awaited_voter_ids(), ElementsAre(dead_id));
+}
+
 class RejoinWithoutGate : public Rejoin {
  protected:
   RejoinWithoutGate() : Rejoin({.planted_bug = PlantedBug::no_rejoin_gate}) {}

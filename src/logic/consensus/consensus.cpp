@@ -45,6 +45,7 @@ class Consensus::Implementation {
     if (const auto* position_request = std::get_if<PositionRequest>(&message->body)) {
       PositionReply reply = make_position_reply(context, position_request->nonce);
       reply.has_recovered = participant && recovery.can_vote();
+      reply.is_leader = participant && participant->get_leader() != nullptr;
       context.channel.send_message(sender_id, std::move(reply));
     } else if (const auto* copy_request = std::get_if<CopyRequest>(&message->body)) {
       context.channel.send_message(sender_id, make_copy_reply(context, *copy_request));

@@ -73,9 +73,10 @@ struct PositionReply {
   Membership members;
   /// The sender has passed the rejoin gate as a voter must, so it has forgotten nothing.
   bool has_recovered = false;
+  bool is_leader = false;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered);
+    visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader);
   }
 };
 

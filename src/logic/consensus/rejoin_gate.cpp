@@ -43,12 +43,22 @@ void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& 
   }
   term_ = std::max(term_, term);
   replies_[sender_id] = reply;
+  if (reply.is_leader) {
+    record_leader_reply(term, reply);
+  }
   const Membership& seed_members = context_.settings.seed_members;
   if (get_best_reply().second.last_position.index == 0 && can_bootstrap() && has_voter(seed_members, sender_id) &&
       reply.members != seed_members) {
     throw InputError(fmt::format("cannot bootstrap: nodes {} and {} are configured with different members",
                                  context_.settings.node_id, sender_id));
   }
+}
+
+void RejoinGate::record_leader_reply(Term term, const PositionReply& reply) {
+  if (term > leader_start_.term) {
+    leader_start_ = {term, reply.last_position.index};
+  }
+  has_new_commit_ = has_new_commit_ || (term == leader_start_.term && reply.commit_index > leader_start_.index);
 }
 
 void RejoinGate::handle_timeout(TimePoint now) {
@@ -77,7 +87,7 @@ std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
     // The disk may date from before the other seed members became voters.
     return std::nullopt;
   }
-  const Result result{term_, best.last_position, holder_id, get_awaited_voter_ids().empty()};
+  const Result result{term_, best.last_position, holder_id, has_new_commit_ || get_awaited_voter_ids().empty()};
   if (best.last_position.index == 0) {
     return result.permits_voting && can_bootstrap() ? std::optional(result) : std::nullopt;
   }

@@ -6,6 +6,10 @@ namespace twinrender {
 
 /// Asks the voters for their term and last position, because this node's disk may have lost any of its promises.
 /// Every entry that the node acknowledged, and every term in which it voted, is known to some other voter.
+///
+/// A silent voter need not be awaited once a leader has committed an entry that it appended after this gate began.
+/// That leader holds every acknowledged entry that can still commit. A candidate with a forgotten vote of this node
+/// asked for it before the new entry existed, so the majority that stored the entry rejects that candidate.
 class RejoinGate {
  public:
   struct Result {
@@ -13,7 +17,8 @@ class RejoinGate {
     /// The node must hold a log that is at least this up-to-date before it takes part in Raft.
     LogPosition recovery_position;
     NodeId holder_id = 0;
-    /// All other voters replied. Otherwise a majority of recovered voters did, which suffices for a learner.
+    /// All other voters replied, or a leader committed a new entry. Otherwise a majority of recovered voters replied,
+    /// which suffices for a learner.
     bool permits_voting = false;
   };
 
@@ -32,6 +37,7 @@ class RejoinGate {
   /// Returns the reply with the most up-to-date log, this node's own included.
   [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply() const;
   [[nodiscard]] bool can_bootstrap() const;
+  void record_leader_reply(Term term, const PositionReply& reply);
 
   ConsensusContext& context_;
   Nonce nonce_;
@@ -39,6 +45,9 @@ class RejoinGate {
   TimePoint next_request_time_;
   Term term_;
   std::map<NodeId, PositionReply> replies_;
+  /// The latest leader's term, and its last index in its first reply.
+  LogPosition leader_start_;
+  bool has_new_commit_ = false;
 };
 
 [[nodiscard]] PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce);
