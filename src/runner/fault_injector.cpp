@@ -8,6 +8,8 @@ namespace twinrender {
 namespace {
 
 constexpr double poll_interval_s = 0.005;
+/// A restarted voter that takes longer to catch up gets no further allowance from the checker.
+constexpr double rejoin_timeout_s = 0.5;
 
 std::vector<NodeFaults*> select_node(std::map<std::size_t, NodeFaults>& nodes, std::size_t index) {
   return nodes.contains(index) ? std::vector{&nodes.at(index)} : std::vector<NodeFaults*>{};
@@ -96,8 +98,22 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
   for (NodeFaults* node : target.nodes) {
     node->end_fault(fault, get_disk_copy_path(fault_index, *node));
   }
+  if (target.name.starts_with(logic_target_prefix) && fault.target != FaultTarget::logic_all) {
+    wait_for_rejoin(stop, *target.nodes.front());
+  }
   const std::scoped_lock lock(mutex_);
   records_[fault_index].end_us = clock_.get_time_us();
+}
+
+void FaultInjector::wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node) const {
+  const double deadline_s = clock_.get_time_s() + rejoin_timeout_s;
+  const auto is_caught_up = [&node] {
+    const std::optional<LogicStatus> status = node.find_status(&AdminClient::get_logic_status);
+    return status && status->consensus.is_caught_up;
+  };
+  while (!is_caught_up() && clock_.get_time_s() < deadline_s &&
+         clock_.sleep_until(clock_.get_time_s() + poll_interval_s, stop)) {
+  }
 }
 
 std::optional<FaultInjector::Target> FaultInjector::find_target(std::size_t fault_index) {

@@ -43,6 +43,8 @@ class FaultInjector {
 
   void run_fault(const std::stop_token& stop, std::size_t fault_index);
   void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target);
+  /// A restarted voter is no part of a quorum until it has caught up, so its fault record lasts until then.
+  void wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node) const;
   /// Each returns nothing if the target cannot be determined yet.
   [[nodiscard]] std::optional<Target> find_target(std::size_t fault_index);
   [[nodiscard]] std::optional<Target> find_voter(std::size_t fault_index);
