@@ -230,6 +230,11 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
     // One lagging twin is no evidence of a logic outage. Probes of the other sites show a real one again.
     monitor_ = {};
     search_.reset();
+    // A destination that could not replace a failing source is not the recovery's first choice.
+    if (health_ != SourceHealth::healthy && outcome == AttemptOutcome::cancelled) {
+      search_.emplace(now, context_, AttemptKind::recovery, context_.selector.rank_sites(candidate_count_max));
+      search_->handle_cancellation(now, site_id);
+    }
   } else if (reason == AttemptReason::incompatible) {
     search_->exclude(site_id, never, reason);
   } else {

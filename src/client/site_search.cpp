@@ -6,6 +6,8 @@ namespace twinrender {
 namespace {
 
 constexpr std::size_t first_round_site_count = 4;
+/// The last round, for the players of a large site whose small neighbours are full.
+constexpr std::size_t last_round_site_count = 64;
 /// A site's probe interval doubles with each probe, so that a stall or an outage causes no storm of probes.
 constexpr Duration probe_interval_min = 50ms;
 constexpr Duration probe_interval_max = 400ms;
@@ -16,6 +18,10 @@ constexpr Duration status_lifetime = 600ms;
 /// A join can afford to wait for a lost probe of the nearest site to be repeated. A recovery cannot.
 constexpr Duration join_reply_timeout = 150ms;
 constexpr Duration recovery_reply_timeout = 30ms;
+
+std::uint32_t get_reported_spare_count(const SiteStatus& status, AttemptKind kind) {
+  return kind == AttemptKind::recovery ? status.recovery_spare_count : status.join_spare_count;
+}
 
 }  // namespace
 
@@ -35,8 +41,14 @@ SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, 
       start_time_(now),
       probed_count_(std::min(sites.size(), first_round_site_count)),
       round_start_time_(now) {
+  add_candidates(std::move(sites));
+}
+
+void SiteSearch::add_candidates(SiteList sites) {
   for (SiteDescriptor& site : sites) {
-    candidates_.push_back({.site = std::move(site), .tag = ++context.last_handshake_tag});
+    if (std::ranges::none_of(candidates_, [&](const Candidate& candidate) { return candidate.site.id == site.id; })) {
+      candidates_.push_back({.site = std::move(site), .tag = ++context_.last_handshake_tag});
+    }
   }
 }
 
@@ -115,7 +127,13 @@ std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candid
       candidate.status->unavailability) {
     return 0;
   }
-  return kind_ == AttemptKind::recovery ? candidate.status->recovery_spare_count : candidate.status->join_spare_count;
+  return get_reported_spare_count(*candidate.status, kind_);
+}
+
+bool SiteSearch::has_full_site() const {
+  return std::ranges::any_of(candidates_, [this](const Candidate& site) {
+    return site.status && !site.status->unavailability && get_reported_spare_count(*site.status, kind_) == 0;
+  });
 }
 
 bool SiteSearch::is_reply_expected(TimePoint now) const {
@@ -147,6 +165,10 @@ const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_cou
                             return candidate.status && candidate.status->unavailability == AttemptReason::feed_lagging;
                           }) &&
       get_age(now) < status_lifetime;
+  if (choices.empty() && probed_count_ == candidates_.size() && has_full_site() &&
+      !std::exchange(is_last_round_, true)) {
+    add_candidates(context_.selector.rank_sites(last_round_site_count));
+  }
   if (spare_count < demand_count && !is_outage && try_widen(now)) {
     send_probes(now);
     return nullptr;

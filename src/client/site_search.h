@@ -53,6 +53,8 @@ class SiteSearch {
   /// True while a probed site that has not answered may still do so.
   [[nodiscard]] bool is_reply_expected(TimePoint now) const;
   [[nodiscard]] std::span<const Candidate> get_probed() const { return std::span(candidates_).first(probed_count_); }
+  [[nodiscard]] bool has_full_site() const;
+  void add_candidates(SiteList sites);
   bool try_widen(TimePoint now);
 
   ClientContext& context_;
@@ -63,6 +65,7 @@ class SiteSearch {
   /// When the latest probed sites were added, or the first reply came, whichever is later.
   TimePoint round_start_time_;
   bool has_reply_ = false;
+  bool is_last_round_ = false;
 };
 
 }  // namespace twinrender

@@ -1,4 +1,5 @@
-// Failures that random seeds found, reduced to scripts. journal/simulator.md describes them.
+// Failures that random seeds and fault scenarios found, reduced to scripts. journal/simulator.md and
+// journal/fault-check.md describe them.
 #include "protocol/datagram.h"
 #include "support/simulated_street.h"
 
@@ -32,6 +33,40 @@ TEST(Recovery, PlayerLeavesASourceAndATwinThatBothLoseTheirFeeds) {
   cluster.get_site("s1").throttle_feed(0.01);
   cluster.get_site("s2").throttle_feed(0.01);
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s3", 1s));
+}
+
+TEST(Recovery, DestinationThatCannotCommitIsNotAskedAgainWhenTheSourceDies) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
+  block_logic_tier(cluster, "s2");
+  cluster.get_site("s1").crash();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s3", 800ms));
+}
+
+TEST(Recovery, PlayersReachADistantSiteWhenTheNearestTwentyAreFull) {
+  Scenario scenario = create_street(22, 3);
+  for (ScenarioSite& site : std::span(scenario.sites).subspan(1, 20)) {
+    site.max_sessions = 1;
+  }
+  for (int count = 0; count < 30; ++count) {
+    add_player(scenario, 0, 0);
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(500ms);
+  cluster.get_site("s1").crash();
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 30);
+}
+
+TEST(Recovery, SessionResumesAfterARadioOutageOf100Seconds) {
+  Scenario scenario = create_street(1, 106);
+  add_player(scenario, 0, 0).taps.clear();
+  scenario.link_events.push_back({1, 101, std::nullopt, std::nullopt, {{&LinkParameters::loss_percent, 100.0}}});
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
 TEST(Recovery, ColdRestartOfTheLogicTierReplacesNoInstance) {

@@ -11,7 +11,8 @@
 namespace twinrender {
 
 /// Session and tombstone lifetimes count log entries, not ticks, so that an outage does not advance them.
-inline constexpr std::uint64_t session_timeout_entry_count = 30 * ticks_per_second;
+/// The session timeout is the longest radio outage after which a player resumes.
+inline constexpr std::uint64_t session_timeout_entry_count = 120 * ticks_per_second;
 inline constexpr std::uint64_t tombstone_entry_count = 60 * ticks_per_second;
 /// Each entry checks one of this many slices of the sessions for expiry.
 inline constexpr std::uint64_t expiry_slice_count = 64;
