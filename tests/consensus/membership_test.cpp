@@ -34,6 +34,7 @@ TEST(Membership, dead_voter_is_replaced_and_no_longer_awaited) {
   ASSERT_TRUE(cluster.wait_for_progress({3, 4, 5}, 1s));
   cluster.start_node(6);
   EXPECT_FALSE(cluster.add_member(TestCluster::make_member(6, true), 1s));
+  EXPECT_TRUE(cluster.is_caught_up(2));
   ASSERT_TRUE(cluster.remove_member(1, 1s));
   ASSERT_TRUE(cluster.add_member(TestCluster::make_member(6, true), 1s));
   const std::vector<NodeId> ids{2, 3, 4, 5, 6};
