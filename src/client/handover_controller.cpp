@@ -29,11 +29,15 @@ bool HandoverController::handle_handshake(TimePoint now, ByteView datagram) {
   if (!reply) {
     return false;
   }
-  const Candidate* candidate = search_ ? search_->handle_reply(now, *reply) : nullptr;
+  const Duration source_round_trip = streams_.serving ? streams_.serving->get_round_trip() : Duration{};
+  const Candidate* candidate = search_ ? search_->handle_reply(now, *reply, source_round_trip) : nullptr;
   if (candidate == nullptr) {
     return true;
   }
-  context_.timeline.add_clock_reading(now, reply->status.clock, candidate->round_trip / 2);
+  // An overstated path delay sets the clock ahead for seconds, and one probe's round trip may include queueing.
+  const Duration round_trip =
+      streams_.serving ? std::min(candidate->round_trip, source_round_trip) : candidate->round_trip;
+  context_.timeline.add_clock_reading(now, reply->status.clock, round_trip / 2);
   if (streams_.serving) {
     monitor_.record_other_contact(now, reply->status.state_tick, context_.timeline.get_current_tick(now));
   }

@@ -15,6 +15,8 @@ constexpr Duration probe_interval_max = 400ms;
 constexpr Duration widening_interval = 100ms;
 /// An older status no longer tells whether a site is alive.
 constexpr Duration status_lifetime = 600ms;
+/// A round trip that exceeds the expected one by more may include a stall of the site, so it is measured again.
+constexpr Duration round_trip_excess_max = 40ms;
 /// A join can afford to wait for a lost probe of the nearest site to be repeated. A recovery cannot.
 constexpr Duration join_reply_timeout = 150ms;
 constexpr Duration recovery_reply_timeout = 30ms;
@@ -52,7 +54,7 @@ void SiteSearch::add_candidates(SiteList sites) {
   }
 }
 
-const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& reply) {
+const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& reply, Duration expected_round_trip) {
   const auto candidate = std::ranges::find(candidates_, reply.prefix.tag, &Candidate::tag);
   const Duration client_time = now.time_since_epoch();
   if (candidate == candidates_.end() || reply.prefix.send_time > client_time ||
@@ -60,6 +62,16 @@ const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& r
     return nullptr;
   }
   const Duration round_trip = client_time - reply.prefix.send_time;
+  if (!candidate->status && round_trip > expected_round_trip + round_trip_excess_max &&
+      TimePoint(reply.prefix.send_time) < candidate->slow_reply_time) {
+    if (candidate->slow_reply_time == never) {
+      candidate->slow_reply_time = now;
+      round_start_time_ = now;
+      candidate->next_probe_time = now;
+      candidate->probe_interval = {};
+    }
+    return nullptr;
+  }
   candidate->round_trip = candidate->status ? std::min(candidate->round_trip, round_trip) : round_trip;
   candidate->status = reply.status;
   candidate->reply_time = now;
@@ -106,6 +118,7 @@ void SiteSearch::handle_cancellation(TimePoint now, const std::string& site_id) 
   }
   for (Candidate& candidate : candidates_) {
     candidate.status.reset();
+    candidate.slow_reply_time = never;
     candidate.reply_time = distant_past;
     candidate.next_probe_time = now;
     candidate.probe_interval = {};

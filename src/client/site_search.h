@@ -12,6 +12,8 @@ struct Candidate {
   std::optional<SiteStatus> status;
   Duration round_trip{};
   TimePoint reply_time = distant_past;
+  /// When the first unexpectedly slow reply came. Only a probe sent since then shows the path's round trip.
+  TimePoint slow_reply_time = never;
   TimePoint next_probe_time = distant_past;
   Duration probe_interval{};
   /// The site is passed over until then.
@@ -29,8 +31,8 @@ class SiteSearch {
   /// sites is ordered best first.
   SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, SiteList sites);
 
-  /// Returns the candidate that sent reply, or null.
-  const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply);
+  /// Returns the candidate that sent reply, or null if reply is ignored.
+  const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply, Duration expected_round_trip);
   void send_probes(TimePoint now);
   void exclude(const std::string& site_id, TimePoint until, AttemptReason reason);
   /// Starts a new round, since nothing was probed during the attempt and an outdated status is no refusal. The site
@@ -62,7 +64,7 @@ class SiteSearch {
   TimePoint start_time_;
   std::vector<Candidate> candidates_;
   std::size_t probed_count_;
-  /// When the latest probed sites were added, or the first reply came, whichever is later.
+  /// When the latest sites were added or probed again, or the first reply came, whichever is later.
   TimePoint round_start_time_;
   bool has_reply_ = false;
   bool is_last_round_ = false;

@@ -69,6 +69,22 @@ TEST(Recovery, SessionResumesAfterARadioOutageOf100Seconds) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
+TEST(Recovery, ProbesThatWaitedAtAPausedSiteCauseNoLaterFreeze) {
+  for (Duration pause_time = 100ms; pause_time <= 700ms; pause_time += 100ms) {
+    Scenario scenario = create_street(2, 8);
+    for (const double east_m : {0, 20, 280, 300}) {
+      add_player(scenario, east_m, east_m);
+    }
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(1s);
+    std::ranges::for_each(cluster.get_sites(), &SimulatedEdge::pause);
+    cluster.advance_time(pause_time);
+    std::ranges::for_each(cluster.get_sites(), &SimulatedEdge::resume);
+    cluster.run_to_end();
+    EXPECT_EQ(cluster.evaluate_run().get_figure("missed_refreshes_percent"), 0) << "pause_ms=" << pause_time / 1ms;
+  }
+}
+
 TEST(Recovery, ColdRestartOfTheLogicTierReplacesNoInstance) {
   for (Duration downtime = 100ms; downtime <= 1500ms; downtime += 100ms) {
     Scenario scenario = create_street(3, 5);
