@@ -1,3 +1,4 @@
+#include "logic/state/session_table.h"
 #include "radio_fixture.h"
 
 namespace twinrender {
@@ -12,7 +13,7 @@ class Interruption : public testing::TestWithParam<HandoverPhase> {
 
   /// p1 crosses one boundary after 5 s, and then stands at s2.
   static Scenario create_scenario() {
-    Scenario scenario = create_street(2, 60);
+    Scenario scenario = create_street(2, 150);
     std::vector<Waypoint>& waypoints = add_player(scenario, 0, street_site_spacing_m).waypoints;
     waypoints.insert(waypoints.end() - 1, {10, waypoints.back().position});
     return scenario;
@@ -60,8 +61,9 @@ TEST_P(Interruption, SuspensionBeyondTheLeaseResumesAtTheCurrentTick) {
 }
 
 TEST_P(Interruption, SuspensionBeyondTheSessionTimeoutClosesTheSession) {
-  player.suspend(40s);
-  cluster.advance_time(40s - 1ms);
+  const Duration duration = get_tick_duration(session_timeout_entry_count) + 10s;
+  player.suspend(duration);
+  cluster.advance_time(duration - 1ms);
   EXPECT_TRUE(cluster.is_idle());
   EXPECT_FALSE(run_until_frame(cluster, 1s));
   EXPECT_EQ(cluster.get_player_counters().expired_session_count, 1);
