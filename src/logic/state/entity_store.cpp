@@ -42,7 +42,10 @@ const Cell* EntityStore::load_query_cell(CellKey key) const {
   }
   std::vector<Entity> entities;
   copy_cell_entities(key, entities);
-  Cell* cell = entities.empty() ? nullptr : &query_cells_[key];
+  if (entities.empty()) {
+    return nullptr;
+  }
+  Cell* cell = &query_cells_[key];
   for (const Entity& entity : entities) {
     cell->put_entity(grid_, entity);
   }
