@@ -47,6 +47,7 @@ struct MessageSlot {
   alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control{};
   std::size_t offset = 0;  ///< Of a queued message in the send buffer.
   std::size_t datagram_count = 0;
+  std::size_t segment_size = 0;
 };
 
 struct MessageBatch {
@@ -78,6 +79,23 @@ void set_segment_size(msghdr& header, std::uint16_t segment_size) {
   cmsghdr* control = CMSG_FIRSTHDR(&header);
   *control = {.cmsg_len = CMSG_LEN(sizeof segment_size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
   std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
+}
+
+/// The kernel refuses UDP_SEGMENT with EIO on a route through IPsec or a device without checksum offload, and with
+/// EINVAL or EMSGSIZE if a segment exceeds the path's MTU. It accepts the same datagrams one by one.
+bool is_offload_error(int error) {
+  return error == EIO || error == EINVAL || error == EMSGSIZE;
+}
+
+/// Returns the number of datagrams that the kernel refused.
+std::size_t send_separately(int descriptor, const MessageSlot& slot) {
+  const auto* data = static_cast<const std::uint8_t*>(slot.data.iov_base);
+  std::size_t drop_count = 0;
+  for (std::size_t offset = 0; offset < slot.data.iov_len; offset += slot.segment_size) {
+    const std::size_t size = std::min(slot.segment_size, slot.data.iov_len - offset);
+    drop_count += sendto(descriptor, data + offset, size, 0, &slot.address.generic, sizeof slot.address) < 0 ? 1 : 0;
+  }
+  return drop_count;
 }
 
 }  // namespace
@@ -179,6 +197,7 @@ void UdpSocket::queue_message(const Address& destination, ByteView data, std::si
   slot.address = to_socket_address(destination);
   slot.offset = state.send_buffer.size();
   slot.data.iov_len = data.size();
+  slot.segment_size = segment_size;
   slot.datagram_count = (data.size() + segment_size - 1) / segment_size;
   state.send_buffer.insert(state.send_buffer.end(), data.begin(), data.end());
   msghdr& header = state.outgoing.prepare_header(state.queued_count);
@@ -202,8 +221,11 @@ void UdpSocket::flush() {
     const int sent_count = sendmmsg(state.descriptor, &state.outgoing.headers[index], state.queued_count - index, 0);
     if (sent_count > 0) {
       index += sent_count;
+    } else if (const MessageSlot& slot = state.outgoing.slots[index++];
+               slot.datagram_count > 1 && is_offload_error(errno)) {
+      state.send_drop_count += send_separately(state.descriptor, slot);
     } else {
-      state.send_drop_count += state.outgoing.slots[index++].datagram_count;
+      state.send_drop_count += slot.datagram_count;
     }
   }
   state.queued_count = 0;

@@ -10,7 +10,8 @@ namespace twinrender {
 
 struct UdpOptions {
   /// Uses UDP_SEGMENT and UDP_GRO, so that the datagrams of one send_segments() call pass the kernel's network stack
-  /// once. Turn it off for a network device without checksum offload. See journal/udp-transport.md.
+  /// once. Where the kernel cannot segment, each datagram then costs a system call, so turn it off there.
+  /// See journal/udp-transport.md.
   bool is_offload_enabled = true;
 };
 

@@ -82,6 +82,16 @@ TEST_P(UdpTransfer, RefusedMessageIsCountedAndOthersAreSent) {
   EXPECT_EQ(sender.get_counters().send_drop_count, 3U);
 }
 
+TEST_P(UdpTransfer, DeliversWhereTheKernelRefusesToSegment) {
+  // Without checksums, the kernel fails every UDP_SEGMENT message with EINVAL.
+  const int is_enabled = 1;
+  ASSERT_EQ(setsockopt(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &is_enabled, sizeof is_enabled), 0);
+  send_random_segments(3 * 1200 + 1, 1200);
+  send_random_segments(250, 100);
+  expect_delivery();
+  EXPECT_EQ(sender.get_counters().send_drop_count, 0U);
+}
+
 TEST(UdpSocket, OversizedAndOverflowingDatagramsAreCounted) {
   UdpSocket sender(get_loopback_address());
   UdpSocket receiver(get_loopback_address());
