@@ -34,6 +34,14 @@ void create_file(const fs::path& path, std::string_view contents) {
   }
 }
 
+/// Makes the directory's new names durable, which an fsync of the files does not.
+void sync_directory(const fs::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0 || fsync(descriptor) != 0 || close(descriptor) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot sync " + path.string());
+  }
+}
+
 std::string format_secret(const SecretKey& secret) {
   return fmt::format("{:02x}", fmt::join(secret, ""));
 }
@@ -57,6 +65,7 @@ void replace_token_keys(const fs::path& keys_directory, const std::vector<TokenK
   const fs::path temporary_path = keys_directory / fmt::format("{}.{}", token_keys_name, getpid());
   create_file(temporary_path, format_token_keys(keys));
   fs::rename(temporary_path, keys_directory / token_keys_name);
+  sync_directory(keys_directory);
 }
 
 TokenKey read_token_key(TomlReader& reader) {
@@ -100,6 +109,7 @@ void generate_keys(const fs::path& keys_directory) {
   for (const auto& [path, contents] : files) {
     create_file(path, contents);
   }
+  sync_directory(keys_directory);
 }
 
 std::vector<TokenKey> load_token_keys(const fs::path& keys_directory) {

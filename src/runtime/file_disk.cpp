@@ -58,6 +58,7 @@ class File {
 
   void sync_data() const { check_result(::fdatasync(descriptor_) == 0, "fdatasync"); }
   void sync_all() const { check_result(::fsync(descriptor_) == 0, "fsync"); }
+  void drop_cached_pages() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
   void acquire_lock() const {
     check_result(::flock(descriptor_, LOCK_EX | LOCK_NB) == 0, "lock (is another process using it?)");
   }
@@ -280,6 +281,8 @@ Bytes FileDisk::read_file(const std::string& name) const {
   // A killed process leaves its unsynced writes in the page cache, where they read as if they were durable.
   const File file(implementation_->get_path() / name, O_RDONLY);
   file.sync_data();
+  // So do the pages of an earlier fsync that failed, which the kernel marks as clean.
+  file.drop_cached_pages();
   return file.read_all();
 }
 
