@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "consensus/test_cluster.h"
+#include "logic/consensus/storage_format.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -198,6 +199,11 @@ TEST(Compaction, disk_use_levels_off_and_nodes_take_turns) {
     snapshot_count += changed_count;
   }
   EXPECT_GE(snapshot_count, 57);
+}
+
+TEST_F(Rejoin, refuses_a_log_that_starts_without_a_membership) {
+  const Bytes segment = encode_log_record(1, EntryRecord{{}, 0, {1, EntryKind::barrier}});
+  EXPECT_THROW(cluster.restart_with_files(follower_id, {{format_segment_name(1), segment}}), DiskError);
 }
 
 }  // namespace

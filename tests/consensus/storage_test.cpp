@@ -75,6 +75,12 @@ TEST_F(Storage, detects_every_inverted_bit) {
   }
 }
 
+TEST_F(Storage, treats_a_contradictory_record_with_a_valid_checksum_as_damage) {
+  const Bytes snapshot = encode_snapshot({{2, 40}, {41, {{5, "a:1", true}}}, {}});
+  const Bytes segment = encode_log_record(1, EntryRecord{{}, 0, {1, EntryKind::membership, entry_data}});
+  EXPECT_EQ(load_files({{format_segment_name(1), segment}, {"snapshot", snapshot}}).get_damaged_files().size(), 2);
+}
+
 TEST_F(Storage, ignores_the_earlier_contents_of_a_reused_file) {
   Bytes file = encode_log_record(8, TermRecord{4});
   file.resize(file.size() + append_padding_size);

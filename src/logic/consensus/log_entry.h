@@ -18,6 +18,8 @@ struct LogPosition {
   Term term = 0;
   LogIndex index = 0;
 
+  /// The upper bound leaves room for increments.
+  [[nodiscard]] bool is_well_formed() const { return (index == 0) == (term == 0) && (index | term) >> 62U == 0; }
   auto operator<=>(const LogPosition&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.term, self.index); }
 };
@@ -41,6 +43,8 @@ struct EntryBatch {
   LogPosition previous;
   std::vector<EntryView> entries;
 
+  /// Terms do not decrease, and only the first entry may be a membership, which must be valid.
+  [[nodiscard]] bool is_well_formed() const;
   [[nodiscard]] LogPosition get_last_position() const {
     return entries.empty() ? previous : LogPosition{entries.back().term, previous.index + entries.size()};
   }
@@ -63,6 +67,7 @@ struct SnapshotView {
   IndexedMembership membership;
   ByteView state;
 
+  [[nodiscard]] bool is_well_formed() const;
   static void visit_fields(auto& self, auto& visit) { visit(self.position, self.membership, self.state); }
 };
 

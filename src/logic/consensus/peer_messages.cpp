@@ -8,23 +8,7 @@ namespace twinrender {
 namespace {
 
 bool is_valid_batch(const EntryBatch& batch, Term sender_term) {
-  if ((batch.previous.index == 0) != (batch.previous.term == 0)) {
-    return false;
-  }
-  Term term = std::max<Term>(batch.previous.term, 1);
-  for (const EntryView& entry : batch.entries) {
-    if (entry.term < term || entry.kind > EntryKind::membership) {
-      return false;
-    }
-    term = entry.term;
-    if (entry.kind == EntryKind::membership) {
-      const std::optional<Membership> members = decode_message<Membership>(entry.data);
-      if (&entry != batch.entries.data() || !members || find_membership_error(*members)) {
-        return false;
-      }
-    }
-  }
-  return batch.get_last_position().term <= sender_term;
+  return batch.is_well_formed() && batch.get_last_position().term <= sender_term;
 }
 
 bool is_valid_message(const PeerMessage& message) {

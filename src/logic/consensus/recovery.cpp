@@ -12,6 +12,9 @@ namespace twinrender {
 Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context) {
   const ConsensusSettings& settings = context.settings;
   const bool is_empty = context.log.get_last_index() == 0;
+  if (!is_empty && context.log.get_membership_at(1).members.empty()) {
+    throw DiskError("the first entry of the log is no membership; restore the data directory or empty it");
+  }
   const Membership& members = is_empty ? settings.seed_members : context.log.get_latest_members();
   if (context.store.has_lost_entries() && !context.store.get_damaged_files().empty() &&
       is_sole_voter(members, settings.node_id)) {

@@ -40,6 +40,15 @@ Bytes encode_record(SegmentNumber salt, const auto& payload, std::size_t data_si
   return output;
 }
 
+bool is_well_formed(const LogRecord& record) {
+  const auto* entry_record = std::get_if<EntryRecord>(&record);
+  return entry_record == nullptr || EntryBatch{entry_record->previous, {entry_record->entry}}.is_well_formed();
+}
+
+bool is_well_formed(const SnapshotView& snapshot) {
+  return snapshot.is_well_formed();
+}
+
 /// Advances input past the record if it is valid.
 template <typename Payload>
 std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
@@ -55,9 +64,10 @@ std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
                                 body.front(), storage_format_version));
   }
   std::optional<Payload> payload = decode_message<Payload>(body.subspan(1));
-  if (payload) {
-    input = reader.get_remainder();
+  if (!payload || !is_well_formed(*payload)) {
+    return std::nullopt;
   }
+  input = reader.get_remainder();
   return payload;
 }
 
