@@ -29,6 +29,7 @@ std::unique_ptr<Attempt> create_attempt(TimePoint now, const ClientContext& cont
       summary.reason = AttemptReason::source_draining;
     }
   }
+  request.attempt_id = context.random.draw<std::uint64_t>();
   if (!context.is_session_open) {
     request.join_payload = settings.join_payload;
   }

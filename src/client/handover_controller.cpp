@@ -201,6 +201,10 @@ void HandoverController::handle_attach_reply(TimePoint now, const AttachReply& r
   }
   Attempt& attempt = *streams_.attempt;
   const auto& admission = std::get<Admission>(reply.decision);
+  if (admission.attempt_id != attempt.request.attempt_id) {
+    fail_attempt(now, AttemptOutcome::refused, AttemptReason::stale_request, selection_interval);
+    return;
+  }
   const StreamIdentity identity{context_.settings.credentials.token.session_id, reply.epoch, admission.worker_index,
                                 admission.boot_id, admission.nonce};
   attempt.stream =

@@ -24,6 +24,9 @@ std::int64_t divide_down(Duration dividend, Duration divisor) {
 }  // namespace
 
 void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReading& reading, Duration path_delay) {
+  if (!is_valid_reading(reading)) {
+    return;
+  }
   clock_.add_reading(now, reading, path_delay);
   if (clock_.get_epoch() == clock_epoch_) {
     return;

@@ -16,6 +16,7 @@ enum class InstanceState : std::uint8_t {
 struct InstanceRecord {
   /// Constant once the worker has the record.
   StreamIdentity identity;
+  std::uint64_t attempt_id = 0;
   SecretKey session_key{};
   Address address;
 

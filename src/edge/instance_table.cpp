@@ -24,6 +24,11 @@ StreamEpoch InstanceTable::get_highest_epoch(SessionId session_id) const {
   return entry != entries_.begin() && (--entry)->first.first == session_id ? entry->first.second : 0;
 }
 
+bool InstanceTable::has_admitted_since(SessionId session_id, TimePoint time) const {
+  const auto newest = entries_.find({session_id, get_highest_epoch(session_id)});
+  return newest != entries_.end() && newest->second.admission_time > time;
+}
+
 void InstanceTable::remove_superseded(SessionId session_id, StreamEpoch source_epoch) {
   for (auto entry = entries_.lower_bound({session_id, 0});
        entry != entries_.end() && entry->first.first == session_id;) {
@@ -35,7 +40,7 @@ void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record
   feed_.submit_command(attach);
   ++worker_instance_counts_[record->identity.worker_index];
   const Key key{attach.session_id, attach.epoch};
-  entries_.emplace(key, Entry{std::move(record), std::move(attach), false, now + attach_retry_interval});
+  entries_.emplace(key, Entry{std::move(record), std::move(attach), now, false, now + attach_retry_interval});
 }
 
 void InstanceTable::handle_rejection(const AttachRejection& rejection) {

@@ -23,6 +23,8 @@ class InstanceTable {
   [[nodiscard]] const InstanceRecord* find(SessionId session_id, StreamEpoch epoch) const;
   /// Returns 0 if the session has no instance here.
   [[nodiscard]] StreamEpoch get_highest_epoch(SessionId session_id) const;
+  /// Returns whether the session has an instance here that was admitted after time.
+  [[nodiscard]] bool has_admitted_since(SessionId session_id, TimePoint time) const;
   /// Removes the session's instances except source_epoch, as the attach record will do in the log.
   void remove_superseded(SessionId session_id, StreamEpoch source_epoch);
   void insert(TimePoint now, std::shared_ptr<InstanceRecord> record, AttachCommand attach);
@@ -44,6 +46,7 @@ class InstanceTable {
   struct Entry {
     std::shared_ptr<InstanceRecord> record;
     AttachCommand attach;
+    TimePoint admission_time;
     bool is_committed = false;
     TimePoint next_submit_time;
     int source_detach_count = 0;

@@ -15,6 +15,9 @@ constexpr std::uint64_t ungranted_frame_count = 4;
 /// A twin waits this many ticks for the pose history, then warms up without it.
 constexpr std::uint32_t pose_history_wait_tick_count = 30;
 constexpr Duration site_update_interval = 500ms;
+/// Each attempt report becomes a log line, so a client may send one per interval after an initial burst.
+constexpr Duration report_interval = 250ms;
+constexpr int report_burst_count = 16;
 
 /// Adds with wraparound, since a client's timestamp may hold any value.
 Duration add_wrapping(Duration first, Duration second) {
@@ -57,18 +60,14 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
                  [&](const ResendRequest& request) { downlink_.resend_frame(request.tick); },
                  [&](const StreamRelease& release) { handle_release(release); },
                  [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
-                 [&](AttemptSummary& summary) {
-                   if (std::exchange(reported_epoch_, summary.epoch) != summary.epoch) {
-                     context_.exchange.reported_attempts.push({get_identity().session_id, std::move(summary)});
-                   }
-                 },
+                 [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
              },
              *message);
   return is_valid;
 }
 
 bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
-  if (update.role > StreamRole::handing_over || !handle_inputs(now, update.inputs)) {
+  if (update.role > StreamRole::handing_over || update.tick > tick_max || !handle_inputs(now, update.inputs)) {
     return false;
   }
   // A reordered update does not turn a displayed instance back into a twin.
@@ -104,6 +103,14 @@ void RenderInstance::handle_release(const StreamRelease& release) {
     context_.exchange.commands.push(CloseCommand{get_identity().session_id, get_identity().epoch});
   }
   record_->end(AttemptReason::twin_ended);
+}
+
+void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
+  const TimePoint report_time = std::max(report_time_, now - report_burst_count * report_interval) + report_interval;
+  if (report_time <= now && std::exchange(reported_epoch_, summary.epoch) != summary.epoch) {
+    report_time_ = report_time;
+    context_.exchange.reported_attempts.push({get_identity().session_id, std::move(summary)});
+  }
 }
 
 void RenderInstance::run_tick(TimePoint now) {

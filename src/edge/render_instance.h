@@ -26,6 +26,7 @@ class RenderInstance {
   bool handle_update(TimePoint now, const StreamUpdate& update);
   bool handle_inputs(TimePoint now, const InputBatch& batch);
   void handle_release(const StreamRelease& release);
+  void report_attempt(TimePoint now, AttemptSummary summary);
   /// Returns false if tick has no frame: the instance has no state for it, or is still warming up.
   bool render_frame(TimePoint now, Tick tick);
   /// Returns true if scene only advanced the renderer's temporal state.
@@ -46,6 +47,8 @@ class RenderInstance {
   InputSequence confirmed_sequence_ = 0;
   TimePoint next_site_update_time_ = distant_past;
   StreamEpoch reported_epoch_ = 0;
+  /// When the last report would have been accepted without a burst.
+  TimePoint report_time_ = distant_past;
 
   std::uint8_t client_clock_epoch_ = 0;
   bool has_pose_history_ = false;

@@ -5,6 +5,8 @@ namespace {
 
 /// With the client's jitter of up to 50%, a refused player moves in within about 3.5 s of room appearing.
 constexpr Duration refusal_retry_delay = 2s;
+/// Each admission costs a renderer, two log records and a snapshot in the feed, so one session's are spaced.
+constexpr Duration session_admission_interval = 50ms;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const Sessi
     }
     record = start_instance(now, credentials, address, std::move(request));
   }
-  return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce};
+  return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce, record->attempt_id};
 }
 
 std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now) const {
@@ -51,7 +53,8 @@ std::optional<AttemptReason> SiteAdmission::find_refusal(TimePoint now, SessionI
       (request.join_payload && request.join_payload->size() > input_payload_size_max)) {
     return AttemptReason::incompatible;
   }
-  if (request.epoch <= std::max(request.source_epoch, site_.table.get_highest_epoch(session_id))) {
+  if (request.epoch <= std::max(request.source_epoch, site_.table.get_highest_epoch(session_id)) ||
+      site_.table.has_admitted_since(session_id, now - session_admission_interval)) {
     return AttemptReason::stale_request;
   }
   if (const std::optional<AttemptReason> reason = get_unavailability(now)) {
@@ -78,6 +81,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   const auto record = std::make_shared<InstanceRecord>();
   record->identity = {session_id, request.epoch, static_cast<std::uint8_t>(worker_index), site_.boot_id};
   site_.random.fill(record->identity.nonce);
+  record->attempt_id = request.attempt_id;
   record->session_key = credentials.session_key;
   record->address = address;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;

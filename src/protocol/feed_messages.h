@@ -14,13 +14,6 @@ namespace twinrender {
 
 inline constexpr std::uint8_t feed_protocol_version = 1;
 
-/// About 36 years. A larger tick from the network is malformed, since it could overflow time arithmetic.
-inline constexpr Tick tick_max = Tick{1} << 36U;
-
-[[nodiscard]] inline bool is_valid_reading(const TickClockReading& reading) {
-  return reading.tick_time >= 0s && reading.tick_time <= get_tick_duration(tick_max);
-}
-
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;
 

@@ -39,10 +39,12 @@ struct AttachRequest {
   /// The source's StreamStatus::pressure, which lets two full sites exchange players.
   std::uint8_t source_pressure = 0;
   std::optional<Bytes> join_payload;
+  /// Random for each attempt.
+  std::uint64_t attempt_id = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.epoch, self.source_epoch, self.kind, self.compatibility_id, self.source_pressure,
-          self.join_payload);
+          self.join_payload, self.attempt_id);
   }
 };
 
@@ -74,8 +76,13 @@ struct Admission {
   BootId boot_id = 0;
   std::uint8_t worker_index = 0;
   std::array<std::uint8_t, 16> nonce{};
+  /// Of the request that started the instance. Only its sender may use the instance's keys: a restarted client that
+  /// asks for the same epoch would repeat packet numbers under them.
+  std::uint64_t attempt_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.boot_id, self.worker_index, self.nonce); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.boot_id, self.worker_index, self.nonce, self.attempt_id);
+  }
 };
 
 struct Refusal {

@@ -13,6 +13,13 @@ struct TickClockReading {
   static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.tick_time); }
 };
 
+/// About 36 years. A larger tick from the network is malformed, since it could overflow time arithmetic.
+inline constexpr Tick tick_max = Tick{1} << 36U;
+
+[[nodiscard]] inline bool is_valid_reading(const TickClockReading& reading) {
+  return reading.tick_time >= 0s && reading.tick_time <= get_tick_duration(tick_max);
+}
+
 /// Estimates the leader's tick clock on the local monotonic clock, from readings that peers send.
 class TickClock {
  public:
