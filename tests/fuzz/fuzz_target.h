@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string_view>
+
+#include "twinrender/types.h"
+
+namespace twinrender {
+
+/// A group of related parsers. A finding is a crash, a sanitizer report, a timeout or an exception from run_input.
+struct FuzzTarget {
+  std::string_view name;
+  /// Returns whether the code under test accepted all of input, as it must for the first seed.
+  bool (*run_input)(ByteView input);
+  std::vector<Bytes> (*create_seeds)();
+};
+
+[[nodiscard]] std::vector<FuzzTarget> list_network_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_binary_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_file_targets();
+
+[[nodiscard]] inline std::vector<FuzzTarget> list_fuzz_targets() {
+  std::vector<FuzzTarget> targets;
+  for (const auto& group : {list_network_targets(), list_binary_targets(), list_file_targets()}) {
+    targets.insert(targets.end(), group.begin(), group.end());
+  }
+  return targets;
+}
+
+/// Returns false if parse throws Error, the documented way in which it rejects its input.
+template <typename Error>
+bool try_parse(const auto& parse) {
+  try {
+    parse();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace twinrender

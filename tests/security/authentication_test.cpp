@@ -1,0 +1,98 @@
+#include <set>
+
+#include "security/security_fixture.h"
+#include "support/scripted_player.h"
+
+namespace twinrender {
+namespace {
+
+using Authentication = SecurityFixture;
+
+TEST_F(Authentication, TokenIsRejectedFromItsExpiryOn) {
+  const SessionCredentials brief = ScriptedCluster::create_credentials(1, 2);
+  const AttachRequest request = create_attach(brief, 1);
+  cluster.run_for(2s);
+  expect_rejection(seal_request(brief, request));
+  EXPECT_EQ(count_edge_instances(), 0U);
+}
+
+TEST_F(Authentication, ForgedTokensAndOtherSessionsKeysAreRejected) {
+  SessionCredentials extended = credentials;
+  ++extended.token.expiry_unix_s;
+  expect_rejection(seal_request(extended));
+  expect_rejection(seal_request({other_credentials.token, credentials.session_key}));
+  const std::int64_t expiry_unix_s = credentials.token.expiry_unix_s;
+  expect_rejection(seal_request(issue_credentials({ScriptedCluster::token_key.id, {9}}, 1, expiry_unix_s)));
+  expect_rejection(seal_request(issue_credentials({99, ScriptedCluster::token_key.secret}, 1, expiry_unix_s)));
+}
+
+TEST_F(Authentication, ReflectedReplyAndRetiredKeyAreRejected) {
+  expect_rejection(exchange_datagram(seal_request(credentials)).at(0).data);
+  cluster.get_edge(0).set_token_keys({{8, {4}}});
+  expect_rejection(seal_request(credentials));
+}
+
+TEST_F(Authentication, CookieIsValidOnlyForItsAddressSessionEdgeAndLifetime) {
+  const AttachRequest request = create_attach(credentials, 1);
+  const Bytes datagram = seal_request(credentials, request);
+  EXPECT_FALSE(exchange_request(credentials, datagram, other_address).attach);
+  EXPECT_FALSE(exchange_request(credentials, datagram, client_address, 1).attach);
+  EXPECT_FALSE(exchange_request(other_credentials, seal_request(other_credentials, request)).attach);
+  cluster.run_for(3s);
+  EXPECT_FALSE(exchange_request(credentials, datagram).attach);
+  EXPECT_EQ(count_edge_instances(), 0U);
+}
+
+TEST_F(Authentication, ReplayedAttachStartsNoSecondInstance) {
+  const Bytes datagram = seal_request(credentials, create_attach(credentials, 1));
+  for (int repeat = 0; repeat < 20; ++repeat) {
+    EXPECT_TRUE(exchange_request(credentials, datagram).attach);
+  }
+  EXPECT_EQ(cluster.get_edge(0).get_statistics().admitted_count, 1U);
+}
+
+TEST_F(Authentication, ReplayedForgedAndMisdirectedPacketsApplyNoInput) {
+  OpenStream stream = join_session(credentials);
+  std::ignore = join_session(other_credentials);
+  const Bytes payload{1};
+  const Bytes datagram = stream.seal_message(InputBatch{0, {payload}});
+
+  Bytes forged = datagram;
+  forged.back() ^= 1U;
+  expect_rejection(forged);
+  Bytes misdirected = datagram;
+  misdirected[worker_index_offset + 1] = other_credentials.token.session_id;
+  expect_rejection(misdirected);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_logic().get_statistics().applied_input_count, 0U);
+
+  exchange_datagram(datagram);
+  expect_rejection(datagram);
+  expect_rejection(datagram, other_address);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_logic().get_statistics().applied_input_count, 1U);
+}
+
+// A restarted application begins again at epoch 1 and packet number 0, while the edge still holds that epoch.
+TEST_F(Authentication, SecondClientOfOneTokenNeverReusesTheFirstOnesNonces) {
+  std::set<std::tuple<std::size_t, StreamEpoch, std::uint64_t>> nonces;
+  cluster.intercept_packet = [&](const Packet& packet) {
+    const auto header = packet.channel == Channel::uplink ? parse_datagram_header(packet.data) : std::nullopt;
+    if (header && header->type == DatagramType::uplink) {
+      const auto packet_number = decode_message<std::uint64_t>(ByteView(packet.data).subspan(14));
+      EXPECT_TRUE(nonces.emplace(packet.destination_index, header->epoch, packet_number.value()).second);
+    }
+  };
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ScriptedPlayer player(cluster, 1);
+    cluster.handle_downlink = [&](Packet& packet) { player.handle_packet(packet); };
+    for (int step = 0; step < 250; ++step) {
+      cluster.run_step();
+      player.run_step();
+    }
+    EXPECT_LT(cluster.now - player.frame_time, 50ms);
+  }
+}
+
+}  // namespace
+}  // namespace twinrender

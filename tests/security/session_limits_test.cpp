@@ -1,0 +1,91 @@
+#include "security/security_fixture.h"
+
+namespace twinrender {
+namespace {
+
+using SessionLimits = SecurityFixture;
+
+struct EpochPattern {
+  const char* name;
+  StreamEpoch (*get_epoch)(StreamEpoch index);
+  StreamEpoch (*get_source_epoch)(StreamEpoch index);
+};
+
+class InstanceLimit : public SecurityFixture, public testing::WithParamInterface<EpochPattern> {};
+
+TEST_P(InstanceLimit, OneTokenKeepsAtMostTwoInstancesOnAllEdges) {
+  cluster.intercept_packet = [&](const Packet&) { EXPECT_LE(cluster.get_logic().get_statistics().instance_count, 2U); };
+  std::vector<OpenStream> streams;
+  for (StreamEpoch index = 0; index < edge_count; ++index) {
+    const AttachRequest request =
+        create_attach(credentials, GetParam().get_epoch(index), GetParam().get_source_epoch(index), index);
+    streams.push_back(open_stream(credentials, request, index));
+  }
+  EXPECT_GT(count_edge_instances(), 2U);
+  // The client renews every lease.
+  for (int round = 0; round < 30; ++round) {
+    for (OpenStream& stream : streams) {
+      send_datagram(stream.seal_message(create_update()), client_address, stream.edge_index);
+    }
+    cluster.run_for(100ms);
+    EXPECT_TRUE(round < 2 || count_edge_instances() <= 2) << "round=" << round;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Epochs, InstanceLimit,
+                         testing::Values(EpochPattern{"chain", [](StreamEpoch index) { return index + 1; },
+                                                      [](StreamEpoch index) { return index; }},
+                                         EpochPattern{"one_source", [](StreamEpoch index) { return index + 1; },
+                                                      [](StreamEpoch index) { return std::min(index, 1U); }},
+                                         EpochPattern{"equal", [](StreamEpoch) { return 1U; },
+                                                      [](StreamEpoch) { return 0U; }},
+                                         EpochPattern{"descending", [](StreamEpoch index) { return 9 - index; },
+                                                      [](StreamEpoch) { return 0U; }}),
+                         [](const auto& parameter) { return parameter.param.name; });
+
+TEST_F(SessionLimits, DelayedAttachDoesNotReopenAClosedSession) {
+  OpenStream stream = join_session(credentials);
+  const Bytes delayed = seal_request(credentials, create_attach(credentials, 2, 1));
+  const Bytes delayed_update = stream.seal_message(create_update());
+  send_datagram(stream.seal_message(StreamRelease{true}));
+  // The first repeats have a valid cookie, and the last ones outlast the tombstone.
+  for (const Duration delay : std::initializer_list<Duration>{200ms, 1s, 5s, 60s}) {
+    cluster.run_for(delay);
+    send_datagram(delayed);
+    send_datagram(delayed_update);
+    cluster.run_for(200ms);
+    EXPECT_EQ(cluster.get_logic().get_statistics().session_count, 0U);
+    EXPECT_EQ(count_edge_instances(), 0U);
+  }
+}
+
+TEST_F(SessionLimits, FloodOfAttachesIsRateLimited) {
+  AttachRequest request = create_attach(credentials, 0);
+  for (const TimePoint end_time = cluster.now + 1s; cluster.now < end_time; cluster.run_step()) {
+    for (int repeat = 0; repeat < 4; ++repeat) {
+      request.source_epoch = request.epoch++;
+      send_datagram(seal_request(credentials, request));
+    }
+    EXPECT_LE(count_edge_instances(), 2U);
+  }
+  EXPECT_LE(cluster.get_edge(0).get_statistics().admitted_count, 21U);
+}
+
+TEST_F(SessionLimits, FloodOfAttemptReportsIsRateLimited) {
+  OpenStream stream = join_session(credentials);
+  for (StreamEpoch epoch = 1; epoch <= 1000; ++epoch) {
+    send_datagram(stream.seal_message(AttemptSummary{.epoch = epoch}));
+  }
+  cluster.run_step();
+  EXPECT_EQ(cluster.get_edge(0).take_reported_attempts().size(), 16U);
+}
+
+TEST_F(SessionLimits, UpdateWithAnImpossibleTickIsRejected) {
+  OpenStream stream = join_session(credentials);
+  StreamUpdate update = create_update();
+  update.tick = std::numeric_limits<Tick>::max();
+  expect_rejection(stream.seal_message(update));
+}
+
+}  // namespace
+}  // namespace twinrender
