@@ -94,7 +94,7 @@ TEST_P(UdpTransfer, DeliversWhereTheKernelRefusesToSegment) {
 
 TEST(UdpSocket, OversizedAndOverflowingDatagramsAreCounted) {
   UdpSocket sender(get_loopback_address());
-  UdpSocket receiver(get_loopback_address());
+  UdpSocket receiver(get_loopback_address(), {.is_offload_enabled = false});
   const int buffer_size = 8192;
   ASSERT_EQ(setsockopt(receiver.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
   sender.send_datagram(receiver.get_local_address(), Bytes(2000));
