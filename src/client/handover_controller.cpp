@@ -127,7 +127,7 @@ void HandoverController::search_handover(TimePoint now) {
     return;
   }
   const Candidate& candidate = search_->get_best_candidate();
-  if (candidate.status && !candidate.status->unavailability) {
+  if (candidate.status && !candidate.status->unavailability && !candidate.status->handover_unavailability) {
     // The gate compares equal state ticks, so the presentation delay must already suit the destination.
     require_delay(now, candidate);
     if (context_.timeline.is_steady(now) || search_->get_age(now) > 2 * handover_probe_timeout) {
@@ -230,7 +230,7 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
   if (reason == AttemptReason::session_closed && !std::exchange(is_closed_, true)) {
     context_.events.push(SessionExpired{});
   } else if (summary.kind == AttemptKind::handover) {
-    if (retry_delay) {
+    if (retry_delay && reason != AttemptReason::feed_lagging) {
       context_.selector.record_refusal(now, site_id, *retry_delay);
     } else {
       context_.selector.record_failure(now, site_id);
@@ -273,7 +273,12 @@ void HandoverController::complete_attempt(TimePoint now, TimePoint display_time,
   }
   context_.selector.record_switch(now, summary.destination_site_id);
   if (summary.kind == AttemptKind::recovery && summary.source_site_id != summary.destination_site_id) {
-    context_.selector.record_failure(now, summary.source_site_id);
+    // A lagging source can also fall silent, while the presentation delay rises to suit it.
+    if (health_ == SourceHealth::lagging || streams_.serving->get_status().feed_delay > slow_feed_delay / 2) {
+      context_.selector.record_lagging_source(now, summary.source_site_id);
+    } else {
+      context_.selector.record_failure(now, summary.source_site_id);
+    }
   }
   streams_.serving = std::move(attempt->stream);
   streams_.settling = std::make_unique<SettlingSwitch>(

@@ -10,8 +10,6 @@ constexpr Duration return_skew = 30ms;
 /// Longer than a leader failover, and short enough to recover before the source's prediction ends.
 constexpr Tick suspect_lag_tick_count = 19;
 constexpr Tick failed_lead_tick_count = 15;
-/// A feed that is always this late makes every frame a predicted one.
-constexpr Duration slow_feed_delay = 120ms;
 constexpr Tick slow_feed_lead_tick_count = 4;
 /// How long the source may take to reach another site's state. After an outage, edges reconnect at different times.
 constexpr Duration catch_up_timeout = 40ms;

@@ -15,6 +15,9 @@ constexpr double prior_frame_count = 30;
 constexpr double headroom_share = 0.04;
 /// An interval whose frames cost more than this multiple of the recent median had a scheduling stall.
 constexpr double outlier_cost_ratio = 2;
+/// After the utilization has exceeded its maximum, the capacity does not rise for this long, so that a fluctuating
+/// cost does not admit and shed the same players in turn.
+constexpr Duration capacity_hold_time = 10s;
 constexpr double overload_utilization = 0.98;
 /// A worker is filled to this share before the next one starts, because each active worker pays for its wake-ups.
 constexpr double packing_utilization = 0.5;
@@ -39,6 +42,7 @@ void AdmissionControl::record_work(Duration interval, Duration busy_time, std::u
   const double retained_share = std::exp(-get_seconds(interval) / averaging_time_s);
   const double utilization = std::min(1.0, get_seconds(busy_time) / get_seconds(interval) / worker_count_);
   utilization_ = std::lerp(utilization, utilization_, retained_share);
+  remaining_hold_time_ = utilization_ > utilization_max_ ? capacity_hold_time : remaining_hold_time_ - interval;
   if (frame_count > 0) {
     const auto count = static_cast<double>(frame_count);
     busy_s_ = busy_s_ * retained_share + count * limit_outlier(get_seconds(busy_time) / count);
@@ -61,7 +65,8 @@ double AdmissionControl::get_session_cost() const {
 
 void AdmissionControl::update_capacity() {
   const double affordable_count = std::max(1.0, utilization_max_ * worker_count_ / get_session_cost());
-  capacity_ = is_enabled_ ? static_cast<std::uint32_t>(std::min<double>(max_sessions_, affordable_count))
+  const std::uint32_t capacity_max = remaining_hold_time_ > Duration{} ? capacity_ : max_sessions_;
+  capacity_ = is_enabled_ ? static_cast<std::uint32_t>(std::min<double>(capacity_max, affordable_count))
                           : std::numeric_limits<std::int32_t>::max();
 }
 

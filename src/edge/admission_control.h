@@ -45,6 +45,8 @@ class AdmissionControl {
   std::array<double, 20> recent_frame_costs_s_{};
   std::size_t sample_count_ = 0;
   double utilization_ = 0;
+  /// The capacity does not rise while this is positive.
+  Duration remaining_hold_time_{};
   std::uint32_t capacity_ = 0;
 };
 

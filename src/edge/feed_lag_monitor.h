@@ -4,6 +4,7 @@
 
 #include "edge/edge_view.h"
 #include "edge/replica/feed_client.h"
+#include "protocol/handover.h"
 
 namespace twinrender {
 
@@ -31,7 +32,7 @@ class FeedLagMonitor {
   }
 
   [[nodiscard]] bool can_match_source(TimePoint now) const {
-    return get_lag(now) <= twin_lag_max && lagging_share_ <= lagging_share_max;
+    return get_lag(now) <= twin_lag_max && lagging_share_ <= lagging_share_max && view_.feed_delay <= slow_feed_delay;
   }
 
  private:

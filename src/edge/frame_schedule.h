@@ -10,6 +10,7 @@ struct PendingFrame {
   TimePoint deadline = never;
   Tick tick = 0;
   bool has_pose = false;
+  bool is_handing_over = false;
 
   [[nodiscard]] bool is_due(TimePoint now, Tick state_tick) const;
 };

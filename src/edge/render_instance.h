@@ -14,7 +14,11 @@ class RenderInstance {
   void prefetch_state() const;
   /// Returns false if datagram is malformed, forged or replayed.
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
-  [[nodiscard]] PendingFrame get_pending_frame() const { return schedule_.get_pending_frame(); }
+  [[nodiscard]] PendingFrame get_pending_frame() const {
+    PendingFrame frame = schedule_.get_pending_frame();
+    frame.is_handing_over = record_->role == StreamRole::handing_over;
+    return frame;
+  }
   /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.
   void run_tick(TimePoint now);
   /// Ends the instance if its lease has expired. Returns true, after telling the client, once it has ended.

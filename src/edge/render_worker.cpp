@@ -7,6 +7,9 @@ namespace twinrender {
 namespace {
 
 constexpr Duration end_check_interval = 50ms;
+/// The source of a handover goes ahead of other due frames by this much. The gate needs consecutive frames, so a
+/// saturated worker could otherwise never shed a session. See journal/admission.md.
+constexpr Duration handover_priority = 50ms;
 
 }  // namespace
 
@@ -95,8 +98,8 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
   do {
     due_frames_.clear();
     for (std::size_t index = 0; index < pending_frames_.size(); ++index) {
-      if (pending_frames_[index].is_due(now, state_tick)) {
-        due_frames_.emplace_back(pending_frames_[index].deadline, index);
+      if (const PendingFrame& frame = pending_frames_[index]; frame.is_due(now, state_tick)) {
+        due_frames_.emplace_back(frame.deadline - (frame.is_handing_over ? handover_priority : Duration{}), index);
       }
     }
     const std::size_t count = std::min(due_frames_.size(), frame_count_max - frame_count);

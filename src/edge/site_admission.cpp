@@ -18,9 +18,10 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
   return {.clock = site_.feed.get_clock().read(now),
           .state_tick = site_.view.get_state_tick(),
           .feed_delay = site_.view.feed_delay,
-          .unavailability = get_unavailability(now),
+          .unavailability = get_unavailability(now, AttemptKind::recovery),
           .join_spare_count = get_spare_count(AttemptKind::join),
-          .recovery_spare_count = get_spare_count(AttemptKind::recovery)};
+          .recovery_spare_count = get_spare_count(AttemptKind::recovery),
+          .handover_unavailability = get_unavailability(now, AttemptKind::handover)};
 }
 
 std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const SessionCredentials& credentials,
@@ -37,11 +38,18 @@ std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const Sessi
   return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce, record->attempt_id};
 }
 
-std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now) const {
+std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, AttemptKind kind) const {
   if (drain_rate_) {
     return AttemptReason::draining;
   }
   if (!site_.lag_monitor.can_render(now)) {
+    return AttemptReason::feed_lagging;
+  }
+  if (kind == AttemptKind::handover && are_migrations_paused_) {
+    return AttemptReason::migrations_paused;
+  }
+  if (kind == AttemptKind::handover && site_.settings.is_lag_refusal_enabled &&
+      !site_.lag_monitor.can_match_source(now)) {
     return AttemptReason::feed_lagging;
   }
   return std::nullopt;
@@ -57,15 +65,8 @@ std::optional<AttemptReason> SiteAdmission::find_refusal(TimePoint now, SessionI
       site_.table.has_admitted_since(session_id, now - session_admission_interval)) {
     return AttemptReason::stale_request;
   }
-  if (const std::optional<AttemptReason> reason = get_unavailability(now)) {
+  if (const std::optional<AttemptReason> reason = get_unavailability(now, request.kind)) {
     return reason;
-  }
-  if (request.kind == AttemptKind::handover && are_migrations_paused_) {
-    return AttemptReason::migrations_paused;
-  }
-  if (request.kind == AttemptKind::handover && site_.settings.is_lag_refusal_enabled &&
-      !site_.lag_monitor.can_match_source(now)) {
-    return AttemptReason::feed_lagging;
   }
   if (!control_.can_admit(request.kind, request.source_pressure, site_.table.get_size())) {
     return AttemptReason::no_capacity;

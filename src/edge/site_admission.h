@@ -45,7 +45,7 @@ class SiteAdmission final : public AdmissionHandler {
   }
 
  private:
-  [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now) const;
+  [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind) const;
   [[nodiscard]] std::optional<AttemptReason> find_refusal(TimePoint now, SessionId session_id,
                                                           const AttachRequest& request) const;
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,

@@ -10,6 +10,10 @@
 
 namespace twinrender {
 
+/// A feed that is typically this late makes every frame a predicted one. Clients leave such a site, and it refuses
+/// twins.
+inline constexpr Duration slow_feed_delay = 120ms;
+
 enum class AttemptKind : std::uint8_t { handover, recovery, join };
 inline constexpr std::array<std::string_view, 3> attempt_kind_names{"handover", "recovery", "join"};
 

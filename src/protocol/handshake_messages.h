@@ -65,10 +65,12 @@ struct SiteStatus {
   std::optional<AttemptReason> unavailability;
   std::uint32_t join_spare_count = 0;
   std::uint32_t recovery_spare_count = 0;
+  /// Why the site would refuse every handover.
+  std::optional<AttemptReason> handover_unavailability;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
-          self.recovery_spare_count);
+          self.recovery_spare_count, self.handover_unavailability);
   }
 };
 

@@ -30,11 +30,11 @@ void AttemptHistory::record_refusal(TimePoint now, const std::string& site_id, D
   touch_record(site_id).retry_time = now + add_jitter(retry_delay);
 }
 
-void AttemptHistory::record_failure(TimePoint now, const std::string& site_id) {
+void AttemptHistory::record_failure(TimePoint now, const std::string& site_id, int failure_count_min) {
   SiteRecord& record = touch_record(site_id);
+  record.failure_count = std::max(record.failure_count + 1, failure_count_min);
   record.retry_time =
-      now + add_jitter(first_backoff * (1 << std::min(record.failure_count, backoff_doubling_count_max)));
-  ++record.failure_count;
+      now + add_jitter(first_backoff * (1 << std::min(record.failure_count - 1, backoff_doubling_count_max)));
   // The source of a recovery fails at the time of the departure, and was not an attempt's destination.
   if (record.departure_time != now) {
     push_time(attempt_times_, now);

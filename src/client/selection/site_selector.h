@@ -42,6 +42,9 @@ class SiteSelector {
   void record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay);
   /// Records a cancelled handover, or a site that failed or does not answer. The backoff grows with each.
   void record_failure(TimePoint now, const std::string& site_id);
+  /// Records a recovery from a site whose feed lagged. That feed keeps up once the players have left and lags again
+  /// when they return, so the backoff starts above 30 s.
+  void record_lagging_source(TimePoint now, const std::string& site_id);
 
   /// Returns the destination if a handover should start now. The client calls it every 100 ms while no attempt runs.
   /// With must_leave, the serving site is draining and any other site is better.

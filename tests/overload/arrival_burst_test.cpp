@@ -1,0 +1,202 @@
+#include "overload_support.h"
+#include "scenario/generator/generator.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t resident_count = 51;
+/// With the tiny game's 20 µs per frame, resident_count sessions then take 85% of a worker.
+constexpr std::uint32_t extra_cost = 258;
+constexpr double session_utilization = (20 + extra_cost) * 1e-6 * ticks_per_second;
+
+/// 15 players arrive at 6 s and 63 at 16.5 s. Residents leave at 12 s and at 24 s.
+Scenario create_burst(bool is_cpu_limited) {
+  return generate_scenario({.preset = Preset::arrival_burst,
+                            .player_count = 129,
+                            .duration_s = 30,
+                            .is_cpu_limited = is_cpu_limited,
+                            .render_extra_cost = extra_cost});
+}
+
+void advance_to(SimulatedCluster& cluster, Duration time) {
+  cluster.advance_time(time - cluster.get_time());
+}
+
+/// Checks that s1 is at least 90% full after each burst, and again 5 s after residents have left.
+void check_burst_is_absorbed(SimulatedCluster& cluster, double full_count) {
+  advance_to(cluster, 5s);
+  EXPECT_EQ(count_served_players(cluster, "s1"), resident_count);
+  for (const Duration time : {11s, 23s, 29s}) {
+    advance_to(cluster, time);
+    EXPECT_GE(count_served_players(cluster, "s1"), 0.9 * full_count) << "at " << time / 1s << " s";
+  }
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_GT(count_attempts(cluster, "no_capacity"), 0);
+  EXPECT_LE(record_figure(evaluation, "missed_refreshes_percent"), 0.05);
+  EXPECT_LE(record_figure(evaluation, "site_utilization_max"), 0.95);
+  EXPECT_GE(record_figure(evaluation, "handover_completed_percent"), 99);
+}
+
+TEST(ArrivalBurst, DegradesResidentsWithoutAdmission) {
+  Scenario scenario = create_burst(true);
+  scenario.is_admission_enabled = false;
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(11s);
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_GT(record_figure(evaluation, "missed_refreshes_percent"), 1);
+  EXPECT_GT(record_figure(evaluation, "site_utilization_max"), 0.99);
+}
+
+TEST(ArrivalBurst, IsLimitedByMeasuredCost) {
+  SimulatedCluster cluster(create_burst(true), get_tiny_game());
+  check_burst_is_absorbed(cluster, 1 / session_utilization);
+}
+
+TEST(ArrivalBurst, IsLimitedByMaxSessions) {
+  SimulatedCluster cluster(create_burst(false), get_tiny_game());
+  check_burst_is_absorbed(cluster, cluster.get_scenario().sites[0].max_sessions);
+}
+
+/// Returns two sites that joins fill with 24 players each.
+Scenario create_small_sites() {
+  Scenario scenario = create_street(2, 16);
+  scenario.sites[0].max_sessions = scenario.sites[1].max_sessions = 25;
+  return scenario;
+}
+
+TEST(FullSites, ExchangePlayers) {
+  Scenario scenario = create_small_sites();
+  add_players(scenario, 18, 0, 0);
+  add_players(scenario, 18, 300, 300);
+  add_players(scenario, 6, 100, 340);
+  add_players(scenario, 6, 200, -40);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(15s);
+  for (int number = 37; number <= 48; ++number) {
+    EXPECT_EQ(cluster.get_player(fmt::format("p{}", number)).get_status().serving_site_id, number <= 42 ? "s2" : "s1");
+  }
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
+TEST(FullSites, AdmitARecoveryAheadOfWaitingHandovers) {
+  Scenario scenario = create_street(3, 12);
+  scenario.sites[1].max_sessions = 25;
+  add_player(scenario, 600, 600);
+  add_players(scenario, 24, 300, 300);
+  add_players(scenario, 8, 80, 320);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(8s);
+  ASSERT_GE(count_attempts(cluster, "no_capacity"), 8);
+  cluster.get_site("s3").crash();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 500ms));
+  EXPECT_EQ(count_served_players(cluster, "s1"), 8);
+}
+
+TEST(FullSites, RefuseNewPlayersExplicitlyUntilThereIsRoom) {
+  Scenario scenario = create_small_sites();
+  add_players(scenario, 24, 0, 0);
+  add_players(scenario, 24, 300, 300);
+  add_player(scenario, 100, 100).waypoints.front().time_s = 2;
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(6s);
+  EXPECT_EQ(cluster.get_player("p49").get_status().serving_site_id, "");
+  cluster.get_player("p1").leave();
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_player("p49").get_status().serving_site_id.empty(); }, 2s));
+  // Each refusal names a delay of 0.4 to 0.8 s.
+  const double refusal_count = record_figure(cluster.evaluate_run(), "join_refusal_count");
+  EXPECT_GE(refusal_count, 4);
+  EXPECT_LE(refusal_count, 12);
+}
+
+TEST(FullSites, TakeWhatFitsFromADrainAndTheRestWhenRoomAppears) {
+  Scenario scenario = create_small_sites();
+  add_players(scenario, 20, 300, 300);
+  add_players(scenario, 10, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_site("s1").get_node().start_drain(100);
+  cluster.advance_time(8s);
+  EXPECT_EQ(count_served_players(cluster, "s1"), 5);
+  EXPECT_LE(count_attempts(cluster, "no_capacity"), 5 * 5);
+  for (int number = 1; number <= 5; ++number) {
+    cluster.get_player(fmt::format("p{}", number)).leave();
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_site("s1").get_statistics().instance_count == 0; }, 5s));
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_LE(record_figure(evaluation, "missed_refreshes_percent"), 0.05);
+}
+
+/// Returns a site that its residents load to 85%, and an empty one.
+Scenario create_loaded_site(double duration_s = 14) {
+  Scenario scenario = create_street(2, duration_s);
+  scenario.sites[0].render_extra_cost = extra_cost;
+  scenario.warmup_s = 2;
+  add_players(scenario, resident_count, 0, 0);
+  return scenario;
+}
+
+TEST(LoadedSite, ShedsSessionsWhenTheirCostRises) {
+  SimulatedCluster cluster(create_loaded_site(), get_tiny_game());
+  cluster.advance_time(5s);
+  cluster.get_site("s1").set_frame_cost(400us);
+  cluster.advance_time(4s);
+  const std::uint64_t missed_count = cluster.get_player_counters().missed_refresh_count;
+  RecordProperty("missed_count", std::to_string(missed_count));
+  cluster.advance_time(4s);
+  EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, missed_count);
+  EXPECT_NEAR(count_served_players(cluster, "s1") * 400e-6 * ticks_per_second, 0.91, 0.04);
+}
+
+TEST(LoadedSite, DoesNotRefillBetweenPeaksOfTheCost) {
+  Scenario scenario = create_loaded_site(35);
+  add_players(scenario, 30, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(5s);
+  for (int period = 0; period < 5; ++period) {
+    cluster.get_site("s1").set_frame_cost(400us);
+    cluster.advance_time(3s);
+    cluster.get_site("s1").set_frame_cost(250us);
+    cluster.advance_time(3s);
+  }
+  const Evaluation evaluation = cluster.evaluate_run();
+  record_figure(evaluation, "handover_count");
+  EXPECT_LE(record_figure(evaluation, "missed_refreshes_percent"), 1.5);
+}
+
+TEST(LoadedSite, LosesLittleMoreThanTheFramesOfAStall) {
+  Scenario scenario = create_loaded_site();
+  add_players(scenario, 3, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3s);
+  const std::uint64_t initial_missed_count = cluster.get_player_counters().missed_refresh_count;
+  constexpr int stall_count = 10;
+  for (int stall = 0; stall < stall_count; ++stall) {
+    cluster.get_site("s1").pause();
+    cluster.advance_time(33ms);
+    cluster.get_site("s1").resume();
+    cluster.advance_time(700ms);
+  }
+  const std::uint64_t missed_count = cluster.get_player_counters().missed_refresh_count - initial_missed_count;
+  RecordProperty("missed_count", std::to_string(missed_count));
+  EXPECT_LE(missed_count, scenario.players.size() * stall_count);
+  EXPECT_EQ(count_served_players(cluster, "s1"), scenario.players.size());
+}
+
+TEST(QuietSite, KeepsItsCapacityThroughASchedulingStall) {
+  Scenario scenario = create_street(2, 4);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  SimulatedEdge& site = cluster.get_site("s1");
+  const std::uint32_t capacity = site.get_statistics().capacity;
+  site.get_node().record_busy_time(0, 80ms);
+  cluster.advance_time(100ms);
+  RecordProperty("capacity", fmt::format("{} to {}", capacity, site.get_statistics().capacity));
+  EXPECT_GE(site.get_statistics().capacity, 0.9 * capacity);
+}
+
+}  // namespace
+}  // namespace twinrender
