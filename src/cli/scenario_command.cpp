@@ -62,6 +62,7 @@ void run_generate(const CLI::App& command, GenerateArguments& arguments) {
     }
   };
   check_flag("--churn", preset != Preset::arrival_burst && preset != Preset::boundary);
+  check_flag("--suburbs", preset == Preset::rush_hour || preset == Preset::crowd_event);
   check_flag("--event-players", preset == Preset::crowd_event);
   check_flag("--cpu-limited", preset == Preset::arrival_burst);
   arguments.options.preset = preset;
@@ -105,6 +106,10 @@ void add_generate_command(CLI::App& parent) {
   command->add_option("--logic-voters", options.logic_voters, "Number of logic voters")
       ->check(make_range(1, logic_voter_count_max))
       ->capture_default_str();
+  command->add_option("--logic-learners", options.logic_learners, "Number of logic nodes that only feed edges")
+      ->check(make_range(0, logic_learner_count_max));
+  command->add_option("--suburbs", options.suburb_count, "Divide the city into suburbs that no vehicle leaves")
+      ->check(make_range(1, site_count_max));
   command->add_option("--churn", options.churn_session_s, "Replace players constantly; the mean session length")
       ->check(make_seconds_validator(5));
   command

@@ -1,6 +1,9 @@
 #include "runner/placement.h"
 
+#include <map>
 #include <numeric>
+#include <ranges>
+#include <utility>
 
 #include "history/definitions.h"
 
@@ -12,6 +15,9 @@ constexpr std::size_t samples_per_player = 8;
 constexpr double sites_per_edge_host = 4;
 /// The expected load of a site without players, in player-seconds. It spreads idle sites too.
 constexpr double idle_site_load = 1;
+
+/// A district may exceed the mean load of a host by this ratio.
+constexpr double district_load_ratio_max = 1.25;
 
 struct LoadedSite {
   std::size_t site_index = 0;
@@ -42,49 +48,68 @@ NearestSites sample_nearest_sites(const Scenario& scenario, const ScenarioPlayer
   return nearest_sites;
 }
 
-/// Ties go by site_index, so that the order does not depend on the standard library.
-void sort_sites(std::span<LoadedSite> sites, const auto& get_key) {
-  std::ranges::sort(sites, {}, [&](const LoadedSite& site) { return std::pair(get_key(site), site.site_index); });
-}
+struct District {
+  std::vector<std::size_t> site_indexes;
+  double load = 0;
+};
 
-void sort_along_longer_axis(std::span<LoadedSite> sites) {
-  const auto get_east = [](const LoadedSite& site) { return site.position.east_m; };
-  const auto get_north = [](const LoadedSite& site) { return site.position.north_m; };
-  const auto get_extent = [&](auto get_coordinate) {
-    const auto [first, last] = std::ranges::minmax(sites, {}, get_coordinate);
-    return get_coordinate(last) - get_coordinate(first);
-  };
-  if (get_extent(get_east) >= get_extent(get_north)) {
-    sort_sites(sites, get_east);
-  } else {
-    sort_sites(sites, get_north);
-  }
-}
-
-/// Recursive coordinate bisection.
-void assign_districts(std::span<LoadedSite> sites, std::span<const std::size_t> host_indexes,
-                      std::span<const Host> hosts, std::vector<std::size_t>& site_hosts) {
-  if (host_indexes.size() == 1 || sites.empty()) {
-    for (const LoadedSite& site : sites) {
-      site_hosts[site.site_index] = host_indexes.front();
+/// Returns the pairs of sites that players move between, the most travelled first.
+std::vector<std::pair<std::size_t, std::size_t>> rank_site_pairs(std::span<const NearestSites> visits) {
+  std::map<std::pair<std::size_t, std::size_t>, std::size_t> move_counts;
+  for (const NearestSites& sites : visits) {
+    for (std::size_t sample = 1; sample < sites.size(); ++sample) {
+      ++move_counts[std::minmax(sites[sample - 1], sites[sample])];
     }
-    return;
   }
-  const auto sum_weights = [&](std::span<const std::size_t> indexes) {
-    return std::transform_reduce(indexes.begin(), indexes.end(), 0.0, std::plus{},
-                                 [&](std::size_t index) { return hosts[index].weight; });
-  };
-  const std::span first_hosts = host_indexes.first(host_indexes.size() / 2);
-  double remaining_load = std::transform_reduce(sites.begin(), sites.end(), 0.0, std::plus{},
-                                                [](const LoadedSite& site) { return site.load; }) *
-                          sum_weights(first_hosts) / sum_weights(host_indexes);
-  sort_along_longer_axis(sites);
-  std::size_t first_count = 0;
-  for (; first_count < sites.size() && sites[first_count].load / 2 < remaining_load; ++first_count) {
-    remaining_load -= sites[first_count].load;
+  const auto keys = std::views::keys(move_counts);
+  std::vector<std::pair<std::size_t, std::size_t>> pairs(keys.begin(), keys.end());
+  std::ranges::stable_sort(pairs, std::greater{}, [&](const auto& pair) { return move_counts.at(pair); });
+  return pairs;
+}
+
+/// Joins the sites that exchange the most players, so that few streams cross the network. Returns the busiest first.
+std::vector<District> form_districts(std::span<const LoadedSite> sites, std::span<const NearestSites> visits,
+                                     double load_max) {
+  std::vector<District> districts;
+  std::vector<std::size_t> district_indexes;
+  for (const LoadedSite& site : sites) {
+    district_indexes.push_back(districts.size());
+    districts.push_back({{site.site_index}, site.load});
   }
-  assign_districts(sites.first(first_count), first_hosts, hosts, site_hosts);
-  assign_districts(sites.subspan(first_count), host_indexes.subspan(first_hosts.size()), hosts, site_hosts);
+  for (const auto& [first, second] : rank_site_pairs(visits)) {
+    District& kept = districts[district_indexes[first]];
+    District& merged = districts[district_indexes[second]];
+    if (&kept != &merged && kept.load + merged.load <= load_max) {
+      kept.load += merged.load;
+      for (const std::size_t site_index : std::exchange(merged, {}).site_indexes) {
+        kept.site_indexes.push_back(site_index);
+        district_indexes[site_index] = district_indexes[first];
+      }
+    }
+  }
+  std::ranges::stable_sort(districts, std::greater{}, &District::load);
+  return districts;
+}
+
+/// Gives each district to the host that is furthest below its share of the load.
+void assign_districts(std::span<const LoadedSite> sites, std::span<const NearestSites> visits,
+                      std::span<const Host> hosts, std::vector<std::size_t>& site_hosts) {
+  const std::vector<std::size_t> host_indexes = select_hosts(hosts, HostRole::district);
+  const double total_load = std::transform_reduce(sites.begin(), sites.end(), 0.0, std::plus{},
+                                                  [](const LoadedSite& site) { return site.load; });
+  const double total_weight = std::transform_reduce(host_indexes.begin(), host_indexes.end(), 0.0, std::plus{},
+                                                    [&](std::size_t index) { return hosts[index].weight; });
+  std::vector<double> host_loads(hosts.size());
+  for (const District& district :
+       form_districts(sites, visits, district_load_ratio_max * total_load / host_indexes.size())) {
+    const std::size_t host_index = std::ranges::min(host_indexes, {}, [&](std::size_t index) {
+      return host_loads[index] - total_load * hosts[index].weight / total_weight;
+    });
+    host_loads[host_index] += district.load;
+    for (const std::size_t site_index : district.site_indexes) {
+      site_hosts[site_index] = host_index;
+    }
+  }
 }
 
 /// Moves sites to the hosts of role edge, at evenly spaced ranks of load.
@@ -94,7 +119,7 @@ void assign_edge_hosts(std::span<LoadedSite> sites, std::span<const Host> hosts,
     slots.insert(slots.end(), static_cast<std::size_t>(std::ceil(sites_per_edge_host * hosts[host_index].weight)),
                  host_index);
   }
-  sort_sites(sites, [](const LoadedSite& site) { return site.load; });
+  std::ranges::stable_sort(sites, {}, &LoadedSite::load);
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
     site_hosts[sites[(2 * slot + 1) * sites.size() / (2 * slots.size())].site_index] = slots[slot];
   }
@@ -138,7 +163,7 @@ Placement compute_placement(const Scenario& scenario, std::span<const Host> host
   for (const ScenarioPlayer& player : scenario.players) {
     visits.push_back(sample_nearest_sites(scenario, player, sites));
   }
-  assign_districts(sites, district_hosts, hosts, placement.site_hosts);
+  assign_districts(sites, visits, hosts, placement.site_hosts);
   for (NearestSites districts : visits) {
     std::ranges::transform(districts, districts.begin(), [&](std::size_t site) { return placement.site_hosts[site]; });
     placement.player_hosts.push_back(

@@ -26,19 +26,30 @@ Scenario create_row_of_sites(const std::array<int, 8>& player_counts) {
   return scenario;
 }
 
-TEST(Placement, splits_sites_into_contiguous_districts_by_load_and_weight) {
+TEST(Placement, divides_the_load_by_weight) {
   const Scenario scenario = create_row_of_sites({30, 10, 10, 10, 15, 15, 15, 15});
   const std::vector<Host> hosts{{"a", "a"}, {"b", "b"}, {"c", "c", HostRole::district, 2}};
   const Placement placement = compute_placement(scenario, hosts);
-  EXPECT_THAT(placement.site_hosts, ElementsAre(0, 1, 1, 1, 2, 2, 2, 2));
-  EXPECT_EQ(select_share(placement.player_hosts, 1).size(), 30);
+  EXPECT_NEAR(select_share(placement.player_hosts, 0).size(), 30, 5);
+  EXPECT_NEAR(select_share(placement.player_hosts, 1).size(), 30, 5);
+  EXPECT_NEAR(select_share(placement.player_hosts, 2).size(), 60, 5);
   EXPECT_THAT(placement.logic_hosts, ElementsAre(0, 1, 2));
+}
+
+TEST(Placement, keeps_sites_that_exchange_players_on_one_host) {
+  Scenario scenario = create_row_of_sites({10, 10, 10, 10, 10, 10, 10, 10});
+  scenario.players.push_back({"west", {{0, {0, 0}}, {80, {3000, 0}}}});
+  scenario.players.push_back({"east", {{0, {4000, 0}}, {80, {7000, 0}}}});
+  EXPECT_THAT(compute_placement(scenario, std::vector<Host>{{"a", "a"}, {"b", "b"}}).site_hosts,
+              ElementsAre(0, 0, 0, 0, 1, 1, 1, 1));
 }
 
 TEST(Placement, puts_a_player_where_it_spends_most_time) {
   Scenario scenario = create_row_of_sites({10, 10, 10, 10, 10, 10, 10, 10});
   scenario.players.push_back({"traveler", {{0, {0, 0}}, {20, {0, 0}}, {21, {7000, 0}}, {80, {7000, 0}}}});
-  EXPECT_EQ(compute_placement(scenario, std::vector<Host>{{"west", "west"}, {"east", "east"}}).player_hosts.back(), 1);
+  const Placement placement = compute_placement(scenario, std::vector<Host>(8, {"host", "host"}));
+  EXPECT_NE(placement.site_hosts.front(), placement.site_hosts.back());
+  EXPECT_EQ(placement.player_hosts.back(), placement.site_hosts.back());
 }
 
 TEST(Placement, gives_logic_and_edge_hosts_no_players) {

@@ -5,6 +5,7 @@
 #include "protocol/errors.h"
 #include "scenario/csv_writer.h"
 #include "scenario/generator/presets.h"
+#include "scenario/generator/suburbs.h"
 #include "scenario/link_keys.h"
 
 namespace twinrender {
@@ -83,13 +84,15 @@ seed = {}
 duration_s = {}
 warmup_s = {}
 logic_voters = {}
+logic_learners = {}
 sites_file = "sites.csv"
 waypoints_file = "waypoints.csv"
 taps_file = "taps.csv"
 
 [link]
 )",
-                      scenario.name, scenario.seed, scenario.duration_s, scenario.warmup_s, scenario.logic_voters);
+                      scenario.name, scenario.seed, scenario.duration_s, scenario.warmup_s, scenario.logic_voters,
+                      scenario.logic_learners);
   for (const LinkKey& key : link_keys) {
     file << fmt::format("{} = {}\n", key.name, scenario.link.*key.member);
   }
@@ -108,7 +111,10 @@ Scenario generate_scenario(const GeneratorOptions& options) {
   GeneratorOptions completed_options = options;
   completed_options.player_count = options.player_count.value_or(definition.default_player_count);
   completed_options.duration_s = options.duration_s.value_or(definition.default_duration_s);
-  return definition.generate(completed_options);
+  Scenario scenario =
+      options.suburb_count > 1 ? generate_suburbs(completed_options) : definition.generate(completed_options);
+  scenario.logic_learners = options.logic_learners;
+  return scenario;
 }
 
 std::filesystem::path write_generated_scenario(const GeneratorOptions& options,

@@ -16,6 +16,9 @@ struct GeneratorOptions {
   std::optional<std::size_t> site_count;
   std::optional<double> duration_s;
   std::size_t logic_voters = 3;
+  std::size_t logic_learners = 0;
+  /// rush-hour and crowd-event: above 1, the city consists of this many suburbs that no vehicle leaves.
+  std::size_t suburb_count = 1;
 
   /// Real inputs. Without them the city is synthetic.
   std::optional<std::filesystem::path> sites_path;

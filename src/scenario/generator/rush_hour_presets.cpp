@@ -49,13 +49,22 @@ Scenario generate_rush_hour(const GeneratorOptions& options) {
   return builder.finish_scenario();
 }
 
-Scenario generate_crowd_event(const GeneratorOptions& options) {
+std::size_t get_event_player_count(const GeneratorOptions& options) {
   const std::size_t event_player_count = options.event_player_count.value_or(*options.player_count / 8);
   if (event_player_count > *options.player_count) {
     throw InputError(fmt::format("--event-players is {}; expected at most --players, which is {}", event_player_count,
                                  *options.player_count));
   }
-  ScenarioBuilder builder(options, std::max<std::size_t>(event_player_count / event_players_per_site, 3));
+  return event_player_count;
+}
+
+std::size_t get_event_site_count(std::size_t event_player_count) {
+  return std::max<std::size_t>(event_player_count / event_players_per_site, 3);
+}
+
+Scenario generate_crowd_event(const GeneratorOptions& options) {
+  const std::size_t event_player_count = get_event_player_count(options);
+  ScenarioBuilder builder(options, get_event_site_count(event_player_count));
   RushHourOptions traffic = make_rush_hour_options(options);
   traffic.player_count -= event_player_count;
   traffic.has_center_crossings = true;

@@ -14,12 +14,12 @@ constexpr std::size_t default_site_count_min = 4;
 /// Keeps waypoints.csv below scenario_limits::table_size_max.
 constexpr std::size_t waypoint_count_max = 20'000'000;
 
+}  // namespace
+
 std::size_t get_site_count(const GeneratorOptions& options) {
   return options.site_count.value_or(std::clamp<std::size_t>(std::lround(*options.player_count / players_per_site),
                                                              default_site_count_min, scenario_limits::site_count_max));
 }
-
-}  // namespace
 
 ScenarioBuilder::ScenarioBuilder(const GeneratorOptions& options, std::size_t venue_site_count)
     : random_(options.seed),

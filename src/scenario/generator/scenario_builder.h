@@ -4,6 +4,9 @@
 
 namespace twinrender {
 
+/// Requires a player count.
+[[nodiscard]] std::size_t get_site_count(const GeneratorOptions& options);
+
 /// The part of a scenario that all presets share: settings, sites, identifiers, joins and capacities.
 class ScenarioBuilder {
  public:
