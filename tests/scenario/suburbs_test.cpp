@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "protocol/errors.h"
 #include "scenario/generator/generator.h"
 
