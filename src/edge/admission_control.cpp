@@ -18,6 +18,8 @@ constexpr double outlier_cost_ratio = 2;
 /// After the utilization has exceeded its maximum, the capacity does not rise for this long, so that a fluctuating
 /// cost does not admit and shed the same players in turn.
 constexpr Duration capacity_hold_time = 10s;
+/// A higher load without frames is a stall or the start-up.
+constexpr double idle_load_max = 0.04;
 constexpr double overload_utilization = 0.98;
 /// A worker is filled to this share before the next one starts, because each active worker pays for its wake-ups.
 constexpr double packing_utilization = 0.5;
@@ -33,22 +35,29 @@ AdmissionControl::AdmissionControl(const EdgeSettings& settings, const GameProfi
       worker_count_(static_cast<double>(settings.worker_count)),
       utilization_max_(settings.utilization_max),
       is_enabled_(settings.is_admission_enabled),
-      busy_s_(prior_frame_count * 1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost)),
+      expected_frame_cost_s_(1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost)),
+      busy_s_(prior_frame_count * expected_frame_cost_s_),
       frame_count_(prior_frame_count) {
   update_capacity();
 }
 
 void AdmissionControl::record_work(Duration interval, Duration busy_time, std::uint64_t frame_count) {
   const double retained_share = std::exp(-get_seconds(interval) / averaging_time_s);
-  const double utilization = std::min(1.0, get_seconds(busy_time) / get_seconds(interval) / worker_count_);
-  utilization_ = std::lerp(utilization, utilization_, retained_share);
+  const double load = get_seconds(busy_time) / get_seconds(interval);
+  utilization_ = std::lerp(std::min(1.0, load / worker_count_), utilization_, retained_share);
   remaining_hold_time_ = utilization_ > utilization_max_ ? capacity_hold_time : remaining_hold_time_ - interval;
-  if (frame_count > 0) {
-    const auto count = static_cast<double>(frame_count);
-    busy_s_ = busy_s_ * retained_share + count * limit_outlier(get_seconds(busy_time) / count);
-    frame_count_ = frame_count_ * retained_share + count;
-    update_capacity();
+  if (frame_count == 0) {
+    idle_load_ = std::lerp(std::min(load, idle_load_max), idle_load_, retained_share);
+    return;
   }
+  const auto count = static_cast<double>(frame_count);
+  const double total_cost_s = limit_outlier(get_seconds(busy_time) / count);
+  // With few sessions the difference is mostly noise, hence the lower bound.
+  const double marginal_cost_s = std::max(total_cost_s - idle_load_ * get_seconds(interval) / count,
+                                          std::min(total_cost_s, expected_frame_cost_s_));
+  busy_s_ = busy_s_ * retained_share + count * marginal_cost_s;
+  frame_count_ = frame_count_ * retained_share + count;
+  update_capacity();
 }
 
 double AdmissionControl::limit_outlier(double frame_cost_s) {
@@ -64,7 +73,7 @@ double AdmissionControl::get_session_cost() const {
 }
 
 void AdmissionControl::update_capacity() {
-  const double affordable_count = std::max(1.0, utilization_max_ * worker_count_ / get_session_cost());
+  const double affordable_count = std::max(1.0, (utilization_max_ * worker_count_ - idle_load_) / get_session_cost());
   const std::uint32_t capacity_max = remaining_hold_time_ > Duration{} ? capacity_ : max_sessions_;
   capacity_ = is_enabled_ ? static_cast<std::uint32_t>(std::min<double>(capacity_max, affordable_count))
                           : std::numeric_limits<std::int32_t>::max();

@@ -39,6 +39,9 @@ class AdmissionControl {
   double worker_count_;
   double utilization_max_;
   bool is_enabled_;
+  double expected_frame_cost_s_;
+  /// The share of one worker that wake-ups and the feed take while nothing is rendered. It does not grow with sessions.
+  double idle_load_ = 0;
   /// Exponentially decayed totals, whose ratio is the cost of a frame.
   double busy_s_;
   double frame_count_;

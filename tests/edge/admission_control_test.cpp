@@ -61,6 +61,16 @@ TEST(AdmissionControl, AnIntervalWithoutFramesKeepsTheCapacity) {
   EXPECT_EQ(admission.get_capacity(), capacity);
 }
 
+TEST(AdmissionControl, TheIdleLoadIsNotChargedToEachSession) {
+  AdmissionControl admission = create_admission(5000);
+  constexpr Duration idle_time = 20ms;
+  admission.record_work(10s, 10 * idle_time, 0);
+  for (int second = 0; second < 10; ++second) {
+    admission.record_work(1s, idle_time + 100us * ticks_per_second, ticks_per_second);
+  }
+  EXPECT_NEAR(admission.get_capacity(), (0.95 - 0.02) / (100e-6 * ticks_per_second), 2);
+}
+
 TEST(AdmissionControl, PacksWorkersToHalfThenBalances) {
   AdmissionControl admission = create_admission(5000, 2);
   measure_cost(admission, 100us, 100);
