@@ -13,7 +13,7 @@ export fuzzer=build/fuzz/bin/twinrender_fuzzer
 run_target() {
   local directory="build/fuzz/runs/$1"
   mkdir -p "$directory/corpus"
-  if ! "$fuzzer" "--$1" "$directory/corpus" "-max_total_time=$duration_s" -timeout=30 -max_len=8192 \
+  if ! "$fuzzer" "--$1" "$directory/corpus" "-max_total_time=$duration_s" -timeout=30 -max_len=8192 -len_control=0 \
     -entropic_scale_per_exec_time=1 "-artifact_prefix=$directory/" >"$directory/log" 2>&1; then
     echo "$1: finding; see $directory/log"
     return 1

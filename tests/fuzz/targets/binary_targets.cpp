@@ -158,7 +158,7 @@ class ParsingStateMachine final : public ReplicatedStateMachine, public PeerSend
  public:
   void apply_entry(TimePoint /*now*/, ByteView encoding) override {
     if (const std::optional<TickEntry> entry = decode_message<TickEntry>(encoding)) {
-      std::ignore = visit_commands(entry->commands, [](auto) {}, [](const Command&, ByteView) {});
+      std::ignore = visit_commands(entry->commands, [](const auto&) {}, [](const auto&...) {});
     }
   }
   [[nodiscard]] Bytes save_snapshot() const override { return state_.save_snapshot(); }
