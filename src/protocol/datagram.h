@@ -68,6 +68,7 @@ struct OpenedDatagram {
 };
 
 /// AES-GCM with one key per direction, packet numbers as nonces, and a replay window.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): the aligned keys derive from secret_, so they follow it.
 class StreamCipher {
  public:
   /// send_type is uplink at the client and downlink at the edge.
