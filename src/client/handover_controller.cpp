@@ -18,6 +18,11 @@ constexpr Duration retry_delay_max = 10s;
 constexpr Duration recovery_retry_delay = 150ms;
 constexpr Duration join_retry_delay_min = 400ms;
 
+/// A slow logic tier delays all feeds alike, so only the difference to another site's counts.
+bool is_lagging(const Stream& stream, const Stream& other) {
+  return stream.get_status().feed_delay > other.get_status().feed_delay + slow_feed_delay / 3;
+}
+
 }  // namespace
 
 bool HandoverController::handle_handshake(TimePoint now, ByteView datagram) {
@@ -232,6 +237,8 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
   } else if (summary.kind == AttemptKind::handover) {
     if (retry_delay && reason != AttemptReason::feed_lagging) {
       context_.selector.record_refusal(now, site_id, *retry_delay);
+    } else if (attempt->stream && is_lagging(*attempt->stream, *streams_.serving)) {
+      context_.selector.record_lagging_site(now, site_id);
     } else {
       context_.selector.record_failure(now, site_id);
     }
@@ -246,6 +253,9 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
   } else if (reason == AttemptReason::incompatible) {
     search_->exclude(site_id, never, reason);
   } else {
+    if (reason == AttemptReason::source_returned) {
+      context_.selector.record_failed_recovery(now);
+    }
     search_->exclude(site_id, now + (retry_delay ? recovery_retry_delay : site_retry_delay / 2), reason);
     if (outcome == AttemptOutcome::cancelled) {
       search_->handle_cancellation(now, site_id);
@@ -274,8 +284,8 @@ void HandoverController::complete_attempt(TimePoint now, TimePoint display_time,
   context_.selector.record_switch(now, summary.destination_site_id);
   if (summary.kind == AttemptKind::recovery && summary.source_site_id != summary.destination_site_id) {
     // A lagging source can also fall silent, while the presentation delay rises to suit it.
-    if (health_ == SourceHealth::lagging || streams_.serving->get_status().feed_delay > slow_feed_delay / 2) {
-      context_.selector.record_lagging_source(now, summary.source_site_id);
+    if (health_ == SourceHealth::lagging || is_lagging(*streams_.serving, *attempt->stream)) {
+      context_.selector.record_lagging_site(now, summary.source_site_id);
     } else {
       context_.selector.record_failure(now, summary.source_site_id);
     }

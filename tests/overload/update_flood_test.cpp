@@ -91,7 +91,7 @@ std::size_t count_attempts_at_lagging_site(bool is_lag_refusal_enabled) {
 }
 
 TEST(UpdateFlood, ALaggingSiteAttractsNoTwins) {
-  EXPECT_GE(count_attempts_at_lagging_site(false), 20);
+  EXPECT_GE(count_attempts_at_lagging_site(false), 10);
   EXPECT_EQ(count_attempts_at_lagging_site(true), 0);
 }
 

@@ -10,6 +10,8 @@ constexpr Duration attempt_window = 30s;
 /// The backoff doubles with each failure of a site: 2 s, 4 s and so on, up to 64 s.
 constexpr Duration first_backoff = 2s;
 constexpr int backoff_doubling_count_max = 5;
+/// A lagging site starts at 32 s.
+constexpr int lagging_doubling_count = 4;
 
 void push_time(std::array<TimePoint, 3>& times, TimePoint now) {
   times = {times[1], times[2], now};
@@ -30,9 +32,9 @@ void AttemptHistory::record_refusal(TimePoint now, const std::string& site_id, D
   touch_record(site_id).retry_time = now + add_jitter(retry_delay);
 }
 
-void AttemptHistory::record_failure(TimePoint now, const std::string& site_id, int failure_count_min) {
+void AttemptHistory::record_failure(TimePoint now, const std::string& site_id) {
   SiteRecord& record = touch_record(site_id);
-  record.failure_count = std::max(record.failure_count + 1, failure_count_min);
+  ++record.failure_count;
   record.retry_time =
       now + add_jitter(first_backoff * (1 << std::min(record.failure_count - 1, backoff_doubling_count_max)));
   // The source of a recovery fails at the time of the departure, and was not an attempt's destination.
@@ -40,6 +42,20 @@ void AttemptHistory::record_failure(TimePoint now, const std::string& site_id, i
     push_time(attempt_times_, now);
     push_time(failure_times_, now);
   }
+}
+
+void AttemptHistory::record_lagging_site(TimePoint now, const std::string& site_id) {
+  SiteRecord& record = touch_record(site_id);
+  record.failure_count = std::max(record.failure_count, lagging_doubling_count);
+  record_failure(now, site_id);
+  // Unlike other recoveries, one from a lagging site also starts the limit on attempts.
+  if (failure_times_.back() != now) {
+    push_time(failure_times_, now);
+  }
+}
+
+void AttemptHistory::record_attempt(TimePoint now) {
+  push_time(attempt_times_, now);
 }
 
 void AttemptHistory::record_unexplained_delay(const std::string& site_id, Duration delay) {

@@ -27,8 +27,9 @@ class AttemptHistory {
 
   void record_handover(TimePoint now, const std::string& source_site_id, const std::string& destination_site_id);
   void record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay);
-  /// The site then counts at least failure_count_min failures.
-  void record_failure(TimePoint now, const std::string& site_id, int failure_count_min = 1);
+  void record_failure(TimePoint now, const std::string& site_id);
+  void record_lagging_site(TimePoint now, const std::string& site_id);
+  void record_attempt(TimePoint now);
   void record_unexplained_delay(const std::string& site_id, Duration delay);
 
   /// Returns nullptr if nothing is known. Recording invalidates the pointer.

@@ -38,7 +38,7 @@ class DwellTimer {
  private:
   static constexpr Duration dwell_time = 30s;
   static constexpr double radius_deviation_count = 7;
-  static constexpr double riding_speed_min = 3;  ///< In m/s.
+  static constexpr double riding_speed_min = 0.5;  ///< In m/s.
 
   static double get_radius_m(const PositionFilter& filter) { return radius_deviation_count * filter.get_noise_m(); }
 

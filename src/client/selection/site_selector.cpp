@@ -16,8 +16,6 @@ constexpr Duration prediction_horizon = 2500ms;
 
 /// A player does not go back to a site sooner than this after leaving it.
 constexpr Duration return_delay = 10s;
-/// Gives a backoff of 32 s.
-constexpr int lagging_source_failure_count = 5;
 
 /// The round trip that distance explains.
 constexpr Duration round_trip_per_m = 6us;
@@ -75,10 +73,6 @@ void SiteSelector::record_refusal(TimePoint now, const std::string& site_id, Dur
 
 void SiteSelector::record_failure(TimePoint now, const std::string& site_id) {
   history_.record_failure(now, site_id);
-}
-
-void SiteSelector::record_lagging_source(TimePoint now, const std::string& site_id) {
-  history_.record_failure(now, site_id, lagging_source_failure_count);
 }
 
 std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, bool must_leave) {

@@ -42,9 +42,11 @@ class SiteSelector {
   void record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay);
   /// Records a cancelled handover, or a site that failed or does not answer. The backoff grows with each.
   void record_failure(TimePoint now, const std::string& site_id);
-  /// Records a recovery from a site whose feed lagged. That feed keeps up once the players have left and lags again
-  /// when they return, so the backoff starts above 30 s.
-  void record_lagging_source(TimePoint now, const std::string& site_id);
+  /// Records a recovery from, or a cancelled handover to, a site whose feed lagged. That feed keeps up once the players
+  /// have left and lags again when they return, so the backoff starts above 30 s.
+  void record_lagging_site(TimePoint now, const std::string& site_id) { history_.record_lagging_site(now, site_id); }
+  /// Counts a recovery that did not complete toward the limit on attempts.
+  void record_failed_recovery(TimePoint now) { history_.record_attempt(now); }
 
   /// Returns the destination if a handover should start now. The client calls it every 100 ms while no attempt runs.
   /// With must_leave, the serving site is draining and any other site is better.
