@@ -1,5 +1,6 @@
 #include "client/site_search.h"
 
+#include "client/source_monitor.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -75,6 +76,12 @@ const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& r
   candidate->round_trip = candidate->status ? std::min(candidate->round_trip, round_trip) : round_trip;
   candidate->status = reply.status;
   candidate->reply_time = now;
+  // In a logic outage every player probes at once, and an early repeat would only find the same state.
+  if (kind_ == AttemptKind::recovery &&
+      is_state_stale(reply.status.state_tick, context_.timeline.get_current_tick(now))) {
+    candidate->probe_interval = probe_interval_max;
+    candidate->next_probe_time = now + probe_interval_max;
+  }
   if (!std::exchange(has_reply_, true)) {
     round_start_time_ = now;
     // The radio may just have returned, so the other sites get another chance at once.

@@ -17,11 +17,15 @@ constexpr Duration outage_catch_up_timeout = 1s;
 
 }  // namespace
 
+bool is_state_stale(Tick state_tick, Tick current_tick) {
+  return state_tick + suspect_lag_tick_count < current_tick;
+}
+
 void SourceMonitor::record_other_contact(TimePoint now, Tick state_tick, Tick current_tick) {
   first_contact_time_ = first_contact_time_.value_or(now);
   other_state_tick_ = std::max(other_state_tick_, state_tick);
-  has_seen_outage_ = has_seen_outage_ || (now - *first_contact_time_ >= return_skew &&
-                                          other_state_tick_ + suspect_lag_tick_count < current_tick);
+  has_seen_outage_ = has_seen_outage_ ||
+                     (now - *first_contact_time_ >= return_skew && is_state_stale(other_state_tick_, current_tick));
 }
 
 SourceHealth SourceMonitor::assess(TimePoint now, const Stream& source, Tick current_tick) {
@@ -40,7 +44,7 @@ SourceHealth SourceMonitor::assess(TimePoint now, const Stream& source, Tick cur
 
   const Tick state_tick = source.get_status().state_tick;
   const bool is_feed_slow = source.get_status().feed_delay > slow_feed_delay;
-  const bool is_far_behind = state_tick + suspect_lag_tick_count < current_tick;
+  const bool is_far_behind = is_state_stale(state_tick, current_tick);
   if (!is_far_behind && !is_feed_slow) {
     *this = {};
     return SourceHealth::healthy;

@@ -11,6 +11,9 @@ enum class SourceHealth : std::uint8_t {
   lagging,  ///< Its state trails another site's.
 };
 
+/// True if state_tick trails current_tick by more than a leader failover explains.
+[[nodiscard]] bool is_state_stale(Tick state_tick, Tick current_tick);
+
 /// Tells a failed source from a radio or logic outage, in which a recovery would gain nothing.
 class SourceMonitor {
  public:

@@ -85,6 +85,21 @@ TEST(Recovery, ProbesThatWaitedAtAPausedSiteCauseNoLaterFreeze) {
   }
 }
 
+TEST(Recovery, LogicOutageStartsOneRoundOfProbes) {
+  Scenario scenario = create_street(4, 5);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(1s);
+  std::size_t probe_count = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    probe_count += datagram.data.front() == static_cast<std::uint8_t>(DatagramType::handshake_request) ? 1 : 0;
+    return true;
+  });
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+  cluster.advance_time(650ms);
+  EXPECT_EQ(probe_count, 4);
+}
+
 TEST(Recovery, ColdRestartOfTheLogicTierReplacesNoInstance) {
   for (Duration downtime = 100ms; downtime <= 1500ms; downtime += 100ms) {
     Scenario scenario = create_street(3, 5);
