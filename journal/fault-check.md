@@ -1,0 +1,105 @@
+# Independent fault check
+
+A model that had written none of the code listed the promises, wrote 35 scenarios with its own script and only the
+basic scenario keys, and played them with `twinrender run --history` on 12 cores of a shared virtual machine. The fixes
+below are by the same model, and had no second review.
+
+## Promises
+
+| Promise | Checked by |
+| --- | --- |
+| An acknowledged input is applied once, in order, at one tick | Both checkers, by digest |
+| Ticks rise strictly, from one stream at a time; prediction spans at most 30 ticks | Both |
+| Handover freeze is at most 15 ms at p99, and only a recovery bypasses the gate | Both |
+| Frames resume within 2 s of an edge fault or a link's return, and 5 s of the logic tier's; a failover is no outage | Both |
+| A first frame comes within 2 s, and inputs are acknowledged | Both; a further check bounds each acknowledgement by 2 s |
+| No site exceeds its capacity | Both |
+| A failed or draining site gets no arrivals, and a drain completes | A further check |
+| Recovery takes at most 250 ms at p99, also beside 85% loaded neighbours | Pooled gaps |
+| A node with an old or empty disk catches up first | Both, by digest |
+| A bad scenario exits with 2 and names file, line and cause; no process outlives a signal | 24 of 24 files; 6 of 6 signals, SIGKILL included |
+
+"Both" are `twinrender check` and a second implementation in Python. In every run with a history, their verdicts and
+figures agreed with each other and with `run`. **No run, starved or not, broke the order of inputs or ticks, a digest,
+the gate or a site's capacity.**
+
+## Scenarios
+
+Round 1 is seed 1 before the fixes. Round 2 is seed 2 after fixes 1 to 6. Recovery times are p99 / maximum in round 2.
+
+| Scenario | Round 1 | Round 2 | Recovery, ms |
+| --- | --- | --- | --- |
+| One site: kill, pause, isolate for 1 s | Held | Held | 1,317 / 1,317 |
+| Two sites: each fault; eight faults back to back | Held | Held | 167 / 200; 183 / 383 |
+| Sites 3 km apart | Held | Held | 200 / 200 |
+| `max_sessions` of 2; of 10 | Held | Held | 150 / 150; 233 / 233 |
+| 8 players on five sites with `max_sessions` 2 | Joins refused | Joins refused | Open, below |
+| Only the 25th site has room | Fix 2 | Held | 333 / 333 |
+| 1,000 stays of 0.01 to 4 s | One handover of 93 froze | Held | 167 / 167 |
+| Teleports | Held | Held | 183 / 183 |
+| 5 voters: two faults at once, old and empty disks | Held | Held | |
+| 5 voters: one dead, three leader restarts | Fix 1 | Froze in a 20 ms stall of all edges | |
+| 5 voters: overlapping restarts | Fix 1 | Held | |
+| 3 voters: one dead, one restarted (an outage) | Held | Held | |
+| 3 voters: leader faults 10 ms apart | Fix 6 | Held | |
+| Faults at time 0: edges and leader; the whole tier | p99 freeze 17 ms; held | Held | |
+| Faults without `duration_s` | Held | Held | 183 / 200 |
+| Leader and two edges within 120 ms | Held | Held | 400 / 417 |
+| Pauses of 20 to 300 ms | Fix 3 | Held | 167 / 167 |
+| Link outages of players and sites; two 0.5 s apart (round 2 only) | Held | Held | |
+| Link outage of 40 s | Fix 4 | Held | |
+| Logic tier down for 38 s; paused, isolated and killed twice | Held | Held | |
+| 5% loss with faults | Held | Held | 217 / 217 |
+| Drains | Held | Held | |
+| Backhauls up to 60 ms, site ids with quotes | p99 freeze 50 ms | Held, after the change in [presentation timing](presentation-timing.md) | 267 / 267 |
+| 160 players fit only into the last 15% of 12 sites | Held | Held | 200 / 200 |
+
+Between the rounds, 13 small scenarios ran five at a time. Four failed with a p99 freeze of 17 to 50 ms, during stalls
+that hit several sites at once (lag maximum 38 to 100 ms).
+
+Every run with 2,000 players in Melbourne follows. They need about 8.5 cores. In brackets is the load generator's lag at
+p99, in ms; above about 5 the run is starved. Unrelated compilers were seen on the cores during round 2's repeat.
+
+| Faults | Seed 1 | Seed 2 | Seed 2 after fix 7 |
+| --- | --- | --- | --- |
+| Kill, pause, isolate of a source and a destination | Held (5.7) | Failed from before the first fault, with gaps of up to 4.4 s (247); held (3.0) | |
+| Five kinds of fault of the leader and of a follower | Held (3.2); held (2.9) | p99 freeze 150 ms (20), 50 ms (7.8), 17 ms (3.9) | Held, 0 missed refreshes (1.7) |
+| Whole tier killed for 0.2, 1 and 8 s | Held (4.6) | p99 freeze 133 ms (57), 183 ms (117), 117 ms (20) | Held (3.5) |
+| Busiest site killed, its six neighbours at 85% | Held (2.2) | Held (3.9) | |
+| Busiest site killed, all sites at 85% | Failed (3.6) | Failed (2.9): 311 players, room for 296 | |
+| All edges paused for 0.4 s, later the tier for 0.6 s | p99 freeze 200 ms (18), after fix 3 167 ms (15) | p99 freeze 33 ms (4.8) | |
+
+The unstarved runs of seed 2 with one failed site and enough room have 1,812 recoveries: p50 167 ms, p99 200 ms,
+maximum 250 ms.
+
+## Fixes
+
+Fixes 1 to 5 and 7 have tests in `tests/simulator/recovery_regression_test.cpp` or `tests/consensus/recovery_test.cpp`.
+
+| | Symptom | Cause | Fix and its gain |
+| --- | --- | --- | --- |
+| 1 | With one of five voters dead, two restarts halted the city for good | A restarted voter waited for all others | The [new-entry rule](rejoin-gate.md). Missed refreshes fell from 59% to 0.03%. |
+| 2 | 45 of 60 players never recovered beside a site with room | A search ended at 16 sites | It asks 64 when those are full: at most 367 ms. |
+| 3 | Freezes of up to 217 ms, seconds after a short pause of an edge | A probe waited at the paused site. Half its round trip was credited to the tick clock, which ran ahead. | A slow reply is measured again, and the credit is bounded by the source's. Simulated missed refreshes after pauses of 0.2 to 0.7 s fell from 0.6–3.5% to 0. |
+| 4 | No frames after a link outage of 40 s | Sessions expired after 30 s | 120 s. A vanished player's entity now stays that long. |
+| 5 | Simulated gaps of 1,900 and 1,283 ms | After a cancelled handover, the recovery asked the same broken destination first | It moves to the end. Those seeds gave 1,183 and 317 ms, with other client changes too; 8,000 later seeds gave at most 1,200 ms. |
+| 6 | A stall of 5.9 s that the checkers did not excuse | With three voters, the leader failed while a restarted voter was still catching up. The fault record had ended at the process's start. | No system may commit then, so the record now lasts until the voter has caught up, at most 0.5 s. This changes the record, not the service. |
+| 7 | A 0.2 s logic outage overloaded the load generator for 9 s | Every player probed four sites three times within 150 ms | A site with stale state is probed again only after 400 ms. In one run each, the worst lag in that period fell from 321 to 24 ms. |
+
+Wrong guess: fix 3 at first sent joins on an 80 ms path to a farther site, because the second measurement outlasted the
+round. An existing test caught it.
+
+## Open
+
+- Joins leave at least one session of each site to recoveries, which is half of a site with `max_sessions` 2. Giving it
+  up would stop two full small sites from exchanging players.
+- An overloaded load generator discards datagrams. Clients take that for radio loss and ask for resends and parity for
+  20 s: 22% of the frames were resent in the worst run.
+- The run with a lag of 3.9 ms froze 16 of 1,126 handovers for one refresh. Its misses came in bursts at a few sites,
+  one at a follower's kill and one without a fault. The cause was not found, and fix 7 does not explain the later pass.
+
+## The simulator's evaluation
+
+Its two corrections, for chained outages and for taps during a suspension, apply only to simulated runs. The first
+excuses an input only if no 2 s without an outage follow it, and the second removes exactly the suspended interval. Both
+were read and found right. Real runs keep the stricter rule, and held it with two outages 0.5 s apart.
