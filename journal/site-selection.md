@@ -89,6 +89,30 @@ Misses, all at 25 m of noise: more than 5% of handovers are overdue for trams am
 shuttles (8% to 16%). That is the price of the dwell. Of 1,000 players who circle at a radius of 50 m and 5 m/s, 5 make two
 handovers in 30 s; those who circle at 30 m and 3 m/s make none, but are 5.6% overdue.
 
+## Slow riders and the dwell
+
+The tables above exempt riders from the dwell at a significant speed of 3 m/s. At 25 m of noise little of a tram's speed
+is significant, so the limit is now 0.5 m/s; recent travel is still required. It was chosen on seed 1 and checked on
+seed 2027:
+
+| Overdue at 25 m of noise, `predictive` | 3 m/s | 0.5 m/s |
+| --- | --- | --- |
+| Trams, sites 300 m apart | 2.4% | 1.4% |
+| Trams, 100 m | 7.3% | 4.3% |
+| Trams, 30 m | **17.6%** | **14.3%** |
+| Shuttles, 30 m to 2 km | **7.8% to 16.2%** | **7.1% to 13.6%** |
+
+No figure of the players who circle a boundary changed, nor that of 3,000 who stay in the generated boundary scenario.
+Exempting every player above 7 m/s without recent travel gained less (7.2% to 6.4% for trams at 100 m, seed 1) and made
+one walker repeat, so it was dropped.
+
+## The whole system
+
+The `boundary` preset with 300 players confirms the selector's figures with real handovers, both simulated and on real
+processes; [the overload page](../docs/overload.md) has them. Prediction and hysteresis do not differ in returns, overdue
+share or pose age there. On a starved machine one player who stays made two handovers in 30 s: the first attempt was
+cancelled, the player took the next best site, and then corrected that, which the dwell allows on purpose.
+
 ## Cost
 
 Each player caches its 16 nearest sites, and scans the shared list again only when an uncached site could have become the

@@ -39,8 +39,8 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
 
 void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   handshake_server_.set_wall_clock(now_unix_s);
-  for (Command& command : exchange_.commands.take_all()) {
-    feed_.submit_command(std::move(command));
+  for (const Command& command : exchange_.commands.take_all()) {
+    feed_.submit_command(command);
   }
   const bool has_new_state = apply_feed_output(feed_.take_output());
   const bool is_maintenance_due = now - maintenance_time_ >= maintenance_interval;

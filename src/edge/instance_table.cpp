@@ -20,8 +20,8 @@ const InstanceRecord* InstanceTable::find(SessionId session_id, StreamEpoch epoc
 }
 
 StreamEpoch InstanceTable::get_highest_epoch(SessionId session_id) const {
-  auto entry = entries_.upper_bound({session_id, std::numeric_limits<StreamEpoch>::max()});
-  return entry != entries_.begin() && (--entry)->first.first == session_id ? entry->first.second : 0;
+  const auto entry = entries_.upper_bound({session_id, std::numeric_limits<StreamEpoch>::max()});
+  return entry != entries_.begin() && std::prev(entry)->first.first == session_id ? std::prev(entry)->first.second : 0;
 }
 
 bool InstanceTable::has_admitted_since(SessionId session_id, TimePoint time) const {
