@@ -14,6 +14,7 @@ behavior and the limits of NIST SP 800-38D are from memory, and only the refusal
 | `UDP_SEGMENT` errors | `EIO` (IPsec, no checksum offload) and `EINVAL` or `EMSGSIZE` (path MTU) only raised a counter, so every frame was lost while handshakes worked. | That message's datagrams are sent one by one. Turning offload off for good was rejected: one bad path would slow all others. The test forces `EINVAL` with `SO_NO_CHECK`. |
 | Failed `fsync` | The node stops, but the kernel marks the pages clean. After a restart they read as durable. | Files are evicted from the cache before they are read. Not tested, since that needs a failing device. |
 | `rename` | The keys directory was not synced, so a power loss could undo a rotation step. | It is synced. |
+| libraft on several threads | Its logging macro formats into static buffers whenever a tracer is set, and the default one is. `simulate --jobs` raced on them. Reading the `.c` files missed it, since the macro is in a header, and TSan found it. | The tracer is null, which also saves the formatting. `LIBRAFT_TRACE` has no effect now. |
 | Asio's allocator | It depends on include order, so translation units paired `operator new` with `free`. ASan found it. | The build defines `ASIO_HAS_STD_ALIGNED_ALLOC`. |
 
 ## Checked without a change
@@ -23,7 +24,6 @@ behavior and the limits of NIST SP 800-38D are from memory, and only the refusal
 | libraft, entries | The library frees `batch` of received entries that it does not store. Stored, submitted and barrier entries come back in the update, and `RaftCore::step` frees their `batch` once. Buffers of memberships stay the caller's. |
 | libraft, configurations | `RAFT_START`, `RAFT_SNAPSHOT` and `RAFT_CONFIGURATION` keep or close theirs on every path. An `InstallSnapshot` message owns none. |
 | libraft, a failed `RAFT_START` | It would free the caller's entry array. With valid memberships it fails only without memory. |
-| libraft, threads | The core has no static buffer. Its globals are the heap table, which nothing here sets, and a flag that `raft_init` writes only if `LIBRAFT_TRACE` is set. `simulate --jobs` is therefore safe. |
 | Stream keys | One key per direction and instance, replaced after 2^23 datagrams. Packet numbers cannot wrap. |
 | Random handshake nonces | The limit is 2^32 per key, which is per token and direction. A client stays far below it, but replayed requests draw replies. At 3 µs each, one edge thread needs about 4 hours. The collision probability is then 2^-33, so a counter per token was rejected and `docs/security.md` states the limit. |
 | `UDP_SEGMENT` limits | At most 64 segments and 65,507 bytes per message, and only the last segment is shorter. |

@@ -103,6 +103,8 @@ RaftCore::RaftCore(TimePoint now, NodeId node_id, LogStore& store) : store_(stor
   auto core = std::make_unique<raft>();
   check_result(raft_init(core.get(), nullptr, nullptr, node_id, ""), "raft_init");
   raft_.reset(core.release());
+  // With a tracer, even a silent one, the library formats diagnostics into static buffers that all threads share.
+  raft_->tracer = nullptr;
   raft_set_pre_vote(raft_.get(), true);
   raft_set_election_timeout(raft_.get(), quorum_timeout_ms);
   raft_set_heartbeat_timeout(raft_.get(), probe_interval_ms);
