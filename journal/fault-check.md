@@ -63,7 +63,7 @@ p99, in ms; above about 5 the run is starved. Unrelated compilers were seen on t
 | Faults | Seed 1 | Seed 2 | Seed 2 after fix 7 |
 | --- | --- | --- | --- |
 | Kill, pause, isolate of a source and a destination | Held (5.7) | Failed from before the first fault, with gaps of up to 4.4 s (247); held (3.0) | |
-| Five kinds of fault of the leader and of a follower | Held (3.2); held (2.9) | p99 freeze 150 ms (20), 50 ms (7.8), 17 ms (3.9) | Held, 0 missed refreshes (1.7) |
+| Five kinds of fault of the leader and of a follower | Held (3.2); held (2.9) | p99 freeze 150 ms (20), 50 ms (7.8), 17 ms (3.9) | Held, 3 missed refreshes (1.7) |
 | Whole tier killed for 0.2, 1 and 8 s | Held (4.6) | p99 freeze 133 ms (57), 183 ms (117), 117 ms (20) | Held (3.5) |
 | Busiest site killed, its six neighbours at 85% | Held (2.2) | Held (3.9) | |
 | Busiest site killed, all sites at 85% | Failed (3.6) | Failed (2.9): 311 players, room for 296 | |
@@ -97,6 +97,7 @@ round. An existing test caught it.
   20 s: 22% of the frames were resent in the worst run.
 - The run with a lag of 3.9 ms froze 16 of 1,126 handovers for one refresh. Its misses came in bursts at a few sites,
   one at a follower's kill and one without a fault. The cause was not found, and fix 7 does not explain the later pass.
+  The same build froze none of 1,128 in a simulated replay, which points to scheduling.
 
 ## The simulator's evaluation
 
