@@ -48,6 +48,8 @@ The hold costs fill: a site whose cost has fallen again stays underused for up t
 
 ## Limits
 
-- The guard of 0.05% has not been shown on real processes at 91%. It needs a core that nothing else uses.
+- The guard of 0.05% has not been shown on real processes at 91%. It needs a core of steady speed: even on
+  a quiet virtual machine, 139 sessions took 61% to 84% of theirs. A longer hold would avoid repeated overloads at the cost of
+  fill, and was not tried.
 - Below a capacity of 38 the headroom is one instance, which exchanges and recoveries share.
 - Two sites that both stand at 98%, as after a neighbour's drain, exchange nobody until a player leaves.
