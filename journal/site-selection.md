@@ -109,8 +109,8 @@ one walker repeat, so it was dropped.
 ## The whole system
 
 The `boundary` preset with 300 players confirms the selector's figures with real handovers, both simulated and on real
-processes; [the overload page](../docs/overload.md) has them. Prediction and hysteresis do not differ in returns, overdue
-share or pose age there. On a starved machine one player who stays made two handovers in 30 s: the first attempt was
+processes; [the overload page](../docs/overload.md) has them. Prediction and hysteresis have equal returns and
+pose age there, and overdue shares within 0.8 points. On a starved machine one player who stays made two handovers in 30 s: the first attempt was
 cancelled, the player took the next best site, and then corrected that, which the dwell allows on purpose.
 
 ## Cost
