@@ -99,13 +99,31 @@ void SiteSearch::send_probes(TimePoint now) {
     const auto added_count = static_cast<std::size_t>(get_age(now) / widening_interval);
     probed_count_ = std::min(first_round_site_count + added_count, candidates_.size());
   }
-  for (Candidate& candidate : std::span(candidates_).first(probed_count_)) {
-    if (now >= candidate.next_probe_time) {
+  if (!has_distant_samples_ && kind_ != AttemptKind::handover && get_age(now) >= widening_interval &&
+      !has_current_site(now)) {
+    add_distant_samples();
+  }
+  for (std::size_t index = 0; index < candidates_.size(); ++index) {
+    Candidate& candidate = candidates_[index];
+    if ((index < probed_count_ || candidate.is_distant_sample) && now >= candidate.next_probe_time) {
       send_handshake(now, context_, candidate, std::nullopt);
       candidate.probe_interval = std::clamp(2 * candidate.probe_interval, probe_interval_min, probe_interval_max);
       candidate.next_probe_time = now + candidate.probe_interval;
     }
   }
+}
+
+bool SiteSearch::has_current_site(TimePoint now) const {
+  return std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+    return candidate.status && !is_state_stale(candidate.status->state_tick, context_.timeline.get_current_tick(now));
+  });
+}
+
+void SiteSearch::add_distant_samples() {
+  has_distant_samples_ = true;
+  candidates_.back().is_distant_sample = true;
+  add_candidates({context_.selector.rank_sites(last_round_site_count).back()});
+  candidates_.back().is_distant_sample = true;
 }
 
 void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptReason reason) {
@@ -179,7 +197,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_cou
   }
   // Stale sites mean a logic outage, which more distant sites share.
   const bool is_outage =
-      choices.empty() &&
+      choices.empty() && !has_current_site(now) &&
       std::ranges::any_of(get_probed(),
                           [](const Candidate& candidate) {
                             return candidate.status && candidate.status->unavailability == AttemptReason::feed_lagging;

@@ -16,6 +16,8 @@ struct Candidate {
   TimePoint slow_reply_time = never;
   TimePoint next_probe_time = distant_past;
   Duration probe_interval{};
+  /// Probed ahead of its round, to tell a district's failure from an outage of the radio or the logic tier.
+  bool is_distant_sample = false;
   /// The site is passed over until then.
   TimePoint excluded_until = distant_past;
   AttemptReason exclusion_reason = AttemptReason::no_capacity;
@@ -56,7 +58,9 @@ class SiteSearch {
   [[nodiscard]] bool is_reply_expected(TimePoint now) const;
   [[nodiscard]] std::span<const Candidate> get_probed() const { return std::span(candidates_).first(probed_count_); }
   [[nodiscard]] bool has_full_site() const;
+  [[nodiscard]] bool has_current_site(TimePoint now) const;
   void add_candidates(SiteList sites);
+  void add_distant_samples();
   bool try_widen(TimePoint now);
 
   ClientContext& context_;
@@ -68,6 +72,7 @@ class SiteSearch {
   TimePoint round_start_time_;
   bool has_reply_ = false;
   bool is_last_round_ = false;
+  bool has_distant_samples_ = false;
 };
 
 }  // namespace twinrender

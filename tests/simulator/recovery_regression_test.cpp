@@ -60,6 +60,44 @@ TEST(Recovery, PlayersReachADistantSiteWhenTheNearestTwentyAreFull) {
   EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 30);
 }
 
+/// Returns the time until a player at s1 is served by the first site behind a district that fail_site has broken.
+Duration measure_escape(std::size_t district_site_count,
+                        const std::function<void(SimulatedCluster&, const std::string&)>& fail_site) {
+  Scenario scenario = create_street(district_site_count + 2, 8);
+  scenario.link.delay_per_km_ms = 0.5;
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(1s);
+  for (const ScenarioSite& site : std::span(scenario.sites).first(district_site_count)) {
+    fail_site(cluster, site.id);
+  }
+  const bool has_escaped = cluster.run_until(
+      [&] {
+        const std::string_view site_id = cluster.get_player("p1").get_status().serving_site_id;
+        return site_id == scenario.sites[district_site_count].id || site_id == scenario.sites.back().id;
+      },
+      5s);
+  return has_escaped ? cluster.get_time() - 1s : Duration::max();
+}
+
+TEST(Recovery, PlayerLeavesADistrictThatLosesTheLogicTier) {
+  const auto cut_off = [](SimulatedCluster& cluster, const std::string& site_id) {
+    for (const auto& node : cluster.get_logic_nodes()) {
+      cluster.get_context().network.block(node->get_endpoint(), cluster.get_site(site_id).get_endpoint());
+    }
+    block_logic_tier(cluster, site_id);
+  };
+  EXPECT_LT(measure_escape(5, cut_off), 1s);
+  // The first distant sample is stale too, so the client allows its source the delay that ends an outage.
+  EXPECT_LT(measure_escape(25, cut_off), 2s);
+}
+
+TEST(Recovery, PlayerLeavesADistrictWhoseSitesAllDie) {
+  const auto crash = [](SimulatedCluster& cluster, const std::string& site_id) { cluster.get_site(site_id).crash(); };
+  EXPECT_LT(measure_escape(12, crash), 500ms);
+  EXPECT_LT(measure_escape(25, crash), 500ms);
+}
+
 TEST(Recovery, SessionResumesAfterARadioOutageOf100Seconds) {
   Scenario scenario = create_street(1, 106);
   add_player(scenario, 0, 0).taps.clear();
