@@ -18,7 +18,7 @@ const CLI::Option* add_timeout_option(CLI::App& command, int default_s) {
 }
 
 Duration get_timeout(const CLI::Option* option) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(option->as<double>()));
+  return from_seconds(option->as<double>());
 }
 
 void drain_site(const ClusterAdmin& admin, const EdgeConfig& edge, double sessions_per_s, Duration timeout) {

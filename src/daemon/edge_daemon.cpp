@@ -110,8 +110,7 @@ class EdgeDaemon {
       } else if (stop_deadline_) {
         stop_source_.request_stop();
       } else {
-        stop_deadline_ =
-            Clock::now() + std::chrono::round<Duration>(std::chrono::duration<double>(config_.drain_timeout_s));
+        stop_deadline_ = Clock::now() + from_seconds(config_.drain_timeout_s);
         start_drain(config_.drain_sessions_per_s);
       }
       wait_for_signal();

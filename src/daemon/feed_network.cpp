@@ -6,7 +6,7 @@ using Clock = std::chrono::steady_clock;
 
 void FeedNetwork::connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, LocalNode& local_node,
                                         FeedClient& receiver, EventLog& log) {
-  emulation_.delay = std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(config.backhaul_ms));
+  emulation_.delay = from_seconds(config.backhaul_ms / 1000);
   for (const NodeId node_id : config.feed_node_ids) {
     const ConnectionId index = dialers_.size();
     const std::string& address = cluster.get_logic_node(node_id).address;

@@ -11,8 +11,8 @@ using Buckets = prometheus::Histogram::BucketBoundaries;
 
 constexpr const char* prefix = "twinrender_";
 
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(std::max(duration, Duration{})).count();
+double to_nonnegative_seconds(Duration duration) {
+  return to_seconds(std::max(duration, Duration{}));
 }
 
 prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::string& name, const std::string& help,
@@ -60,7 +60,7 @@ LogicMetrics::LogicMetrics()
                                     {0.001, 0.002, 0.004, 0.008, 0.016, 0.033, 0.066, 0.15, 0.5})) {}
 
 void LogicMetrics::record_commit_latency(Duration latency) {
-  commit_latency_.Observe(to_seconds(latency));
+  commit_latency_.Observe(to_nonnegative_seconds(latency));
 }
 
 std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
@@ -109,19 +109,19 @@ void EdgeMetrics::record_attempt(const AttemptSummary& summary) {
       .Increment();
   const bool is_completed = summary.outcome == AttemptOutcome::completed;
   if (summary.kind == AttemptKind::recovery && is_completed) {
-    recovery_freeze_.Observe(to_seconds(summary.freeze));
+    recovery_freeze_.Observe(to_nonnegative_seconds(summary.freeze));
   }
   if (summary.kind != AttemptKind::handover) {
     return;
   }
   if (is_completed || summary.outcome == AttemptOutcome::cancelled) {
-    handover_freeze_.Observe(to_seconds(summary.freeze));
+    handover_freeze_.Observe(to_nonnegative_seconds(summary.freeze));
   }
   if (summary.first_frame_after) {
-    twin_lag_.Observe(to_seconds(*summary.first_frame_after));
+    twin_lag_.Observe(to_nonnegative_seconds(*summary.first_frame_after));
   }
   if (summary.switched_after) {
-    overlap_.Observe(to_seconds(*summary.switched_after));
+    overlap_.Observe(to_nonnegative_seconds(*summary.switched_after));
   }
 }
 
@@ -157,7 +157,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
         "Malformed, forged or replayed datagrams."},
        {"edge_socket_drops_total", status.dropped_datagram_count, "Datagrams that the UDP sockets dropped."},
        {"edge_rate_limited_inputs_total", statistics.rate_limited_input_count, "Inputs deferred by the rate limit."},
-       {"edge_feed_lag_seconds", to_seconds(statistics.feed_lag), "Age of the newest committed tick."},
+       {"edge_feed_lag_seconds", to_nonnegative_seconds(statistics.feed_lag), "Age of the newest committed tick."},
        {"edge_feed_connections", status.connected_feed_node_ids.size(), "Open connections to logic nodes."},
        {"edge_feed_bytes_total", statistics.feed.received_byte_count, "Bytes received from logic nodes."},
        {"edge_feed_snapshots_total", statistics.feed.snapshot_count, "Snapshots received."},

@@ -3,8 +3,8 @@
 #include <future>
 
 #include "daemon/status_json.h"
-#include "loadgen/scenario_time.h"
 #include "protocol/errors.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

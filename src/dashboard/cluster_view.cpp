@@ -4,7 +4,7 @@
 #include <set>
 
 #include "daemon/status_json.h"
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

@@ -3,8 +3,8 @@
 #include <absl/strings/escaping.h>
 
 #include "imaging/rgb_image.h"
-#include "loadgen/scenario_time.h"
 #include "protocol/errors.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

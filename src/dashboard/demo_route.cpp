@@ -1,6 +1,6 @@
 #include "dashboard/demo_route.h"
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "daemon/keys.h"
 #include "loadgen/move_payload.h"
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 #include "runtime/address_text.h"
 
 namespace twinrender {

@@ -24,10 +24,6 @@ constexpr double overload_utilization = 0.98;
 /// A worker is filled to this share before the next one starts, because each active worker pays for its wake-ups.
 constexpr double packing_utilization = 0.5;
 
-double get_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 }  // namespace
 
 AdmissionControl::AdmissionControl(const EdgeSettings& settings, const GameProfile& profile)
@@ -42,8 +38,8 @@ AdmissionControl::AdmissionControl(const EdgeSettings& settings, const GameProfi
 }
 
 void AdmissionControl::record_work(Duration interval, Duration busy_time, std::uint64_t frame_count) {
-  const double retained_share = std::exp(-get_seconds(interval) / averaging_time_s);
-  const double load = get_seconds(busy_time) / get_seconds(interval);
+  const double retained_share = std::exp(-to_seconds(interval) / averaging_time_s);
+  const double load = to_seconds(busy_time) / to_seconds(interval);
   utilization_ = std::lerp(std::min(1.0, load / worker_count_), utilization_, retained_share);
   remaining_hold_time_ = utilization_ > utilization_max_ ? capacity_hold_time : remaining_hold_time_ - interval;
   if (frame_count == 0) {
@@ -51,9 +47,9 @@ void AdmissionControl::record_work(Duration interval, Duration busy_time, std::u
     return;
   }
   const auto count = static_cast<double>(frame_count);
-  const double total_cost_s = limit_outlier(get_seconds(busy_time) / count);
+  const double total_cost_s = limit_outlier(to_seconds(busy_time) / count);
   // With few sessions the difference is mostly noise, hence the lower bound.
-  const double marginal_cost_s = std::max(total_cost_s - idle_load_ * get_seconds(interval) / count,
+  const double marginal_cost_s = std::max(total_cost_s - idle_load_ * to_seconds(interval) / count,
                                           std::min(total_cost_s, expected_frame_cost_s_));
   busy_s_ = busy_s_ * retained_share + count * marginal_cost_s;
   frame_count_ = frame_count_ * retained_share + count;

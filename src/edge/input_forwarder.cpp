@@ -51,7 +51,7 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
 }
 
 bool InputForwarder::try_take_token(TimePoint now) {
-  const double elapsed_s = std::chrono::duration<double>(now - std::exchange(refill_time_, now)).count();
+  const double elapsed_s = to_seconds(now - std::exchange(refill_time_, now));
   token_count_ = std::min(burst_input_count, token_count_ + elapsed_s * inputs_per_s_max);
   if (token_count_ < 1) {
     return false;

@@ -105,7 +105,7 @@ void SiteAdmission::regulate_load(Duration interval, WorkTotals work) {
     table.set_departure_count(control_.get_excess_count(table.get_size()));
     return;
   }
-  departure_credit_ += *drain_rate_ * std::chrono::duration<double>(interval).count();
+  departure_credit_ += *drain_rate_ * to_seconds(interval);
   const double count = std::floor(departure_credit_);
   table.request_departures(static_cast<std::size_t>(std::min<double>(count, table.get_size())));
   departure_credit_ -= count;

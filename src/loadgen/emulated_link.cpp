@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

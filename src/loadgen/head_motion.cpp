@@ -1,6 +1,6 @@
 #include "loadgen/head_motion.h"
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

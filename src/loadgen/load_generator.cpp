@@ -14,8 +14,8 @@
 #include "history/history_recorder.h"
 #include "history/history_tee.h"
 #include "loadgen/player_worker.h"
-#include "loadgen/scenario_time.h"
 #include "protocol/errors.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

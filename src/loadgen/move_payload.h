@@ -1,6 +1,6 @@
 #pragma once
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 #include "scenario/scenario.h"
 #include "twinrender/game.h"
 

@@ -1,9 +1,9 @@
 #include "loadgen/simulated_player.h"
 
 #include "loadgen/move_payload.h"
-#include "loadgen/scenario_time.h"
 #include "loadgen/tap_process.h"
 #include "protocol/datagram.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
+#include <cmath>
 
 #include "twinrender/types.h"
 
@@ -14,6 +16,20 @@ using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 inline constexpr TimePoint never = TimePoint::max();
 /// Precedes every clock reading, and can be subtracted from one without overflow.
 inline constexpr TimePoint distant_past{Duration::min() / 4};
+
+constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+/// Saturates at about 30 years, so that the result can be added to a clock reading.
+inline Duration from_seconds(double seconds) {
+  return Duration(std::llrint(std::clamp(seconds, -1e9, 1e9) * 1e9));
+}
+
+/// Returns the first time after now on the grid through time. Requires time <= now.
+constexpr TimePoint advance_on_grid(TimePoint time, Duration interval, TimePoint now) {
+  return time + ((now - time) / interval + 1) * interval;
+}
 
 /// Returns the length of tick_count ticks, rounded up to whole nanoseconds.
 constexpr Duration get_tick_duration(std::int64_t tick_count) {

@@ -45,7 +45,7 @@ constexpr std::streamoff log_tail_size_max = 16'384;
   return pid;
 }
 
-double to_seconds(const timeval& time) {
+double timeval_to_seconds(const timeval& time) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
 }
 
@@ -93,7 +93,7 @@ void ChildProcess::reap_process() {
   const std::scoped_lock lock(mutex_);
   rusage usage{};
   wait4(pid_, &wait_status_.emplace(), 0, &usage);
-  usage_.cpu_seconds = to_seconds(usage.ru_utime) + to_seconds(usage.ru_stime);
+  usage_.cpu_seconds = timeval_to_seconds(usage.ru_utime) + timeval_to_seconds(usage.ru_stime);
 }
 
 void ChildProcess::send_signal(int signal_number) {

@@ -3,7 +3,7 @@
 #include <condition_variable>
 #include <stop_token>
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 

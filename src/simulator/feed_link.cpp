@@ -1,6 +1,6 @@
 #include "simulator/feed_link.h"
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 #include "simulator/simulated_edge.h"
 #include "simulator/simulated_logic_node.h"
 

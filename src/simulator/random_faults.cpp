@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "loadgen/scenario_time.h"
 #include "protocol/datagram.h"
+#include "protocol/time.h"
 #include "simulator/random_scenario.h"
 
 namespace twinrender {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

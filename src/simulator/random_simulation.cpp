@@ -3,8 +3,8 @@
 #include <atomic>
 #include <thread>
 
-#include "loadgen/scenario_time.h"
 #include "protocol/errors.h"
+#include "protocol/time.h"
 #include "simulator/random_faults.h"
 #include "simulator/random_scenario.h"
 #include "simulator/tiny_game.h"

@@ -1,7 +1,7 @@
 #include "simulator/run_evaluation.h"
 
 #include "history/fault_schedule.h"
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulator/scenario_faults.h"
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
-#include "loadgen/scenario_time.h"
 #include "protocol/errors.h"
+#include "protocol/time.h"
 #include "simulator/run_evaluation.h"
 #include "simulator/scenario_faults.h"
 

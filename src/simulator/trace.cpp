@@ -2,7 +2,7 @@
 
 #include <isa-l/crc64.h>
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 

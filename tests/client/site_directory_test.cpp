@@ -5,7 +5,9 @@
 namespace twinrender {
 namespace {
 
-SiteDescriptor create_site(const std::string& id, double latitude) { return {id, {latitude, 0}}; }
+SiteDescriptor create_site(const std::string& id, double latitude) {
+  return {id, {latitude, 0}};
+}
 
 TEST(SiteDirectory, ReplacesOnlyTheSitesInsideTheRadius) {
   const SiteList sites{create_site("kept", 0), create_site("removed", 0.001), create_site("distant", 1)};

@@ -77,7 +77,7 @@ TestCluster::TestCluster(const ClusterSettings& settings) : random(settings.seed
 }
 
 Member TestCluster::make_member(NodeId id, bool is_voter) {
-  return {id, fmt::format("node{}:1", id), is_voter};
+  return {id, fmt::format("logic-{}:1", id), is_voter};
 }
 
 TestCluster::Node& TestCluster::get_node(NodeId id) {

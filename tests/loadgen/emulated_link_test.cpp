@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "loadgen/scenario_time.h"
+#include "protocol/time.h"
 #include "two_site_scenario.h"
 
 namespace twinrender {

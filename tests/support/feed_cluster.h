@@ -71,7 +71,7 @@ class FeedCluster : private MessageSender {
   void start_node(std::size_t index, bool should_bootstrap = false) {
     Node& node = *nodes[index];
     const ConsensusSettings settings{.node_id = node.id,
-                                     .seed_members = {{1, "node1:1"}, {2, "node2:1"}, {3, "node3:1"}},
+                                     .seed_members = {{1, "logic-1:1"}, {2, "logic-2:1"}, {3, "logic-3:1"}},
                                      .should_bootstrap = should_bootstrap,
                                      .snapshot_interval_entry_count = 100,
                                      .random_seed = ++start_count_};

@@ -34,7 +34,7 @@ class ScriptedCluster {
   ScriptedCluster(std::size_t edge_count, std::size_t logic_count) {
     ConsensusSettings settings{.should_bootstrap = true, .snapshot_interval_entry_count = 50};
     for (NodeId id = 1; id <= logic_count; ++id) {
-      settings.seed_members.push_back({id, fmt::format("node{}:1", id)});
+      settings.seed_members.push_back({id, fmt::format("logic-{}:1", id)});
     }
     for (std::size_t index = 0; index < logic_count; ++index) {
       settings.node_id = settings.random_seed = index + 1;

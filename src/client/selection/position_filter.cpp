@@ -31,10 +31,6 @@ constexpr double noise_variance_min = 1;
 constexpr double velocity_variance_count = 6;
 constexpr Duration extrapolation_max = 6s;
 
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 }  // namespace
 
 void PositionFilter::Motion::advance(double interval_s, double acceleration_density) {

@@ -174,7 +174,7 @@ void start_node(SimulatedDisk::Files files) {
   SimulatedDisk disk([&] { return now; }, 1);
   disk.restore_files(std::move(files));
   ParsingStateMachine state_machine;
-  Consensus node(now, {.node_id = 1, .seed_members = {{1, "node1:1"}}}, disk, state_machine, state_machine);
+  Consensus node(now, {.node_id = 1, .seed_members = {{1, "logic-1:1"}}}, disk, state_machine, state_machine);
   for (int step = 0; step < 10; ++step) {
     now += 10ms;
     node.handle_timeout(now);
@@ -212,7 +212,7 @@ std::vector<Bytes> create_storage_seeds() {
   script.apply_commands(
       {make_join(1, 5), make_join(2, 5), make_tap(1, 1), CloseCommand{2, 1}, RegisterSiteCommand{{"s1", {1, 1}}}});
   const Bytes state = script.state.save_snapshot();
-  const Membership members{{1, "node1:1"}};
+  const Membership members{{1, "logic-1:1"}};
   const Bytes membership = encode_message(members);
   const Bytes commands = encode_commands({make_tap(1, 2)});
   const Bytes entry = encode_message(TickEntry{.tick = 2, .commands = commands});

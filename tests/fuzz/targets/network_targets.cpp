@@ -258,7 +258,7 @@ std::vector<Bytes> create_feed_response_seeds() {
 }
 
 std::vector<Bytes> create_peer_seeds() {
-  const Membership members{{1, "node1:1"}, {2, "node2:1"}};
+  const Membership members{{1, "logic-1:1"}, {2, "logic-2:1"}};
   const Bytes data = encode_message(members);
   const EntryBatch batch{{2, 9}, {{2, EntryKind::membership, data}, {2, EntryKind::barrier}}};
   std::vector<Bytes> messages;
@@ -268,7 +268,7 @@ std::vector<Bytes> create_peer_seeds() {
            CopyRequest{1}, CopyReply{1, {2, 9}, 5, batch}, CopyReply{1, {2, 9}, 5, SnapshotChunk{5, 0, true, data}}}) {
     // The envelope of LogicNode: a clock reading, the kind and the body.
     WireWriter{messages.emplace_back()}(TickClockReading{}, std::uint8_t{0},
-                                        encode_message(PeerMessage{"node1:1", 2, body}));
+                                        encode_message(PeerMessage{"logic-1:1", 2, body}));
   }
   return create_scripts(messages);
 }
