@@ -5,7 +5,7 @@
 namespace twinrender {
 namespace {
 
-TEST(ClockReading, ImpossibleTickTimeIsIgnored) {
+TEST(ClockReading, impossible_tick_time_is_ignored) {
   PresentationTimeline timeline(tick_period);
   for (const Duration tick_time : {Duration::min(), Duration::max()}) {
     timeline.add_clock_reading(TimePoint{1s}, {1, tick_time}, 1ms);

@@ -19,7 +19,7 @@ std::vector<std::pair<InputSequence, Tick>> acknowledge(InputQueue& queue, Input
   return reported;
 }
 
-TEST(InputQueue, AFullQueueRefusesAndItsUpdateFitsOneDatagram) {
+TEST(InputQueue, a_full_queue_refuses_and_its_update_fits_one_datagram) {
   InputQueue queue;
   const Bytes payload(input_payload_size_max);
   for (InputSequence sequence = 1; sequence <= pending_input_count_max; ++sequence) {
@@ -32,7 +32,7 @@ TEST(InputQueue, AFullQueueRefusesAndItsUpdateFitsOneDatagram) {
   EXPECT_LE(encode_message(UplinkMessage{update}).size(), stream_plaintext_size_max);
 }
 
-TEST(InputQueue, ReportsEachAcknowledgementOnceAndAgainForAnotherTick) {
+TEST(InputQueue, reports_each_acknowledgement_once_and_again_for_another_tick) {
   using Reported = std::vector<std::pair<InputSequence, Tick>>;
   InputQueue queue;
   for (int count = 0; count < 3; ++count) {

@@ -31,7 +31,7 @@ class SimilarityGateTest : public testing::Test {
   Tick tick = 100;
 };
 
-TEST_F(SimilarityGateTest, OpensAfterSixMatchesAndOnlyForTheLastPair) {
+TEST_F(SimilarityGateTest, opens_after_six_matches_and_only_for_the_last_pair) {
   compare_ticks(5);
   EXPECT_FALSE(gate.is_open(tick));
   compare_ticks(1);
@@ -39,14 +39,14 @@ TEST_F(SimilarityGateTest, OpensAfterSixMatchesAndOnlyForTheLastPair) {
   EXPECT_FALSE(gate.is_open(tick + 1));
 }
 
-TEST_F(SimilarityGateTest, AMissingTickRestartsTheCount) {
+TEST_F(SimilarityGateTest, a_missing_tick_restarts_the_count) {
   compare_ticks(5);
   ++tick;
   compare_ticks(5);
   EXPECT_FALSE(gate.is_open(tick));
 }
 
-TEST_F(SimilarityGateTest, AnotherPoseStateTickOrImageRestartsTheCount) {
+TEST_F(SimilarityGateTest, another_pose_state_tick_or_image_restarts_the_count) {
   const std::array<std::function<void(FrameHeader&, Bytes&)>, 3> changes{
       [](FrameHeader& header, Bytes&) { header.pose.pose.yaw = 1; },
       [](FrameHeader& header, Bytes&) { header.state_hash = --header.state_tick; },
@@ -60,7 +60,7 @@ TEST_F(SimilarityGateTest, AnotherPoseStateTickOrImageRestartsTheCount) {
   EXPECT_EQ(gate.get_divergent_tick(), std::nullopt);
 }
 
-TEST_F(SimilarityGateTest, AnUnequalStateHashClosesTheGateForGoodDespiteEqualPixels) {
+TEST_F(SimilarityGateTest, an_unequal_state_hash_closes_the_gate_for_good_despite_equal_pixels) {
   compare_ticks(6);
   compare_ticks(1, [](FrameHeader& header, Bytes&) { ++header.state_hash; });
   compare_ticks(20);

@@ -35,7 +35,7 @@ int find_entity_column(const Entity& entity, const ViewPose& pose) {
   return count == 0 ? -1 : column_sum / count;
 }
 
-TEST(CreaturesRenderer, DrawsAnEntityAtItsBearing) {
+TEST(CreaturesRenderer, draws_an_entity_at_its_bearing) {
   for (int bearing = 0; bearing < 65536; bearing += 2731) {
     const Entity player{.position = {compute_sine(bearing), compute_cosine(bearing)}, .kind = player_kind};
     const auto find_column = [&](int turn) {
@@ -48,13 +48,13 @@ TEST(CreaturesRenderer, DrawsAnEntityAtItsBearing) {
   }
 }
 
-TEST(CreaturesRenderer, ExtrapolatesToTheSceneTick) {
+TEST(CreaturesRenderer, extrapolates_to_the_scene_tick) {
   const Entity moving{.position = {0, 1000}, .velocity = {600, 0}, .kind = player_kind, .position_tick = 10};
   EXPECT_EQ(render_entity(moving, 40), render_entity({.position = {300, 1000}, .kind = player_kind}, 40));
   EXPECT_NE(render_entity(moving, 40), render_entity({.position = {0, 1000}, .kind = player_kind}, 40));
 }
 
-TEST(CreaturesRenderer, EntityOrderDoesNotMatter) {
+TEST(CreaturesRenderer, entity_order_does_not_matter) {
   // Many of these share a position, so that distance alone does not order them.
   std::mt19937 random(1);
   std::vector<Entity> players(game.get_profile().visible_entity_count_max);
@@ -72,7 +72,7 @@ TEST(CreaturesRenderer, EntityOrderDoesNotMatter) {
   }
 }
 
-TEST(CreaturesRenderer, EveryTargetDrawsTheSameFramesAtAnyPose) {
+TEST(CreaturesRenderer, every_target_draws_the_same_frames_at_any_pose) {
   const SceneScript script(1, crowd, 200);
   const auto render_frames = [&script] {
     const auto renderer = game.create_renderer({.site_id = "site"});
@@ -91,7 +91,7 @@ TEST(CreaturesRenderer, EveryTargetDrawsTheSameFramesAtAnyPose) {
   run_on_each_simd_target([&] { EXPECT_TRUE(render_frames() == expected); });
 }
 
-TEST(CreaturesRenderer, SitesDifferSlightlyAndExtraCostIsInvisible) {
+TEST(CreaturesRenderer, sites_differ_slightly_and_extra_cost_is_invisible) {
   const SceneScript script(1, street, 1);
   const Scene scene = script.get_scene(1);
   const Bytes frame = render_first_frame(scene, {.site_id = "s0"});
@@ -105,7 +105,7 @@ TEST(CreaturesRenderer, SitesDifferSlightlyAndExtraCostIsInvisible) {
   EXPECT_GT(different_count, 80);
 }
 
-TEST(CreaturesRenderer, RejectsUnknownDefect) {
+TEST(CreaturesRenderer, rejects_unknown_defect) {
   EXPECT_THROW(std::ignore = game.create_renderer({.defect = "blur"}), std::invalid_argument);
 }
 

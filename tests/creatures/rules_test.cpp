@@ -31,7 +31,7 @@ class RulesTest : public testing::Test {
   MapWorld world{game.get_logic()};
 };
 
-TEST_F(RulesTest, MoveSetsPositionVelocityAndTick) {
+TEST_F(RulesTest, move_sets_position_velocity_and_tick) {
   world.open_session(1, game.encode_move({5, 6}, {}));
   EXPECT_EQ(world.find_entity(1)->position, (WorldPosition{5, 6}));
   world.advance_to(10);
@@ -39,7 +39,7 @@ TEST_F(RulesTest, MoveSetsPositionVelocityAndTick) {
   EXPECT_EQ(extrapolate_position(*world.find_entity(1), 40), (WorldPosition{-70, 140}));
 }
 
-TEST_F(RulesTest, FirstOfTwoTapsInOneTickCaptures) {
+TEST_F(RulesTest, first_of_two_taps_in_one_tick_captures) {
   const EntityId creature_id = open_sessions_near_creature(1600);
   world.apply_input(2, game.encode_tap(north));
   world.apply_input(1, game.encode_tap(north));
@@ -50,19 +50,19 @@ TEST_F(RulesTest, FirstOfTwoTapsInOneTickCaptures) {
   EXPECT_EQ(world.find_entity(creature_id)->kind, captured_creature_kind);
 }
 
-TEST_F(RulesTest, TapMissesCreatureBehindThePlayer) {
+TEST_F(RulesTest, tap_misses_creature_behind_the_player) {
   const EntityId creature_id = open_sessions_near_creature(1);
   world.apply_input(1, game.encode_tap(south));
   EXPECT_EQ(world.find_entity(creature_id)->kind, creature_kind);
 }
 
-TEST_F(RulesTest, TapMissesDistantCreature) {
+TEST_F(RulesTest, tap_misses_distant_creature) {
   const EntityId creature_id = open_sessions_near_creature(6000);
   world.apply_input(1, game.encode_tap(north));
   EXPECT_EQ(world.find_entity(creature_id)->kind, creature_kind);
 }
 
-TEST_F(RulesTest, CreaturesExpireBehindAMovingPlayer) {
+TEST_F(RulesTest, creatures_expire_behind_a_moving_player) {
   constexpr int move_count_per_lifetime = 80;
   world.open_session(1, {});
   for (int move_count = 1; move_count <= 1000; ++move_count) {
@@ -75,7 +75,7 @@ TEST_F(RulesTest, CreaturesExpireBehindAMovingPlayer) {
   EXPECT_EQ(world.get_entities().size(), 1);
 }
 
-TEST_F(RulesTest, MalformedPayloadChangesNothing) {
+TEST_F(RulesTest, malformed_payload_changes_nothing) {
   open_sessions_near_creature(1600);
   std::vector<Bytes> payloads{Bytes(input_payload_size_max, 1),
                               Bytes(3, 1),
@@ -96,7 +96,7 @@ TEST_F(RulesTest, MalformedPayloadChangesNothing) {
   }
 }
 
-TEST_F(RulesTest, WorksAtTheCoordinateLimits) {
+TEST_F(RulesTest, works_at_the_coordinate_limits) {
   for (const int sign : {-1, 1}) {
     const WorldPosition corner{sign * coordinate_max_cm, sign * coordinate_max_cm};
     const std::int16_t speed = sign * std::numeric_limits<std::int16_t>::max();

@@ -17,7 +17,7 @@ class TwinTest : public testing::TestWithParam<Surroundings> {
 INSTANTIATE_TEST_SUITE_P(, TwinTest, testing::ValuesIn(all_surroundings),
                          [](const auto& test) { return test.param.name; });
 
-TEST_P(TwinTest, GateRejectsEveryDefectAndAcceptsHealthyAndNoisyTwins) {
+TEST_P(TwinTest, gate_rejects_every_defect_and_accepts_healthy_and_noisy_twins) {
   run_experiments([](const TwinExperiment& experiment) {
     for (const char* defect : gate_defects) {
       EXPECT_EQ(experiment.run_defect(defect).count_frames_until_open(), std::nullopt) << defect;
@@ -27,7 +27,7 @@ TEST_P(TwinTest, GateRejectsEveryDefectAndAcceptsHealthyAndNoisyTwins) {
   });
 }
 
-TEST_P(TwinTest, WarmTwinOpensTheGateQuicklyAndDoesNotFlicker) {
+TEST_P(TwinTest, warm_twin_opens_the_gate_quickly_and_does_not_flicker) {
   std::vector<double> frame_counts;
   run_experiments([&](const TwinExperiment& experiment) {
     const TwinRun run = experiment.run_handover({}, 30 + TwinExperiment::blend_tick_count);
@@ -40,7 +40,7 @@ TEST_P(TwinTest, WarmTwinOpensTheGateQuicklyAndDoesNotFlicker) {
   EXPECT_LE(WarmUp{}.live_tick_count + get_quantile(frame_counts, 0.5), 33);
 }
 
-TEST_P(TwinTest, ColdTwinFlickersUnlessGatedAndBlended) {
+TEST_P(TwinTest, cold_twin_flickers_unless_gated_and_blended) {
   run_experiments([](const TwinExperiment& experiment) {
     const TwinRun run = experiment.run_handover(no_warm_up, TwinExperiment::timeout_tick_count);
     EXPECT_GT(experiment.run_transition(run, 1, false).get_flicker(), 5);
@@ -52,7 +52,7 @@ TEST_P(TwinTest, ColdTwinFlickersUnlessGatedAndBlended) {
   });
 }
 
-TEST_P(TwinTest, LatePoseAndPredictedFrameHealWithinSixTicks) {
+TEST_P(TwinTest, late_pose_and_predicted_frame_heal_within_six_ticks) {
   run_experiments([](const TwinExperiment& experiment) {
     constexpr Tick live_tick_count = 60;
     constexpr Tick first_tick = TwinExperiment::twin_start_tick + live_tick_count;

@@ -42,7 +42,7 @@ class AdminApiTest : public testing::Test {
   AdminServer server{resolve_address("127.0.0.1:0"), "secret", make_routes()};
 };
 
-TEST_F(AdminApiTest, CommandsAndStatusRequireTheSecret) {
+TEST_F(AdminApiTest, commands_and_status_require_the_secret) {
   for (const char* secret : {"", "secre", "secreT", "secret2"}) {
     const AdminClient client = make_client(secret);
     EXPECT_THAT([&] { client.start_drain(5); }, ThrowsMessage<AdminError>(HasSubstr("401")));
@@ -53,14 +53,14 @@ TEST_F(AdminApiTest, CommandsAndStatusRequireTheSecret) {
   EXPECT_EQ(drain_rate, 5);
 }
 
-TEST_F(AdminApiTest, ProbesAndMetricsNeedNoSecret) {
+TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {
   EXPECT_EQ(make_client("").get_metrics(), "metrics");
   EXPECT_TRUE(make_client("").is_ready());
   is_ready = false;
   EXPECT_FALSE(make_client("").is_ready());
 }
 
-TEST_F(AdminApiTest, ErrorsNameTheCause) {
+TEST_F(AdminApiTest, errors_name_the_cause) {
   const AdminClient client = make_client("secret");
   EXPECT_THAT([&] { client.set_isolated(true); }, ThrowsMessage<AdminError>(HasSubstr("400: not in this cluster")));
   EXPECT_THAT([&] { client.start_drain(std::nan("")); }, ThrowsMessage<AdminError>(HasSubstr("400")));
@@ -68,7 +68,7 @@ TEST_F(AdminApiTest, ErrorsNameTheCause) {
   EXPECT_THROW(AdminServer(resolve_address(get_address()), "secret", make_routes()), std::system_error);
 }
 
-TEST_F(AdminApiTest, StatusSurvivesAnyValueThatAClientReports) {
+TEST_F(AdminApiTest, status_survives_any_value_that_a_client_reports) {
   const EdgeStatus received = make_client("secret").get_edge_status();
   EXPECT_EQ(received.site, status.site);
   EXPECT_EQ(received.statistics.feed_lag, 12ms);
@@ -80,7 +80,7 @@ TEST_F(AdminApiTest, StatusSurvivesAnyValueThatAClientReports) {
   EXPECT_EQ(summary.admitted_after, std::nullopt);
 }
 
-TEST(EdgeMetrics, TheFreezeBucketSeparatesMissedRefreshesAndLabelsAreBounded) {
+TEST(EdgeMetrics, the_freeze_bucket_separates_missed_refreshes_and_labels_are_bounded) {
   EdgeMetrics metrics;
   metrics.record_attempt({.freeze = 0ms});
   metrics.record_attempt({.freeze = tick_period});

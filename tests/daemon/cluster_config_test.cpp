@@ -46,7 +46,7 @@ class ClusterConfigTest : public testing::Test {
   std::filesystem::path path = directory.get_path() / "cluster.toml";
 };
 
-TEST_F(ClusterConfigTest, DefaultsAreSafeAndPathsAreRelativeToTheFile) {
+TEST_F(ClusterConfigTest, defaults_are_safe_and_paths_are_relative_to_the_file) {
   const ClusterConfig config =
       load_with_suffix("[[edge]]\nsite_id = 'b'\naddress = 'b:7100'\nlatitude = 0\nlongitude = 0\n");
   EXPECT_FALSE(config.is_emulation_enabled);
@@ -60,7 +60,7 @@ TEST_F(ClusterConfigTest, DefaultsAreSafeAndPathsAreRelativeToTheFile) {
   EXPECT_THROW(std::ignore = config.get_logic_node(3), InputError);
 }
 
-TEST_F(ClusterConfigTest, ErrorsNameTheLineAndCause) {
+TEST_F(ClusterConfigTest, errors_name_the_line_and_cause) {
   const std::string logic_table = "[[logic]]\ndata_directory = 'd'\n";
   const std::vector<std::pair<std::string, std::string>> cases{
       {"max_session = 5", ":15: unknown key"},
@@ -95,7 +95,7 @@ auto get_fields(const EdgeConfig& edge) {
                   settings.render_extra_cost, settings.defect);
 }
 
-TEST_F(ClusterConfigTest, WritingPreservesEveryValue) {
+TEST_F(ClusterConfigTest, writing_preserves_every_value) {
   ClusterConfig config = load_with_suffix("");
   config.is_emulation_enabled = true;
   config.first_tick = Tick{1} << 40U;

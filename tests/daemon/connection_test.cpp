@@ -97,7 +97,7 @@ class ConnectionTest : public testing::Test {
   std::optional<Listener> listener;
 };
 
-TEST_F(ConnectionTest, PeersExchangeASnapshotAndSmallMessagesInOrder) {
+TEST_F(ConnectionTest, peers_exchange_a_snapshot_and_small_messages_in_order) {
   start_client(get_files(logic_role), 2);
   run_until_open();
   EXPECT_EQ(server->connection->get_peer_node_id(), 2);
@@ -113,7 +113,7 @@ TEST_F(ConnectionTest, PeersExchangeASnapshotAndSmallMessagesInOrder) {
   EXPECT_TRUE(client.messages == messages);
 }
 
-TEST_F(ConnectionTest, AServerRejectsACertificateOfAnotherAuthority) {
+TEST_F(ConnectionTest, a_server_rejects_a_certificate_of_another_authority) {
   generate_keys(directory.get_path() / "other");
   TlsFiles files = get_tls_files(directory.get_path() / "other", edge_role);
   files.authority_certificate = get_files(edge_role).authority_certificate;
@@ -121,35 +121,35 @@ TEST_F(ConnectionTest, AServerRejectsACertificateOfAnotherAuthority) {
   expect_rejection(*server, "TLS failed");
 }
 
-TEST_F(ConnectionTest, AClientRejectsACertificateOfAnotherAuthority) {
+TEST_F(ConnectionTest, a_client_rejects_a_certificate_of_another_authority) {
   generate_keys(directory.get_path() / "other");
   start_client(get_tls_files(directory.get_path() / "other", edge_role), 0);
   expect_rejection(client, "TLS failed");
 }
 
-TEST_F(ConnectionTest, AnEdgeCertificateCannotActAsAPeer) {
+TEST_F(ConnectionTest, an_edge_certificate_cannot_act_as_a_peer) {
   start_client(get_files(edge_role), 2);
   expect_rejection(*server, "role=edge cannot claim node_id=2");
 }
 
-TEST_F(ConnectionTest, AnEdgeCertificateCannotActAsAFeedNode) {
+TEST_F(ConnectionTest, an_edge_certificate_cannot_act_as_a_feed_node) {
   server_node->tls = TlsContext(get_files(edge_role));
   start_client(get_files(edge_role), 0);
   expect_rejection(client, "role=edge cannot claim node_id=1");
 }
 
-TEST_F(ConnectionTest, AClientRejectsAnotherNodeAtTheAddress) {
+TEST_F(ConnectionTest, a_client_rejects_another_node_at_the_address) {
   start_client(get_files(edge_role), 0, 3);
   expect_rejection(client, "node_id=1, expected 3");
 }
 
-TEST_F(ConnectionTest, AnotherProtocolVersionIsRejected) {
+TEST_F(ConnectionTest, another_protocol_version_is_rejected) {
   server_node->protocol_version = connection_protocol_version + 1;
   start_client(get_files(edge_role), 0);
   expect_rejection(client, "protocol_version");
 }
 
-TEST_F(ConnectionTest, AnOversizedMessageClosesTheConnectionAndTheDialerReconnects) {
+TEST_F(ConnectionTest, an_oversized_message_closes_the_connection_and_the_dialer_reconnects) {
   connect_edge();
   client.connection->send_message(Bytes(edge_message_size_max + 1));
   run_until([&] { return server->open_count == 2; });
@@ -157,7 +157,7 @@ TEST_F(ConnectionTest, AnOversizedMessageClosesTheConnectionAndTheDialerReconnec
   EXPECT_TRUE(server->messages.empty());
 }
 
-TEST_F(ConnectionTest, AFullSendQueueClosesTheConnection) {
+TEST_F(ConnectionTest, a_full_send_queue_closes_the_connection) {
   connect_edge();
   for (int index = 0; index < 66; ++index) {
     server->connection->send_message(Bytes(1U << 20U));
@@ -166,7 +166,7 @@ TEST_F(ConnectionTest, AFullSendQueueClosesTheConnection) {
   EXPECT_THAT(server->reasons.front(), HasSubstr("send queue is full"));
 }
 
-TEST_F(ConnectionTest, IsolationStallsBothDirectionsAndLosesNothing) {
+TEST_F(ConnectionTest, isolation_stalls_both_directions_and_loses_nothing) {
   connect_edge();
   server_node->is_isolated = true;
   for (std::uint8_t value = 1; value <= 2; ++value) {
@@ -182,7 +182,7 @@ TEST_F(ConnectionTest, IsolationStallsBothDirectionsAndLosesNothing) {
   EXPECT_EQ(client.open_count, 1);
 }
 
-TEST_F(ConnectionTest, ANewConnectionWaitsForTheEndOfAnIsolation) {
+TEST_F(ConnectionTest, a_new_connection_waits_for_the_end_of_an_isolation) {
   server_node->is_isolated = true;
   start_client(get_files(edge_role), 0);
   run_for(100ms);
@@ -191,7 +191,7 @@ TEST_F(ConnectionTest, ANewConnectionWaitsForTheEndOfAnIsolation) {
   run_until_open();
 }
 
-TEST_F(ConnectionTest, ASilentPeerTimesOutDuringAndAfterTheHandshake) {
+TEST_F(ConnectionTest, a_silent_peer_times_out_during_and_after_the_handshake) {
   server_node->is_isolated = true;
   start_client(get_files(edge_role), 0);
   client_node->idle_timeout = 100ms;
@@ -205,7 +205,7 @@ TEST_F(ConnectionTest, ASilentPeerTimesOutDuringAndAfterTheHandshake) {
   EXPECT_EQ(client.reasons.back(), "idle timeout");
 }
 
-TEST_F(ConnectionTest, EmulatedDelayAppliesInEachDirection) {
+TEST_F(ConnectionTest, emulated_delay_applies_in_each_direction) {
   connect_edge();
   client.connection->request_emulation({.delay = 50ms});
   const TimePoint start_time = Clock::now();
@@ -217,7 +217,7 @@ TEST_F(ConnectionTest, EmulatedDelayAppliesInEachDirection) {
   EXPECT_GE(Clock::now() - start_time, 100ms);
 }
 
-TEST_F(ConnectionTest, ThrottlingAppliesOnlyIfTheServerAllowsEmulation) {
+TEST_F(ConnectionTest, throttling_applies_only_if_the_server_allows_emulation) {
   connect_edge();
   const auto send_throttled = [&] {
     client.connection->request_emulation({.feed_kbit_per_s = 1});

@@ -11,7 +11,7 @@ using testing::ElementsAre;
 
 constexpr TimePoint start_time{1s};
 
-TEST(Framing, AFrameIsItsSizeTypeAndPayload) {
+TEST(Framing, a_frame_is_its_size_type_and_payload) {
   SendQueue queue;
   queue.push(start_time, FrameType::message, {7, 8});
   queue.push(start_time, FrameType::heartbeat, {});
@@ -23,7 +23,7 @@ TEST(Framing, AFrameIsItsSizeTypeAndPayload) {
   EXPECT_EQ(queue.get_deadline(), never);
 }
 
-TEST(Framing, MessagesSurviveEverySplit) {
+TEST(Framing, messages_survive_every_split) {
   const std::vector<Bytes> messages{Bytes(30, 1), {}, {2}, Bytes(11, 3)};
   for (std::size_t size_max = 1; size_max < 70; ++size_max) {
     SendQueue queue;
@@ -44,7 +44,7 @@ TEST(Framing, MessagesSurviveEverySplit) {
   }
 }
 
-TEST(Framing, AnOversizedFrameIsRejectedBeforeItsPayloadArrives) {
+TEST(Framing, an_oversized_frame_is_rejected_before_its_payload_arrives) {
   const Bytes header{31, 0, 0, 0, 1};
   ByteView input = header;
   EXPECT_FALSE(parse_frame(input, 31));
@@ -52,7 +52,7 @@ TEST(Framing, AnOversizedFrameIsRejectedBeforeItsPayloadArrives) {
   EXPECT_THROW(std::ignore = parse_frame(input, 30), ConnectionError);
 }
 
-TEST(Framing, ADelayedFrameHoldsBackLaterFrames) {
+TEST(Framing, a_delayed_frame_holds_back_later_frames) {
   SendQueue queue;
   queue.push(start_time + 8ms, FrameType::message, {1});
   queue.push(start_time, FrameType::message, {2});
@@ -64,7 +64,7 @@ TEST(Framing, ADelayedFrameHoldsBackLaterFrames) {
   EXPECT_EQ(output.size(), 12);
 }
 
-TEST(Framing, TheRateHoldsWithLateTimersAndItsRemovalReleasesTheBacklog) {
+TEST(Framing, the_rate_holds_with_late_timers_and_its_removal_releases_the_backlog) {
   SendQueue queue;
   queue.set_rate(800);
   queue.push(start_time, FrameType::message, Bytes(500'000));

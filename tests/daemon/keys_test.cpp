@@ -19,7 +19,7 @@ class KeysTest : public testing::Test {
   fs::path path = directory.get_path() / "keys";
 };
 
-TEST_F(KeysTest, OnlyTheOwnerCanReadSecrets) {
+TEST_F(KeysTest, only_the_owner_can_read_secrets) {
   std::size_t private_file_count = 0;
   for (const fs::directory_entry& file : fs::directory_iterator(path)) {
     if (file.path().extension() != ".pem") {
@@ -30,13 +30,13 @@ TEST_F(KeysTest, OnlyTheOwnerCanReadSecrets) {
   EXPECT_EQ(private_file_count, 5);
 }
 
-TEST_F(KeysTest, EachClusterHasItsOwnSecrets) {
+TEST_F(KeysTest, each_cluster_has_its_own_secrets) {
   generate_keys(directory.get_path());
   EXPECT_NE(load_admin_secret(path), load_admin_secret(directory.get_path()));
   EXPECT_NE(load_token_keys(path).front().secret, load_token_keys(directory.get_path()).front().secret);
 }
 
-TEST_F(KeysTest, GenerationChangesNothingIfAFileExists) {
+TEST_F(KeysTest, generation_changes_nothing_if_a_file_exists) {
   const SecretKey secret = load_token_keys(path).front().secret;
   fs::remove(path / "admin_secret");
   EXPECT_THROW(generate_keys(path), InputError);
@@ -44,7 +44,7 @@ TEST_F(KeysTest, GenerationChangesNothingIfAFileExists) {
   EXPECT_EQ(load_token_keys(path).front().secret, secret);
 }
 
-TEST_F(KeysTest, RotationAcceptsAKeyBeforeItIssuesAndUntilItIsRetired) {
+TEST_F(KeysTest, rotation_accepts_a_key_before_it_issues_and_until_it_is_retired) {
   const TokenKey old_key = load_token_keys(path).front();
   const SessionToken old_token = issue_credentials(old_key, 1, 100).token;
   const std::uint32_t new_id = add_token_key(path);
@@ -63,7 +63,7 @@ TEST_F(KeysTest, RotationAcceptsAKeyBeforeItIssuesAndUntilItIsRetired) {
   EXPECT_THROW(activate_token_key(path, old_key.id), InputError);
 }
 
-TEST_F(KeysTest, MalformedOrMissingFilesAreInputErrors) {
+TEST_F(KeysTest, malformed_or_missing_files_are_input_errors) {
   std::ofstream(path / "admin_secret") << "\n";
   EXPECT_THROW(std::ignore = load_admin_secret(path), InputError);
   EXPECT_THROW(std::ignore = load_admin_secret(path / "absent"), InputError);

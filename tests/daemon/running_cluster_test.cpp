@@ -75,7 +75,7 @@ class RunningClusterTest : public testing::Test {
   std::vector<std::future<void>> nodes;
 };
 
-TEST_F(RunningClusterTest, AnOperatorDrainsPausesAndRemovesASite) {
+TEST_F(RunningClusterTest, an_operator_drains_pauses_and_removes_a_site) {
   start_cluster(false);
   EXPECT_THAT(run_command({"status"}), testing::AllOf(HasSubstr("leader"), HasSubstr("north")));
   run_command({"drain", "south"}, 2);
@@ -96,7 +96,7 @@ TEST_F(RunningClusterTest, AnOperatorDrainsPausesAndRemovesASite) {
   });
 }
 
-TEST_F(RunningClusterTest, ANewKeyIssuesTokensOnlyOnceEveryEdgeHasIt) {
+TEST_F(RunningClusterTest, a_new_key_issues_tokens_only_once_every_edge_has_it) {
   start_cluster(false);
   const std::uint32_t first_id = load_token_keys(config.keys_directory).front().id;
   run_command({"keys", "rotate"});
@@ -115,7 +115,7 @@ TEST_F(RunningClusterTest, ANewKeyIssuesTokensOnlyOnceEveryEdgeHasIt) {
   EXPECT_EQ(load_token_keys(config.keys_directory).front().id, second_id);
 }
 
-TEST_F(RunningClusterTest, ALearnerJoinsAndLeaves) {
+TEST_F(RunningClusterTest, a_learner_joins_and_leaves) {
   start_cluster(false);
   add_logic_node(2);
   // libraft formats its trace messages in static buffers, so two nodes on two threads would race.
@@ -132,7 +132,7 @@ TEST_F(RunningClusterTest, ALearnerJoinsAndLeaves) {
   EXPECT_EQ(learner.get_wait_status(), 0);
 }
 
-TEST_F(RunningClusterTest, AnEdgeLosesItsFeedWhileEitherSideIsIsolated) {
+TEST_F(RunningClusterTest, an_edge_loses_its_feed_while_either_side_is_isolated) {
   start_cluster(true);
   for (const AdminClient& client : {make_client(config.edges[0]), make_client(config.logic_nodes[0])}) {
     client.set_isolated(true);

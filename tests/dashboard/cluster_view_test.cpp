@@ -26,7 +26,7 @@ class ClusterViewTest : public testing::Test {
   double unix_s_ = 0;
 };
 
-TEST_F(ClusterViewTest, FreezeCountsOutlastAnEdgeRestart) {
+TEST_F(ClusterViewTest, freeze_counts_outlast_an_edge_restart) {
   status.handover_freeze_counts[2] = 5;
   EXPECT_EQ(update_view(status)["freeze_buckets"][2], (json{{"upper_bound_ms", 20}, {"count", 5}}));
   status.handover_freeze_counts[2] = 7;
@@ -40,7 +40,7 @@ TEST_F(ClusterViewTest, FreezeCountsOutlastAnEdgeRestart) {
   EXPECT_EQ(update_view(status)["freeze_buckets"][2]["count"], 14);
 }
 
-TEST_F(ClusterViewTest, ListsEachAttemptOnceAndExpiresItsFlow) {
+TEST_F(ClusterViewTest, lists_each_attempt_once_and_expires_its_flow) {
   report_handover(1);
   EXPECT_TRUE(update_view(status)["flows"].empty());
   report_handover(game_entity_bit - 1);

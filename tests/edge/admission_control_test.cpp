@@ -23,7 +23,7 @@ std::size_t fill_site(const AdmissionControl& admission, AttemptKind kind, std::
   return instance_count;
 }
 
-TEST(AdmissionControl, ReservesHeadroomForExchangesAndRecoveries) {
+TEST(AdmissionControl, reserves_headroom_for_exchanges_and_recoveries) {
   const AdmissionControl admission = create_admission(200);
   EXPECT_EQ(fill_site(admission, AttemptKind::join, 255), 192U);
   EXPECT_EQ(fill_site(admission, AttemptKind::handover, 0), 192U);
@@ -31,7 +31,7 @@ TEST(AdmissionControl, ReservesHeadroomForExchangesAndRecoveries) {
   EXPECT_EQ(fill_site(admission, AttemptKind::recovery, 0), 200U);
 }
 
-TEST(AdmissionControl, TwoFullSitesExchangePlayersAtEverySize) {
+TEST(AdmissionControl, two_full_sites_exchange_players_at_every_size) {
   for (std::uint32_t max_sessions = 2; max_sessions <= 300; ++max_sessions) {
     const AdmissionControl admission = create_admission(max_sessions);
     const std::size_t full_count = fill_site(admission, AttemptKind::join, 0);
@@ -41,7 +41,7 @@ TEST(AdmissionControl, TwoFullSitesExchangePlayersAtEverySize) {
   }
 }
 
-TEST(AdmissionControl, MeasuredCostBindsWhenMaxSessionsIsTooHigh) {
+TEST(AdmissionControl, measured_cost_binds_when_max_sessions_is_too_high) {
   AdmissionControl admission = create_admission(5000);
   measure_cost(admission, 100us, 141);
   const double session_utilization = 100e-6 * ticks_per_second;
@@ -53,7 +53,7 @@ TEST(AdmissionControl, MeasuredCostBindsWhenMaxSessionsIsTooHigh) {
   EXPECT_TRUE(admission.is_overloaded());
 }
 
-TEST(AdmissionControl, AnIntervalWithoutFramesKeepsTheCapacity) {
+TEST(AdmissionControl, an_interval_without_frames_keeps_the_capacity) {
   AdmissionControl admission = create_admission(5000);
   measure_cost(admission, 100us, 100);
   const std::uint32_t capacity = admission.get_capacity();
@@ -61,7 +61,7 @@ TEST(AdmissionControl, AnIntervalWithoutFramesKeepsTheCapacity) {
   EXPECT_EQ(admission.get_capacity(), capacity);
 }
 
-TEST(AdmissionControl, TheIdleLoadIsNotChargedToEachSession) {
+TEST(AdmissionControl, the_idle_load_is_not_charged_to_each_session) {
   AdmissionControl admission = create_admission(5000);
   constexpr Duration idle_time = 20ms;
   admission.record_work(10s, 10 * idle_time, 0);
@@ -71,7 +71,7 @@ TEST(AdmissionControl, TheIdleLoadIsNotChargedToEachSession) {
   EXPECT_NEAR(admission.get_capacity(), (0.95 - 0.02) / (100e-6 * ticks_per_second), 2);
 }
 
-TEST(AdmissionControl, PacksWorkersToHalfThenBalances) {
+TEST(AdmissionControl, packs_workers_to_half_then_balances) {
   AdmissionControl admission = create_admission(5000, 2);
   measure_cost(admission, 100us, 100);
   EXPECT_EQ(admission.choose_worker(std::vector<std::uint32_t>{80, 0}), 0U);

@@ -14,7 +14,7 @@ StreamUpdate create_update(Tick tick, std::uint8_t timeline_id = 1) {
           .render_budget = 14ms};
 }
 
-TEST(FrameSchedule, RendersOncePoseAndStateHaveArrived) {
+TEST(FrameSchedule, renders_once_pose_and_state_have_arrived) {
   FrameSchedule schedule;
   EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 1000));
   schedule.add_update(start_time, create_update(500));
@@ -23,7 +23,7 @@ TEST(FrameSchedule, RendersOncePoseAndStateHaveArrived) {
   EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 14ms, 499));
 }
 
-TEST(FrameSchedule, ALostPoseFallsBackToThePreviousOneAtTheDeadline) {
+TEST(FrameSchedule, a_lost_pose_falls_back_to_the_previous_one_at_the_deadline) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500));
   schedule.finish_tick(true);
@@ -35,7 +35,7 @@ TEST(FrameSchedule, ALostPoseFallsBackToThePreviousOneAtTheDeadline) {
   EXPECT_EQ(schedule.get_pose().pose.yaw, 500);
 }
 
-TEST(FrameSchedule, ADelayedUpdateDoesNotPostponeTheDeadline) {
+TEST(FrameSchedule, a_delayed_update_does_not_postpone_the_deadline) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500));
   schedule.finish_tick(true);
@@ -43,7 +43,7 @@ TEST(FrameSchedule, ADelayedUpdateDoesNotPostponeTheDeadline) {
   EXPECT_EQ(schedule.get_pending_frame().deadline, start_time + 14ms + tick_period);
 }
 
-TEST(FrameSchedule, FallsSilentWithoutUpdatesAndResumesAtTheCurrentTick) {
+TEST(FrameSchedule, falls_silent_without_updates_and_resumes_at_the_current_tick) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500));
   schedule.skip_late_ticks(start_time + 4s);
@@ -57,7 +57,7 @@ TEST(FrameSchedule, FallsSilentWithoutUpdatesAndResumesAtTheCurrentTick) {
   EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 4s, 740));
 }
 
-TEST(FrameSchedule, ARestartedTickClockNeverRepeatsARenderedTick) {
+TEST(FrameSchedule, a_restarted_tick_clock_never_repeats_a_rendered_tick) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500));
   schedule.finish_tick(true);

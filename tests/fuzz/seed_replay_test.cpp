@@ -7,7 +7,7 @@ namespace {
 
 class FuzzSeeds : public testing::TestWithParam<std::size_t> {};
 
-TEST_P(FuzzSeeds, CauseNoFindingAndTheFirstIsAccepted) {
+TEST_P(FuzzSeeds, cause_no_finding_and_the_first_is_accepted) {
   const FuzzTarget target = list_fuzz_targets()[GetParam()];
   const std::vector<Bytes> seeds = target.create_seeds();
   ASSERT_FALSE(seeds.empty());

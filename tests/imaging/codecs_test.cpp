@@ -22,7 +22,7 @@ std::vector<Bytes> create_test_frames(const FrameFormat& format) {
 class CodecTest : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(, CodecTest, testing::Values("lz4", "tile"), [](const auto& test) { return test.param; });
 
-TEST_P(CodecTest, RoundTripsWithTheSameBytesOnEveryTarget) {
+TEST_P(CodecTest, round_trips_with_the_same_bytes_on_every_target) {
   for (const FrameFormat& format : test_formats) {
     const auto codec = create_frame_codec(GetParam(), format);
     for (const Bytes& frame : create_test_frames(format)) {
@@ -37,7 +37,7 @@ TEST_P(CodecTest, RoundTripsWithTheSameBytesOnEveryTarget) {
   }
 }
 
-TEST_P(CodecTest, RejectsTruncatedAndExtendedInput) {
+TEST_P(CodecTest, rejects_truncated_and_extended_input) {
   constexpr FrameFormat format{40, 24};
   const auto codec = create_frame_codec(GetParam(), format);
   const Bytes encoded = encode_frame(*codec, create_test_frames(format).back());
@@ -49,7 +49,7 @@ TEST_P(CodecTest, RejectsTruncatedAndExtendedInput) {
   }
 }
 
-TEST_P(CodecTest, CorruptInputDoesNotAffectLaterFrames) {
+TEST_P(CodecTest, corrupt_input_does_not_affect_later_frames) {
   constexpr FrameFormat format{40, 24};
   const auto codec = create_frame_codec(GetParam(), format);
   const Bytes frame = create_test_frames(format).back();
@@ -68,7 +68,7 @@ TEST_P(CodecTest, CorruptInputDoesNotAffectLaterFrames) {
   });
 }
 
-TEST(TileCodec, WritesTheDocumentedBytes) {
+TEST(TileCodec, writes_the_documented_bytes) {
   constexpr FrameFormat format{8, 8};
   Bytes frame(format.get_frame_size());
   frame[9] = 5;
@@ -76,7 +76,7 @@ TEST(TileCodec, WritesTheDocumentedBytes) {
   EXPECT_EQ(encode_frame(*create_frame_codec("tile", format), frame), expected);
 }
 
-TEST(CreateFrameCodec, RejectsUnknownName) {
+TEST(CreateFrameCodec, rejects_unknown_name) {
   EXPECT_THROW(std::ignore = create_frame_codec("h264", opaque_format), std::invalid_argument);
 }
 

@@ -21,7 +21,7 @@ int count_gray_pixels(const RgbImage& image, std::uint8_t level) {
   return count;
 }
 
-TEST(RgbImage, PngDecodesToTheFrameColors) {
+TEST(RgbImage, png_decodes_to_the_frame_colors) {
   constexpr FrameFormat format{8, 8};
   Bytes red(format.get_frame_size(), 76);
   std::fill_n(&red[64], 16, 85);
@@ -35,7 +35,7 @@ TEST(RgbImage, PngDecodesToTheFrameColors) {
   EXPECT_EQ(pixels, std::vector(24 * 24, RgbColor{254, 0, 0}));
 }
 
-TEST(HandoverPicture, ShowsTheKeyTicks) {
+TEST(HandoverPicture, shows_the_key_ticks) {
   // The luma of each displayed frame equals its tick.
   std::vector<HandoverPictureRow> rows;
   for (std::uint8_t tick = 100; tick < 140; ++tick) {
@@ -53,7 +53,7 @@ TEST(HandoverPicture, ShowsTheKeyTicks) {
   EXPECT_NE(image.encode_png(), render_handover_picture(opaque_format, rows, "").encode_png());
 }
 
-TEST(HandoverPicture, ReportsMissingRowsAndUnwritablePath) {
+TEST(HandoverPicture, reports_missing_rows_and_unwritable_path) {
   const std::vector<HandoverPictureRow> rows(1);
   EXPECT_THROW(std::ignore = render_handover_picture(opaque_format, {}, ""), std::runtime_error);
   EXPECT_THROW(write_handover_picture(testing::TempDir() + "missing_directory/handover.png", opaque_format, rows, ""),

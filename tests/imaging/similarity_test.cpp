@@ -20,14 +20,14 @@ double find_libyuv_ssim_min(const FrameFormat& format, const Bytes& source, cons
   return result;
 }
 
-TEST(CompareFrames, EqualFramesHavePerfectScores) {
+TEST(CompareFrames, equal_frames_have_perfect_scores) {
   for (const FrameFormat& format : test_formats) {
     const Bytes frame = create_noise_frame(format, 1);
     EXPECT_TRUE(compare_frames(format, frame, frame).meets({0, 0, 0, 1}));
   }
 }
 
-TEST(CompareFrames, WorstWindowSsimEqualsLibyuv) {
+TEST(CompareFrames, worst_window_ssim_equals_libyuv) {
   for (const FrameFormat& format : test_formats) {
     for (const int amplitude : {2, 10, 60, 255}) {
       const Bytes source = create_noise_frame(format, 1, 255 - amplitude, 255);
@@ -40,7 +40,7 @@ TEST(CompareFrames, WorstWindowSsimEqualsLibyuv) {
   }
 }
 
-TEST(CompareFrames, DetectsOneWrongSampleAtEveryIndex) {
+TEST(CompareFrames, detects_one_wrong_sample_at_every_index) {
   constexpr FrameFormat format{24, 16, true};
   const Bytes source(format.get_frame_size(), 100);
   for (std::size_t index = 0; index < source.size(); ++index) {
@@ -56,7 +56,7 @@ TEST(CompareFrames, DetectsOneWrongSampleAtEveryIndex) {
   }
 }
 
-TEST(CompareFrames, MeanDifferenceIsAbsolute) {
+TEST(CompareFrames, mean_difference_is_absolute) {
   const Bytes source = create_noise_frame(opaque_format, 1, 50, 200);
   for (const int offset : {-2, -1, 1, 2}) {
     const SimilarityScores scores =
@@ -66,13 +66,13 @@ TEST(CompareFrames, MeanDifferenceIsAbsolute) {
   }
 }
 
-TEST(CompareFrames, TransparentPixelsDoNotDiluteTheMean) {
+TEST(CompareFrames, transparent_pixels_do_not_dilute_the_mean) {
   const SimilarityScores scores = compare_frames(alpha_format, create_overlay_frame(100), create_overlay_frame(103));
   EXPECT_EQ(scores.mean_luma_difference, 3);
   EXPECT_FALSE(scores.meets({}));
 }
 
-TEST(CompareFrames, FullyTransparentFramesMatch) {
+TEST(CompareFrames, fully_transparent_frames_match) {
   const Bytes frame(alpha_format.get_frame_size());
   EXPECT_TRUE(compare_frames(alpha_format, frame, frame).meets({}));
 }

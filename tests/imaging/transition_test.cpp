@@ -22,14 +22,14 @@ class TransitionTest : public testing::Test {
   const Bytes source = adjust_luma(opaque_format, twin, 1, 2);
 };
 
-TEST_F(TransitionTest, HardCutShowsTheWholeDifferenceAtOnce) {
+TEST_F(TransitionTest, hard_cut_shows_the_whole_difference_at_once) {
   Transition transition(opaque_format, source, twin, false);
   EXPECT_EQ(display_frames(transition, twin), std::vector<Bytes>{twin});
   EXPECT_NEAR(transition.get_flicker(), 2, 1e-3);
   EXPECT_NEAR(transition.predict_flicker(), 2, 1e-3);
 }
 
-TEST_F(TransitionTest, BlendSpreadsTheDifferenceOverSeventeenTicks) {
+TEST_F(TransitionTest, blend_spreads_the_difference_over_seventeen_ticks) {
   Transition transition(opaque_format, source, twin, true);
   const std::vector<Bytes> frames = display_frames(transition, twin);
   ASSERT_EQ(frames.size(), 17);
@@ -39,19 +39,19 @@ TEST_F(TransitionTest, BlendSpreadsTheDifferenceOverSeventeenTicks) {
   EXPECT_NEAR(transition.predict_flicker(), 2.0 * 3 / 17, 1e-3);
 }
 
-TEST_F(TransitionTest, SkippedTicksRaiseTheFlicker) {
+TEST_F(TransitionTest, skipped_ticks_raise_the_flicker) {
   Transition transition(opaque_format, source, twin, true);
   display_frames(transition, twin, 6);
   EXPECT_NEAR(transition.get_flicker(), 2.0 * 6 / 17, 1.0 / 16);
 }
 
-TEST_F(TransitionTest, SceneChangeIsNotFlicker) {
+TEST_F(TransitionTest, scene_change_is_not_flicker) {
   Transition transition(opaque_format, twin, twin, true);
   display_frames(transition, create_noise_frame(opaque_format, 2));
   EXPECT_EQ(transition.get_flicker(), 0);
 }
 
-TEST_F(TransitionTest, LocalDifferenceFlickersDespiteTheBlend) {
+TEST_F(TransitionTest, local_difference_flickers_despite_the_blend) {
   Bytes patched = twin;
   for (std::size_t row = 64; row < 72; ++row) {
     for (std::uint8_t& luma : std::span(patched).subspan(row * opaque_format.width + 120, 8)) {
@@ -64,7 +64,7 @@ TEST_F(TransitionTest, LocalDifferenceFlickersDespiteTheBlend) {
   EXPECT_NEAR(transition.get_flicker(), 4, 0.1);
 }
 
-TEST(Transition, FirstFrameHasTheGainAndOffsetOfTheSource) {
+TEST(Transition, first_frame_has_the_gain_and_offset_of_the_source) {
   for (const FrameFormat& format : test_formats) {
     const Bytes twin = create_noise_frame(format, 1, 40, 200);
     Transition transition(format, adjust_luma(format, twin, 1.17, -17), twin, true);
@@ -76,7 +76,7 @@ TEST(Transition, FirstFrameHasTheGainAndOffsetOfTheSource) {
   }
 }
 
-TEST(Transition, TransparentPixelsDoNotDiluteTheFlicker) {
+TEST(Transition, transparent_pixels_do_not_dilute_the_flicker) {
   const Bytes twin = create_overlay_frame(100);
   for (const bool should_blend : {false, true}) {
     Transition transition(alpha_format, create_overlay_frame(102), twin, should_blend);

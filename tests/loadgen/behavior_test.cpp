@@ -6,7 +6,7 @@
 namespace twinrender {
 namespace {
 
-TEST(HeadMotion, TurnsSmoothlyUpToItsLimitAndRestsAQuarterOfTheTime) {
+TEST(HeadMotion, turns_smoothly_up_to_its_limit_and_rests_a_quarter_of_the_time) {
   constexpr int step_count = 400'000;
   HeadMotion head(TimePoint{}, SeededRandom(1));
   ViewPose previous = head.get_pose(TimePoint{});
@@ -29,7 +29,7 @@ TEST(HeadMotion, TurnsSmoothlyUpToItsLimitAndRestsAQuarterOfTheTime) {
   EXPECT_NEAR(stationary_count / step_count, 0.25, 0.03);
 }
 
-TEST(TapProcess, OverlappingIntervalsAddUp) {
+TEST(TapProcess, overlapping_intervals_add_up) {
   const std::vector<TapInterval> intervals{{2000, 4000, 8}, {1000, 3000, 2}, {0, 5000, 0}};
   SeededRandom random(1);
   std::array<double, 5> rates{};

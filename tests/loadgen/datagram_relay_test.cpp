@@ -16,7 +16,7 @@ bool wait_until(const std::function<bool()>& poll) {
   return std::chrono::steady_clock::now() < deadline;
 }
 
-TEST(DatagramRelay, CarriesDatagramsBothWaysAndOnlyToKnownEdges) {
+TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   const Address edge_host = resolve_address("127.0.0.2:1");
   const Address player_host = resolve_address("127.0.0.3:1");
   UdpSocket edge({edge_host.ip, 0});

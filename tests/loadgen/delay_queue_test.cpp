@@ -9,7 +9,7 @@
 namespace twinrender {
 namespace {
 
-TEST(DelayQueue, OrdersByArrivalTimeThenByInsertion) {
+TEST(DelayQueue, orders_by_arrival_time_then_by_insertion) {
   SeededRandom random(1);
   DelayQueue queue;
   std::multimap<TimePoint, std::uint16_t> expected;

@@ -47,7 +47,7 @@ class Link : public testing::Test {
   std::optional<EmulatedLink> link;
 };
 
-TEST_F(Link, DelayFollowsTheTrueDistance) {
+TEST_F(Link, delay_follows_the_true_distance) {
   scenario.players[0].waypoints.back().position = site_b.position;
   scenario.link.position_noise_m = 100;
   EXPECT_THAT(transmit(1s), ElementsAre(1003ms));
@@ -55,7 +55,7 @@ TEST_F(Link, DelayFollowsTheTrueDistance) {
   EXPECT_THAT(transmit(11s), ElementsAre(11'006ms));
 }
 
-TEST_F(Link, JitterIsExponentialAndDuplicatesHaveTheirShare) {
+TEST_F(Link, jitter_is_exponential_and_duplicates_have_their_share) {
   scenario.link.jitter_ms = 2;
   scenario.link.duplicate_percent = 10;
   double count = 0;
@@ -73,14 +73,14 @@ TEST_F(Link, JitterIsExponentialAndDuplicatesHaveTheirShare) {
   EXPECT_NEAR(tail_count / count, std::exp(-3), 0.002);
 }
 
-TEST_F(Link, LossHasItsMeanAndBurstLength) {
+TEST_F(Link, loss_has_its_mean_and_burst_length) {
   expect_loss(1, 3, 3);
   expect_loss(50, 1, 2);
   expect_loss(90, 2, 9);
   expect_loss(100, 3, sample_count);
 }
 
-TEST_F(Link, EventAppliesToItsIntervalPlayersAndSites) {
+TEST_F(Link, event_applies_to_its_interval_players_and_sites) {
   const std::vector overrides{std::pair{&LinkParameters::loss_percent, 100.0}};
   scenario.link_events = {{2, 3, std::vector<std::size_t>{0}, std::vector<std::size_t>{1}, overrides},
                           {4, 5, std::vector<std::size_t>{1}, std::nullopt, overrides},
@@ -96,7 +96,7 @@ TEST_F(Link, EventAppliesToItsIntervalPlayersAndSites) {
   EXPECT_EQ(transmit(6500ms).size(), 1U);
 }
 
-TEST_F(Link, SitesShareOneDropTailQueue) {
+TEST_F(Link, sites_share_one_drop_tail_queue) {
   scenario.link.bandwidth_kbit_per_s = 8000;
   scenario.link.queue_packets = 2;
   EXPECT_THAT(transmit(0ms), ElementsAre(4ms));
@@ -107,13 +107,13 @@ TEST_F(Link, SitesShareOneDropTailQueue) {
   EXPECT_THAT(transmit(10ms), ElementsAre(14ms));
 }
 
-TEST_F(Link, LargePayloadIsDropped) {
+TEST_F(Link, large_payload_is_dropped) {
   scenario.link.payload_bytes_max = 500;
   EXPECT_EQ(transmit(0s, site_a, 500).size(), 1U);
   EXPECT_THAT(transmit(0s, site_a, 501), IsEmpty());
 }
 
-TEST_F(Link, BlackoutFollowsAChangeOfTheNearestSite) {
+TEST_F(Link, blackout_follows_a_change_of_the_nearest_site) {
   scenario.players[0].waypoints.back().position = site_b.position;
   scenario.link.handover_blackout_ms = 40;
   std::vector<Duration> loss_times;
@@ -126,7 +126,7 @@ TEST_F(Link, BlackoutFollowsAChangeOfTheNearestSite) {
   EXPECT_NEAR(to_seconds(loss_times.front()), 6, 0.051);
 }
 
-TEST_F(Link, PositionHasNoiseAndOutliers) {
+TEST_F(Link, position_has_noise_and_outliers) {
   scenario.link.position_noise_m = 5;
   scenario.link.position_outlier_percent = 2;
   link.emplace(scenario, 0, SeededRandom(1));

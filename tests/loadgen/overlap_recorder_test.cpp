@@ -5,7 +5,7 @@
 namespace twinrender {
 namespace {
 
-TEST(OverlapRecorder, KeepsOnlyTheFirstFollowedHandoverThatSwitches) {
+TEST(OverlapRecorder, keeps_only_the_first_followed_handover_that_switches) {
   OverlapRecorder recorder;
   const Bytes frame{1};
   recorder.record_snapshot(1, {.tick = 100, .source = frame});

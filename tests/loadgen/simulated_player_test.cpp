@@ -61,7 +61,7 @@ class Player : public testing::Test, public DatagramSender {
   int move_count = 0;
 };
 
-TEST_F(Player, JoinsThroughTheLinkAndLeavesAtItsLastWaypoint) {
+TEST_F(Player, joins_through_the_link_and_leaves_at_its_last_waypoint) {
   SimulatedPlayer player = create_player();
   EXPECT_EQ(player.get_deadline(), start_time + 1s);
   EXPECT_EQ(player.get_client(), nullptr);
@@ -79,7 +79,7 @@ TEST_F(Player, JoinsThroughTheLinkAndLeavesAtItsLastWaypoint) {
   EXPECT_EQ(context.counters.active_player_count, 0U);
 }
 
-TEST_F(Player, InputsBeyondTheClientsQueueAreRecordedInOrder) {
+TEST_F(Player, inputs_beyond_the_clients_queue_are_recorded_in_order) {
   scenario.duration_s = 6;
   scenario.players[0].taps = {{0, 100, 200}};
   SimulatedPlayer player = create_player();
@@ -90,7 +90,7 @@ TEST_F(Player, InputsBeyondTheClientsQueueAreRecordedInOrder) {
   EXPECT_EQ(context.counters.skipped_input_count, 0U);
 }
 
-TEST_F(Player, LateTimeoutsChangeNothingThatTheClientSees) {
+TEST_F(Player, late_timeouts_change_nothing_that_the_client_sees) {
   scenario.link = {};
   scenario.players[0].taps = {{0, 100, 5}};
   SimulatedPlayer punctual = create_player();
@@ -103,7 +103,7 @@ TEST_F(Player, LateTimeoutsChangeNothingThatTheClientSees) {
   EXPECT_EQ(input_times_us, expected_times_us);
 }
 
-TEST_F(Player, DatagramReachesTheClientOnlyAfterTheLink) {
+TEST_F(Player, datagram_reaches_the_client_only_after_the_link) {
   scenario.link.base_delay_ms = 100;
   SimulatedPlayer player = create_player();
   player.handle_timeout(start_time + 1s);
@@ -117,7 +117,7 @@ TEST_F(Player, DatagramReachesTheClientOnlyAfterTheLink) {
   EXPECT_EQ(player.get_client()->get_status().rejected_datagram_count, 1U);
 }
 
-TEST_F(Player, VeryLateHostDiscardsStaleDatagrams) {
+TEST_F(Player, very_late_host_discards_stale_datagrams) {
   SimulatedPlayer player = create_player();
   player.handle_timeout(start_time + 20s);
   EXPECT_TRUE(player.is_finished());
@@ -125,7 +125,7 @@ TEST_F(Player, VeryLateHostDiscardsStaleDatagrams) {
   EXPECT_GT(context.counters.discarded_datagram_count, 0U);
 }
 
-TEST_F(Player, SuspendedPlayerCreatesNoInput) {
+TEST_F(Player, suspended_player_creates_no_input) {
   SimulatedPlayer player = create_player();
   player.handle_timeout(start_time + 2s);
   player.suspend_until(start_time + 7s);
@@ -134,7 +134,7 @@ TEST_F(Player, SuspendedPlayerCreatesNoInput) {
   EXPECT_EQ(move_count, 11);
 }
 
-TEST_F(Player, SwitchTimeEqualsItsDisplayTimeAndJoinIsNoHandover) {
+TEST_F(Player, switch_time_equals_its_display_time_and_join_is_no_handover) {
   PlayerRecorder recorder(context, 0, start_time);
   const TimePoint request_time = start_time + 1'000'900ns;
   const Duration switched_after = 2'000'900ns;

@@ -16,7 +16,7 @@ std::vector<std::uint32_t> collect_expired(TimerWheel& wheel, TimePoint now) {
   return indexes;
 }
 
-TEST(TimerWheel, TimersExpireOnceInOrderAtTheirEarliestDeadline) {
+TEST(TimerWheel, timers_expire_once_in_order_at_their_earliest_deadline) {
   TimerWheel wheel(3, start);
   wheel.schedule(0, start + 9ms);
   wheel.schedule(0, start + 5ms);
@@ -28,7 +28,7 @@ TEST(TimerWheel, TimersExpireOnceInOrderAtTheirEarliestDeadline) {
   EXPECT_THAT(collect_expired(wheel, start + 1s), IsEmpty());
 }
 
-TEST(TimerWheel, DistantTimerExpiresEarlyAndCanBeScheduledAgain) {
+TEST(TimerWheel, distant_timer_expires_early_and_can_be_scheduled_again) {
   TimerWheel wheel(1, start);
   wheel.schedule(0, never);
   int expiry_count = 0;

@@ -9,7 +9,7 @@
 namespace twinrender {
 namespace {
 
-TEST(EntityStore, FindNearestEqualsBruteForce) {
+TEST(EntityStore, find_nearest_equals_brute_force) {
   constexpr std::int32_t limit = std::numeric_limits<std::int32_t>::max() - 40'000;
   std::mt19937 random(1);
   for (const auto& [view_range_cm, origin] : {std::pair{15'000, 0}, {21'844, limit}, {101, -limit}, {30'001, 0}}) {
@@ -35,7 +35,7 @@ TEST(EntityStore, FindNearestEqualsBruteForce) {
   }
 }
 
-TEST(EntityStore, FindNearestSeesChangesAfterAnEarlierQuery) {
+TEST(EntityStore, find_nearest_sees_changes_after_an_earlier_query) {
   constexpr std::int32_t range_cm = 15'000;
   std::mt19937 random(1);
   std::uniform_int_distribution coordinate(-range_cm, range_cm);
@@ -56,7 +56,7 @@ TEST(EntityStore, FindNearestSeesChangesAfterAnEarlierQuery) {
   }
 }
 
-TEST(EntityStore, TimersRunOnceInALaterTick) {
+TEST(EntityStore, timers_run_once_in_a_later_tick) {
   EntityStore store(15'000);
   store.begin_tick(10);
   store.set_timer(game_entity_bit | 1U, 11);
@@ -73,7 +73,7 @@ TEST(EntityStore, TimersRunOnceInALaterTick) {
   EXPECT_EQ(store.take_due_timer(), std::nullopt);
 }
 
-TEST(EntityStore, GameNeitherCreatesNorRemovesAvatars) {
+TEST(EntityStore, game_neither_creates_nor_removes_avatars) {
   EntityStore store(15'000);
   store.put_entity({.id = 1});
   EXPECT_EQ(store.find_entity(1), nullptr);

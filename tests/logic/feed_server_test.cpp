@@ -34,7 +34,7 @@ class FeedServerTest : public testing::Test, public LogicScript, public MessageS
   std::map<ConnectionId, std::vector<Bytes>> messages;
 };
 
-TEST_F(FeedServerTest, AnswersNothingUntilEnabled) {
+TEST_F(FeedServerTest, answers_nothing_until_enabled) {
   FeedRequest request = make_request(10, 1);
   request.ping_time = 1s;
   ASSERT_TRUE(server.handle_request({}, 1, request));
@@ -45,7 +45,7 @@ TEST_F(FeedServerTest, AnswersNothingUntilEnabled) {
   EXPECT_TRUE(get_last_update(1).is_snapshot);
 }
 
-TEST_F(FeedServerTest, LaggingEdgeGetsASnapshotAfterItHasDrained) {
+TEST_F(FeedServerTest, lagging_edge_gets_a_snapshot_after_it_has_drained) {
   server.set_enabled({}, true);
   ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1)));
   send_ticks(100);
@@ -59,7 +59,7 @@ TEST_F(FeedServerTest, LaggingEdgeGetsASnapshotAfterItHasDrained) {
   EXPECT_EQ(update.previous_tick, state.get_tick() - 1);
 }
 
-TEST_F(FeedServerTest, NewestSubscriptionOfAnEdgeWins) {
+TEST_F(FeedServerTest, newest_subscription_of_an_edge_wins) {
   server.set_enabled({}, true);
   ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1)));
   ASSERT_TRUE(server.handle_request({}, 2, make_request(10, 3)));
@@ -70,7 +70,7 @@ TEST_F(FeedServerTest, NewestSubscriptionOfAnEdgeWins) {
   EXPECT_EQ(messages[2].size(), 6U);
 }
 
-TEST_F(FeedServerTest, RejectsInconsistentRequests) {
+TEST_F(FeedServerTest, rejects_inconsistent_requests) {
   ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 0)));
   EXPECT_FALSE(server.handle_request({}, 1, make_request(11, 0)));
   EXPECT_FALSE(server.handle_request({}, 1, make_request(10, 0, 1)));

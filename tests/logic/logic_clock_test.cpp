@@ -7,7 +7,7 @@ namespace {
 
 constexpr TimePoint start{1000s};
 
-TEST(LogicClock, PeersWithoutALeaderDoNotDrift) {
+TEST(LogicClock, peers_without_a_leader_do_not_drift) {
   std::array<LogicClock, 2> clocks;
   clocks[0].add_reading(start, {1, 50s}, true);
   TimePoint now = start;
@@ -18,7 +18,7 @@ TEST(LogicClock, PeersWithoutALeaderDoNotDrift) {
   EXPECT_EQ(clocks[1].get_clock().read(now).tick_time, 50s + (now - start) - 3ms);
 }
 
-TEST(LogicClock, FollowsALeaderWhoseClockIsSlower) {
+TEST(LogicClock, follows_a_leader_whose_clock_is_slower) {
   LogicClock clock;
   for (int second = 0; second <= 1000; ++second) {
     clock.add_reading(start + second * 1s, {1, second * 999'900us}, true);
@@ -26,7 +26,7 @@ TEST(LogicClock, FollowsALeaderWhoseClockIsSlower) {
   EXPECT_LT(std::chrono::abs(clock.get_clock().read(start + 1000s).tick_time - 999'900ms), 1ms);
 }
 
-TEST(LogicClock, NewLeaderContinuesOnlyAnEstimateThatAgreesWithTheLog) {
+TEST(LogicClock, new_leader_continues_only_an_estimate_that_agrees_with_the_log) {
   const auto get_leading_epoch = [](const TickClockReading& estimate) {
     LogicClock clock;
     clock.add_reading(start, estimate, true);
@@ -39,7 +39,7 @@ TEST(LogicClock, NewLeaderContinuesOnlyAnEstimateThatAgreesWithTheLog) {
   EXPECT_EQ(get_leading_epoch({2, 49s}), 9U);
 }
 
-TEST(LogicClock, LeaderSupersedesAnAbandonedEpochWithoutAJump) {
+TEST(LogicClock, leader_supersedes_an_abandoned_epoch_without_a_jump) {
   LogicClock clock;
   clock.add_reading(start, {2, 51s}, true);
   clock.supersede_epoch(start, 9, 10);

@@ -42,7 +42,7 @@ class LogicNodeTest : public testing::Test, public FeedCluster {
   }
 };
 
-TEST_F(LogicNodeTest, SealsOneEntryPerTick) {
+TEST_F(LogicNodeTest, seals_one_entry_per_tick) {
   LogicNode& leader = *nodes[find_leader()]->logic;
   const Tick first_tick = version->get_tick();
   std::ignore = leader.take_commit_latencies();
@@ -51,7 +51,7 @@ TEST_F(LogicNodeTest, SealsOneEntryPerTick) {
   EXPECT_NEAR(leader.take_commit_latencies().size(), 120, 1);
 }
 
-TEST_F(LogicNodeTest, FollowerForwardsCommands) {
+TEST_F(LogicNodeTest, follower_forwards_commands) {
   move_leader_from_first_node();
   ASSERT_NE(find_leader(), client.get_active_connection());
   client.submit_command(make_tap(1, 1));
@@ -63,7 +63,7 @@ TEST_F(LogicNodeTest, FollowerForwardsCommands) {
   EXPECT_EQ(*sites, SiteList{{"site"}});
 }
 
-TEST_F(LogicNodeTest, NewLeaderContinuesTheClock) {
+TEST_F(LogicNodeTest, new_leader_continues_the_clock) {
   const std::uint64_t epoch = client.get_clock().get_epoch();
   const TimePoint origin = client.get_clock().get_seal_time(0);
   for (int failover = 0; failover < 6; ++failover) {
@@ -86,7 +86,7 @@ TEST_F(LogicNodeTest, NewLeaderContinuesTheClock) {
   expect_equal_states();
 }
 
-TEST_F(LogicNodeTest, ColdRestartResumesPastThePredictedTicks) {
+TEST_F(LogicNodeTest, cold_restart_resumes_past_the_predicted_ticks) {
   commit_taps(10);
   const std::uint64_t epoch = client.get_clock().get_epoch();
   const Tick last_tick = version->get_tick();
@@ -108,7 +108,7 @@ TEST_F(LogicNodeTest, ColdRestartResumesPastThePredictedTicks) {
   expect_equal_states();
 }
 
-TEST_F(LogicNodeTest, NodeThatHasNotRejoinedAnswersNoEdge) {
+TEST_F(LogicNodeTest, node_that_has_not_rejoined_answers_no_edge) {
   kill_node(0);
   nodes[0]->is_isolated = true;
   start_node(0);
@@ -117,7 +117,7 @@ TEST_F(LogicNodeTest, NodeThatHasNotRejoinedAnswersNoEdge) {
   EXPECT_EQ(nodes[0]->downlink.message_count, 0U);
 }
 
-TEST_F(LogicNodeTest, CountsAndDropsMalformedMessages) {
+TEST_F(LogicNodeTest, counts_and_drops_malformed_messages) {
   LogicNode& leader = *nodes[find_leader()]->logic;
   const Bytes commands = encode_commands({make_tap(1, 1, 1), make_tap(1, 1), make_tap(1, 2)});
   const Bytes request = encode_message(

@@ -25,7 +25,7 @@ class LogicStateTest : public testing::Test, public LogicScript {
   }
 };
 
-TEST_F(LogicStateTest, AppliesInputsOnceAndInSequence) {
+TEST_F(LogicStateTest, applies_inputs_once_and_in_sequence) {
   apply_commands({make_tap(session_id, 2), make_tap(session_id, 1), make_tap(session_id, 1)});
   apply_commands({make_tap(session_id, 1), make_tap(session_id, 3), make_tap(session_id, 2), make_tap(99, 1)});
   const InputProgress& inputs = find_session(session_id)->inputs;
@@ -35,7 +35,7 @@ TEST_F(LogicStateTest, AppliesInputsOnceAndInSequence) {
   EXPECT_EQ(state.get_entities().find_entity(session_id)->kind, 2U);
 }
 
-TEST_F(LogicStateTest, RetainsTicksUntilTheyAreConfirmed) {
+TEST_F(LogicStateTest, retains_ticks_until_they_are_confirmed) {
   for (InputSequence sequence = 1; sequence <= 3; ++sequence) {
     apply_commands({make_tap(session_id, sequence)});
   }
@@ -43,7 +43,7 @@ TEST_F(LogicStateTest, RetainsTicksUntilTheyAreConfirmed) {
   EXPECT_THAT(find_session(session_id)->inputs.unconfirmed_ticks, ElementsAre(4, 5));
 }
 
-TEST_F(LogicStateTest, AttachEndsEveryInstanceExceptItsSource) {
+TEST_F(LogicStateTest, attach_ends_every_instance_except_its_source) {
   apply_commands({AttachCommand{session_id, 2, 1, 20}});
   EXPECT_THAT(get_instances(), ElementsAre(Instance{1, 10}, Instance{2, 20}));
   apply_commands({AttachCommand{session_id, 3, 1, 30}});
@@ -54,7 +54,7 @@ TEST_F(LogicStateTest, AttachEndsEveryInstanceExceptItsSource) {
   EXPECT_THAT(state.get_sessions().list_sessions(10), IsEmpty());
 }
 
-TEST_F(LogicStateTest, RejectsStaleEpochsButNotRepeatsOfLiveInstances) {
+TEST_F(LogicStateTest, rejects_stale_epochs_but_not_repeats_of_live_instances) {
   EXPECT_EQ(apply_attach({session_id, 3, 1, 30}), std::nullopt);
   EXPECT_EQ(apply_attach({session_id, 3, 1, 30}), std::nullopt);
   EXPECT_EQ(apply_attach({session_id, 2, 1, 20}), false);
@@ -64,12 +64,12 @@ TEST_F(LogicStateTest, RejectsStaleEpochsButNotRepeatsOfLiveInstances) {
   EXPECT_THAT(get_instances(), ElementsAre(Instance{1, 10}));
 }
 
-TEST_F(LogicStateTest, OpensNoSessionWithoutJoinPayload) {
+TEST_F(LogicStateTest, opens_no_session_without_join_payload) {
   EXPECT_EQ(apply_attach({99, 2, 1, 20}), true);
   EXPECT_EQ(find_session(99), nullptr);
 }
 
-TEST_F(LogicStateTest, OnlyALiveInstanceClosesTheSession) {
+TEST_F(LogicStateTest, only_a_live_instance_closes_the_session) {
   apply_commands({CloseCommand{session_id, 2}});
   ASSERT_NE(find_session(session_id), nullptr);
   apply_commands({CloseCommand{session_id, 1}});
@@ -77,7 +77,7 @@ TEST_F(LogicStateTest, OnlyALiveInstanceClosesTheSession) {
   EXPECT_EQ(state.get_entities().get_entity_count(), 0U);
 }
 
-TEST_F(LogicStateTest, DelayedJoinNeverReopensAClosedSession) {
+TEST_F(LogicStateTest, delayed_join_never_reopens_a_closed_session) {
   apply_commands({CloseCommand{session_id, 1}});
   AttachCommand join = make_join(session_id, 10);
   join.request_tick = state.get_tick() + 1;
@@ -88,7 +88,7 @@ TEST_F(LogicStateTest, DelayedJoinNeverReopensAClosedSession) {
   EXPECT_EQ(apply_attach(join), std::nullopt);
 }
 
-TEST_F(LogicStateTest, ExpiryCountsEntriesSinceTheLastActivity) {
+TEST_F(LogicStateTest, expiry_counts_entries_since_the_last_activity) {
   apply_commands({}, 100 * session_timeout_entry_count);
   for (const Command& activity :
        std::vector<Command>{RenewCommand{session_id}, make_tap(session_id, 1), AttachCommand{session_id, 2, 1, 20}}) {
@@ -100,7 +100,7 @@ TEST_F(LogicStateTest, ExpiryCountsEntriesSinceTheLastActivity) {
   EXPECT_EQ(find_session(session_id), nullptr);
 }
 
-TEST_F(LogicStateTest, StateShrinksBackAfterSessionsExpire) {
+TEST_F(LogicStateTest, state_shrinks_back_after_sessions_expire) {
   for (SessionId id = 100; id < 1100; ++id) {
     apply_commands({make_join(id, 10, {static_cast<std::int32_t>(id) * 999, 0}), make_tap(id, 1)});
   }
@@ -109,7 +109,7 @@ TEST_F(LogicStateTest, StateShrinksBackAfterSessionsExpire) {
   EXPECT_EQ(state.get_sessions().get_instance_count(), 0U);
 }
 
-TEST_F(LogicStateTest, RestoredSnapshotContinuesIdentically) {
+TEST_F(LogicStateTest, restored_snapshot_continues_identically) {
   for (SessionId id = 100; id < 400; ++id) {
     apply_commands({make_join(id, id % 7, {static_cast<std::int32_t>(id % 40) * -999, 0}), make_tap(id, 1),
                     CloseCommand{id - id % 3 * 10, 1}, RegisterSiteCommand{{std::to_string(id % 5)}}});
@@ -128,7 +128,7 @@ TEST_F(LogicStateTest, RestoredSnapshotContinuesIdentically) {
   }
 }
 
-TEST_F(LogicStateTest, RefusesDamagedSnapshots) {
+TEST_F(LogicStateTest, refuses_damaged_snapshots) {
   Bytes snapshot = state.save_snapshot();
   for (std::size_t size = 0; size < snapshot.size(); ++size) {
     EXPECT_THROW(LogicScript().state.restore_snapshot(ByteView(snapshot).first(size)), InvariantError) << size;
@@ -137,7 +137,7 @@ TEST_F(LogicStateTest, RefusesDamagedSnapshots) {
   EXPECT_THROW(state.restore_snapshot(snapshot), InvariantError);
 }
 
-TEST_F(LogicStateTest, SiteDirectoryReportsOnlyRealChanges) {
+TEST_F(LogicStateTest, site_directory_reports_only_real_changes) {
   const SiteDescriptor moved{"a", {1, 2}};
   const TickEvents& events =
       apply_commands({RegisterSiteCommand{{"b"}}, RegisterSiteCommand{{"a"}}, RegisterSiteCommand{{"a"}},
@@ -146,7 +146,7 @@ TEST_F(LogicStateTest, SiteDirectoryReportsOnlyRealChanges) {
   EXPECT_THAT(state.get_sites(), ElementsAre(moved));
 }
 
-TEST(PlantedBugs, DisableTheirChecks) {
+TEST(PlantedBugs, disable_their_checks) {
   LogicScript repeating(15'000, PlantedBug::no_input_deduplication);
   repeating.apply_commands({make_join(1, 10), make_tap(1, 1), make_tap(1, 1)});
   EXPECT_EQ(repeating.state.get_applied_input_count(), 2U);
@@ -156,7 +156,7 @@ TEST(PlantedBugs, DisableTheirChecks) {
   EXPECT_THAT(reviving.find_session(1)->instances, ElementsAre(Instance{1, 10}, Instance{2, 20}));
 }
 
-TEST(CommandValidation, RejectsValuesOutsideTheLimits) {
+TEST(CommandValidation, rejects_values_outside_the_limits) {
   EXPECT_TRUE(is_valid_command(make_tap(1, pending_input_count_max)));
   EXPECT_TRUE(is_valid_command(make_join(1, 1)));
   const Bytes oversized(input_payload_size_max + 1);

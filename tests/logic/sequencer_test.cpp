@@ -27,7 +27,7 @@ class SequencerTest : public testing::Test, public LogicScript {
   Tick sealed_tick = 1;
 };
 
-TEST_F(SequencerTest, DropsRepeatsThatAreAppliedOrInFlight) {
+TEST_F(SequencerTest, drops_repeats_that_are_applied_or_in_flight) {
   const AttachCommand attach{1, 2, 1, 20};
   EXPECT_EQ(seal_commands({make_tap(1, 1), make_tap(1, 3), make_tap(1, 2), make_tap(1, 2), make_tap(9, 1),
                            make_join(1, 10), attach, attach}),
@@ -38,7 +38,7 @@ TEST_F(SequencerTest, DropsRepeatsThatAreAppliedOrInFlight) {
   EXPECT_EQ(seal_commands({make_tap(1, 3), make_tap(1, 4), attach}), encode_commands({make_tap(1, 4)}));
 }
 
-TEST_F(SequencerTest, AcceptsCommandsAgainWhenTheirEntryIsGone) {
+TEST_F(SequencerTest, accepts_commands_again_when_their_entry_is_gone) {
   const std::vector<Command> commands{make_tap(1, 2), AttachCommand{9, 2, 1, 20}};
   ASSERT_EQ(seal_commands(commands), encode_commands(commands));
   sequencer.discard_last_entry();
@@ -48,7 +48,7 @@ TEST_F(SequencerTest, AcceptsCommandsAgainWhenTheirEntryIsGone) {
   EXPECT_EQ(seal_commands(commands), encode_commands(commands));
 }
 
-TEST_F(SequencerTest, OneSessionsFloodLeavesRoomForOthers) {
+TEST_F(SequencerTest, one_sessions_flood_leaves_room_for_others) {
   InputSequence sequence = 2;
   while (add_command(InputCommand{1, sequence, sequence - 1, Bytes(input_payload_size_max)})) {
     ++sequence;

@@ -39,7 +39,7 @@ void check_burst_is_absorbed(SimulatedCluster& cluster, double full_count) {
   EXPECT_GE(record_figure(evaluation, "handover_completed_percent"), 99);
 }
 
-TEST(ArrivalBurst, DegradesResidentsWithoutAdmission) {
+TEST(ArrivalBurst, degrades_residents_without_admission) {
   Scenario scenario = create_burst(true);
   scenario.is_admission_enabled = false;
   SimulatedCluster cluster(scenario, get_tiny_game());
@@ -49,12 +49,12 @@ TEST(ArrivalBurst, DegradesResidentsWithoutAdmission) {
   EXPECT_GT(record_figure(evaluation, "site_utilization_max"), 0.99);
 }
 
-TEST(ArrivalBurst, IsLimitedByMeasuredCost) {
+TEST(ArrivalBurst, is_limited_by_measured_cost) {
   SimulatedCluster cluster(create_burst(true), get_tiny_game());
   check_burst_is_absorbed(cluster, 1 / session_utilization);
 }
 
-TEST(ArrivalBurst, IsLimitedByMaxSessions) {
+TEST(ArrivalBurst, is_limited_by_max_sessions) {
   SimulatedCluster cluster(create_burst(false), get_tiny_game());
   check_burst_is_absorbed(cluster, cluster.get_scenario().sites[0].max_sessions);
 }
@@ -66,7 +66,7 @@ Scenario create_small_sites() {
   return scenario;
 }
 
-TEST(FullSites, ExchangePlayers) {
+TEST(FullSites, exchange_players) {
   Scenario scenario = create_small_sites();
   add_players(scenario, 18, 0, 0);
   add_players(scenario, 18, 300, 300);
@@ -80,7 +80,7 @@ TEST(FullSites, ExchangePlayers) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
-TEST(FullSites, AdmitARecoveryAheadOfWaitingHandovers) {
+TEST(FullSites, admit_a_recovery_ahead_of_waiting_handovers) {
   Scenario scenario = create_street(3, 12);
   scenario.sites[1].max_sessions = 25;
   add_player(scenario, 600, 600);
@@ -94,7 +94,7 @@ TEST(FullSites, AdmitARecoveryAheadOfWaitingHandovers) {
   EXPECT_EQ(count_served_players(cluster, "s1"), 8);
 }
 
-TEST(FullSites, RefuseNewPlayersExplicitlyUntilThereIsRoom) {
+TEST(FullSites, refuse_new_players_explicitly_until_there_is_room) {
   Scenario scenario = create_small_sites();
   add_players(scenario, 24, 0, 0);
   add_players(scenario, 24, 300, 300);
@@ -110,7 +110,7 @@ TEST(FullSites, RefuseNewPlayersExplicitlyUntilThereIsRoom) {
   EXPECT_LE(refusal_count, 12);
 }
 
-TEST(FullSites, TakeWhatFitsFromADrainAndTheRestWhenRoomAppears) {
+TEST(FullSites, take_what_fits_from_a_drain_and_the_rest_when_room_appears) {
   Scenario scenario = create_small_sites();
   add_players(scenario, 20, 300, 300);
   add_players(scenario, 10, 0, 0);
@@ -138,7 +138,7 @@ Scenario create_loaded_site(double duration_s = 14) {
   return scenario;
 }
 
-TEST(LoadedSite, ShedsSessionsWhenTheirCostRises) {
+TEST(LoadedSite, sheds_sessions_when_their_cost_rises) {
   SimulatedCluster cluster(create_loaded_site(), get_tiny_game());
   cluster.advance_time(5s);
   cluster.get_site("s1").set_frame_cost(400us);
@@ -150,7 +150,7 @@ TEST(LoadedSite, ShedsSessionsWhenTheirCostRises) {
   EXPECT_NEAR(count_served_players(cluster, "s1") * 400e-6 * ticks_per_second, 0.91, 0.04);
 }
 
-TEST(LoadedSite, DoesNotRefillBetweenPeaksOfTheCost) {
+TEST(LoadedSite, does_not_refill_between_peaks_of_the_cost) {
   Scenario scenario = create_loaded_site(35);
   add_players(scenario, 30, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
@@ -166,7 +166,7 @@ TEST(LoadedSite, DoesNotRefillBetweenPeaksOfTheCost) {
   EXPECT_LE(record_figure(evaluation, "missed_refreshes_percent"), 1.5);
 }
 
-TEST(LoadedSite, LosesLittleMoreThanTheFramesOfAStall) {
+TEST(LoadedSite, loses_little_more_than_the_frames_of_a_stall) {
   Scenario scenario = create_loaded_site();
   add_players(scenario, 3, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
@@ -185,7 +185,7 @@ TEST(LoadedSite, LosesLittleMoreThanTheFramesOfAStall) {
   EXPECT_EQ(count_served_players(cluster, "s1"), scenario.players.size());
 }
 
-TEST(QuietSite, KeepsItsCapacityThroughASchedulingStall) {
+TEST(QuietSite, keeps_its_capacity_through_a_scheduling_stall) {
   Scenario scenario = create_street(2, 4);
   add_player(scenario, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());

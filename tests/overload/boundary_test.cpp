@@ -28,7 +28,7 @@ std::pair<StayerCounts, Evaluation> play_boundary(SelectionPolicy policy) {
   return {counts, std::move(evaluation)};
 }
 
-TEST(Boundary, DampingEndsThePingPong) {
+TEST(Boundary, damping_ends_the_ping_pong) {
   const auto [undamped_counts, undamped_evaluation] = play_boundary(SelectionPolicy::undamped);
   EXPECT_GT(undamped_evaluation.get_figure("return_percent"), 50);
   for (const SelectionPolicy policy : {SelectionPolicy::predictive, SelectionPolicy::hysteresis}) {
@@ -40,7 +40,7 @@ TEST(Boundary, DampingEndsThePingPong) {
   }
 }
 
-TEST(Boundary, PositionOutliersMoveNobody) {
+TEST(Boundary, position_outliers_move_nobody) {
   Scenario scenario = create_street(3, 30);
   scenario.link.position_outlier_percent = 5;
   add_players(scenario, 10, 300, 300);

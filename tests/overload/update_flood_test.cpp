@@ -28,7 +28,7 @@ double measure_feed_kbit_per_s(SimulatedCluster& cluster) {
 /// The parameter is the share of its rate that the feed keeps.
 class ThrottledFeed : public testing::TestWithParam<double> {};
 
-TEST_P(ThrottledFeed, MovesOnlyItsOwnPlayersAndAtMostThreeTimesIn30Seconds) {
+TEST_P(ThrottledFeed, moves_only_its_own_players_and_at_most_three_times_in_30_seconds) {
   SimulatedCluster cluster(create_crowd(75), get_tiny_game(), {.state_check_interval = ticks_per_second});
   cluster.advance_time(3s);
   cluster.get_site("s1").throttle_feed(GetParam() * measure_feed_kbit_per_s(cluster));
@@ -67,7 +67,7 @@ Duration measure_throttled_lag(bool is_feed_skip_enabled) {
   return lag_max;
 }
 
-TEST(UpdateFlood, SkippingToASnapshotBoundsTheLag) {
+TEST(UpdateFlood, skipping_to_a_snapshot_bounds_the_lag) {
   EXPECT_GT(measure_throttled_lag(false), 5s);
   EXPECT_LT(measure_throttled_lag(true), 1500ms);
 }
@@ -90,7 +90,7 @@ std::size_t count_attempts_at_lagging_site(bool is_lag_refusal_enabled) {
   return attempt_count;
 }
 
-TEST(UpdateFlood, ALaggingSiteAttractsNoTwins) {
+TEST(UpdateFlood, a_lagging_site_attracts_no_twins) {
   EXPECT_GE(count_attempts_at_lagging_site(false), 10);
   EXPECT_EQ(count_attempts_at_lagging_site(true), 0);
 }
@@ -107,14 +107,14 @@ Evaluation play_crowd(double flood_taps_per_s) {
   return cluster.evaluate_run();
 }
 
-TEST(UpdateFlood, RidersCrossATappingCrowdWithinTheGuards) {
+TEST(UpdateFlood, riders_cross_a_tapping_crowd_within_the_guards) {
   const Evaluation evaluation = play_crowd(8);
   EXPECT_TRUE(have_promises_held(evaluation));
   EXPECT_TRUE(evaluation.have_guards_passed()) << format_figures_text(evaluation);
   EXPECT_EQ(evaluation.get_figure("handover_count"), 10);
 }
 
-TEST(UpdateFlood, AFloodingClientLosesNoInputAndDelaysNobody) {
+TEST(UpdateFlood, a_flooding_client_loses_no_input_and_delays_nobody) {
   const Evaluation evaluation = play_crowd(250);
   EXPECT_TRUE(have_promises_held(evaluation));
   EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);

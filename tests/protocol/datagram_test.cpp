@@ -57,7 +57,7 @@ class Datagram : public testing::Test {
   StreamCipher edge{credentials.session_key, identity, DatagramType::downlink};
 };
 
-TEST_F(Datagram, BytesMatchVectors) {
+TEST_F(Datagram, bytes_match_vectors) {
   EXPECT_EQ(format_hex(request),
             "0100221100000000000000000000070000002211000000000000e803000000000000ababababababababababababc0c4d79b683c28"
             "ff6599635ffa044fa12d814e");
@@ -67,7 +67,7 @@ TEST_F(Datagram, BytesMatchVectors) {
   EXPECT_EQ(compute_address_cookie(token_key.secret, {{1}, 80}, 0x1122, 5ns), 0xe9532a57bcfad69dU);
 }
 
-TEST_F(Datagram, HeaderRequiresKnownTypeAndValidSize) {
+TEST_F(Datagram, header_requires_known_type_and_valid_size) {
   Bytes datagram = seal_datagram(client, Bytes(stream_plaintext_size_max));
   EXPECT_EQ(datagram[worker_index_offset], identity.worker_index);
   EXPECT_EQ(parse_datagram_header(datagram).value().epoch, identity.epoch);
@@ -78,13 +78,13 @@ TEST_F(Datagram, HeaderRequiresKnownTypeAndValidSize) {
   EXPECT_THROW(seal_datagram(client, Bytes(stream_plaintext_size_max + 1)), InvariantError);
 }
 
-TEST_F(Datagram, HandshakeOpensAndReplyIsNoLarger) {
+TEST_F(Datagram, handshake_opens_and_reply_is_no_larger) {
   EXPECT_EQ(parse_handshake_token(request).value().expiry_unix_s, 1000);
   EXPECT_EQ(format_hex(open_handshake(credentials.session_key, request).value()), "0a0b0c");
   EXPECT_EQ(seal_handshake(DatagramType::handshake_reply, credentials, plaintext, random).size(), request.size());
 }
 
-TEST_F(Datagram, ForgedHandshakeIsRejected) {
+TEST_F(Datagram, forged_handshake_is_rejected) {
   for (const Bytes& forgery : create_forgeries(request)) {
     EXPECT_FALSE(open_handshake(credentials.session_key, forgery)) << format_hex(forgery);
   }
@@ -92,14 +92,14 @@ TEST_F(Datagram, ForgedHandshakeIsRejected) {
   EXPECT_FALSE(parse_handshake_token(seal_datagram(client, Bytes(100))));
 }
 
-TEST_F(Datagram, CookieDependsOnEveryArgument) {
+TEST_F(Datagram, cookie_depends_on_every_argument) {
   const std::set cookies{compute_address_cookie({1}, {{1}, 1}, 1, 1s), compute_address_cookie({2}, {{1}, 1}, 1, 1s),
                          compute_address_cookie({1}, {{2}, 1}, 1, 1s), compute_address_cookie({1}, {{1}, 2}, 1, 1s),
                          compute_address_cookie({1}, {{1}, 1}, 2, 1s), compute_address_cookie({1}, {{1}, 1}, 1, 2s)};
   EXPECT_EQ(cookies.size(), 6U);
 }
 
-TEST_F(Datagram, StreamCarriesEverySizeInBothDirections) {
+TEST_F(Datagram, stream_carries_every_size_in_both_directions) {
   SeededRandom content_random(1);
   for (std::size_t size = 0; size <= stream_plaintext_size_max; ++size) {
     Bytes content(size);
@@ -110,7 +110,7 @@ TEST_F(Datagram, StreamCarriesEverySizeInBothDirections) {
   }
 }
 
-TEST_F(Datagram, ForgedDatagramIsRejectedAndChangesNothing) {
+TEST_F(Datagram, forged_datagram_is_rejected_and_changes_nothing) {
   const Bytes datagram = seal_datagram(client);
   for (const Bytes& forgery : create_forgeries(datagram)) {
     EXPECT_FALSE(is_accepted(edge, forgery)) << format_hex(forgery);
@@ -118,7 +118,7 @@ TEST_F(Datagram, ForgedDatagramIsRejectedAndChangesNothing) {
   EXPECT_TRUE(is_accepted(edge, datagram));
 }
 
-TEST_F(Datagram, ReflectedDatagramAndOtherInstancesAreRejected) {
+TEST_F(Datagram, reflected_datagram_and_other_instances_are_rejected) {
   const Bytes datagram = seal_datagram(client);
   EXPECT_FALSE(is_accepted(client, datagram));
   for (const StreamIdentity& other : {StreamIdentity{0x1123, 3, 2, 9, {5}}, StreamIdentity{0x1122, 4, 2, 9, {5}},
@@ -130,7 +130,7 @@ TEST_F(Datagram, ReflectedDatagramAndOtherInstancesAreRejected) {
   EXPECT_FALSE(is_accepted(other_key_edge, datagram));
 }
 
-TEST_F(Datagram, ReorderedDatagramsOpenOnceAcrossKeyChanges) {
+TEST_F(Datagram, reordered_datagrams_open_once_across_key_changes) {
   for (const std::uint64_t boundary : {std::uint64_t{1} << 16U, packets_per_key, std::uint64_t{1} << 32U}) {
     client = create_client(boundary - 1);
     const Bytes before = seal_datagram(client);
@@ -147,13 +147,13 @@ TEST_F(Datagram, ReorderedDatagramsOpenOnceAcrossKeyChanges) {
   }
 }
 
-TEST_F(Datagram, PacketNumbersNeverWrap) {
+TEST_F(Datagram, packet_numbers_never_wrap) {
   client = create_client(std::numeric_limits<std::uint64_t>::max() - 1);
   EXPECT_TRUE(is_accepted(edge, seal_datagram(client)));
   EXPECT_THROW(seal_datagram(client), InvariantError);
 }
 
-TEST(ReplayWindow, AgreesWithASetOfAllAcceptedNumbers) {
+TEST(ReplayWindow, agrees_with_a_set_of_all_accepted_numbers) {
   static_assert(ReplayWindow::size >= 1024);
   SeededRandom random(1);
   ReplayWindow window;

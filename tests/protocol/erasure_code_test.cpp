@@ -33,7 +33,7 @@ bool restore_random_payload(SeededRandom& random, ShardAssembler& assembler, std
   return assembler.is_complete() && std::ranges::equal(assembler.get_payload(), view.first(payload_size));
 }
 
-TEST(ErasureCode, LayoutHasTheFewestEqualShards) {
+TEST(ErasureCode, layout_has_the_fewest_equal_shards) {
   EXPECT_EQ(get_shard_layout(1000, 1000).data_count, 1U);
   EXPECT_EQ(get_shard_layout(1001, 1000).data_count, 2U);
   EXPECT_EQ(get_shard_layout(1001, 1000).shard_size, 501U);
@@ -42,7 +42,7 @@ TEST(ErasureCode, LayoutHasTheFewestEqualShards) {
 }
 
 // Computed in Python: the coefficient is 1 / (parity_index XOR data_index) modulo the polynomial 0x11D.
-TEST(ErasureCode, ParityMatchesVectorForAnyFirstIndex) {
+TEST(ErasureCode, parity_matches_vector_for_any_first_index) {
   const Bytes data{1, 2, 3, 4};
   Bytes parity(4);
   encode_parity({2, 2}, data, 2, parity);
@@ -53,7 +53,7 @@ TEST(ErasureCode, ParityMatchesVectorForAnyFirstIndex) {
   EXPECT_THROW(encode_parity({2, 2}, data, shard_count_max - 1, parity), InvariantError);
 }
 
-TEST(ErasureCode, AnyDataCountShardsRestoreThePayloadOnEveryThread) {
+TEST(ErasureCode, any_data_count_shards_restore_the_payload_on_every_thread) {
   const auto test_payloads = [](std::uint64_t seed) {
     SeededRandom random(seed);
     ShardAssembler assembler;
@@ -69,7 +69,7 @@ TEST(ErasureCode, AnyDataCountShardsRestoreThePayloadOnEveryThread) {
   other_thread.get();
 }
 
-TEST(ErasureCode, InvalidDuplicateAndSurplusShardsAreIgnored) {
+TEST(ErasureCode, invalid_duplicate_and_surplus_shards_are_ignored) {
   ShardAssembler assembler;
   assembler.add_shard(0, {});
   EXPECT_FALSE(assembler.is_complete());

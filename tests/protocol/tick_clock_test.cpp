@@ -7,7 +7,7 @@ namespace {
 
 constexpr TimePoint origin{100s};
 
-TEST(TickClock, LeastDelayedReadingSetsTheClock) {
+TEST(TickClock, least_delayed_reading_sets_the_clock) {
   TickClock clock;
   clock.add_reading(origin, {}, 2ms);
   EXPECT_EQ(clock.read(origin).epoch, 0U);
@@ -18,7 +18,7 @@ TEST(TickClock, LeastDelayedReadingSetsTheClock) {
   EXPECT_EQ(clock.read(origin + 3s).tick_time, 3s);
 }
 
-TEST(TickClock, HigherEpochReplacesTheEstimateAndLowerIsIgnored) {
+TEST(TickClock, higher_epoch_replaces_the_estimate_and_lower_is_ignored) {
   TickClock clock;
   clock.add_reading(origin, {1, 0s}, 0s);
   clock.add_reading(origin + 5s, {2, 1s}, 0s);
@@ -27,7 +27,7 @@ TEST(TickClock, HigherEpochReplacesTheEstimateAndLowerIsIgnored) {
   EXPECT_EQ(clock.get_seal_time(0), origin + 4s);
 }
 
-TEST(TickClock, FollowsASlowerLeader) {
+TEST(TickClock, follows_a_slower_leader) {
   TickClock clock;
   for (Duration time = 0s; time <= 100s; time += 100ms) {
     clock.add_reading(origin + time, {1, time - time / 1000}, 0s);

@@ -11,12 +11,12 @@ constexpr std::array keys{TokenKey{6, {9}}, TokenKey{7, {1, 2, 3}}};
 constexpr std::int64_t expiry_unix_s = 1000;
 
 // Computed from docs/security.md with Python's cryptography package.
-TEST(Token, SessionKeyMatchesVector) {
+TEST(Token, session_key_matches_vector) {
   EXPECT_EQ(format_hex(issue_credentials(keys[1], 0x1122, expiry_unix_s).session_key),
             "ce5c020298fafe41ddf0b0e0d3d4f4c131532855c5f17a12f9d5331cacc7c6cc");
 }
 
-TEST(Token, EveryKeyOfARotationIsAcceptedUntilExpiry) {
+TEST(Token, every_key_of_a_rotation_is_accepted_until_expiry) {
   for (const TokenKey& key : keys) {
     const SessionCredentials credentials = issue_credentials(key, 1, expiry_unix_s);
     EXPECT_EQ(derive_session_key(keys, credentials.token, expiry_unix_s - 1), credentials.session_key);
@@ -24,13 +24,13 @@ TEST(Token, EveryKeyOfARotationIsAcceptedUntilExpiry) {
   }
 }
 
-TEST(Token, UnknownKeyAndInvalidSessionIdAreRejected) {
+TEST(Token, unknown_key_and_invalid_session_id_are_rejected) {
   EXPECT_EQ(derive_session_key(keys, {8, 1, expiry_unix_s}, 0), std::nullopt);
   EXPECT_EQ(derive_session_key(keys, {7, 0, expiry_unix_s}, 0), std::nullopt);
   EXPECT_EQ(derive_session_key(keys, {7, SessionId{1} << 63U, expiry_unix_s}, 0), std::nullopt);
 }
 
-TEST(Token, ChangedFieldDerivesAnotherKey) {
+TEST(Token, changed_field_derives_another_key) {
   const SessionCredentials credentials = issue_credentials(keys[1], 1, expiry_unix_s);
   for (const SessionToken& forged :
        {SessionToken{6, 1, expiry_unix_s}, SessionToken{7, 2, expiry_unix_s}, SessionToken{7, 1, expiry_unix_s + 1}}) {

@@ -29,13 +29,13 @@ Message create_message() {
   return {0x0102, true, 3ns, {4, 5}, "ab", {-1}, 6, std::nullopt, 1.0F};
 }
 
-TEST(Wire, EncodingMatchesVectorAndDecodes) {
+TEST(Wire, encoding_matches_vector_and_decodes) {
   const Bytes encoded = encode_message(create_message());
   EXPECT_EQ(format_hex(encoded), "0201010300000000000000040502616201ffff010600010000803f");
   EXPECT_EQ(decode_message<Message>(encoded), create_message());
 }
 
-TEST(Wire, TruncationIsRejectedAndTrailingBytesAreIgnored) {
+TEST(Wire, truncation_is_rejected_and_trailing_bytes_are_ignored) {
   Bytes encoded = encode_message(create_message());
   for (std::size_t size = 0; size < encoded.size(); ++size) {
     EXPECT_FALSE(decode_message<Message>(ByteView(encoded).first(size))) << "size=" << size;
@@ -44,13 +44,13 @@ TEST(Wire, TruncationIsRejectedAndTrailingBytesAreIgnored) {
   EXPECT_EQ(decode_message<Message>(encoded), create_message());
 }
 
-TEST(Wire, LengthIsLeb128AndViewPointsIntoInput) {
+TEST(Wire, length_is_leb128_and_view_points_into_input) {
   const Bytes encoded = encode_message(Bytes(300));
   EXPECT_EQ(format_hex(ByteView(encoded).first(2)), "ac02");
   EXPECT_EQ(decode_message<ByteView>(encoded).value().data(), &encoded[2]);
 }
 
-TEST(Wire, ImpossibleLengthAndUnknownAlternativeAreRejected) {
+TEST(Wire, impossible_length_and_unknown_alternative_are_rejected) {
   EXPECT_FALSE(decode_message<std::vector<std::string>>(Bytes{0xFF, 0xFF, 0xFF, 0xFF, 0x0F, 0}));
   EXPECT_FALSE(decode_message<Bytes>(Bytes{0x80, 0x80, 0x80, 0x80, 0x80, 0}));
   EXPECT_FALSE((decode_message<std::variant<std::uint8_t, float>>(Bytes{2, 0, 0, 0, 0})));

@@ -61,7 +61,7 @@ std::vector<std::pair<Tick, std::int64_t>> get_presentations(const std::vector<F
 
 class DisplayRate : public testing::TestWithParam<double> {};
 
-TEST_P(DisplayRate, HandoverChangesNoPresentationTime) {
+TEST_P(DisplayRate, handover_changes_no_presentation_time) {
   const Scenario scenario = create_riders(vsync_phase_count);
   const DisplayRun moving = run_display(scenario, GetParam());
   const DisplayRun standing = run_display(remove_handovers(scenario), GetParam());
@@ -75,7 +75,7 @@ TEST_P(DisplayRate, HandoverChangesNoPresentationTime) {
 
 INSTANTIATE_TEST_SUITE_P(Hertz, DisplayRate, testing::Values(30, 50, 72, 90, 120));
 
-TEST(Display, RateChangeDuringAnOverlapLosesNoTick) {
+TEST(Display, rate_change_during_an_overlap_loses_no_tick) {
   for (const auto& [rate_hz, changed_rate_hz] : {std::pair{90, 72}, {72, 120}, {120, 60}, {60, 90}, {90, 60}}) {
     SCOPED_TRACE(fmt::format("rate_hz={} changed_rate_hz={}", rate_hz, changed_rate_hz));
     const DisplayRun run = run_display(create_riders(1), rate_hz, changed_rate_hz);
@@ -103,7 +103,7 @@ Scenario create_long_ride() {
   return scenario;
 }
 
-TEST(Display, DriftIsCorrectedOutsideHandoversWithBoundedLatency) {
+TEST(Display, drift_is_corrected_outside_handovers_with_bounded_latency) {
   for (const double rate_hz : {59.94, 60.06}) {
     SCOPED_TRACE(rate_hz);
     const DisplayRun run = run_display(create_long_ride(), rate_hz);
@@ -124,7 +124,7 @@ TEST(Display, DriftIsCorrectedOutsideHandoversWithBoundedLatency) {
   }
 }
 
-TEST(Display, EarlyFrameRequestsKeepTheGuards) {
+TEST(Display, early_frame_requests_keep_the_guards) {
   for (const Duration latch_time : {10ms, 15ms, 20ms}) {
     SCOPED_TRACE(latch_time / 1ms);
     const auto configure_player = [&](std::size_t /*index*/, PlayerOptions& options) {
@@ -137,12 +137,12 @@ TEST(Display, EarlyFrameRequestsKeepTheGuards) {
   }
 }
 
-TEST(Clocks, DriftOfEveryNodeFreezesNoHandover) {
+TEST(Clocks, drift_of_every_node_freezes_no_handover) {
   expect_handovers_without_freeze(run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}),
                                   40);
 }
 
-TEST(Clocks, WallClockStepsDuringAnOverlapChangeNothing) {
+TEST(Clocks, wall_clock_steps_during_an_overlap_change_nothing) {
   const auto run_with_step = [](Duration step) {
     SimulatedCluster cluster(create_riders(1), get_tiny_game());
     EXPECT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
@@ -158,7 +158,7 @@ TEST(Clocks, WallClockStepsDuringAnOverlapChangeNothing) {
   EXPECT_EQ(run_with_step(60s), run_with_step(0s));
 }
 
-TEST(Counters, HandoverCrossesEveryPowerOfTwoWithReordering) {
+TEST(Counters, handover_crosses_every_power_of_two_with_reordering) {
   Scenario scenario = create_riders(1);
   scenario.link.jitter_ms = 2;
   FrameLog reference;

@@ -8,7 +8,7 @@ bool has_type(const RadioDatagram& datagram, DatagramType type) {
   return parse_datagram_header(datagram.data).value().type == type;
 }
 
-TEST(DefectiveTwin, IsCancelledWhileTheSourceMissesNoRefresh) {
+TEST(DefectiveTwin, is_cancelled_while_the_source_misses_no_refresh) {
   for (const auto& [defect, reason] :
        {std::pair{"chroma", "similarity_below_threshold"}, {"hidden_state", "state_mismatch"}}) {
     SCOPED_TRACE(defect);
@@ -26,13 +26,13 @@ TEST(DefectiveTwin, IsCancelledWhileTheSourceMissesNoRefresh) {
   }
 }
 
-TEST(DefectiveTwin, PixelNoisePassesTheGate) {
+TEST(DefectiveTwin, pixel_noise_passes_the_gate) {
   Scenario scenario = create_riders(1);
   scenario.sites[1].defect = "pixel_noise";
   expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 1);
 }
 
-TEST(InputFlood, IsRateLimitedWithoutLossOrDelayOfOthers) {
+TEST(InputFlood, is_rate_limited_without_loss_or_delay_of_others) {
   Scenario scenario = create_riders(10);
   scenario.players.front().taps = {{1, 2, 600}};
   FrameLog log;
@@ -54,7 +54,7 @@ TEST(InputFlood, IsRateLimitedWithoutLossOrDelayOfOthers) {
   }
 }
 
-TEST(Inputs, SurviveLostAcknowledgementsAndTwoRecoveries) {
+TEST(Inputs, survive_lost_acknowledgements_and_two_recoveries) {
   Scenario scenario = create_street(3, 8);
   add_player(scenario, 100, 100).taps = {{1, 2, 120}};
   FrameLog log;
@@ -76,7 +76,7 @@ TEST(Inputs, SurviveLostAcknowledgementsAndTwoRecoveries) {
   expect_order_and_inputs_intact(cluster.evaluate_run());
 }
 
-TEST(Reservation, RetriesHoldOneThatExpiresWithItsRequester) {
+TEST(Reservation, retries_hold_one_that_expires_with_its_requester) {
   SimulatedCluster cluster(create_riders(1), get_tiny_game());
   SimulatedEdge& destination = cluster.get_site("s2");
   SimulatedDevice& player = cluster.get_player("p1");
@@ -101,7 +101,7 @@ TEST(Reservation, RetriesHoldOneThatExpiresWithItsRequester) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.is_idle(); }, 6s));
 }
 
-TEST(Reservation, SimultaneousArrivalsCannotExceedTheSpareCapacity) {
+TEST(Reservation, simultaneous_arrivals_cannot_exceed_the_spare_capacity) {
   Scenario scenario = create_street(2, 7);
   scenario.link.position_noise_m = 0;
   scenario.sites[1].max_sessions = 200;
@@ -141,15 +141,15 @@ std::uint32_t count_sessions_after_crash(std::uint32_t neighbor_capacity) {
   return served_count;
 }
 
-TEST(ReconnectStorm, EverySessionResumesIfTheNeighborsHaveRoom) {
+TEST(ReconnectStorm, every_session_resumes_if_the_neighbors_have_room) {
   EXPECT_EQ(count_sessions_after_crash(67), 133);
 }
 
-TEST(ReconnectStorm, NeighborsFillUpAndRefuseTheExcess) {
+TEST(ReconnectStorm, neighbors_fill_up_and_refuse_the_excess) {
   EXPECT_EQ(count_sessions_after_crash(50), 100);
 }
 
-TEST(StaleFrames, NoSwitchPrecedesAMatchAndAnEarlierInstanceIsIgnored) {
+TEST(StaleFrames, no_switch_precedes_a_match_and_an_earlier_instance_is_ignored) {
   Scenario scenario = create_street(2, 30);
   std::vector<Waypoint>& waypoints = add_player(scenario, 0, 0).waypoints;
   waypoints.insert(waypoints.end() - 1, {{10, {300, 0}}, {15, {300, 0}}, {25, {0, 0}}});
@@ -181,7 +181,7 @@ TEST(StaleFrames, NoSwitchPrecedesAMatchAndAnEarlierInstanceIsIgnored) {
   EXPECT_TRUE(std::ranges::is_sorted(log.get_frames(), {}, &FrameRecord::pose_us));
 }
 
-TEST(PausedSource, ReleasesOnlyItsOwnInstanceWhenItResumes) {
+TEST(PausedSource, releases_only_its_own_instance_when_it_resumes) {
   FrameLog log;
   SimulatedCluster cluster(create_riders(1, 2), get_tiny_game(), {.history = &log});
   SimulatedEdge& source = cluster.get_site("s1");

@@ -45,22 +45,22 @@ class Interruption : public testing::TestWithParam<HandoverPhase> {
   SimulatedDevice& player = cluster.get_player("p1");
 };
 
-TEST_P(Interruption, TunnelEndsWithFramesWithin500Milliseconds) {
+TEST_P(Interruption, tunnel_ends_with_frames_within_500_milliseconds) {
   player.cut_radio(4s);
   cluster.advance_time(4s);
   EXPECT_TRUE(run_until_frame(cluster, 500ms));
   expect_clean_ending();
 }
 
-TEST_P(Interruption, ShortSuspensionResumesAtTheCurrentTick) {
+TEST_P(Interruption, short_suspension_resumes_at_the_current_tick) {
   expect_resumption_after_suspension(1s);
 }
 
-TEST_P(Interruption, SuspensionBeyondTheLeaseResumesAtTheCurrentTick) {
+TEST_P(Interruption, suspension_beyond_the_lease_resumes_at_the_current_tick) {
   expect_resumption_after_suspension(10s);
 }
 
-TEST_P(Interruption, SuspensionBeyondTheSessionTimeoutClosesTheSession) {
+TEST_P(Interruption, suspension_beyond_the_session_timeout_closes_the_session) {
   const Duration duration = get_tick_duration(session_timeout_entry_count) + 10s;
   player.suspend(duration);
   cluster.advance_time(duration - 1ms);
@@ -70,7 +70,7 @@ TEST_P(Interruption, SuspensionBeyondTheSessionTimeoutClosesTheSession) {
   EXPECT_TRUE(cluster.is_idle());
 }
 
-TEST_P(Interruption, BothSitesFollowANewPortAndANewIpAddress) {
+TEST_P(Interruption, both_sites_follow_a_new_port_and_a_new_ip_address) {
   const Address old_address = player.get_address();
   // The filter delays one datagram from old_address to each site that the player uses.
   std::map<std::size_t, Bytes> delayed_datagrams;

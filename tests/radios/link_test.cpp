@@ -3,7 +3,7 @@
 namespace twinrender {
 namespace {
 
-TEST(Jitter, TwoMillisecondsWithDuplicatesKeepTheGuards) {
+TEST(Jitter, two_milliseconds_with_duplicates_keep_the_guards) {
   Scenario scenario = create_riders(40, 3);
   scenario.link = {.jitter_ms = 2, .duplicate_percent = 5};
   const Evaluation evaluation = run_scenario(scenario);
@@ -13,7 +13,7 @@ TEST(Jitter, TwoMillisecondsWithDuplicatesKeepTheGuards) {
 
 class IndependentLoss : public testing::TestWithParam<double> {};
 
-TEST_P(IndependentLoss, FreezesNoHandover) {
+TEST_P(IndependentLoss, freezes_no_handover) {
   Scenario scenario = create_riders(40);
   scenario.link.loss_percent = GetParam();
   const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
@@ -21,7 +21,7 @@ TEST_P(IndependentLoss, FreezesNoHandover) {
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
 }
 
-TEST_P(IndependentLoss, FreezesNoHandoverWhenItStartsSuddenly) {
+TEST_P(IndependentLoss, freezes_no_handover_when_it_starts_suddenly) {
   Scenario scenario = create_riders(60);
   // The handovers start between 3.5 and 5.5 s.
   scenario.link_events = {{.start_s = 4.5, .end_s = 7, .overrides = {{&LinkParameters::loss_percent, GetParam()}}}};
@@ -30,7 +30,7 @@ TEST_P(IndependentLoss, FreezesNoHandoverWhenItStartsSuddenly) {
 
 INSTANTIATE_TEST_SUITE_P(Percent, IndependentLoss, testing::Values(1, 2, 5));
 
-TEST(BurstLoss, FreezesHandoversOnlyWithoutRecovery) {
+TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   Scenario scenario = create_riders(40, 2);
   scenario.link = {.loss_percent = 1, .loss_burst_packets = 3};
   const Evaluation evaluation = run_scenario(scenario);
@@ -42,7 +42,7 @@ TEST(BurstLoss, FreezesHandoversOnlyWithoutRecovery) {
   EXPECT_GT(run_scenario(scenario).get_figure("freeze_p99_ms"), 0);
 }
 
-TEST(RadioBlackout, IsBridgedByTheExtraLead) {
+TEST(RadioBlackout, is_bridged_by_the_extra_lead) {
   Scenario scenario = create_riders(30);
   scenario.link.handover_blackout_ms = 40;
   EXPECT_GT(run_scenario(scenario).get_figure("freeze_p99_ms"), 0);
@@ -62,7 +62,7 @@ LinkEvent create_delay_event(double start_s, double end_s, std::size_t site_inde
   return {start_s, end_s, std::nullopt, std::vector{site_index}, {{&LinkParameters::base_delay_ms, delay_ms}}};
 }
 
-TEST(PathDelay, EveryPairOfPathsHandsOverWithoutAFreeze) {
+TEST(PathDelay, every_pair_of_paths_hands_over_without_a_freeze) {
   const std::vector<Path> paths{{1, 1}, {1, 30}, {15, 15}, {40, 1}, {40, 30}};
   for (const Path& source : paths) {
     for (const Path& destination : paths) {
@@ -80,7 +80,7 @@ TEST(PathDelay, EveryPairOfPathsHandsOverWithoutAFreeze) {
   }
 }
 
-TEST(PathDelay, HandoverAfterAChangeHasNoFreeze) {
+TEST(PathDelay, handover_after_a_change_has_no_freeze) {
   for (const auto& [old_delay_ms, new_delay_ms] : {std::pair{1, 40}, {40, 1}, {3, 15}, {15, 3}}) {
     SCOPED_TRACE(fmt::format("delay_ms={} to {}", old_delay_ms, new_delay_ms));
     Scenario scenario = create_riders(20);
@@ -90,7 +90,7 @@ TEST(PathDelay, HandoverAfterAChangeHasNoFreeze) {
   }
 }
 
-TEST(PathDelay, BackhaulChangeAroundAHandoverCausesNoFreeze) {
+TEST(PathDelay, backhaul_change_around_a_handover_causes_no_freeze) {
   for (const auto& [old_backhaul, new_backhaul] : {std::pair{1ms, 30ms}, {30ms, 1ms}}) {
     for (const Duration change_time : {2s, 4s}) {
       SCOPED_TRACE(fmt::format("new_backhaul_ms={} change_time_s={}", new_backhaul / 1ms, change_time / 1s));
@@ -114,13 +114,13 @@ TEST(PathDelay, BackhaulChangeAroundAHandoverCausesNoFreeze) {
   }
 }
 
-TEST(PathDelay, ShorterPathDuringAHandoverCausesNoFreeze) {
+TEST(PathDelay, shorter_path_during_a_handover_causes_no_freeze) {
   Scenario scenario = create_riders(20);
   scenario.link_events = {{.start_s = 0, .end_s = 5, .overrides = {{&LinkParameters::base_delay_ms, 40}}}};
   expect_handovers_without_freeze(run_scenario(scenario), 20);
 }
 
-TEST(PathMtu, NoDatagramExceeds1200Bytes) {
+TEST(PathMtu, no_datagram_exceeds_1200_bytes) {
   Scenario scenario = create_riders(20);
   // An MTU of 1,280 bytes, less the IPv6 and UDP headers.
   scenario.link.payload_bytes_max = 1232;
@@ -137,7 +137,7 @@ TEST(PathMtu, NoDatagramExceeds1200Bytes) {
   EXPECT_LE(size_max, 1200);
 }
 
-TEST(PathMtu, TwinWhoseFramesDoNotFitIsCancelled) {
+TEST(PathMtu, twin_whose_frames_do_not_fit_is_cancelled) {
   Scenario scenario = create_riders(1);
   scenario.link_events = {
       {0, 10, std::nullopt, std::vector<std::size_t>{1}, {{&LinkParameters::payload_bytes_max, 500}}}};
@@ -165,13 +165,13 @@ Scenario limit_bandwidth(Scenario scenario, double stream_count) {
   return scenario;
 }
 
-TEST(SharedBandwidth, TwoStreamsAt70PercentLoseNoFrame) {
+TEST(SharedBandwidth, two_streams_at_70_percent_lose_no_frame) {
   const Evaluation evaluation = run_scenario(limit_bandwidth(create_riders(10), 2 / 0.7), get_creatures_game());
   expect_handovers_without_freeze(evaluation, 10);
   EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);
 }
 
-TEST(SharedBandwidth, TwinIsThrottledOrPostponedWithoutRoomForTwoStreams) {
+TEST(SharedBandwidth, twin_is_throttled_or_postponed_without_room_for_two_streams) {
   for (const double stream_count : {1.0, 1.3, 1.6}) {
     SCOPED_TRACE(stream_count);
     const Evaluation evaluation = run_scenario(limit_bandwidth(create_riders(10), stream_count), get_creatures_game());
@@ -186,7 +186,7 @@ TEST(SharedBandwidth, TwinIsThrottledOrPostponedWithoutRoomForTwoStreams) {
   }
 }
 
-TEST(SharedBandwidth, LossRecoveryDoesNotProlongCongestion) {
+TEST(SharedBandwidth, loss_recovery_does_not_prolong_congestion) {
   Scenario scenario = create_riders(1);
   scenario.players.front().waypoints.back().position = {};
   const double kbit_per_s = limit_bandwidth(scenario, 1).link.bandwidth_kbit_per_s;

@@ -39,7 +39,7 @@ class FeedClientTest : public testing::Test, public FeedCluster {
   FeedStatistics initial;
 };
 
-TEST_F(FeedClientTest, CommandsCostOneMessagePerTick) {
+TEST_F(FeedClientTest, commands_cost_one_message_per_tick) {
   constexpr InputSequence input_count = 250;
   constexpr std::uint64_t ping_count = 4;
   const std::uint64_t message_count = nodes[0]->uplink.message_count;
@@ -52,7 +52,7 @@ TEST_F(FeedClientTest, CommandsCostOneMessagePerTick) {
   EXPECT_EQ(version->find_session(1)->input_sequence, input_count);
 }
 
-TEST_F(FeedClientTest, StandbyCostsFourPingsPerSecond) {
+TEST_F(FeedClientTest, standby_costs_four_pings_per_second) {
   const std::uint64_t message_count = nodes[1]->downlink.message_count;
   run_for(5s);
   EXPECT_NEAR(nodes[1]->downlink.message_count - message_count, 20, 1);
@@ -61,7 +61,7 @@ TEST_F(FeedClientTest, StandbyCostsFourPingsPerSecond) {
   EXPECT_LT(client.get_typical_delay(), 15ms);
 }
 
-TEST_F(FeedClientTest, ClockIsAccurateSoonAfterASlowFirstPing) {
+TEST_F(FeedClientTest, clock_is_accurate_soon_after_a_slow_first_ping) {
   const TimePoint origin = client.get_clock().get_seal_time(0);
   for (std::size_t index = 0; index < node_count; ++index) {
     nodes[index]->uplink.is_blocked = true;
@@ -79,34 +79,34 @@ TEST_F(FeedClientTest, ClockIsAccurateSoonAfterASlowFirstPing) {
   EXPECT_LT(std::chrono::abs(client.get_clock().get_seal_time(0) - origin), 1ms);
 }
 
-TEST_F(FeedClientTest, FailsOverWhenTheNodeDisconnects) {
+TEST_F(FeedClientTest, fails_over_when_the_node_disconnects) {
   kill_node(0);
   expect_failover_within(35ms);
 }
 
-TEST_F(FeedClientTest, FailsOverWhenTheNodePauses) {
+TEST_F(FeedClientTest, fails_over_when_the_node_pauses) {
   nodes[0]->is_paused = true;
   expect_failover_within(110ms);
   EXPECT_EQ(skip_count, 1U) << "the snapshot must not declare the skipped ticks empty";
 }
 
-TEST_F(FeedClientTest, FailsOverWhenTheNodeLosesItsPeers) {
+TEST_F(FeedClientTest, fails_over_when_the_node_loses_its_peers) {
   nodes[0]->is_isolated = true;
   expect_failover_within(110ms);
 }
 
-TEST_F(FeedClientTest, FailsOverWhenOnlyTheDownlinkIsCut) {
+TEST_F(FeedClientTest, fails_over_when_only_the_downlink_is_cut) {
   nodes[0]->downlink.is_blocked = true;
   expect_failover_within(110ms);
 }
 
-TEST_F(FeedClientTest, FailsOverWithoutAGapWhenOnlyTheUplinkIsCut) {
+TEST_F(FeedClientTest, fails_over_without_a_gap_when_only_the_uplink_is_cut) {
   nodes[0]->uplink.is_blocked = true;
   expect_failover_within(25ms);
   EXPECT_EQ(skip_count, 0U);
 }
 
-TEST_F(FeedClientTest, AbandonsACandidateThatDeliversNothing) {
+TEST_F(FeedClientTest, abandons_a_candidate_that_delivers_nothing) {
   nodes[0]->downlink.is_blocked = true;
   const auto find_candidate = [&] {
     return std::ranges::find_if(nodes.begin() + 1, nodes.end(), [](const auto& node) {
@@ -121,7 +121,7 @@ TEST_F(FeedClientTest, AbandonsACandidateThatDeliversNothing) {
   expect_failover_within(700ms);
 }
 
-TEST_F(FeedClientTest, StaysThroughAFailoverOfTheLeader) {
+TEST_F(FeedClientTest, stays_through_a_failover_of_the_leader) {
   const Duration typical_delay = client.get_typical_delay();
   kill_node(find_leader());
   run_for(1s);
@@ -131,7 +131,7 @@ TEST_F(FeedClientTest, StaysThroughAFailoverOfTheLeader) {
   EXPECT_LT(std::chrono::abs(client.get_typical_delay() - typical_delay), 3ms);
 }
 
-TEST_F(FeedClientTest, ReturnsToThePreferredNodeWithoutAGap) {
+TEST_F(FeedClientTest, returns_to_the_preferred_node_without_a_gap) {
   nodes[0]->downlink.is_blocked = true;
   run_for(2s);
   nodes[0]->downlink.is_blocked = false;
@@ -148,7 +148,7 @@ TEST_F(FeedClientTest, ReturnsToThePreferredNodeWithoutAGap) {
   }
 }
 
-TEST_F(FeedClientTest, ThrottledLinksCauseFewFailoversAndNoBacklog) {
+TEST_F(FeedClientTest, throttled_links_cause_few_failovers_and_no_backlog) {
   for (const auto& node : nodes) {
     node->downlink.time_per_byte = 400us;
   }
@@ -162,7 +162,7 @@ TEST_F(FeedClientTest, ThrottledLinksCauseFewFailoversAndNoBacklog) {
   EXPECT_LT(now - client.get_clock().get_seal_time(version->get_tick()), 35ms);
 }
 
-TEST_F(FeedClientTest, SubscribesAgainAfterAMalformedUpdate) {
+TEST_F(FeedClientTest, subscribes_again_after_a_malformed_update) {
   nodes[0]->downlink.is_blocked = true;
   run_for(40ms);
   for (auto& [time, message] : nodes[0]->downlink.messages) {

@@ -143,7 +143,7 @@ class RandomCity : public ReplicaSet {
   std::mt19937 random_{1};
 };
 
-TEST(WorldVersion, EqualsBruteForceOnEveryInstructionSet) {
+TEST(WorldVersion, equals_brute_force_on_every_instruction_set) {
   for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     for (const std::int32_t extent_cm : {3000, 20'000, 100'000}) {
@@ -160,7 +160,7 @@ TEST(WorldVersion, EqualsBruteForceOnEveryInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
-TEST(WorldVersion, SupportsAViewRangeBeyondSixteenBits) {
+TEST(WorldVersion, supports_a_view_range_beyond_sixteen_bits) {
   ReplicaSet replicas(100'000);
   replicas.run_tick({make_join(1, 0, {49'999, 0}), make_join(2, 1, {149'900, 0}), make_join(3, 1, {-50'100, 0}),
                      make_join(4, 1, {-99'000, -99'000})});
@@ -169,7 +169,7 @@ TEST(WorldVersion, SupportsAViewRangeBeyondSixteenBits) {
   EXPECT_EQ(visible[0].id, 2U);
 }
 
-TEST(WorldVersion, HashCoversTheViewAndNothingElse) {
+TEST(WorldVersion, hash_covers_the_view_and_nothing_else) {
   ReplicaSet replicas;
   const auto get_hash = [&](BootId boot_id) { return ReplicaSet::get_view(*replicas.versions[boot_id], 1).first; };
   replicas.run_tick(
@@ -186,11 +186,11 @@ TEST(WorldVersion, HashCoversTheViewAndNothingElse) {
   EXPECT_NE(get_hash(0), get_hash(1));
 }
 
-TEST(WorldVersion, EntityHashIsPartOfTheProtocol) {
+TEST(WorldVersion, entity_hash_is_part_of_the_protocol) {
   EXPECT_EQ(hash_entity({1, {2, -3}, {4, 5}, 6, 7, {8}}), 0x1156BE60A0EAF208U);
 }
 
-TEST(WorldVersion, EdgeReceivesAndKeepsOnlyItsOwnCells) {
+TEST(WorldVersion, edge_receives_and_keeps_only_its_own_cells) {
   ReplicaSet replicas;
   replicas.run_tick({make_join(1, 0), make_join(2, 1, {90'000, 0})});
   replicas.run_tick({make_tap(2, 1)});
@@ -201,7 +201,7 @@ TEST(WorldVersion, EdgeReceivesAndKeepsOnlyItsOwnCells) {
   EXPECT_EQ(replicas.versions[1]->get_cell_count(), 0U);
 }
 
-TEST(WorldVersion, DamagedUpdateIsRejectedOrStaysUsable) {
+TEST(WorldVersion, damaged_update_is_rejected_or_stays_usable) {
   ReplicaSet replicas;
   replicas.run_tick({make_join(1, 0), make_join(2, 0, {9000, 0})});
   const WorldVersionPointer base = replicas.versions[0];

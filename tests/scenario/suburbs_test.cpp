@@ -12,7 +12,7 @@ std::string get_suburb(const std::string& id) {
   return id.substr(0, id.find('-'));
 }
 
-TEST(Suburbs, KeepTheTotalsAndPutEachPlayerNearItsOwnSites) {
+TEST(Suburbs, keep_the_totals_and_put_each_player_near_its_own_sites) {
   const Scenario scenario =
       generate_scenario({.preset = Preset::crowd_event, .player_count = 3000, .site_count = 24, .suburb_count = 4});
   ASSERT_EQ(scenario.players.size(), 3000U);
@@ -26,7 +26,7 @@ TEST(Suburbs, KeepTheTotalsAndPutEachPlayerNearItsOwnSites) {
   EXPECT_GE(local_count, 2970);
 }
 
-TEST(Suburbs, RefuseTooFewSites) {
+TEST(Suburbs, refuse_too_few_sites) {
   EXPECT_THROW(std::ignore = generate_scenario({.player_count = 500, .site_count = 4, .suburb_count = 3}), InputError);
 }
 

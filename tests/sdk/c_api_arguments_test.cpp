@@ -38,7 +38,7 @@ class CApiArgumentsTest : public testing::Test {
   std::array<std::uint8_t, 320> buffer{};
 };
 
-TEST_F(CApiArgumentsTest, ConnectNamesTheInvalidSetting) {
+TEST_F(CApiArgumentsTest, connect_names_the_invalid_setting) {
   ASSERT_EQ(connect_client(), TWINRENDER_OK);
   const std::string negative_digit = "-1" + credentials.substr(2);
   for (const char* text : {static_cast<const char*>(nullptr), "", "abc", negative_digit.c_str()}) {
@@ -61,7 +61,7 @@ TEST_F(CApiArgumentsTest, ConnectNamesTheInvalidSetting) {
   EXPECT_EQ(connect_with(settings.join_payload_size, 129), TWINRENDER_ERROR_PAYLOAD_TOO_LARGE);
 }
 
-TEST_F(CApiArgumentsTest, InvalidCallsFailAndLeaveTheHandleUsable) {
+TEST_F(CApiArgumentsTest, invalid_calls_fail_and_leave_the_handle_usable) {
   settings.get_time_ns = [](void*) { return std::int64_t{5}; };
   ASSERT_EQ(connect_client(), TWINRENDER_OK);
   twinrender_client* handle = client.get();
@@ -97,7 +97,7 @@ TEST_F(CApiArgumentsTest, InvalidCallsFailAndLeaveTheHandleUsable) {
   EXPECT_EQ(status.pending_input_count, 256);
 }
 
-TEST_F(CApiArgumentsTest, AnExceptionFromACallbackBecomesAnErrorCode) {
+TEST_F(CApiArgumentsTest, an_exception_from_a_callback_becomes_an_error_code) {
   settings.get_time_ns = [](void*) -> std::int64_t { throw std::runtime_error("no clock"); };
   ASSERT_EQ(connect_client(), TWINRENDER_OK);
   EXPECT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_ERROR_INTERNAL);

@@ -155,7 +155,7 @@ class CApiClusterTest : public testing::Test {
   std::vector<twinrender_event> events;
 };
 
-TEST_F(CApiClusterTest, HandsOverBetweenIpv4AndIpv6AndShowsPoseAndInput) {
+TEST_F(CApiClusterTest, hands_over_between_ipv4_and_ipv6_and_shows_pose_and_input) {
   try {
     config.edges[1].address = format_address(UdpSocket(resolve_address("[::1]:0")).get_local_address());
   } catch (const std::system_error& error) {
@@ -179,14 +179,14 @@ TEST_F(CApiClusterTest, HandsOverBetweenIpv4AndIpv6AndShowsPoseAndInput) {
   play_until_event(TWINRENDER_EVENT_INPUT_ACKNOWLEDGED, "", "");
 }
 
-TEST_F(CApiClusterTest, AJoinWithAnotherCompatibilityIdIsRefused) {
+TEST_F(CApiClusterTest, a_join_with_another_compatibility_id_is_refused) {
   games[1].profile.compatibility_id = 2;
   start_session(1);
   play_until_event(TWINRENDER_EVENT_JOIN_REFUSED, "", "incompatible");
   EXPECT_EQ(rendered_frame_counts[1], 0);
 }
 
-TEST_F(CApiClusterTest, ATwinWithAnotherCompatibilityIdIsRefusedBeforeItRenders) {
+TEST_F(CApiClusterTest, a_twin_with_another_compatibility_id_is_refused_before_it_renders) {
   games[1].profile.compatibility_id = 2;
   start_session(0);
   play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "refused", "incompatible");
@@ -195,14 +195,14 @@ TEST_F(CApiClusterTest, ATwinWithAnotherCompatibilityIdIsRefusedBeforeItRenders)
   EXPECT_EQ(rendered_frame_counts[1], 0);
 }
 
-TEST_F(CApiClusterTest, AJoinWithAnotherProtocolVersionIsRefused) {
+TEST_F(CApiClusterTest, a_join_with_another_protocol_version_is_refused) {
   give_east_another_protocol_version();
   start_session(1);
   play_until_event(TWINRENDER_EVENT_JOIN_REFUSED, "", "incompatible");
   EXPECT_EQ(rendered_frame_counts[1], 0);
 }
 
-TEST_F(CApiClusterTest, ATwinWithAnotherProtocolVersionIsRefusedBeforeItRenders) {
+TEST_F(CApiClusterTest, a_twin_with_another_protocol_version_is_refused_before_it_renders) {
   give_east_another_protocol_version();
   start_session(0);
   play_until([&] { return relay->reply_count > 0; });

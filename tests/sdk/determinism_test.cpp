@@ -23,7 +23,7 @@ void set_avatar_kind(World& world, SessionId session_id, std::uint32_t kind) {
   world.put_entity(avatar);
 }
 
-TEST(Determinism, TheStandInGameIsDeterministicAndItsChecksumsChange) {
+TEST(Determinism, the_stand_in_game_is_deterministic_and_its_checksums_change) {
   const DeterminismResult result = check_game(*create_creatures_game());
   EXPECT_EQ(result.divergence, std::nullopt);
   ASSERT_EQ(result.checksums.size(), 300);
@@ -31,7 +31,7 @@ TEST(Determinism, TheStandInGameIsDeterministicAndItsChecksumsChange) {
   EXPECT_NE(result.checksums[100].frames, result.checksums[200].frames);
 }
 
-TEST(Determinism, FindsTheFirstTickAtWhichLogicReadsAGlobalCounter) {
+TEST(Determinism, finds_the_first_tick_at_which_logic_reads_a_global_counter) {
   ModifiedGame game;
   std::uint32_t counter = 0;
   Tick first_tick = 0;
@@ -45,7 +45,7 @@ TEST(Determinism, FindsTheFirstTickAtWhichLogicReadsAGlobalCounter) {
   EXPECT_EQ(result.divergence, (Divergence{first_tick, "state"}));
 }
 
-TEST(Determinism, FindsStateOutsideTheWorldThatReplicasInLockstepWouldShare) {
+TEST(Determinism, finds_state_outside_the_world_that_replicas_in_lockstep_would_share) {
   ModifiedGame game;
   std::array<Tick, 2> recent_input_ticks{};
   game.input_hook = [&](World& world, SessionId session_id) {
@@ -57,7 +57,7 @@ TEST(Determinism, FindsStateOutsideTheWorldThatReplicasInLockstepWouldShare) {
   EXPECT_EQ(check_game(game).divergence.value_or(Divergence{}).part, "state");
 }
 
-TEST(Determinism, FindsTheTickOfAnUnwrittenPixel) {
+TEST(Determinism, finds_the_tick_of_an_unwritten_pixel) {
   ModifiedGame game;
   game.frame_hook = [](const Scene& scene, ByteView previous, MutableByteView frame) {
     frame[5] = scene.tick == 137 ? previous[5] : frame[5];
@@ -65,7 +65,7 @@ TEST(Determinism, FindsTheTickOfAnUnwrittenPixel) {
   EXPECT_EQ(check_game(game).divergence, (Divergence{137, "frames"}));
 }
 
-TEST(Determinism, FindsTheTickAtWhichARendererDependsOnEntityOrder) {
+TEST(Determinism, finds_the_tick_at_which_a_renderer_depends_on_entity_order) {
   ModifiedGame game;
   game.frame_hook = [](const Scene& scene, ByteView /*previous*/, MutableByteView frame) {
     frame[5] = scene.tick >= 200 ? hash_entity(*scene.entities.front()) : frame[5];
@@ -73,7 +73,7 @@ TEST(Determinism, FindsTheTickAtWhichARendererDependsOnEntityOrder) {
   EXPECT_EQ(check_game(game).divergence, (Divergence{200, "frames"}));
 }
 
-TEST(Determinism, AChecksumFileExposesAnotherBuild) {
+TEST(Determinism, a_checksum_file_exposes_another_build) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "checksums";
   ModifiedGame game;

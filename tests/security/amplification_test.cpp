@@ -13,7 +13,7 @@ std::size_t count_bytes(const std::vector<Packet>& packets, const Address& desti
   return size;
 }
 
-TEST_F(Amplification, HandshakeReplyIsNoLargerThanARequestOfAnySize) {
+TEST_F(Amplification, handshake_reply_is_no_larger_than_a_request_of_any_size) {
   const AttachRequest request = create_attach(credentials, 1);
   for (std::size_t size = 0; size <= handshake_plaintext_size + 1; ++size) {
     for (const Address& source : {client_address, other_address}) {
@@ -25,7 +25,7 @@ TEST_F(Amplification, HandshakeReplyIsNoLargerThanARequestOfAnySize) {
   }
 }
 
-TEST_F(Amplification, NewAddressReceivesNoMoreThanItSentUntilItReturnsTheChallenge) {
+TEST_F(Amplification, new_address_receives_no_more_than_it_sent_until_it_returns_the_challenge) {
   OpenStream stream = join_session(credentials);
   std::optional<PathChallenge> challenge;
   for (std::uint64_t index = 0; index < 90; ++index) {

@@ -8,7 +8,7 @@ namespace {
 
 using Authentication = SecurityFixture;
 
-TEST_F(Authentication, TokenIsRejectedFromItsExpiryOn) {
+TEST_F(Authentication, token_is_rejected_from_its_expiry_on) {
   const SessionCredentials brief = ScriptedCluster::create_credentials(1, 2);
   const AttachRequest request = create_attach(brief, 1);
   cluster.run_for(2s);
@@ -16,7 +16,7 @@ TEST_F(Authentication, TokenIsRejectedFromItsExpiryOn) {
   EXPECT_EQ(count_edge_instances(), 0U);
 }
 
-TEST_F(Authentication, ForgedTokensAndOtherSessionsKeysAreRejected) {
+TEST_F(Authentication, forged_tokens_and_other_sessions_keys_are_rejected) {
   SessionCredentials extended = credentials;
   ++extended.token.expiry_unix_s;
   expect_rejection(seal_request(extended));
@@ -26,13 +26,13 @@ TEST_F(Authentication, ForgedTokensAndOtherSessionsKeysAreRejected) {
   expect_rejection(seal_request(issue_credentials({99, ScriptedCluster::token_key.secret}, 1, expiry_unix_s)));
 }
 
-TEST_F(Authentication, ReflectedReplyAndRetiredKeyAreRejected) {
+TEST_F(Authentication, reflected_reply_and_retired_key_are_rejected) {
   expect_rejection(exchange_datagram(seal_request(credentials)).at(0).data);
   cluster.get_edge(0).set_token_keys({{8, {4}}});
   expect_rejection(seal_request(credentials));
 }
 
-TEST_F(Authentication, CookieIsValidOnlyForItsAddressSessionEdgeAndLifetime) {
+TEST_F(Authentication, cookie_is_valid_only_for_its_address_session_edge_and_lifetime) {
   const AttachRequest request = create_attach(credentials, 1);
   const Bytes datagram = seal_request(credentials, request);
   EXPECT_FALSE(exchange_request(credentials, datagram, other_address).attach);
@@ -43,7 +43,7 @@ TEST_F(Authentication, CookieIsValidOnlyForItsAddressSessionEdgeAndLifetime) {
   EXPECT_EQ(count_edge_instances(), 0U);
 }
 
-TEST_F(Authentication, ReplayedAttachStartsNoSecondInstance) {
+TEST_F(Authentication, replayed_attach_starts_no_second_instance) {
   const Bytes datagram = seal_request(credentials, create_attach(credentials, 1));
   for (int repeat = 0; repeat < 20; ++repeat) {
     EXPECT_TRUE(exchange_request(credentials, datagram).attach);
@@ -51,7 +51,7 @@ TEST_F(Authentication, ReplayedAttachStartsNoSecondInstance) {
   EXPECT_EQ(cluster.get_edge(0).get_statistics().admitted_count, 1U);
 }
 
-TEST_F(Authentication, ReplayedForgedAndMisdirectedPacketsApplyNoInput) {
+TEST_F(Authentication, replayed_forged_and_misdirected_packets_apply_no_input) {
   OpenStream stream = join_session(credentials);
   std::ignore = join_session(other_credentials);
   const Bytes payload{1};
@@ -74,7 +74,7 @@ TEST_F(Authentication, ReplayedForgedAndMisdirectedPacketsApplyNoInput) {
 }
 
 // A restarted application begins again at epoch 1 and packet number 0, while the edge still holds that epoch.
-TEST_F(Authentication, SecondClientOfOneTokenNeverReusesTheFirstOnesNonces) {
+TEST_F(Authentication, second_client_of_one_token_never_reuses_the_first_ones_nonces) {
   std::set<std::tuple<std::size_t, StreamEpoch, std::uint64_t>> nonces;
   cluster.intercept_packet = [&](const Packet& packet) {
     const auto header = packet.channel == Channel::uplink ? parse_datagram_header(packet.data) : std::nullopt;

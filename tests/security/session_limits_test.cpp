@@ -13,7 +13,7 @@ struct EpochPattern {
 
 class InstanceLimit : public SecurityFixture, public testing::WithParamInterface<EpochPattern> {};
 
-TEST_P(InstanceLimit, OneTokenKeepsAtMostTwoInstancesOnAllEdges) {
+TEST_P(InstanceLimit, one_token_keeps_at_most_two_instances_on_all_edges) {
   cluster.intercept_packet = [&](const Packet&) { EXPECT_LE(cluster.get_logic().get_statistics().instance_count, 2U); };
   std::vector<OpenStream> streams;
   for (StreamEpoch index = 0; index < edge_count; ++index) {
@@ -43,7 +43,7 @@ INSTANTIATE_TEST_SUITE_P(Epochs, InstanceLimit,
                                                       [](StreamEpoch) { return 0U; }}),
                          [](const auto& parameter) { return parameter.param.name; });
 
-TEST_F(SessionLimits, DelayedAttachDoesNotReopenAClosedSession) {
+TEST_F(SessionLimits, delayed_attach_does_not_reopen_a_closed_session) {
   OpenStream stream = join_session(credentials);
   const Bytes delayed = seal_request(credentials, create_attach(credentials, 2, 1));
   const Bytes delayed_update = stream.seal_message(create_update());
@@ -59,7 +59,7 @@ TEST_F(SessionLimits, DelayedAttachDoesNotReopenAClosedSession) {
   }
 }
 
-TEST_F(SessionLimits, FloodOfAttachesIsRateLimited) {
+TEST_F(SessionLimits, flood_of_attaches_is_rate_limited) {
   AttachRequest request = create_attach(credentials, 0);
   for (const TimePoint end_time = cluster.now + 1s; cluster.now < end_time; cluster.run_step()) {
     for (int repeat = 0; repeat < 4; ++repeat) {
@@ -71,7 +71,7 @@ TEST_F(SessionLimits, FloodOfAttachesIsRateLimited) {
   EXPECT_LE(cluster.get_edge(0).get_statistics().admitted_count, 21U);
 }
 
-TEST_F(SessionLimits, FloodOfAttemptReportsIsRateLimited) {
+TEST_F(SessionLimits, flood_of_attempt_reports_is_rate_limited) {
   OpenStream stream = join_session(credentials);
   for (StreamEpoch epoch = 1; epoch <= 1000; ++epoch) {
     send_datagram(stream.seal_message(AttemptSummary{.epoch = epoch}));
@@ -80,7 +80,7 @@ TEST_F(SessionLimits, FloodOfAttemptReportsIsRateLimited) {
   EXPECT_EQ(cluster.get_edge(0).take_reported_attempts().size(), 16U);
 }
 
-TEST_F(SessionLimits, UpdateWithAnImpossibleTickIsRejected) {
+TEST_F(SessionLimits, update_with_an_impossible_tick_is_rejected) {
   OpenStream stream = join_session(credentials);
   StreamUpdate update = create_update();
   update.tick = std::numeric_limits<Tick>::max();

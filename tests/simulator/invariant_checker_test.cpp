@@ -10,10 +10,12 @@ class InvariantCheckerTest : public testing::Test {
   void check_state(Tick tick, std::initializer_list<StreamEpoch> epochs, InputSequence input_sequence = 0,
                    std::uint64_t state_hash = 0) {
     SessionTable sessions;
-    for (const StreamEpoch epoch : epochs) {
-      Session& session = sessions.get_session_count() == 0 ? sessions.open(1) : *sessions.find(1);
-      session.instances.push_back({epoch, 1});
+    if (!std::empty(epochs)) {
+      Session& session = sessions.open(1);
       session.inputs.input_sequence = input_sequence;
+      for (const StreamEpoch epoch : epochs) {
+        session.instances.push_back({epoch, 1});
+      }
     }
     checker.check_state("logic:1", tick, state_hash, sessions);
   }
@@ -24,14 +26,14 @@ class InvariantCheckerTest : public testing::Test {
   InvariantChecker checker{scenario, trace};
 };
 
-TEST_F(InvariantCheckerTest, RejectsUnequalStateHashesAtOneTick) {
+TEST_F(InvariantCheckerTest, rejects_unequal_state_hashes_at_one_tick) {
   check_state(1, {1}, 0, 7);
   check_state(2, {1}, 0, 8);
   check_state(1, {1}, 0, 7);
   EXPECT_THROW(check_state(2, {1}, 0, 7), InvariantError);
 }
 
-TEST_F(InvariantCheckerTest, RejectsALostOrEarlyAcknowledgedInput) {
+TEST_F(InvariantCheckerTest, rejects_a_lost_or_early_acknowledged_input) {
   checker.record_acknowledgement(0, 1, 5, 0);
   check_state(4, {1}, 0);
   check_state(5, {1}, 1);
@@ -40,24 +42,24 @@ TEST_F(InvariantCheckerTest, RejectsALostOrEarlyAcknowledgedInput) {
   EXPECT_THROW(check_state(3, {1}, 1), InvariantError);
 }
 
-TEST_F(InvariantCheckerTest, RejectsAThirdInstance) {
+TEST_F(InvariantCheckerTest, rejects_a_third_instance) {
   check_state(1, {1, 2});
   EXPECT_THROW(check_state(2, {1, 2, 3}), InvariantError);
 }
 
-TEST_F(InvariantCheckerTest, RejectsARevivedInstance) {
+TEST_F(InvariantCheckerTest, rejects_a_revived_instance) {
   check_state(1, {1, 2});
   check_state(2, {2});
   EXPECT_THROW(check_state(3, {1, 2}), InvariantError);
 }
 
-TEST_F(InvariantCheckerTest, RejectsAReopenedSession) {
+TEST_F(InvariantCheckerTest, rejects_a_reopened_session) {
   check_state(1, {1});
   check_state(2, {});
   EXPECT_THROW(check_state(3, {1}), InvariantError);
 }
 
-TEST_F(InvariantCheckerTest, RejectsTwinsThatDisagreeUnlessASiteHasADefect) {
+TEST_F(InvariantCheckerTest, rejects_twins_that_disagree_unless_a_site_has_a_defect) {
   const HandoverRecord mismatch{.source_site_id = "s1",
                                 .destination_site_id = "s2",
                                 .outcome = AttemptOutcome::cancelled,

@@ -15,17 +15,17 @@ class OutageMonitorTest : public testing::Test {
   SimulatedCluster cluster{create_street(1, 10), get_tiny_game()};
 };
 
-TEST_F(OutageMonitorTest, LeaderFailoverIsNoOutage) {
+TEST_F(OutageMonitorTest, leader_failover_is_no_outage) {
   cluster.find_leader()->crash();
   EXPECT_TRUE(run_for_one_second().empty());
 }
 
-TEST_F(OutageMonitorTest, OneCutLinkIsNoOutage) {
+TEST_F(OutageMonitorTest, one_cut_link_is_no_outage) {
   cluster.get_context().network.block(get_voter(0).get_endpoint(), get_voter(1).get_endpoint());
   EXPECT_TRUE(run_for_one_second().empty());
 }
 
-TEST_F(OutageMonitorTest, OutageLastsExactlyWhileAMajorityIsUnusable) {
+TEST_F(OutageMonitorTest, outage_lasts_exactly_while_a_majority_is_unusable) {
   get_voter(0).pause();
   EXPECT_TRUE(run_for_one_second().empty());
   get_voter(1).isolate();
@@ -40,7 +40,7 @@ TEST_F(OutageMonitorTest, OutageLastsExactlyWhileAMajorityIsUnusable) {
   EXPECT_FALSE(losses[0].includes_restart);
 }
 
-TEST_F(OutageMonitorTest, RestartedVoterCountsOnlyOnceItCanReachAllOthers) {
+TEST_F(OutageMonitorTest, restarted_voter_counts_only_once_it_can_reach_all_others) {
   get_voter(0).crash();
   get_voter(1).crash();
   get_voter(1).start();

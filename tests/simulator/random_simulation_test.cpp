@@ -10,7 +10,7 @@ constexpr std::uint64_t batch_seed_count = 25;
 /// The parameters are the voter count and the batch index. Batches let ctest use every core.
 class RandomSeeds : public testing::TestWithParam<std::tuple<std::size_t, std::uint64_t>> {};
 
-TEST_P(RandomSeeds, KeepEveryPromise) {
+TEST_P(RandomSeeds, keep_every_promise) {
   const auto [voter_count, batch_index] = GetParam();
   std::uint64_t handover_count = 0;
   for (std::uint64_t offset = 1; offset <= batch_seed_count; ++offset) {
@@ -27,7 +27,7 @@ INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
 
 class PlantedBugs : public testing::TestWithParam<PlantedBug> {};
 
-TEST_P(PlantedBugs, AreDetected) {
+TEST_P(PlantedBugs, are_detected) {
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     if (!run_random_simulation({.seed = seed, .planted_bug = GetParam()}).failure.empty()) {
       EXPECT_EQ(run_random_simulation({.seed = seed}).failure, "") << "seed=" << seed << " also fails without the bug";
@@ -42,7 +42,7 @@ INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBugs,
                                          PlantedBug::no_rejoin_gate, PlantedBug::no_epoch_check,
                                          PlantedBug::switch_to_older_tick, PlantedBug::no_lease_expiry));
 
-TEST(RandomSimulation, TraceDependsOnlyOnTheSeed) {
+TEST(RandomSimulation, trace_depends_only_on_the_seed) {
   const std::vector<SimulationResult> results = run_random_simulations({.seed = 1}, 4, 2);
   for (std::uint64_t index = 0; index < results.size(); ++index) {
     EXPECT_EQ(run_random_simulation({.seed = 1 + index}).trace_hash, results[index].trace_hash);

@@ -12,7 +12,7 @@ void block_logic_tier(SimulatedCluster& cluster, std::string_view site_id) {
   }
 }
 
-TEST(Recovery, JoinMovesOnFromThreeSitesThatAdmitButCannotCommit) {
+TEST(Recovery, join_moves_on_from_three_sites_that_admit_but_cannot_commit) {
   Scenario scenario = create_street(4, 5);
   add_player(scenario, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
@@ -27,7 +27,7 @@ TEST(Recovery, JoinMovesOnFromThreeSitesThatAdmitButCannotCommit) {
   EXPECT_EQ(evaluation.get_figure("join_refusal_count"), 0);
 }
 
-TEST(Recovery, PlayerLeavesASourceAndATwinThatBothLoseTheirFeeds) {
+TEST(Recovery, player_leaves_a_source_and_a_twin_that_both_lose_their_feeds) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::warming));
   cluster.get_site("s1").throttle_feed(0.01);
@@ -35,7 +35,7 @@ TEST(Recovery, PlayerLeavesASourceAndATwinThatBothLoseTheirFeeds) {
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s3", 1s));
 }
 
-TEST(Recovery, DestinationThatCannotCommitIsNotAskedAgainWhenTheSourceDies) {
+TEST(Recovery, destination_that_cannot_commit_is_not_asked_again_when_the_source_dies) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
   block_logic_tier(cluster, "s2");
@@ -43,7 +43,7 @@ TEST(Recovery, DestinationThatCannotCommitIsNotAskedAgainWhenTheSourceDies) {
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s3", 800ms));
 }
 
-TEST(Recovery, PlayersReachADistantSiteWhenTheNearestTwentyAreFull) {
+TEST(Recovery, players_reach_a_distant_site_when_the_nearest_twenty_are_full) {
   Scenario scenario = create_street(22, 3);
   for (ScenarioSite& site : std::span(scenario.sites).subspan(1, 20)) {
     site.max_sessions = 1;
@@ -80,7 +80,7 @@ Duration measure_escape(std::size_t district_site_count,
   return has_escaped ? cluster.get_time() - 1s : Duration::max();
 }
 
-TEST(Recovery, PlayerLeavesADistrictThatLosesTheLogicTier) {
+TEST(Recovery, player_leaves_a_district_that_loses_the_logic_tier) {
   const auto cut_off = [](SimulatedCluster& cluster, const std::string& site_id) {
     for (const auto& node : cluster.get_logic_nodes()) {
       cluster.get_context().network.block(node->get_endpoint(), cluster.get_site(site_id).get_endpoint());
@@ -92,13 +92,13 @@ TEST(Recovery, PlayerLeavesADistrictThatLosesTheLogicTier) {
   EXPECT_LT(measure_escape(25, cut_off), 2s);
 }
 
-TEST(Recovery, PlayerLeavesADistrictWhoseSitesAllDie) {
+TEST(Recovery, player_leaves_a_district_whose_sites_all_die) {
   const auto crash = [](SimulatedCluster& cluster, const std::string& site_id) { cluster.get_site(site_id).crash(); };
   EXPECT_LT(measure_escape(12, crash), 500ms);
   EXPECT_LT(measure_escape(25, crash), 500ms);
 }
 
-TEST(Recovery, SessionResumesAfterARadioOutageOf100Seconds) {
+TEST(Recovery, session_resumes_after_a_radio_outage_of_100_seconds) {
   Scenario scenario = create_street(1, 106);
   add_player(scenario, 0, 0).taps.clear();
   scenario.link_events.push_back({1, 101, std::nullopt, std::nullopt, {{&LinkParameters::loss_percent, 100.0}}});
@@ -107,7 +107,7 @@ TEST(Recovery, SessionResumesAfterARadioOutageOf100Seconds) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
-TEST(Recovery, ProbesThatWaitedAtAPausedSiteCauseNoLaterFreeze) {
+TEST(Recovery, probes_that_waited_at_a_paused_site_cause_no_later_freeze) {
   for (Duration pause_time = 100ms; pause_time <= 700ms; pause_time += 100ms) {
     Scenario scenario = create_street(2, 8);
     for (const double east_m : {0, 20, 280, 300}) {
@@ -123,7 +123,7 @@ TEST(Recovery, ProbesThatWaitedAtAPausedSiteCauseNoLaterFreeze) {
   }
 }
 
-TEST(Recovery, LogicOutageStartsOneRoundOfProbes) {
+TEST(Recovery, logic_outage_starts_one_round_of_probes) {
   Scenario scenario = create_street(4, 5);
   add_player(scenario, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
@@ -138,7 +138,7 @@ TEST(Recovery, LogicOutageStartsOneRoundOfProbes) {
   EXPECT_EQ(probe_count, 4);
 }
 
-TEST(Recovery, ColdRestartOfTheLogicTierReplacesNoInstance) {
+TEST(Recovery, cold_restart_of_the_logic_tier_replaces_no_instance) {
   for (Duration downtime = 100ms; downtime <= 1500ms; downtime += 100ms) {
     Scenario scenario = create_street(3, 5);
     for (const double east_m : {0, 20, 300, 320, 600, 620}) {

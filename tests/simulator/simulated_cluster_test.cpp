@@ -3,7 +3,7 @@
 namespace twinrender {
 namespace {
 
-TEST(SimulatedCluster, HandsARiderOverWithoutAFreeze) {
+TEST(SimulatedCluster, hands_a_rider_over_without_a_freeze) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   ASSERT_TRUE(cluster.run_until_served_by("p1", "s1", 2s));
   ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::matching));
@@ -17,7 +17,7 @@ TEST(SimulatedCluster, HandsARiderOverWithoutAFreeze) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.is_idle(); }, 1s));
 }
 
-TEST(SimulatedCluster, InjectsEveryKindOfScenarioFault) {
+TEST(SimulatedCluster, injects_every_kind_of_scenario_fault) {
   Scenario scenario = create_street(3, 30);
   add_player(scenario, 80, 530);
   scenario.faults = {{1, FaultAction::kill, FaultTarget::handover_source, 0, 1},
@@ -44,7 +44,7 @@ TEST(SimulatedCluster, InjectsEveryKindOfScenarioFault) {
   EXPECT_EQ(cluster.get_outages().get_quorum_losses().size(), 1);
 }
 
-TEST(SimulatedCluster, ReportsALongGapThatNoOutageExplains) {
+TEST(SimulatedCluster, reports_a_long_gap_that_no_outage_explains) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.advance_time(1s);
   cluster.set_datagram_filter([](const RadioDatagram&) { return false; });
@@ -54,7 +54,7 @@ TEST(SimulatedCluster, ReportsALongGapThatNoOutageExplains) {
   EXPECT_EQ(cluster.evaluate_run().violations.get_entry(Promise::recovery).count, 1);
 }
 
-TEST(SimulatedCluster, CountsARadioCutAndASuspensionAsOutages) {
+TEST(SimulatedCluster, counts_a_radio_cut_and_a_suspension_as_outages) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.advance_time(1s);
   cluster.get_player("p1").cut_radio(2100ms);
@@ -80,12 +80,12 @@ std::uint64_t count_input_violations(Duration time_between_cuts) {
   return cluster.evaluate_run().violations.get_entry(Promise::inputs).count;
 }
 
-TEST(SimulatedCluster, RequiresAnAcknowledgementAfterTwoSecondsWithoutAnOutage) {
+TEST(SimulatedCluster, requires_an_acknowledgement_after_two_seconds_without_an_outage) {
   EXPECT_EQ(count_input_violations(1900ms), 0);
   EXPECT_GT(count_input_violations(2100ms), 0);
 }
 
-TEST(SimulatedCluster, ExpectsNoTapsDuringASuspension) {
+TEST(SimulatedCluster, expects_no_taps_during_a_suspension) {
   Scenario scenario = create_handover_scenario();
   scenario.players[0].taps[0].taps_per_s = 20;
   SimulatedCluster cluster(scenario, get_tiny_game());
@@ -95,14 +95,14 @@ TEST(SimulatedCluster, ExpectsNoTapsDuringASuspension) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
-TEST(SimulatedCluster, DelaysFramesByTheirCost) {
+TEST(SimulatedCluster, delays_frames_by_their_cost) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.get_site("s1").set_frame_cost(5ms);
   cluster.advance_time(3s);
   EXPECT_NEAR(cluster.evaluate_run().get_figure("site_utilization_max").value(), 0.3, 0.03);
 }
 
-TEST(SimulatedCluster, AppliesAWallClockStepToTokenExpiry) {
+TEST(SimulatedCluster, applies_a_wall_clock_step_to_token_expiry) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.get_site("s1").step_wall_clock(48h);
   cluster.advance_time(1s);
@@ -110,7 +110,7 @@ TEST(SimulatedCluster, AppliesAWallClockStepToTokenExpiry) {
   EXPECT_GT(cluster.get_site("s1").get_statistics().rejected_datagram_count, 0);
 }
 
-TEST(NodeClock, ConvertsAReadingBackToVirtualTime) {
+TEST(NodeClock, converts_a_reading_back_to_virtual_time) {
   for (const double drift_ppm : {-500.0, 0.0, 500.0}) {
     const NodeClock clock(100h, drift_ppm);
     const Duration time = clock.get_virtual_time(TimePoint(100h + 1000s));

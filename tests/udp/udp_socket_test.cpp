@@ -61,7 +61,7 @@ class UdpTransfer : public testing::TestWithParam<std::tuple<bool, bool>> {
 
 INSTANTIATE_TEST_SUITE_P(Offload, UdpTransfer, testing::Combine(testing::Bool(), testing::Bool()));
 
-TEST_P(UdpTransfer, KeepsBoundariesBeyondTheSegmentAndSizeLimits) {
+TEST_P(UdpTransfer, keeps_boundaries_beyond_the_segment_and_size_limits) {
   send_random_segments(70 * 1200 + 1, 1200);
   expect_delivery();
   send_random_segments(130 * 10, 10);
@@ -73,7 +73,7 @@ TEST_P(UdpTransfer, KeepsBoundariesBeyondTheSegmentAndSizeLimits) {
   EXPECT_EQ(sender.get_counters().send_drop_count, 0U);
 }
 
-TEST_P(UdpTransfer, RefusedMessageIsCountedAndOthersAreSent) {
+TEST_P(UdpTransfer, refused_message_is_counted_and_others_are_sent) {
   send_random_segments(100, 100);
   // The kernel refuses port 0.
   sender.send_segments(get_loopback_address(), Bytes(300), 100);
@@ -82,7 +82,7 @@ TEST_P(UdpTransfer, RefusedMessageIsCountedAndOthersAreSent) {
   EXPECT_EQ(sender.get_counters().send_drop_count, 3U);
 }
 
-TEST_P(UdpTransfer, DeliversWhereTheKernelRefusesToSegment) {
+TEST_P(UdpTransfer, delivers_where_the_kernel_refuses_to_segment) {
   // Without checksums, the kernel fails every UDP_SEGMENT message with EINVAL.
   const int is_enabled = 1;
   ASSERT_EQ(setsockopt(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &is_enabled, sizeof is_enabled), 0);
@@ -92,7 +92,7 @@ TEST_P(UdpTransfer, DeliversWhereTheKernelRefusesToSegment) {
   EXPECT_EQ(sender.get_counters().send_drop_count, 0U);
 }
 
-TEST(UdpSocket, OversizedAndOverflowingDatagramsAreCounted) {
+TEST(UdpSocket, oversized_and_overflowing_datagrams_are_counted) {
   UdpSocket sender(get_loopback_address());
   UdpSocket receiver(get_loopback_address(), {.is_offload_enabled = false});
   const int buffer_size = 8192;
@@ -108,7 +108,7 @@ TEST(UdpSocket, OversizedAndOverflowingDatagramsAreCounted) {
   EXPECT_EQ(received_count + receiver.get_counters().receive_drop_count, 101U);
 }
 
-TEST(UdpSocket, Ipv6CarriesDatagrams) {
+TEST(UdpSocket, ipv6_carries_datagrams) {
   std::optional<UdpSocket> socket;
   try {
     socket.emplace(resolve_address("[::1]:0"));
@@ -127,7 +127,7 @@ TEST(UdpSocket, Ipv6CarriesDatagrams) {
   EXPECT_EQ(receive_datagrams(ipv4, 1, source), std::vector<Bytes>(1, Bytes{2}));
 }
 
-TEST(UdpGroup, SteersByWorkerIndex) {
+TEST(UdpGroup, steers_by_worker_index) {
   const auto group = UdpSocket::open_group(get_loopback_address(), 3, {true});
   UdpSocket sender(get_loopback_address());
   const std::vector<std::vector<Bytes>> expected{{{9}, {9, 0}, {9, 3}, {9, 4}, {9, 255}}, {{9, 1}}, {{9, 2, 7}}};
@@ -140,7 +140,7 @@ TEST(UdpGroup, SteersByWorkerIndex) {
   }
 }
 
-TEST(UdpGroup, AddressInUseCannotBeShared) {
+TEST(UdpGroup, address_in_use_cannot_be_shared) {
   for (const std::size_t socket_count : {1, 2}) {
     const auto group = UdpSocket::open_group(get_loopback_address(), socket_count);
     const Address address = group[0]->get_local_address();
