@@ -84,7 +84,7 @@ void measure_gates(const TwinExperiment& experiment, Table& table) {
   const std::array<std::pair<const char*, Gate>, 6> gates{{
       {"Mean luma only", {[](const auto& scores) { return scores.mean_luma_difference <= 1.5; }}},
       {"Window SSIM only", {has_similar_structure}},
-      {"Difference limits only", {[](const auto& scores) { return scores.meets({.window_ssim_min = -1}); }}},
+      {"Difference limits only", {[](const auto& scores) { return scores.meets_thresholds({.window_ssim_min = -1}); }}},
       {"Default, 1 frame", {.frame_count = 1}},
       {"Default, 3 frames", {.frame_count = 3}},
       {"Default, 6 frames", {}},

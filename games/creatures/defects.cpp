@@ -61,7 +61,7 @@ struct FrameDelay {
 };
 
 /// Adds 5% of linear light, which is 2.25% of luma at a gamma of 2.2.
-void overexpose(Renderer& renderer, Scene scene, MutableByteView frame) {
+void overexpose_frame(Renderer& renderer, Scene scene, MutableByteView frame) {
   renderer.render(scene, frame);
   for (std::uint8_t& luma : frame.first(luma_size)) {
     luma = std::min((luma * 10225 + 5000) / 10000, 255);
@@ -107,7 +107,7 @@ std::unique_ptr<Renderer> add_defect(std::unique_ptr<Renderer> renderer, std::st
   const std::array<std::pair<std::string_view, Defect>, 7> defects{{{"missing_sprite", omit_sprite},
                                                                     {"missed_tap", omit_taps},
                                                                     {"one_tick_behind", FrameDelay{}},
-                                                                    {"exposure", overexpose},
+                                                                    {"exposure", overexpose_frame},
                                                                     {"chroma", shift_chroma},
                                                                     {"half_resolution", halve_resolution},
                                                                     {"pixel_noise", add_noise}}};

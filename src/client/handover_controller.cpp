@@ -66,7 +66,7 @@ void HandoverController::supervise(TimePoint now) {
   if (streams_.settling && now >= streams_.settling->end_time) {
     finish_settling();
   }
-  health_ = streams_.serving ? monitor_.assess(now, *streams_.serving, context_.timeline.get_current_tick(now))
+  health_ = streams_.serving ? monitor_.assess_health(now, *streams_.serving, context_.timeline.get_current_tick(now))
                              : SourceHealth::silent;
   if (health_ == SourceHealth::healthy) {
     healthy_time_ = now;

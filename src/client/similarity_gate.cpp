@@ -26,7 +26,7 @@ std::optional<SimilarityScores> SimilarityGate::compare_pair(const DecodedFrame&
     return std::nullopt;
   }
   last_scores_ = compare_frames(format_, source.pixels, twin.pixels);
-  if (last_scores_->meets(thresholds_)) {
+  if (last_scores_->meets_thresholds(thresholds_)) {
     match_count_ = source.header.tick - matched_tick_ <= tick_step_max ? previous_count + 1 : 1;
     matched_tick_ = source.header.tick;
   }

@@ -28,7 +28,7 @@ void SourceMonitor::record_other_contact(TimePoint now, Tick state_tick, Tick cu
                      (now - *first_contact_time_ >= return_skew && is_state_stale(other_state_tick_, current_tick));
 }
 
-SourceHealth SourceMonitor::assess(TimePoint now, const Stream& source, Tick current_tick) {
+SourceHealth SourceMonitor::assess_health(TimePoint now, const Stream& source, Tick current_tick) {
   if (source.get_end_reason()) {
     return SourceHealth::silent;
   }

@@ -19,7 +19,7 @@ class SourceMonitor {
  public:
   /// Records a datagram from the source's site outside its stream, or from any other site.
   void record_other_contact(TimePoint now, Tick state_tick, Tick current_tick);
-  SourceHealth assess(TimePoint now, const Stream& source, Tick current_tick);
+  SourceHealth assess_health(TimePoint now, const Stream& source, Tick current_tick);
   /// Returns the state tick that a replacement for a lagging source must have reached.
   [[nodiscard]] Tick get_leading_tick() const { return lead_ ? lead_->state_tick : 0; }
 

@@ -28,8 +28,6 @@ class HistoryChecker final : public HistorySink {
   void record_join_refusal(std::size_t player_index, std::int64_t time_us) override;
   void record_leave(std::size_t player_index) override;
 
-  /// The totals and violations so far. It lacks the players that have not left.
-  [[nodiscard]] const HistorySummary& get_summary() const { return summary_; }
   /// Makes the remaining players leave. It is the last call.
   [[nodiscard]] HistorySummary finish();
 

@@ -99,7 +99,7 @@ float compute_visible_mean_difference(ByteView source, ByteView twin, ByteView a
 
 }  // namespace
 
-bool SimilarityScores::meets(const SimilarityThresholds& thresholds) const {
+bool SimilarityScores::meets_thresholds(const SimilarityThresholds& thresholds) const {
   return mean_luma_difference <= thresholds.mean_luma_difference_max &&
          block_luma_difference_max <= thresholds.block_luma_difference_max &&
          block_chroma_difference_max <= thresholds.block_chroma_difference_max &&

@@ -18,7 +18,7 @@ struct SimilarityScores {
   float block_chroma_difference_max = 0;
   float window_ssim_min = 1;
 
-  [[nodiscard]] bool meets(const SimilarityThresholds& thresholds) const;
+  [[nodiscard]] bool meets_thresholds(const SimilarityThresholds& thresholds) const;
 };
 
 [[nodiscard]] SimilarityScores compare_frames(const FrameFormat& format, ByteView source, ByteView twin);

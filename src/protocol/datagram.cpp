@@ -110,7 +110,7 @@ void StreamCipher::seal(ByteView plaintext, Bytes& output) {
   check_invariant(next_packet_number_ < std::numeric_limits<std::uint64_t>::max(),
                   "session_id={} has exhausted its packet numbers", send_header_.session_id);
   const std::uint64_t packet_number = next_packet_number_++;
-  if (!send_key_.covers(packet_number)) {
+  if (!send_key_.covers_packet(packet_number)) {
     send_key_ = Key(secret_, send_header_.type, packet_number);
   }
   const std::size_t offset = output.size();
@@ -131,8 +131,8 @@ std::optional<OpenedDatagram> StreamCipher::open(MutableByteView datagram) {
   }
   // A key of another generation replaces the current one only after it has authenticated the newest datagram.
   std::optional<Key> other_key;
-  Key& key =
-      receive_key_.covers(packet_number) ? receive_key_ : other_key.emplace(secret_, receive_type_, packet_number);
+  Key& key = receive_key_.covers_packet(packet_number) ? receive_key_
+                                                       : other_key.emplace(secret_, receive_type_, packet_number);
   const std::optional<ByteView> plaintext = key.cipher.open(
       make_stream_nonce(packet_number), datagram.first(stream_prefix_size), datagram.subspan(stream_prefix_size));
   if (!plaintext) {

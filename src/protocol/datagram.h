@@ -85,7 +85,7 @@ class StreamCipher {
   struct Key {
     Key(const SecretKey& stream_secret, DatagramType type, std::uint64_t packet_number);
 
-    [[nodiscard]] bool covers(std::uint64_t packet_number) const {
+    [[nodiscard]] bool covers_packet(std::uint64_t packet_number) const {
       return packet_number / packets_per_key == generation;
     }
 

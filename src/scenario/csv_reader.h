@@ -51,8 +51,6 @@ class CsvReader {
     return is_present ? std::optional(get_number(*column, minimum, maximum)) : std::nullopt;
   }
 
-  /// Returns the line on which the current row starts, from 1.
-  [[nodiscard]] std::size_t get_line_number() const { return row_.line_number; }
   /// Throws InputError for the current row.
   [[noreturn]] void throw_error(std::string_view cause) const { throw_error_at(row_.line_number, cause); }
   [[noreturn]] void throw_error_at(std::size_t line_number, std::string_view cause) const;

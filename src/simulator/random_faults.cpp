@@ -290,7 +290,7 @@ void RandomFaults::disturb_player() {
   }
   switch (random_() % 6) {
     case 0:
-      player.vanish();
+      player.stop_without_release();
       break;
     case 1:
       player.change_address();

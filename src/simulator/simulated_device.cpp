@@ -54,7 +54,7 @@ void SimulatedDevice::cut_radio(Duration duration) {
   radio_return_time_ = std::max(radio_return_time_, read_clock() + duration);
 }
 
-void SimulatedDevice::vanish() {
+void SimulatedDevice::stop_without_release() {
   cut_radio(24h);
   leave();
 }

@@ -40,7 +40,7 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   /// Drops every datagram in both directions.
   void cut_radio(Duration duration);
   /// Leaves without telling anyone, as when the battery is empty.
-  void vanish();
+  void stop_without_release();
   /// Leaves now, if that is before the scenario says so.
   void leave();
 

@@ -23,8 +23,6 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   [[nodiscard]] bool is_feed_throttled() const { return is_feed_throttled_; }
   void set_frame_cost(Duration frame_cost) { frame_cost_ = frame_cost; }
 
-  /// A change takes effect at the next start.
-  [[nodiscard]] EdgeSettings& get_settings() { return settings_; }
   [[nodiscard]] const SiteDescriptor& get_site() const { return settings_.site; }
   /// Requires is_running().
   [[nodiscard]] EdgeNode& get_node() { return *node_; }

@@ -100,7 +100,8 @@ TEST(CreaturesRenderer, sites_differ_slightly_and_extra_cost_is_invisible) {
   for (int site = 1; site <= 100; ++site) {
     const Bytes other = render_first_frame(scene, {.site_id = "s" + std::to_string(site)});
     different_count += other != frame ? 1 : 0;
-    EXPECT_TRUE(compare_frames(game.get_profile().frame_format, frame, other).meets({1, 1, 0, 0.98F})) << site;
+    EXPECT_TRUE(compare_frames(game.get_profile().frame_format, frame, other).meets_thresholds({1, 1, 0, 0.98F}))
+        << site;
   }
   EXPECT_GT(different_count, 80);
 }

@@ -23,7 +23,7 @@ double find_libyuv_ssim_min(const FrameFormat& format, const Bytes& source, cons
 TEST(CompareFrames, equal_frames_have_perfect_scores) {
   for (const FrameFormat& format : test_formats) {
     const Bytes frame = create_noise_frame(format, 1);
-    EXPECT_TRUE(compare_frames(format, frame, frame).meets({0, 0, 0, 1}));
+    EXPECT_TRUE(compare_frames(format, frame, frame).meets_thresholds({0, 0, 0, 1}));
   }
 }
 
@@ -52,7 +52,7 @@ TEST(CompareFrames, detects_one_wrong_sample_at_every_index) {
     EXPECT_EQ(scores.block_luma_difference_max, is_chroma ? 0 : 5) << index;
     EXPECT_EQ(scores.block_chroma_difference_max, is_chroma ? 20 : 0) << index;
     EXPECT_EQ(scores.window_ssim_min < 0.95, is_luma) << index;
-    EXPECT_FALSE(scores.meets({})) << index;
+    EXPECT_FALSE(scores.meets_thresholds({})) << index;
   }
 }
 
@@ -62,19 +62,19 @@ TEST(CompareFrames, mean_difference_is_absolute) {
     const SimilarityScores scores =
         compare_frames(opaque_format, source, adjust_luma(opaque_format, source, 1, offset));
     EXPECT_EQ(scores.mean_luma_difference, std::abs(offset));
-    EXPECT_EQ(scores.meets({}), std::abs(offset) == 1);
+    EXPECT_EQ(scores.meets_thresholds({}), std::abs(offset) == 1);
   }
 }
 
 TEST(CompareFrames, transparent_pixels_do_not_dilute_the_mean) {
   const SimilarityScores scores = compare_frames(alpha_format, create_overlay_frame(100), create_overlay_frame(103));
   EXPECT_EQ(scores.mean_luma_difference, 3);
-  EXPECT_FALSE(scores.meets({}));
+  EXPECT_FALSE(scores.meets_thresholds({}));
 }
 
 TEST(CompareFrames, fully_transparent_frames_match) {
   const Bytes frame(alpha_format.get_frame_size());
-  EXPECT_TRUE(compare_frames(alpha_format, frame, frame).meets({}));
+  EXPECT_TRUE(compare_frames(alpha_format, frame, frame).meets_thresholds({}));
 }
 
 }  // namespace

@@ -89,7 +89,7 @@ TEST(Reservation, retries_hold_one_that_expires_with_its_requester) {
     return !has_type(datagram, DatagramType::handshake_reply);
   });
   ASSERT_TRUE(cluster.run_until([&] { return requests.size() == 4; }, 300ms));
-  player.vanish();
+  player.stop_without_release();
   EXPECT_EQ(destination.get_statistics().admitted_count, 1);
   const auto is_released = [&] { return destination.get_statistics().instance_count == 0; };
   EXPECT_FALSE(is_released());

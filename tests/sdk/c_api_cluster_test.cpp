@@ -137,7 +137,7 @@ class CApiClusterTest : public testing::Test {
     });
   }
 
-  void give_east_another_protocol_version() {
+  void change_east_protocol_version() {
     config.edges[1].bind_address = make_node_config(7012).address;
     relay.emplace(config.edges[1], credentials);
   }
@@ -196,14 +196,14 @@ TEST_F(CApiClusterTest, a_twin_with_another_compatibility_id_is_refused_before_i
 }
 
 TEST_F(CApiClusterTest, a_join_with_another_protocol_version_is_refused) {
-  give_east_another_protocol_version();
+  change_east_protocol_version();
   start_session(1);
   play_until_event(TWINRENDER_EVENT_JOIN_REFUSED, "", "incompatible");
   EXPECT_EQ(rendered_frame_counts[1], 0);
 }
 
 TEST_F(CApiClusterTest, a_twin_with_another_protocol_version_is_refused_before_it_renders) {
-  give_east_another_protocol_version();
+  change_east_protocol_version();
   start_session(0);
   play_until([&] { return relay->reply_count > 0; });
   play_until([&, tick = frame.tick] { return frame.tick > tick + ticks_per_second; });

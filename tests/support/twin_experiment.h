@@ -21,7 +21,9 @@ struct WarmUp {
 inline const WarmUp no_warm_up{0, 0};
 
 struct Gate {
-  std::function<bool(const SimilarityScores&)> is_match = [](const auto& scores) { return scores.meets({}); };
+  std::function<bool(const SimilarityScores&)> is_match = [](const auto& scores) {
+    return scores.meets_thresholds({});
+  };
   std::size_t frame_count = 6;
 };
 
@@ -67,7 +69,6 @@ class TwinExperiment {
   }
 
   [[nodiscard]] const SceneScript& get_script() const { return script_; }
-  [[nodiscard]] const Bytes& get_source_frame(Tick tick) const { return source_frames_.at(tick); }
 
   /// Warms a twin up as an edge does. Its next tick is twin_start_tick + warm_up.live_tick_count.
   [[nodiscard]] std::unique_ptr<Renderer> start_twin(const WarmUp& warm_up, const std::string& defect = "") const {

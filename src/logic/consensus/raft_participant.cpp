@@ -89,7 +89,7 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
   if (request.is_pre_vote && term == term_ + 1 && election_timer_.can_postpone() &&
       std::pair(request.last_position, context_.settings.node_id) >
           std::pair(context_.log.get_last_position(), sender_id)) {
-    // Of two simultaneous pre-votes, the one with the shorter log or else the higher id gives up its replies.
+    // Of two simultaneous pre-votes, the one with the shorter log or else the higher id discards its replies.
     nonce_ = context_.random();
   }
   vote_request_nonce_ = request.nonce;
