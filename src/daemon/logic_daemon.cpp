@@ -193,7 +193,7 @@ class LogicDaemon {
   }
 
   /// change returns the reason if the change is not permitted.
-  void change_membership(std::function<std::optional<std::string>(Consensus&)> change) {
+  void change_membership(std::invocable<Consensus&> auto change) {
     const std::optional<std::string> refusal =
         call_on_event_loop(local_node_, [this, change = std::move(change)] { return change(node_.get_consensus()); });
     if (refusal) {
