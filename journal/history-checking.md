@@ -40,3 +40,11 @@ The design study includes an independent checker in Python. On real runs with ev
 of CPU so that four promises failed, its figures and its set of violated promises equalled those of `report.json` and of
 `check`. They also agreed on all 48 randomly corrupted copies of one history, 26 of which violated a promise.
 Violation counts differ by design: a wrong digest counts once per claim here, and once per frame there.
+
+## Recording disturbed the commits
+
+On an otherwise idle 32-core machine, two recorded runs of 2,000 players had 0.9% and 1.0% predicted frames, against a
+guard of 0.5% and 0.0002% in a run that happened to escape. The leader's commits had stalled for up to 171 ms, a few
+times each at multiples of 5 s. That is the kernel's writeback interval: it was writing the previous run's 500 MB of
+history to the disk that also held the logs. The recorder now starts the writeback of each 0.5 MB, and `run` syncs
+before scenario time 0.

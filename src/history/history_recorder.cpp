@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <deque>
@@ -18,6 +20,9 @@ namespace {
 constexpr std::size_t events_per_batch = 512;
 /// About a million rows. Beyond it the recording thread blocks, since a history with holes proves nothing.
 constexpr std::size_t queued_batch_count_max = 2048;
+
+/// About 0.5 MB of rows.
+constexpr std::size_t batches_per_writeback = 16;
 
 struct InputEvent {
   InputSequence sequence = 0;
@@ -48,7 +53,8 @@ class TableWriter {
  public:
   TableWriter(const Scenario& scenario, const std::filesystem::path& directory, std::string_view name)
       : scenario_(scenario),
-        frames_(get_path(directory, "frames", name),
+        frames_path_(get_path(directory, "frames", name)),
+        frames_(frames_path_,
                 "player_id,display_us,received_us,pose_us,tick,state_tick,site_id,stream_epoch,input_sequence,"
                 "input_digest"),
         inputs_(get_path(directory, "inputs", name), "player_id,sequence,kind,payload_hex,created_us,ack_us,ack_tick"),
@@ -59,6 +65,15 @@ class TableWriter {
 
   void write_event(const Event& event) {
     std::visit([&](const auto& value) { write(scenario_.players.at(event.player_index).id, value); }, event.value);
+  }
+
+  /// Left to itself, the kernel writes hundreds of megabytes at once, which stalls the commits of a logic node on the
+  /// same disk. This advice starts the write now, and frees the pages that are already written.
+  void start_writeback() const {
+    if (const int descriptor = ::open(frames_path_.c_str(), O_RDONLY | O_CLOEXEC); descriptor >= 0) {
+      ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      ::close(descriptor);
+    }
   }
 
   void finish() {
@@ -119,6 +134,7 @@ class TableWriter {
   }
 
   const Scenario& scenario_;
+  std::filesystem::path frames_path_;
   CsvWriter frames_;
   CsvWriter inputs_;
   CsvWriter handovers_;
@@ -178,9 +194,12 @@ class HistoryRecorder::Implementation {
   }
 
   void write_batches() try {
-    while (const std::optional<Batch> batch = take_batch()) {
+    for (std::size_t batch_count = 1; const std::optional<Batch> batch = take_batch(); ++batch_count) {
       for (const Event& event : *batch) {
         writer_.write_event(event);
+      }
+      if (batch_count % batches_per_writeback == 0) {
+        writer_.start_writeback();
       }
     }
     writer_.finish();

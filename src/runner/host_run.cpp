@@ -1,6 +1,7 @@
 #include "runner/host_run.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "history/csv_fields.h"
 #include "history/definitions.h"
@@ -124,6 +125,8 @@ class HostRun {
 
   /// Waits until the cluster is ready, and returns scenario time 0.
   std::int64_t wait_for_start_time() {
+    // The writeback of an earlier build or run would otherwise stall commits during the scenario.
+    ::sync();
     const TimePoint deadline = std::chrono::steady_clock::now() + readiness_timeout;
     while (const SupervisedProcess* process = cluster_.find_unready_node()) {
       if (std::chrono::steady_clock::now() > deadline) {
