@@ -7,7 +7,6 @@ namespace twinrender {
 namespace {
 
 constexpr int failure_status = 1;
-constexpr int invalid_input_status = 2;
 
 void add_commands(CLI::App& app, CommandContext& context) {
   add_run_command(app, context);

@@ -4,10 +4,12 @@
 
 #include "daemon/admin_paths.h"
 #include "daemon/daemons.h"
+#include "daemon/event_loop_call.h"
+#include "daemon/fault_routes.h"
 #include "daemon/keys.h"
 #include "daemon/logic_network.h"
 #include "daemon/metrics.h"
-#include "daemon/node_support.h"
+#include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
 #include "runtime/file_disk.h"

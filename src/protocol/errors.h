@@ -12,8 +12,10 @@ class InvariantError : public std::logic_error {
   using std::logic_error::logic_error;
 };
 
+inline constexpr int invalid_input_status = 2;
+
 /// Invalid input from the user: a file, flag or configuration. The message names the file, line and cause.
-/// The command line exits with status 2.
+/// The command line exits with invalid_input_status.
 class InputError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

@@ -6,11 +6,12 @@
 #include <csignal>
 #include <utility>
 
+#include "protocol/errors.h"
+
 namespace twinrender {
 namespace {
 
 constexpr std::size_t failure_line_count = 12;
-constexpr int invalid_input_status = 2;
 
 }  // namespace
 

@@ -13,6 +13,7 @@
 #include "runner/child_process.h"
 #include "support/loopback_nodes.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 #include "twinrender/command_line.h"
 
 namespace twinrender {

@@ -3,18 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "runtime/address_text.h"
+#include "support/wait_until.h"
 
 namespace twinrender {
 namespace {
 
-/// Calls poll until it returns true. The timeout only ends a failing test.
-bool wait_until(const std::function<bool()>& poll) {
-  const auto deadline = std::chrono::steady_clock::now() + 30s;
-  while (!poll() && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(1ms);
-  }
-  return std::chrono::steady_clock::now() < deadline;
-}
+constexpr Duration delivery_timeout = 30s;
 
 TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   const Address edge_host = resolve_address("127.0.0.2:1");
@@ -30,22 +24,26 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   client.send_datagram(edge.get_local_address(), Bytes{2, 3});
   client.flush(TimePoint{});
   const Bytes frame(3000, 7);
-  ASSERT_TRUE(wait_until([&] {
-    return edge.receive([&](const Address& source, ByteView datagram) {
-      EXPECT_TRUE(std::ranges::equal(datagram, Bytes{2, 3}));
-      edge.send_segments(source, frame, 1000);
-    }) > 0;
-  }));
+  wait_until(
+      [&] {
+        return edge.receive([&](const Address& source, ByteView datagram) {
+          EXPECT_TRUE(std::ranges::equal(datagram, Bytes{2, 3}));
+          edge.send_segments(source, frame, 1000);
+        }) > 0;
+      },
+      delivery_timeout);
   edge.flush();
 
   std::vector<std::size_t> sizes;
-  ASSERT_TRUE(wait_until([&] {
-    client.receive([&](const Address& source, ByteView datagram) {
-      EXPECT_EQ(source, edge.get_local_address());
-      sizes.push_back(datagram.size());
-    });
-    return sizes.size() >= 3;
-  }));
+  wait_until(
+      [&] {
+        client.receive([&](const Address& source, ByteView datagram) {
+          EXPECT_EQ(source, edge.get_local_address());
+          sizes.push_back(datagram.size());
+        });
+        return sizes.size() >= 3;
+      },
+      delivery_timeout);
   EXPECT_EQ(sizes, std::vector<std::size_t>(3, 1000));
   EXPECT_EQ(other_service.receive([](const Address&, ByteView) {}), 0U);
 }

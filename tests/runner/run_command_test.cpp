@@ -14,6 +14,7 @@
 #include "runner/scenario_clock.h"
 #include "runner/system_information.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace twinrender {
 namespace {
@@ -24,17 +25,6 @@ using testing::IsEmpty;
 
 /// Only a hung program reaches it.
 constexpr Duration test_timeout = 180s;
-
-[[nodiscard]] bool wait_until(const std::function<bool()>& condition) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + test_timeout;
-  while (std::chrono::steady_clock::now() < deadline) {
-    if (condition()) {
-      return true;
-    }
-    std::this_thread::sleep_for(20ms);
-  }
-  return false;
-}
 
 std::string format_fault(double at_s, std::string_view action, std::string_view target, double duration_s) {
   return fmt::format("[[faults]]\nat_s = {}\naction = \"{}\"\ntarget = \"{}\"\nduration_s = {}\n", at_s, action, target,
@@ -68,7 +58,7 @@ class RunCommandTest : public testing::Test {
   }
   /// Returns the exit status, or -1 if there is none.
   static int wait_for_exit(const std::unique_ptr<ChildProcess>& process) {
-    EXPECT_TRUE(wait_until([&] { return process->get_wait_status().has_value(); }));
+    wait_until([&] { return process->get_wait_status().has_value(); }, test_timeout);
     const int status = process->get_wait_status().value_or(SIGKILL);
     return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
   }
@@ -90,10 +80,12 @@ class RunCommandTest : public testing::Test {
   [[nodiscard]] std::unique_ptr<ChildProcess> start_run_with_paused_edge() const {
     write_scenario(900, format_fault(0, "pause", "edge:a", 800));
     std::unique_ptr<ChildProcess> run = start_run();
-    EXPECT_TRUE(wait_until([&] {
-      const std::vector<fs::path> edges = list_processes("--site=a");
-      return run->get_wait_status() || (!edges.empty() && read_proc_value(edges[0] / "status", "State")[0] == 'T');
-    }));
+    wait_until(
+        [&] {
+          const std::vector<fs::path> edges = list_processes("--site=a");
+          return run->get_wait_status() || (!edges.empty() && read_proc_value(edges[0] / "status", "State")[0] == 'T');
+        },
+        test_timeout);
     EXPECT_EQ(list_processes().size(), 6) << read_log();
     return run;
   }
@@ -155,7 +147,7 @@ TEST_F(RunCommandTest, sigint_stops_every_process) {
 
 TEST_F(RunCommandTest, sigkill_stops_every_process) {
   start_run_with_paused_edge()->kill_and_wait();
-  EXPECT_TRUE(wait_until([&] { return list_processes().empty(); }));
+  wait_until([&] { return list_processes().empty(); }, test_timeout);
 }
 
 TEST_F(RunCommandTest, a_node_that_exits_by_itself_fails_the_run) {

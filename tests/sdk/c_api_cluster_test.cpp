@@ -15,6 +15,7 @@
 #include "sdk/modified_game.h"
 #include "support/loopback_nodes.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace twinrender {
 namespace {

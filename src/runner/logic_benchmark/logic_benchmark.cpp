@@ -2,8 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <future>
+
 #include "daemon/keys.h"
-#include "daemon/node_support.h"
+#include "daemon/process_resources.h"
 #include "history/definitions.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"

@@ -1,11 +1,8 @@
-// What the logic and edge daemons share.
 #pragma once
 
 #include <asio/post.hpp>
 #include <future>
 
-#include "daemon/admin_server.h"
-#include "daemon/event_log.h"
 #include "runtime/tls/connection.h"
 
 namespace twinrender {
@@ -32,17 +29,5 @@ auto call_on_event_loop(LocalNode& node, Function function) {
   }
   return result.get();
 }
-
-/// Adds the endpoint that isolates node, which refuses every request unless node.is_emulation_enabled.
-void add_isolation_route(AdminRoutes& routes, LocalNode& node, EventLog& log);
-/// Throws InputError unless node.is_emulation_enabled.
-void require_emulation(const LocalNode& node);
-
-/// Applies to the calling thread, not to threads that it starts. Priority 0 changes nothing. A failure is logged.
-void set_realtime_priority(int priority, EventLog& log);
-/// The usual soft limit of 1,024 is too low for one connection per edge.
-void raise_descriptor_limit();
-/// Returns the user and system time of this process.
-[[nodiscard]] double get_cpu_seconds();
 
 }  // namespace twinrender

@@ -1,0 +1,85 @@
+#include <toml++/toml.h>
+
+#include <fstream>
+
+#include "daemon/cluster_config.h"
+
+namespace twinrender {
+namespace {
+
+std::int64_t to_integer(auto value) {
+  return static_cast<std::int64_t>(value);
+}
+
+toml::table make_node_table(const NodeConfig& node, toml::table table) {
+  table.insert("address", node.address);
+  table.insert("bind_address", node.get_bind_address());
+  table.insert("realtime_priority", node.realtime_priority);
+  if (!node.admin_address.empty()) {
+    table.insert("admin_address", node.admin_address);
+  }
+  return table;
+}
+
+toml::table make_logic_table(const LogicConfig& node) {
+  return make_node_table(
+      node, toml::table{{"id", to_integer(node.id)},
+                        {"voter", node.is_voter},
+                        {"data_directory", absolute(node.data_directory).string()},
+                        {"snapshot_interval_entry_count", to_integer(node.snapshot_interval_entry_count)}});
+}
+
+toml::table make_edge_table(const EdgeConfig& edge) {
+  const EdgeSettings& settings = edge.settings;
+  toml::table table{{"site_id", settings.site.id},
+                    {"latitude", settings.site.position.latitude},
+                    {"longitude", settings.site.position.longitude},
+                    {"max_sessions", to_integer(settings.max_sessions)},
+                    {"worker_count", to_integer(settings.worker_count)},
+                    {"utilization_max", settings.utilization_max},
+                    {"codec", settings.codec_name},
+                    {"render_extra_cost", to_integer(settings.render_extra_cost)},
+                    {"admission", settings.is_admission_enabled},
+                    {"defect", settings.defect},
+                    {"udp_offload", edge.udp.is_offload_enabled},
+                    {"drain_sessions_per_s", edge.drain_sessions_per_s},
+                    {"drain_timeout_s", edge.drain_timeout_s},
+                    {"backhaul_ms", edge.backhaul_ms}};
+  toml::array feed_node_ids;
+  for (const NodeId id : edge.feed_node_ids) {
+    feed_node_ids.push_back(to_integer(id));
+  }
+  if (!feed_node_ids.empty()) {
+    table.insert("feed_node_ids", std::move(feed_node_ids));
+  }
+  if (!edge.load_log_path.empty()) {
+    table.insert("load_log_path", absolute(edge.load_log_path).string());
+  }
+  return make_node_table(edge, std::move(table));
+}
+
+void insert_tables(toml::table& root, std::string_view key, const auto& nodes, const auto& make_table) {
+  toml::array tables;
+  for (const auto& node : nodes) {
+    tables.push_back(make_table(node));
+  }
+  if (!tables.empty()) {
+    root.insert(key, std::move(tables));
+  }
+}
+
+}  // namespace
+
+void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
+  toml::table root{{"keys_directory", absolute(config.keys_directory).string()},
+                   {"emulation", config.is_emulation_enabled},
+                   {"first_tick", to_integer(config.first_tick)}};
+  insert_tables(root, "logic", config.logic_nodes, make_logic_table);
+  insert_tables(root, "edge", config.edges, make_edge_table);
+  std::ofstream file(path);
+  if (!(file << root << '\n' << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
+}
+
+}  // namespace twinrender
