@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages and runs the formatter's check and every linter.
+# clang-tidy takes about 40 CPU-seconds per file. The arguments limit it to the paths that match one of these regular
+# expressions, for example: scripts/lint.sh src/edge/ tests/edge/
 
 # shellcheck source=scripts/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
@@ -27,4 +29,4 @@ echo "clang-tidy"
 # The compilation database has warning options that only GCC knows, and Clang reports a deprecation inside
 # libstdc++ 12's std::stable_sort. The build still fails on a deprecation in this project's code.
 run-clang-tidy-19 -p build/release -j "$(nproc)" -quiet \
-  -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-deprecated-declarations
+  -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-deprecated-declarations "$@"
