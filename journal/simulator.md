@@ -30,6 +30,7 @@ the probe interval.
 | A recovery of 2.05 s | After a cancellation, the client asked no site for 1.2 s. The probable cause is lost probes, which had slowed to one per 400 ms. | The probe interval restarts at 40 ms after a cancellation. |
 | A gap of 3.3 s | Source and twin both lost their feeds. The client probed no third site until the gate timed out. The lagging twin then counted as evidence of a logic outage, which cost another second. | A handover ends when the source has been suspect for 300 ms, and the evidence is discarded. |
 | Players replaced healthy instances after a cold restart of 0.6 to 0.8 s (no violation; seen in a log) | The tick clock restarts behind the clients' timelines. An edge rendered a tick requested on the old clock, could not render the earlier ones, and fell silent. | An update names its clock epoch, and an edge renders no future tick for another epoch. That left 3 of 17 recoveries in the test: the edge ignored a new epoch until the connection's first pong, and now adopts it at once. |
+| A gap of 2.12 s, in 1 of 20,000 new seeds (101108 on 3 voters) | One loss burst dropped 15 probe replies in a row. A burst lasts a number of packets, so probes that had slowed to one per 400 ms stretched it to 1.8 s. | After 450 ms without any reply, one more probe goes out every 25 ms. The seed's longest gap is then 650 ms. |
 
 Two failures were errors of the evaluation. Both corrections have a test.
 

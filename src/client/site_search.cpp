@@ -12,6 +12,10 @@ constexpr std::size_t last_round_site_count = 64;
 /// A site's probe interval doubles with each probe, so that a stall or an outage causes no storm of probes.
 constexpr Duration probe_interval_min = 50ms;
 constexpr Duration probe_interval_max = 400ms;
+/// A loss burst lasts a number of packets, so slow probes prolong it. After reply_silence_max without any reply, one
+/// site is probed at extra_probe_interval, which bounds the added traffic whatever the number of candidates.
+constexpr Duration reply_silence_max = probe_interval_max + probe_interval_min;
+constexpr Duration extra_probe_interval = 25ms;
 /// While no site answers, the search adds one site at this interval.
 constexpr Duration widening_interval = 100ms;
 /// An older status no longer tells whether a site is alive.
@@ -43,7 +47,8 @@ SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, 
       kind_(kind),
       start_time_(now),
       probed_count_(std::min(sites.size(), first_round_site_count)),
-      round_start_time_(now) {
+      round_start_time_(now),
+      extra_probe_time_(now + reply_silence_max) {
   add_candidates(std::move(sites));
 }
 
@@ -57,6 +62,7 @@ void SiteSearch::add_candidates(SiteList sites) {
 
 const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& reply, Duration expected_round_trip) {
   const auto candidate = std::ranges::find(candidates_, reply.prefix.tag, &Candidate::tag);
+  extra_probe_time_ = now + reply_silence_max;
   const Duration client_time = now.time_since_epoch();
   if (candidate == candidates_.end() || reply.prefix.send_time > client_time ||
       reply.prefix.send_time < client_time - status_lifetime) {
@@ -110,6 +116,10 @@ void SiteSearch::send_probes(TimePoint now) {
       candidate.probe_interval = std::clamp(2 * candidate.probe_interval, probe_interval_min, probe_interval_max);
       candidate.next_probe_time = now + candidate.probe_interval;
     }
+  }
+  if (now >= extra_probe_time_ && probed_count_ > 0) {
+    extra_probe_time_ = now + extra_probe_interval;
+    send_handshake(now, context_, candidates_[extra_probe_count_++ % probed_count_], std::nullopt);
   }
 }
 

@@ -70,6 +70,8 @@ class SiteSearch {
   std::size_t probed_count_;
   /// When the latest sites were added or probed again, or the first reply came, whichever is later.
   TimePoint round_start_time_;
+  TimePoint extra_probe_time_;
+  std::size_t extra_probe_count_ = 0;
   bool has_reply_ = false;
   bool is_last_round_ = false;
   bool has_distant_samples_ = false;

@@ -98,6 +98,20 @@ TEST(Recovery, player_leaves_a_district_whose_sites_all_die) {
   EXPECT_LT(measure_escape(25, crash), 500ms);
 }
 
+TEST(Recovery, burst_of_20_lost_probe_replies_stays_within_the_recovery_limit) {
+  Scenario scenario = create_street(2, 8);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(1s);
+  int reply_count = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    return datagram.data.front() != static_cast<std::uint8_t>(DatagramType::handshake_reply) || ++reply_count > 20;
+  });
+  cluster.get_site("s1").crash();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 2s));
+  EXPECT_GT(reply_count, 20);
+}
+
 TEST(Recovery, session_resumes_after_a_radio_outage_of_100_seconds) {
   Scenario scenario = create_street(1, 106);
   add_player(scenario, 0, 0).taps.clear();
