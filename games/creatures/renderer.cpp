@@ -14,12 +14,16 @@ namespace {
 
 /// One unit of RendererSettings::extra_cost draws the backdrop this many more times.
 constexpr std::uint64_t backdrop_passes_per_cost_unit = 4;
+/// One unit of RendererSettings::serial_cost is this many dependent multiply-adds, of 4 cycles each.
+constexpr std::uint64_t serial_steps_per_cost_unit = 730;
 constexpr std::size_t cache_line_size = 64;
 
 class SceneRenderer final : public Renderer {
  public:
   explicit SceneRenderer(const RendererSettings& settings)
-      : backdrop_pass_count_(1 + settings.extra_cost * backdrop_passes_per_cost_unit), exposure_(settings.site_id) {}
+      : backdrop_pass_count_(1 + settings.extra_cost * backdrop_passes_per_cost_unit),
+        serial_step_count_(settings.serial_cost * serial_steps_per_cost_unit),
+        exposure_(settings.site_id) {}
 
   void advance(const Scene& scene) override {
     update_state(scene);
@@ -32,6 +36,9 @@ class SceneRenderer final : public Renderer {
     const Camera camera(scene.pose);
     for (std::uint64_t pass = 0; pass < backdrop_pass_count_; ++pass) {
       draw_backdrop(camera, get_eye_position(scene), frame.data());
+    }
+    for (std::uint64_t step = 0; step < serial_step_count_; ++step) {
+      serial_state_ = serial_state_ * serial_state_ + scene.tick;
     }
     EntitySprites entity_sprites;
     draw_sprites(project_entities(scene, entity_sprites), frame.data());
@@ -74,6 +81,9 @@ class SceneRenderer final : public Renderer {
   }
 
   std::uint64_t backdrop_pass_count_;
+  std::uint64_t serial_step_count_;
+  /// A member, so that the compiler cannot remove the computation.
+  std::uint64_t serial_state_ = 0;
   Exposure exposure_;
   Particles particles_;
   Camera history_camera_;

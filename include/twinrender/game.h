@@ -133,10 +133,12 @@ struct GameProfile {
 
 struct RendererSettings {
   std::string site_id;
-  /// Units of additional rendering work per frame, for load tests. One unit takes roughly 1 µs.
+  /// Units of additional rendering work per frame, for load tests. One unit takes 1 to 2 µs.
   std::uint32_t extra_cost = 0;
   /// Name of a defect to render, for tests of the similarity gate. Empty for none.
   std::string defect;
+  /// As extra_cost, but latency-bound, so that its duration hardly depends on another thread of the physical core.
+  std::uint32_t serial_cost = 0;
 };
 
 /// Everything that the service needs from a game. All functions are thread-safe.

@@ -121,6 +121,8 @@ void add_generate_command(CLI::App& parent) {
       ->check(make_range(0, render_extra_cost_max))
       ->needs(cpu_limited)
       ->capture_default_str();
+  command->add_flag("--serial-cost", options.is_cost_serial, "That work is a serial computation, not drawing")
+      ->needs(cpu_limited);
   command->callback([command, arguments] { run_generate(*command, *arguments); });
 }
 

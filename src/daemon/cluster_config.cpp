@@ -114,6 +114,7 @@ class ConfigReader {
     assign_if_present(settings.utilization_max, reader.find_real("utilization_max", 0.01, 1));
     assign_if_present(settings.codec_name, reader.find_string("codec"));
     assign_if_present(settings.render_extra_cost, reader.find_integer("render_extra_cost", 0, 1'000'000));
+    assign_if_present(settings.render_serial_cost, reader.find_integer("render_serial_cost", 0, 1'000'000));
     assign_if_present(settings.is_admission_enabled, reader.find_boolean("admission"));
     check_emulation(reader, "admission", !settings.is_admission_enabled);
     assign_if_present(settings.defect, reader.find_string("defect"));

@@ -39,6 +39,7 @@ toml::table make_edge_table(const EdgeConfig& edge) {
                     {"utilization_max", settings.utilization_max},
                     {"codec", settings.codec_name},
                     {"render_extra_cost", to_integer(settings.render_extra_cost)},
+                    {"render_serial_cost", to_integer(settings.render_serial_cost)},
                     {"admission", settings.is_admission_enabled},
                     {"defect", settings.defect},
                     {"udp_offload", edge.udp.is_offload_enabled},

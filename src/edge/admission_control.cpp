@@ -31,7 +31,8 @@ AdmissionControl::AdmissionControl(const EdgeSettings& settings, const GameProfi
       worker_count_(static_cast<double>(settings.worker_count)),
       utilization_max_(settings.utilization_max),
       is_enabled_(settings.is_admission_enabled),
-      expected_frame_cost_s_(1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost)),
+      expected_frame_cost_s_(
+          1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost + settings.render_serial_cost)),
       busy_s_(prior_frame_count * expected_frame_cost_s_),
       frame_count_(prior_frame_count) {
   update_capacity();

@@ -33,6 +33,7 @@ struct EdgeSettings {
   std::size_t preferred_feed_index = 0;
   std::string codec_name;
   std::uint32_t render_extra_cost = 0;
+  std::uint32_t render_serial_cost = 0;
   /// A RendererSettings::defect, or "hidden_state" to corrupt the replica outside the view. For tests of the gate.
   std::string defect;
   PlantedBug planted_bug = PlantedBug::none;

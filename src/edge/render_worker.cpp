@@ -17,7 +17,8 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                            DatagramSender& sender, WorkerExchange& exchange)
     : context_{.game = game,
                .renderer_settings = {settings.site.id, settings.render_extra_cost,
-                                     settings.defect == hidden_state_defect ? "" : settings.defect},
+                                     settings.defect == hidden_state_defect ? "" : settings.defect,
+                                     settings.render_serial_cost},
                .planted_bug = settings.planted_bug,
                .cookie_secret = cookie_secret,
                .sender = sender,

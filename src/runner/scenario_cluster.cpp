@@ -45,6 +45,7 @@ EdgeSettings create_edge_settings(const Scenario& scenario, const ScenarioSite& 
           .is_admission_enabled = scenario.is_admission_enabled,
           .codec_name = scenario.codec_name,
           .render_extra_cost = site.render_extra_cost,
+          .render_serial_cost = site.render_serial_cost,
           .defect = site.defect};
 }
 

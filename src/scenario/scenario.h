@@ -16,6 +16,7 @@ struct ScenarioSite {
   /// Optional columns. See EdgeSettings.
   std::optional<std::uint32_t> worker_count;
   std::uint32_t render_extra_cost = 0;
+  std::uint32_t render_serial_cost = 0;
   std::string defect;
 };
 

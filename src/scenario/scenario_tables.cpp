@@ -38,6 +38,7 @@ IdentifierIndex read_sites(const std::filesystem::path& path, Scenario& scenario
   const std::size_t backhaul_column = reader.get_column("backhaul_ms");
   const auto worker_count_column = reader.find_column("worker_count");
   const auto extra_cost_column = reader.find_column("render_extra_cost");
+  const auto serial_cost_column = reader.find_column("render_serial_cost");
   const auto defect_column = reader.find_column("defect");
 
   IdentifierIndex site_indexes;
@@ -49,6 +50,7 @@ IdentifierIndex read_sites(const std::filesystem::path& path, Scenario& scenario
         .backhaul_ms = reader.get_number(backhaul_column, 0.0, delay_max_ms),
         .worker_count = reader.find_number<std::uint32_t>(worker_count_column, 1, worker_count_max),
         .render_extra_cost = reader.find_number(extra_cost_column, 0U, render_extra_cost_max).value_or(0),
+        .render_serial_cost = reader.find_number(serial_cost_column, 0U, render_extra_cost_max).value_or(0),
         .defect = std::string(defect_column ? reader.get_text(*defect_column) : ""),
     };
     check_identifier(reader, "site_id", site.id);

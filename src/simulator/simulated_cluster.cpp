@@ -105,6 +105,7 @@ void SimulatedCluster::create_edges() {
                           .feed_node_count = std::min(logic_nodes_.size(), feed_node_count_max),
                           .codec_name = scenario_.codec_name,
                           .render_extra_cost = site.render_extra_cost,
+                          .render_serial_cost = site.render_serial_cost,
                           .defect = site.defect,
                           .planted_bug = options_.planted_bug};
     if (options_.configure_edge) {
@@ -117,7 +118,8 @@ void SimulatedCluster::create_edges() {
         devices_[*player_index]->receive_datagram(address, datagram);
       }
     };
-    const Duration frame_cost = 1us * (context_.game.get_profile().expected_frame_cost_us + settings.render_extra_cost);
+    const Duration frame_cost = 1us * (context_.game.get_profile().expected_frame_cost_us + settings.render_extra_cost +
+                                       settings.render_serial_cost);
     SimulatedEdge& edge = *edges_.emplace_back(std::make_unique<SimulatedEdge>(
         context_, draw_clock(), 1 + logic_nodes_.size() + site_index, settings, frame_cost, route_datagram));
     // The first site prefers the last node, so that a learner always feeds a site.

@@ -95,7 +95,7 @@ TEST(CreaturesRenderer, sites_differ_slightly_and_extra_cost_is_invisible) {
   const SceneScript script(1, street, 1);
   const Scene scene = script.get_scene(1);
   const Bytes frame = render_first_frame(scene, {.site_id = "s0"});
-  EXPECT_EQ(render_first_frame(scene, {.site_id = "s0", .extra_cost = 3}), frame);
+  EXPECT_EQ(render_first_frame(scene, {.site_id = "s0", .extra_cost = 3, .serial_cost = 3}), frame);
   int different_count = 0;
   for (int site = 1; site <= 100; ++site) {
     const Bytes other = render_first_frame(scene, {.site_id = "s" + std::to_string(site)});

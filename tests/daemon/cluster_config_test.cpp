@@ -92,7 +92,7 @@ auto get_fields(const EdgeConfig& edge) {
                   edge.udp.is_offload_enabled, edge.load_log_path, edge.drain_sessions_per_s, edge.drain_timeout_s,
                   edge.backhaul_ms, settings.site, settings.max_sessions, settings.worker_count,
                   settings.utilization_max, settings.is_admission_enabled, settings.codec_name,
-                  settings.render_extra_cost, settings.defect);
+                  settings.render_extra_cost, settings.render_serial_cost, settings.defect);
 }
 
 TEST_F(ClusterConfigTest, writing_preserves_every_value) {
@@ -109,6 +109,7 @@ TEST_F(ClusterConfigTest, writing_preserves_every_value) {
                               .is_admission_enabled = false,
                               .codec_name = "lz4",
                               .render_extra_cost = 8,
+                              .render_serial_cost = 9,
                               .defect = "chroma"};
   const NodeConfig node{"a:1", "[::]:2", "b:3", 4};
   config.edges[0] = {node, settings, {2}, {!UdpOptions{}.is_offload_enabled}, "/load.csv", 9, 10, 1.5};

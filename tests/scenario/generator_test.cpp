@@ -118,6 +118,10 @@ TEST_F(GeneratorTest, arrival_burst_reaches_a_loaded_site_within_one_second) {
   EXPECT_GT(site.max_sessions, 430U);
   EXPECT_EQ(site.worker_count, 1U);
   EXPECT_GT(site.render_extra_cost, 0U);
+  const ScenarioSite serial_site =
+      generate_and_load({.preset = Preset::arrival_burst, .is_cpu_limited = true, .is_cost_serial = true}).sites[0];
+  EXPECT_EQ(serial_site.render_extra_cost, 0U);
+  EXPECT_EQ(serial_site.render_serial_cost, site.render_extra_cost);
 }
 
 TEST_F(GeneratorTest, boundary_has_stayers_and_leavers) {

@@ -71,7 +71,7 @@ Scenario generate_arrival_burst(const GeneratorOptions& options) {
   ScenarioSite& site = scenario.sites.front();
   if (options.is_cpu_limited) {
     site.worker_count = 1;
-    site.render_extra_cost = options.render_extra_cost;
+    (options.is_cost_serial ? site.render_serial_cost : site.render_extra_cost) = options.render_extra_cost;
   } else {
     site.max_sessions = std::lround(resident_count / resident_load_share);
   }

@@ -35,10 +35,12 @@ double round_degrees(double degrees) {
 }
 
 void write_sites(const Scenario& scenario, const std::filesystem::path& path) {
-  CsvWriter writer(path, "site_id,latitude,longitude,max_sessions,backhaul_ms,worker_count,render_extra_cost");
+  CsvWriter writer(
+      path, "site_id,latitude,longitude,max_sessions,backhaul_ms,worker_count,render_extra_cost,render_serial_cost");
   for (const ScenarioSite& site : scenario.sites) {
     writer.write_row(site.id, round_degrees(site.position.latitude), round_degrees(site.position.longitude),
-                     site.max_sessions, site.backhaul_ms, site.worker_count, site.render_extra_cost);
+                     site.max_sessions, site.backhaul_ms, site.worker_count, site.render_extra_cost,
+                     site.render_serial_cost);
   }
   writer.flush();
 }

@@ -32,6 +32,8 @@ struct GeneratorOptions {
   /// arrival-burst: whether CPU limits the site instead of max_sessions, and its ScenarioSite::render_extra_cost then.
   bool is_cpu_limited = false;
   std::uint32_t render_extra_cost = 60;
+  /// arrival-burst: whether that cost is the site's ScenarioSite::render_serial_cost instead.
+  bool is_cost_serial = false;
 };
 
 /// The same options and input files always give the same scenario. Throws InputError for unusable ones.
