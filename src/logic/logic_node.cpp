@@ -66,6 +66,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void send_to_peer(const Member& peer, Bytes message) override { send(peer, EnvelopeKind::consensus, message); }
 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
+    statistics_.peer_byte_count += body.size();
     peers_.send_to_peer(peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body}));
   }
 
@@ -273,7 +274,8 @@ LogicStatistics LogicNode::get_statistics() const {
           .malformed_message_count = implementation_->statistics_.malformed_message_count +
                                      implementation_->consensus_.get_status().malformed_message_count,
           .feed_byte_count = feed.byte_count,
-          .feed_snapshot_count = feed.snapshot_count};
+          .feed_snapshot_count = feed.snapshot_count,
+          .peer_byte_count = implementation_->statistics_.peer_byte_count};
 }
 
 std::vector<Duration> LogicNode::take_commit_latencies() {

@@ -29,6 +29,7 @@ struct LogicStatistics {
   std::uint64_t malformed_message_count = 0;
   std::uint64_t feed_byte_count = 0;
   std::uint64_t feed_snapshot_count = 0;
+  std::uint64_t peer_byte_count = 0;  ///< Sent to other logic nodes.
 };
 
 /// One logic node, without I/O. As leader it seals one entry per tick. In every role it applies the log, feeds the

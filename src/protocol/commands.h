@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "protocol/site.h"
+#include "protocol/wire.h"
 #include "twinrender/types.h"
 
 namespace twinrender {
@@ -24,8 +25,16 @@ struct InputCommand {
   InputSequence confirmed_sequence = 0;
   Bytes payload;
 
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.session_id, self.sequence, self.confirmed_sequence, self.payload);
+  /// Inputs are nearly all of the log, so both sequences are encoded in a few bytes.
+  template <typename Self>
+  static void visit_fields(Self& self, auto& visit) {
+    Varint encoded_sequence{self.sequence};
+    Varint unconfirmed_count{self.sequence - self.confirmed_sequence};
+    visit(self.session_id, encoded_sequence, unconfirmed_count, self.payload);
+    if constexpr (!std::is_const_v<Self>) {
+      self.sequence = encoded_sequence.value;
+      self.confirmed_sequence = encoded_sequence.value - unconfirmed_count.value;
+    }
   }
 };
 

@@ -27,6 +27,11 @@ concept WireScalar = std::is_arithmetic_v<Value> || std::is_enum_v<Value> || std
 template <typename Value>
 concept WireFixedSize = requires { std::tuple_size<Value>::value; };
 
+/// A number that is encoded as unsigned LEB128.
+struct Varint {
+  std::uint64_t value = 0;
+};
+
 /// Appends values to a buffer.
 class WireWriter {
  public:
@@ -46,7 +51,7 @@ class WireWriter {
       write_raw(&value, sizeof value);
     } else if constexpr (std::ranges::sized_range<Value>) {
       if constexpr (!WireFixedSize<Value>) {
-        write_length(std::ranges::size(value));
+        write(Varint{std::ranges::size(value)});
       }
       if constexpr (std::ranges::contiguous_range<Value> && WireScalar<std::ranges::range_value_t<Value>>) {
         write_raw(std::ranges::data(value), std::span(value).size_bytes());
@@ -74,11 +79,11 @@ class WireWriter {
     std::visit([this](const auto& alternative) { this->write(alternative); }, value);
   }
 
-  void write_length(std::size_t length) {
-    for (; length >= 0x80; length >>= 7U) {
-      output_.push_back(static_cast<std::uint8_t>(length | 0x80U));
+  void write(Varint number) {
+    for (; number.value >= 0x80; number.value >>= 7U) {
+      output_.push_back(static_cast<std::uint8_t>(number.value | 0x80U));
     }
-    output_.push_back(static_cast<std::uint8_t>(length));
+    output_.push_back(static_cast<std::uint8_t>(number.value));
   }
 
   Bytes& output_;
@@ -165,15 +170,25 @@ class WireReader {
     }
   }
 
+  void read(Varint& number) { number.value = read_varint(64); }
+
+  std::uint64_t read_varint(unsigned bit_count_max) {
+    std::uint64_t value = 0;
+    std::uint8_t byte = 0x80;
+    for (unsigned shift = 0; (byte & 0x80U) != 0 && shift < bit_count_max && is_valid_; shift += 7) {
+      read(byte);
+      value |= std::uint64_t{byte & 0x7FU} << shift;
+    }
+    if ((byte & 0x80U) != 0) {
+      set_invalid();
+    }
+    return value;
+  }
+
   /// Every element takes at least one byte, so a length above the remaining size is an error.
   std::size_t read_length() {
-    std::size_t length = 0;
-    std::uint8_t byte = 0x80;
-    for (unsigned shift = 0; (byte & 0x80U) != 0 && shift < 35 && is_valid_; shift += 7) {
-      read(byte);
-      length |= std::size_t{byte & 0x7FU} << shift;
-    }
-    if ((byte & 0x80U) != 0 || length > input_.size()) {
+    const std::size_t length = read_varint(35);
+    if (length > input_.size()) {
       set_invalid();
       return 0;
     }

@@ -43,6 +43,15 @@ LinkEvent generate_bad_radio(SeededRandom& random) {
                         {&LinkParameters::duplicate_percent, random.draw_uniform(0, 20)}}};
 }
 
+/// Followers relay the log to two learners, and the leader sends it to a single one.
+std::uint32_t draw_learner_count(SeededRandom& random) {
+  const double value = random.draw_uniform();
+  if (value < 0.3) {
+    return 1;
+  }
+  return value < 0.55 ? 2 : 0;
+}
+
 }  // namespace
 
 Scenario generate_random_scenario(std::size_t voter_count, SeededRandom& random) {
@@ -50,7 +59,7 @@ Scenario generate_random_scenario(std::size_t voter_count, SeededRandom& random)
                     .seed = random(),
                     .duration_s = duration_s,
                     .logic_voters = voter_count,
-                    .logic_learners = random.draw_bernoulli(0.3) ? 1U : 0U};
+                    .logic_learners = draw_learner_count(random)};
   const Projection projection({-37.8, 145});
   const std::size_t site_count = 3 + random() % 2;
   for (std::size_t site_index = 0; site_index < site_count; ++site_index) {

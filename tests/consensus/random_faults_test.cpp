@@ -13,14 +13,14 @@ namespace {
 /// Injects random faults within the documented limits, then requires progress.
 class FaultInjector {
  public:
-  FaultInjector(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug)
+  FaultInjector(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug, NodeId learner_count_min = 0)
       : cluster_({.seed = seed,
                   .voter_count = voter_count,
-                  .learner_count = seed % 2,
+                  .learner_count = learner_count_min + seed % 2,
                   .snapshot_interval_entry_count = 10 + seed % 7 * 40,
                   .planted_bug = planted_bug}),
         rollback_count_max_((voter_count - 1) / 2),
-        extra_id_(voter_count + 2) {}
+        extra_id_(voter_count + learner_count_min + 2) {}
 
   /// Returns whether all nodes apply new entries within 5 s after the last fault.
   bool run_scenario() {
@@ -165,9 +165,9 @@ class FaultInjector {
 };
 
 /// Returns an empty string if the seed passes.
-std::string find_failure(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug) {
+std::string find_failure(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug, NodeId learner_count_min = 0) {
   try {
-    FaultInjector injector(seed, voter_count, planted_bug);
+    FaultInjector injector(seed, voter_count, planted_bug, learner_count_min);
     return injector.run_scenario() ? "" : "no progress:\n" + injector.describe_nodes();
   } catch (const SafetyViolation& violation) {
     return fmt::format("safety: {}", violation.what());
@@ -181,6 +181,13 @@ class RandomFaults : public testing::TestWithParam<NodeId> {};
 TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress) {
   for (const std::uint64_t seed : get_seed_range(100)) {
     EXPECT_EQ(find_failure(seed, GetParam(), PlantedBug::none), "")
+        << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
+  }
+}
+
+TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress_with_relayed_learners) {
+  for (const std::uint64_t seed : get_seed_range(50)) {
+    EXPECT_EQ(find_failure(seed, GetParam(), PlantedBug::none, 2), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }
 }

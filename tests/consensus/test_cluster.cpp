@@ -26,13 +26,15 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
   const NetworkConditions& conditions = cluster.network;
   const auto draw = [&](int percent) { return static_cast<int>(cluster.random() % 100) < percent; };
   cluster.sent_byte_count_ += message.size();
+  sent_byte_count += message.size();
+  egress_idle_time = std::max(egress_idle_time, cluster.now_) + conditions.time_per_byte * std::ssize(message);
   Node& receiver = cluster.get_node(peer.id);
   if (peer.address != make_member(peer.id, true).address || !receiver.consensus ||
       conditions.blocked_links.contains({settings.node_id, peer.id}) || draw(conditions.loss_percent)) {
     return;
   }
   for (int count = draw(conditions.duplicate_percent) ? 2 : 1; count > 0; --count) {
-    TimePoint time = cluster.now_ + conditions.delay_min +
+    TimePoint time = egress_idle_time + conditions.delay_min +
                      Duration(cluster.random() % ((conditions.delay_max - conditions.delay_min).count() + 1));
     if (!conditions.can_reorder) {
       time = last_arrival_times[peer.id] = std::max(time, last_arrival_times[peer.id]);

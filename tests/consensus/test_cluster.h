@@ -32,6 +32,8 @@ struct NetworkConditions {
   int loss_percent = 0;
   int duplicate_percent = 0;
   bool can_reorder = false;
+  /// The transmission time on a node's egress, which its messages to all peers share.
+  Duration time_per_byte{};
   /// Pairs of sender and receiver.
   std::set<std::pair<NodeId, NodeId>> blocked_links;
 };
@@ -56,6 +58,8 @@ class TestCluster {
     TimePoint resume_time = distant_past;
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
     std::map<NodeId, TimePoint> last_arrival_times;
+    TimePoint egress_idle_time = distant_past;
+    std::uint64_t sent_byte_count = 0;
     std::uint64_t applied_count = 0;
     std::uint64_t state_hash = 0;
     std::uint64_t history_size_at_start = 0;

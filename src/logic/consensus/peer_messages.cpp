@@ -14,6 +14,10 @@ bool is_valid_batch(const EntryBatch& batch, Term sender_term) {
 bool is_valid_message(const PeerMessage& message) {
   return std::visit(
       Overloaded{[&](const AppendRequest& request) { return is_valid_batch(request.batch, message.term); },
+                 [](const RelayRequest& request) { return request.previous_index <= request.last_position.index; },
+                 [&](const RelayedAppendRequest& relayed) {
+                   return relayed.leader_id != 0 && is_valid_batch(relayed.request.batch, message.term);
+                 },
                  [&](const CopyReply& reply) {
                    const auto* batch = std::get_if<EntryBatch>(&reply.content);
                    return batch == nullptr || is_valid_batch(*batch, message.term);

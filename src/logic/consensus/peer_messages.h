@@ -18,6 +18,26 @@ struct AppendRequest {
   static void visit_fields(auto& self, auto& visit) { visit(self.batch, self.commit_index, self.copy_target); }
 };
 
+/// Asks a follower to send a learner the entries after previous_index, up to last_position. It has no reply.
+struct RelayRequest {
+  NodeId learner_id = 0;
+  LogIndex previous_index = 0;
+  LogPosition last_position;
+  LogIndex commit_index = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.learner_id, self.previous_index, self.last_position, self.commit_index);
+  }
+};
+
+/// Equals the request that leader_id would have sent. The message has the leader's term, and the reply goes there.
+struct RelayedAppendRequest {
+  NodeId leader_id = 0;
+  AppendRequest request;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.leader_id, self.request); }
+};
+
 struct AppendReply {
   LogIndex rejected_index = 0;  ///< The request's previous index, or 0 on success.
   /// On success, the log is durable and equal to the leader's up to here. Otherwise the leader should resume here.
@@ -114,8 +134,9 @@ struct CopyReply {
   }
 };
 
-using PeerMessageBody = std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest,
-                                     PositionRequest, PositionReply, CopyRequest, CopyReply>;
+using PeerMessageBody =
+    std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest, PositionRequest,
+                 PositionReply, CopyRequest, CopyReply, RelayRequest, RelayedAppendRequest>;
 
 struct PeerMessage {
   /// Lets a receiver reply whose membership does not include the sender yet.

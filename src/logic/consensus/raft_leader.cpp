@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "logic/consensus/membership.h"
 #include "protocol/wire.h"
@@ -27,6 +28,7 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
       start_time_(now),
       quorum_check_time_(now + RaftCore::quorum_timeout),
       heartbeat_time_(now + heartbeat_interval),
+      relay_selector_(context.settings.node_id, context.log, core),
       announced_commit_index_(context.log.get_commit_index()) {
   if (context.log.get_last_position().term != context.store.get_term()) {
     core.submit_entry(now, EntryKind::barrier, {});
@@ -37,6 +39,11 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
 void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, AppendReply reply) {
   if (term == context_.store.get_term() && find_member(context_.log.get_latest_members(), sender_id) != nullptr) {
     reply_times_[sender_id] = now;
+    if (reply.rejected_index == 0) {
+      relay_selector_.confirm_route(now, sender_id);
+    } else {
+      sent_indexes_.erase(sender_id);
+    }
     const LogIndex match_index = core_.get_match_index(sender_id);
     if (reply.rejected_index != 0 && reply.rejected_index <= match_index) {
       // Unless the rejection is stale, the peer has lost entries. The library cannot lower a match index.
@@ -70,6 +77,19 @@ void RaftLeader::send_entries(TimePoint now, NodeId peer_id, RaftCore::Replicati
     // The library would send a silent peer its whole window with every probe.
     replication.last_index = replication.previous_index;
   }
+  if (replication.previous_index < replication.last_index) {
+    // The library repeats unacknowledged entries when a peer is slow, which would multiply the load on a congested
+    // link. A peer that has really lost them rejects this request.
+    LogIndex& sent_index = sent_indexes_[peer_id];
+    replication.previous_index = std::clamp(sent_index, replication.previous_index, replication.last_index);
+    sent_index = std::max(sent_index, replication.last_index);
+  }
+  if (const NodeId relay_id = replication.requires_copy ? 0 : relay_selector_.select_relay(now, peer_id)) {
+    relay_requests_.emplace_back(
+        relay_id, RelayRequest{peer_id, replication.previous_index, log.get_position(replication.last_index),
+                               log.get_commit_index()});
+    return;
+  }
   do {
     AppendRequest request{log.get_batch(replication.previous_index, replication.last_index), log.get_commit_index()};
     if (replication.requires_copy) {
@@ -78,6 +98,12 @@ void RaftLeader::send_entries(TimePoint now, NodeId peer_id, RaftCore::Replicati
     replication.previous_index += request.batch.entries.size();
     context_.channel.send_message(peer_id, std::move(request));
   } while (replication.previous_index < replication.last_index);
+}
+
+void RaftLeader::send_relay_requests() {
+  for (const auto& [relay_id, request] : std::exchange(relay_requests_, {})) {
+    context_.channel.send_message(relay_id, request);
+  }
 }
 
 void RaftLeader::send_commit_notices() {
@@ -162,6 +188,7 @@ std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
     return std::nullopt;
   }
   reply_times_.erase(id);
+  sent_indexes_.erase(id);
   return submit_membership(now, members);
 }
 

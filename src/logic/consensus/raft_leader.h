@@ -2,6 +2,7 @@
 
 #include "logic/consensus/consensus_context.h"
 #include "logic/consensus/raft_core.h"
+#include "logic/consensus/relay_selector.h"
 
 namespace twinrender {
 
@@ -16,6 +17,8 @@ class RaftLeader {
   [[nodiscard]] TimePoint get_deadline() const;
 
   void send_entries(TimePoint now, NodeId peer_id, RaftCore::Replication replication);
+  /// Call it after a series of send_entries(), so that a follower receives each entry before it must relay it.
+  void send_relay_requests();
   /// Tells all peers the commit index if it has risen.
   void send_commit_notices();
 
@@ -39,6 +42,10 @@ class RaftLeader {
   TimePoint quorum_check_time_;
   TimePoint heartbeat_time_;
   std::map<NodeId, TimePoint> reply_times_;
+  /// The last entry sent to each peer since it last rejected a request.
+  std::map<NodeId, LogIndex> sent_indexes_;
+  RelaySelector relay_selector_;
+  std::vector<std::pair<NodeId, RelayRequest>> relay_requests_;
   LogIndex first_index_ = 0;
   LogIndex announced_commit_index_;
   NodeId transferee_id_ = 0;

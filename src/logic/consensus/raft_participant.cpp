@@ -39,8 +39,15 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
                    }
                  },
                  [&](CommitNotice& notice) {
-                   if (term == term_ && context_.log.has_position(notice.position)) {
-                     context_.store.advance_commit_index(notice.position.index);
+                   if (term == term_) {
+                     announced_position_ = std::max(announced_position_, notice.position);
+                     apply_commit_notice();
+                   }
+                 },
+                 [&](RelayRequest& request) { relay_entries(sender_id, term, request); },
+                 [&](RelayedAppendRequest& relayed) {
+                   if (relayed.leader_id != context_.settings.node_id) {
+                     handle_append_request(now, relayed.leader_id, term, relayed.request);
                    }
                  },
                  [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
@@ -75,6 +82,31 @@ void RaftParticipant::handle_append_request(TimePoint now, NodeId sender_id, Ter
   update_role(now);
   leader_id_ = sender_id;
   election_timer_.handle_leader_contact(now, get_succession_rank(sender_id));
+  apply_commit_notice();
+}
+
+/// By the log matching property, a log that contains last_position equals the leader's up to it.
+void RaftParticipant::relay_entries(NodeId leader_id, Term term, const RelayRequest& request) {
+  const MemoryLog& log = context_.log;
+  if (term != term_ || request.previous_index < log.get_base_index() || !log.has_position(request.last_position)) {
+    return;
+  }
+  LogIndex previous_index = request.previous_index;
+  do {
+    EntryBatch batch = log.get_batch(previous_index, request.last_position.index);
+    previous_index += batch.entries.size();
+    context_.channel.send_message(request.learner_id,
+                                  RelayedAppendRequest{leader_id, {std::move(batch), request.commit_index}});
+  } while (previous_index < request.last_position.index);
+}
+
+/// An entry with the announced term and at most the announced index precedes the committed one in its leader's log.
+void RaftParticipant::apply_commit_notice() {
+  const LogPosition position{announced_position_.term,
+                             std::min(announced_position_.index, context_.log.get_last_index())};
+  if (context_.log.has_position(position)) {
+    context_.store.advance_commit_index(position.index);
+  }
 }
 
 void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request) {
@@ -123,6 +155,7 @@ void RaftParticipant::flush_outputs(TimePoint now) {
     send_output(now, output);
   }
   if (leader_) {
+    leader_->send_relay_requests();
     leader_->send_commit_notices();
   }
 }

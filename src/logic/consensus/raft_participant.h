@@ -33,6 +33,8 @@ class RaftParticipant {
 
  private:
   void handle_append_request(TimePoint now, NodeId sender_id, Term term, AppendRequest& request);
+  void relay_entries(NodeId leader_id, Term term, const RelayRequest& request);
+  void apply_commit_notice();
   void handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request);
   void update_role(TimePoint now);
   void send_output(TimePoint now, RaftCore::Output& output);
@@ -49,6 +51,8 @@ class RaftParticipant {
   ElectionTimer election_timer_;
   Term term_;
   NodeId leader_id_ = 0;
+  /// The highest committed position that a leader has announced. It may arrive before a relayed entry.
+  LogPosition announced_position_;
   std::optional<CopySource> copy_source_;
 };
 

@@ -206,6 +206,7 @@ class LogicBenchmark {
            {"cpu_cores", compute_rate(after.cpu_seconds - before.cpu_seconds, 3)},
            {"edges", after.statistics.subscribed_edge_count},
            {"feed_bytes_per_s", compute_rate(after.statistics.feed_byte_count - before.statistics.feed_byte_count)},
+           {"peer_bytes_per_s", compute_rate(after.statistics.peer_byte_count - before.statistics.peer_byte_count)},
            {"dropped_commands", after.statistics.dropped_command_count}});
     }
     const double offered_rate = compute_rate(driver.commands.input_count);

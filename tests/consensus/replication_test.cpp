@@ -1,0 +1,75 @@
+// The bandwidth of replication, and the relay of entries from followers to learners.
+#include <gtest/gtest.h>
+
+#include "consensus/test_cluster.h"
+
+namespace twinrender {
+namespace {
+
+constexpr NodeId voter_count = 5;
+constexpr NodeId learner_count = 10;
+constexpr NodeId first_learner_id = voter_count + 1;
+
+/// Runs cluster, and returns the most entries by which a running learner has trailed the committed history.
+std::size_t measure_learner_lag(TestCluster& cluster, Duration duration) {
+  std::size_t lag = 0;
+  for (const TimePoint end_time = cluster.get_time() + duration; cluster.get_time() < end_time; cluster.run_for(5ms)) {
+    for (NodeId id = first_learner_id; id <= voter_count + learner_count; ++id) {
+      lag = std::max(lag, cluster.get_history_size() - cluster.get_node(id).applied_count);
+    }
+  }
+  return lag;
+}
+
+TEST(Replication, ten_learners_follow_entries_of_140_kb_at_500_mbit_per_s) {
+  TestCluster cluster({.voter_count = voter_count, .learner_count = learner_count, .entry_size = 140'000});
+  cluster.run_for(1s);
+  cluster.network.time_per_byte = 16ns;
+  const std::size_t history_size = cluster.get_history_size();
+  EXPECT_LE(measure_learner_lag(cluster, 2s), 1U);
+  EXPECT_GE(cluster.get_history_size() - history_size, 118U);
+}
+
+TEST(Replication, paused_follower_gets_each_entry_once) {
+  constexpr std::size_t entry_size = 100'000;
+  TestCluster cluster({.entry_size = entry_size});
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const std::uint64_t byte_count = cluster.get_node(leader_id).sent_byte_count;
+  cluster.pause_node(leader_id % 3 + 1, 300ms);
+  cluster.run_for(1s);
+  EXPECT_LE(cluster.get_node(leader_id).sent_byte_count - byte_count, 2 * (ticks_per_second + 2) * entry_size);
+}
+
+class RelayTest : public testing::Test {
+ protected:
+  RelayTest() { cluster.run_for(1s); }
+
+  TestCluster cluster{{.voter_count = voter_count, .learner_count = learner_count}};
+};
+
+TEST_F(RelayTest, learners_of_a_stopped_follower_lag_by_a_few_entries) {
+  cluster.stop_node(cluster.get_leader_id() % voter_count + 1);
+  EXPECT_LE(measure_learner_lag(cluster, 1s), 5U);
+  EXPECT_LE(measure_learner_lag(cluster, 1s), 1U);
+}
+
+TEST_F(RelayTest, learner_that_no_follower_reaches_gets_the_log_from_the_leader) {
+  for (NodeId id = 1; id <= voter_count; ++id) {
+    if (id != cluster.get_leader_id()) {
+      cluster.network.blocked_links.insert({id, first_learner_id});
+    }
+  }
+  cluster.run_for(1s);
+  EXPECT_LE(measure_learner_lag(cluster, 5s), 1U);
+}
+
+TEST_F(RelayTest, all_learners_follow_a_new_leader) {
+  cluster.stop_node(cluster.get_leader_id());
+  const std::size_t history_size = cluster.get_history_size();
+  EXPECT_LE(measure_learner_lag(cluster, 1s), 2U);
+  EXPECT_GE(cluster.get_history_size() - history_size, 40U);
+}
+
+}  // namespace
+}  // namespace twinrender
