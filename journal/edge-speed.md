@@ -20,29 +20,39 @@ machines or at different times cannot be compared. We ran both variants at the s
 | `UDP_SEGMENT` | 12 µs | 1.5 µs | Micro-benchmark, [UDP transport](udp-transport.md) | Yes |
 | Intel's AES-GCM | 2.7 µs | 2.7 µs | Micro-benchmark, [encryption](datagram-encryption.md) | Yes |
 | Prefetching a session's state, with its keys inline | 0.4 to 0.7 µs | 3.4 to 4.3 µs | Three paired runs | Yes |
+| Prefetching a whole batch of receivers, and the next two instances while one renders | 1.3 to 1.7 µs | | Six paired runs | Yes |
 | Huge pages for the heap | 0.4 to 1.0 µs | 0.4 to 1.0 µs | Three paired runs | No: 12 MB more per edge |
-| Waking every 8 ms instead of 4 (load generator: 2 instead of 1) | 1.5 to 3.4 µs | 1.5 to 2.0 µs | Three paired runs | No, see below |
+| Waking every 8 ms instead of 4 (load generator: 2 instead of 1) | 1.5 to 3.4 µs | 1.5 to 2.0 µs | Six paired runs | No: `poll_interval_ms`, see below |
 
 The longer interval raised p99 pose age from 36 to 38 ms and p99 tap latency from 86 to 90 ms. It also takes 4 ms from
 the margin of every frame and from the 9 ms within which a resend must be answered. The freeze comes first, so the
-interval stays at 4 ms. It is the constant `edge_poll_interval`; the loss-recovery margins would have to be tuned again.
+interval stays at 4 ms. In three later pairs on a busy machine, 8 ms missed 0.0005% to 0.0009% of the refreshes, and
+4 ms none. The load generator's interval has no switch.
 
 ## Wrong guesses
 
 - We expected TLB misses to dominate under nested paging. Huge pages gained 3%.
 - We expected prefetching to gain as much at the edge as in the load generator. The edge visits a session once per
   frame and had already prefetched its largest part, the history buffer. The load generator visits it four times.
+- We expected gains from link-time optimization, from aligning the pixel buffers to cache lines, and from prefetching the
+  backdrop's rows. Each was within the noise of two paired runs. The alignment stayed, since it costs nothing.
+- We expected the load generator to gain a quarter from prefetching all due players in four stages, one per pointer
+  level. It gained 2% for 60 lines, and was removed. The stalls only moved into the prefetch instructions, so the limit
+  is the memory bandwidth of one core on a shared host, and not the latency.
 - Page faults are very slow on these machines. The first run on a fresh one missed 25,000 refreshes in one second of
   its warm-up, and later runs did not.
 
 ## Where the rest goes
 
-With 133 sessions an edge renders 32 frames per wake-up, and each wake-up appears to start with cold caches: drawing the
-backdrop takes 0.25 µs in a loop and about 1.1 µs in the profile. The profile is flat. The largest single function has
+With 133 sessions an edge renders 32 frames per wake-up, and each wake-up starts with cold caches. Following a chain of
+pointers through 256 cache lines took 4 to 7 ns per line in a loop, and 205 to 227 ns after a sleep of 3 ms, with or
+without huge pages. Waking once per tick lowered a frame from 28.5 to 23.5 µs, so the wake-ups cost 6.6 µs per frame at
+4 ms, and 21.9 µs would remain without any. About 9 µs of that are the kernel's two passes through the network stack.
+No poll interval therefore reaches 20.8 µs on such a host at a busy time. The profile is flat. The largest single function has
 5%, and the kernel 37 to 40%, of which 11 points are the receiver's half of loopback delivery. The table by stage is in
 [the benchmarks](../docs/benchmarks.md).
 
-Untried: link-time and profile-guided optimization, not decrypting parity that a complete frame no longer needs, and
+Untried: profile-guided optimization, not decrypting parity that a complete frame no longer needs, and
 sharing the renderer's tables between the edge processes of one machine.
 
 ## Overload fed itself

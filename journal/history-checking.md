@@ -48,3 +48,7 @@ guard of 0.5% and 0.0002% in a run that happened to escape. The leader's commits
 times each at multiples of 5 s. That is the kernel's writeback interval: it was writing the previous run's 500 MB of
 history to the disk that also held the logs. The recorder now starts the writeback of each 0.5 MB, and `run` syncs
 before scenario time 0.
+
+On a host that other tenants kept busy, three alternating runs then had 0.010%, 0.327% and 0.002% predicted frames,
+against 0.30%, 1.16% and 0.91% before. Their p99 freezes were 16.7, 133 and 0 ms, and three runs beside a linter on all
+cores had 150, 117 and 50 ms. On the idle machine, all three seeds had no predicted frame and a p99.9 freeze of 0.

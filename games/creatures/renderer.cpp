@@ -30,8 +30,13 @@ class SceneRenderer final : public Renderer {
     has_history_ = false;
   }
 
+  void prefetch() const override {
+    for (std::size_t offset = 0; offset < sizeof *this; offset += cache_line_size) {
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 0, 2);
+    }
+  }
+
   void render(const Scene& scene, MutableByteView frame) override {
-    prefetch_history();
     update_state(scene);
     const Camera camera(scene.pose);
     for (std::uint64_t pass = 0; pass < backdrop_pass_count_; ++pass) {
@@ -49,13 +54,6 @@ class SceneRenderer final : public Renderer {
   }
 
  private:
-  /// Other sessions have evicted the history. It loads while the scene is drawn.
-  void prefetch_history() const {
-    for (std::size_t offset = 0; offset < history_.size(); offset += cache_line_size) {
-      __builtin_prefetch(&history_[offset], 1, 2);
-    }
-  }
-
   void update_state(const Scene& scene) {
     exposure_.advance(Camera(scene.pose));
     particles_.add_taps(get_player_data(*scene.avatar));

@@ -100,6 +100,9 @@ class Renderer {
   /// Advances temporal state by one tick without rasterizing. A twin warms up through it: first with the client's
   /// recent poses and no entities, then with GameProfile::warmup_tick_count live scenes.
   virtual void advance(const Scene& scene) = 0;
+  /// A hint that render() may follow soon, after at most one frame of another session. It can load memory
+  /// into the cache, and must not change any result.
+  virtual void prefetch() const {}
   /// Advances temporal state by one tick and writes FrameFormat::get_frame_size() bytes to frame.
   virtual void render(const Scene& scene, MutableByteView frame) = 0;
 };

@@ -36,6 +36,7 @@ toml::table make_edge_table(const EdgeConfig& edge) {
                     {"longitude", settings.site.position.longitude},
                     {"max_sessions", to_integer(settings.max_sessions)},
                     {"worker_count", to_integer(settings.worker_count)},
+                    {"poll_interval_ms", settings.poll_interval / 1ms},
                     {"utilization_max", settings.utilization_max},
                     {"codec", settings.codec_name},
                     {"render_extra_cost", to_integer(settings.render_extra_cost)},

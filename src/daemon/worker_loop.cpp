@@ -21,8 +21,9 @@ constexpr int idle_timeout_ms = 100;
 }  // namespace
 
 void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const std::function<void()>& poll_site) {
+  const Duration poll_interval = node.get_poll_interval();
   // The random phase keeps the edges of one machine from waking together.
-  const TimePoint origin = Clock::now() - edge_poll_interval * SystemRandom().draw<std::uint16_t>() / 65536;
+  const TimePoint origin = Clock::now() - poll_interval * SystemRandom().draw<std::uint16_t>() / 65536;
   while (!stop_token.stop_requested()) {
     if (run_pass(node, poll_site)) {
       continue;
@@ -32,18 +33,20 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
       pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};
       poll(&descriptor, 1, idle_timeout_ms);
     } else {
-      std::this_thread::sleep_until(now + edge_poll_interval - (now - origin) % edge_poll_interval);
+      std::this_thread::sleep_until(now + poll_interval - (now - origin) % poll_interval);
     }
   }
 }
 
 bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site) {
   const TimePoint start_time = Clock::now();
-  std::size_t event_count = socket_->receive([&](const Address& source, MutableByteView datagram) {
-    if (!is_isolated_) {
-      node.handle_datagram(worker_index_, Clock::now(), source, datagram);
-    }
-  });
+  std::size_t event_count = socket_->receive(
+      [&](const Address& source, MutableByteView datagram) {
+        if (!is_isolated_) {
+          node.handle_datagram(worker_index_, Clock::now(), source, datagram);
+        }
+      },
+      [&](std::span<const ByteView> datagrams) { node.prefetch_receivers(worker_index_, datagrams); });
   if (poll_site) {
     poll_site();
   }

@@ -13,11 +13,16 @@ class EdgeNode {
   EdgeNode(TimePoint now, EdgeSettings settings, const Game& game, std::span<DatagramSender* const> datagram_senders,
            MessageSender& feed_sender, RandomSource& random);
 
+  [[nodiscard]] Duration get_poll_interval() const { return settings_.poll_interval; }
   /// Receives the feed's connection events and messages.
   [[nodiscard]] FeedClient& get_feed() { return feed_; }
   /// Runs admission, leases and the feed. now_unix_s is the wall clock, which only token expiry uses.
   void poll(TimePoint now, std::int64_t now_unix_s);
 
+  /// Loads the instances that datagrams name into the cache. It changes no result.
+  void prefetch_receivers(std::size_t worker_index, std::span<const ByteView> datagrams) {
+    workers_.get_worker(worker_index).prefetch_receivers(datagrams);
+  }
   /// worker_index is the datagram's byte at worker_index_offset, or 0 if that names no worker. Decrypts in place.
   void handle_datagram(std::size_t worker_index, TimePoint now, const Address& source, MutableByteView datagram);
   /// Renders up to frame_count_max due frames by earliest deadline, and returns their number. Call it again at once

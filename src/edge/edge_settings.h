@@ -8,10 +8,6 @@
 
 namespace twinrender {
 
-/// The host calls EdgeNode::poll() and EdgeNode::poll_worker() at this interval. Each wake-up costs as much as several
-/// frames, so the edge is driven by this timer and not by packet arrivals.
-inline constexpr Duration edge_poll_interval = 4ms;
-
 inline constexpr std::size_t worker_count_max = 64;
 inline constexpr std::string_view hidden_state_defect = "hidden_state";
 
@@ -20,6 +16,10 @@ struct EdgeSettings {
   /// Caps sessions plus twins.
   std::uint32_t max_sessions = 1000;
   std::size_t worker_count = 1;
+  /// The host calls EdgeNode::poll() and EdgeNode::poll_worker() at this interval, since a wake-up for each datagram
+  /// would cost more than its frame. 8 ms saves CPU at small sites, but takes 4 ms from every frame's margin against
+  /// stalls and from resends. Use it where links are clean and cores are scarce. See journal/edge-speed.md.
+  Duration poll_interval = default_edge_poll_interval;
   /// Caps the projected busy share of the workers.
   double utilization_max = 0.95;
   /// false admits every request, to reproduce an arrival burst's overload. It gains nothing in production.

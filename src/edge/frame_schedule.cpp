@@ -1,7 +1,5 @@
 #include "edge/frame_schedule.h"
 
-#include "edge/edge_settings.h"
-
 namespace twinrender {
 namespace {
 
@@ -19,8 +17,8 @@ constexpr Tick timeline_tick_count_max = Tick{1} << 32U;
 
 }  // namespace
 
-bool PendingFrame::is_due(TimePoint now, Tick state_tick) const {
-  return now + edge_poll_interval / 2 >= deadline ||
+bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval) const {
+  return now + poll_interval / 2 >= deadline ||
          (has_pose && (state_tick >= tick ||
                        tick - state_tick >= stalled_state_tick_count + static_cast<Tick>(count_ticks(deadline - now))));
 }
@@ -47,7 +45,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update) {
   const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
   origin_deadline_.add_sample(now,
                               now + budget - get_tick_duration(static_cast<std::int64_t>(update.tick - origin_tick_)));
-  if (origin_deadline_.get_value() + edge_poll_interval < previous_deadline) {
+  if (origin_deadline_.get_value() + poll_interval_ < previous_deadline) {
     advance_time_ = now;
   }
   if (NamedPose& entry = poses_[update.tick % poses_.size()]; update.tick >= entry.tick) {
@@ -70,8 +68,7 @@ PendingFrame FrameSchedule::get_pending_frame() const {
 
 void FrameSchedule::skip_late_ticks(TimePoint now) {
   // The newest requested tick is rendered even if late: after a rise in path delay, a late frame beats none.
-  const TimePoint deadline_min =
-      now - (now - advance_time_ <= edge_poll_interval ? advanced_lateness_max : lateness_max);
+  const TimePoint deadline_min = now - (now - advance_time_ <= poll_interval_ ? advanced_lateness_max : lateness_max);
   while (next_tick_ != newest_pose_tick_ && get_pending_frame().deadline < deadline_min) {
     ++next_tick_;
   }

@@ -32,12 +32,21 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
       downlink_(*record_, context),
       renderer_(context.game.create_renderer(context.renderer_settings)),
       input_forwarder_(now),
-      receive_time_(now) {}
+      receive_time_(now),
+      schedule_(context.poll_interval) {}
 
-void RenderInstance::prefetch_state() const {
-  prefetch_object(*this);
+void RenderInstance::prefetch_record() const {
   prefetch_object(*record_);
   prefetch_object(*renderer_);
+}
+
+void RenderInstance::prefetch_frame_state() const {
+  if (const std::optional<StateAtTick> state = context_.view->find_state(schedule_.get_pending_frame().tick)) {
+    if (const SessionView* session = state->version->find_session(get_identity().session_id)) {
+      prefetch_object(*session);
+    }
+  }
+  renderer_->prefetch();
 }
 
 bool RenderInstance::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
@@ -116,7 +125,7 @@ void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
 void RenderInstance::run_tick(TimePoint now) {
   schedule_.skip_late_ticks(now);
   const PendingFrame pending = schedule_.get_pending_frame();
-  if (!pending.is_due(now, context_.view->get_state_tick())) {
+  if (!pending.is_due(now, context_.view->get_state_tick(), context_.poll_interval)) {
     return;
   }
   const bool is_rendered = !record_->has_ended() && render_frame(now, pending.tick);

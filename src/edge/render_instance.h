@@ -11,7 +11,9 @@ class RenderInstance {
  public:
   RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> record, WorkerContext& context);
 
-  void prefetch_state() const;
+  void prefetch_record() const;
+  /// Prefetches what run_tick() reads outside this object.
+  void prefetch_frame_state() const;
   /// Returns false if datagram is malformed, forged or replayed.
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   [[nodiscard]] PendingFrame get_pending_frame() const {

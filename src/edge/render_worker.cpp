@@ -2,6 +2,7 @@
 
 #include "protocol/erasure_code.h"
 #include "protocol/errors.h"
+#include "protocol/prefetch.h"
 
 namespace twinrender {
 namespace {
@@ -19,6 +20,7 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                .renderer_settings = {settings.site.id, settings.render_extra_cost,
                                      settings.defect == hidden_state_defect ? "" : settings.defect,
                                      settings.render_serial_cost},
+               .poll_interval = settings.poll_interval,
                .planted_bug = settings.planted_bug,
                .cookie_secret = cookie_secret,
                .sender = sender,
@@ -66,9 +68,28 @@ void RenderWorker::remove_instance(std::size_t index) {
   pending_frames_.pop_back();
 }
 
+void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const {
+  prefetch_span(std::span(instances_));
+  prefetch_span(std::span(pending_frames_));
+  // Separate loops, so that the cache misses of one step overlap.
+  absl::InlinedVector<Key, 32> keys;
+  for (const ByteView datagram : datagrams) {
+    if (const std::optional<DatagramHeader> header = parse_datagram_header(datagram)) {
+      indexes_.prefetch(keys.emplace_back(header->session_id, header->epoch));
+    }
+  }
+  absl::InlinedVector<const RenderInstance*, 32> receivers;
+  for (const Key& key : keys) {
+    if (const auto entry = indexes_.find(key); entry != indexes_.end()) {
+      prefetch_object(*receivers.emplace_back(instances_[entry->second].get()));
+    }
+  }
+  std::ranges::for_each(receivers, &RenderInstance::prefetch_record);
+}
+
 bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header,
                                    MutableByteView datagram) {
-  if (now - synchronize_time_ >= edge_poll_interval / 4) {
+  if (now - synchronize_time_ >= context_.poll_interval / 4) {
     synchronize(now);
   }
   const auto entry = indexes_.find(Key{header.session_id, header.epoch});
@@ -76,10 +97,26 @@ bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const D
     return false;
   }
   RenderInstance& instance = *instances_[entry->second];
-  instance.prefetch_state();
   const bool is_valid = instance.handle_datagram(now, source, datagram);
   pending_frames_[entry->second] = instance.get_pending_frame();
   return is_valid;
+}
+
+void RenderWorker::run_due_frames(TimePoint now, std::size_t frame_count) {
+  // The next two instances load while one renders, also across calls.
+  const std::size_t sorted_count = std::min(due_frames_.size(), frame_count + 2);
+  std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(sorted_count));
+  for (std::size_t position = 0; position < frame_count; ++position) {
+    if (position + 2 < sorted_count) {
+      prefetch_object(*instances_[due_frames_[position + 2].second]);
+    }
+    if (position + 1 < sorted_count) {
+      instances_[due_frames_[position + 1].second]->prefetch_frame_state();
+    }
+    const std::size_t index = due_frames_[position].second;
+    instances_[index]->run_tick(now);
+    pending_frames_[index] = instances_[index]->get_pending_frame();
+  }
 }
 
 std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
@@ -99,16 +136,12 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
   do {
     due_frames_.clear();
     for (std::size_t index = 0; index < pending_frames_.size(); ++index) {
-      if (const PendingFrame& frame = pending_frames_[index]; frame.is_due(now, state_tick)) {
+      if (const PendingFrame& frame = pending_frames_[index]; frame.is_due(now, state_tick, context_.poll_interval)) {
         due_frames_.emplace_back(frame.deadline - (frame.is_handing_over ? handover_priority : Duration{}), index);
       }
     }
     const std::size_t count = std::min(due_frames_.size(), frame_count_max - frame_count);
-    std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(count));
-    for (const auto& [deadline, index] : std::span(due_frames_).first(count)) {
-      instances_[index]->run_tick(now);
-      pending_frames_[index] = instances_[index]->get_pending_frame();
-    }
+    run_due_frames(now, count);
     frame_count += count;
   } while (!due_frames_.empty() && frame_count < frame_count_max);
   return frame_count;

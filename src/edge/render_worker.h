@@ -16,6 +16,7 @@ class RenderWorker {
   void add_instance(std::shared_ptr<InstanceRecord> record) { new_records_.push(std::move(record)); }
   [[nodiscard]] WorkerCounters& get_counters() { return context_.counters; }
 
+  void prefetch_receivers(std::span<const ByteView> datagrams) const;
   /// Returns false if datagram names no instance of this worker or is invalid.
   bool handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header, MutableByteView datagram);
   /// See EdgeNode::poll_worker().
@@ -26,6 +27,8 @@ class RenderWorker {
 
   void synchronize(TimePoint now);
   void remove_instance(std::size_t index);
+  /// Runs the frame_count earliest elements of due_frames_.
+  void run_due_frames(TimePoint now, std::size_t frame_count);
 
   WorkerContext context_;
   Mailbox<std::shared_ptr<InstanceRecord>> new_records_;

@@ -7,6 +7,7 @@
 #include "edge/edge_settings.h"
 #include "edge/edge_statistics.h"
 #include "edge/edge_view.h"
+#include "protocol/aligned_bytes.h"
 
 namespace twinrender {
 
@@ -81,6 +82,7 @@ struct WorkerCounters {
 struct WorkerContext {
   const Game& game;
   const RendererSettings renderer_settings;
+  const Duration poll_interval;
   const PlantedBug planted_bug;
   const SecretKey& cookie_secret;
   DatagramSender& sender;
@@ -91,7 +93,7 @@ struct WorkerContext {
 
   /// Scratch buffers, so that a frame allocates nothing.
   std::vector<const Entity*> entities;
-  Bytes pixels;
+  AlignedBytes pixels;
   Bytes payload;
   Bytes parity;
   Bytes plaintext;

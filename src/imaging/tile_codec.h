@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/aligned_bytes.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -21,9 +22,9 @@ class TileCodec final : public FrameCodec {
   };
 
   std::vector<Plane> planes_;
-  Bytes residuals_;       ///< One per sample, padded to whole vectors of residual_masks_.
-  Bytes residual_masks_;  ///< One bit per residual.
-  Bytes packed_;          ///< Longer than any encoded frame by one vector.
+  AlignedBytes residuals_;  ///< One per sample, padded to whole vectors of residual_masks_.
+  Bytes residual_masks_;    ///< One bit per residual.
+  Bytes packed_;            ///< Longer than any encoded frame by one vector.
 };
 
 }  // namespace twinrender

@@ -40,7 +40,7 @@ struct PlayerContext {
   HistorySink& history;
   Projection projection;
   std::unique_ptr<FrameCodec> codec;
-  Bytes pixels;
+  AlignedBytes pixels;
   BufferPool buffers;
   PlayerCounters counters;
 

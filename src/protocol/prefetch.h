@@ -4,11 +4,12 @@
 
 #include <span>
 
+#include "protocol/aligned_bytes.h"
+
 namespace twinrender {
 
 template <typename Element>
 [[gnu::always_inline]] inline void prefetch_span(std::span<Element> elements) {
-  constexpr std::size_t cache_line_size = 64;
   const auto bytes = std::as_bytes(elements);
   for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_size) {
     __builtin_prefetch(&bytes[offset]);

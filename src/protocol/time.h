@@ -43,6 +43,11 @@ constexpr std::int64_t count_ticks(Duration duration) {
 
 inline constexpr Duration tick_period = get_tick_duration(1);
 
+/// The client's margins assume that an edge reads its socket this often.
+inline constexpr Duration default_edge_poll_interval = 4ms;
+/// An edge must poll at least twice per tick.
+inline constexpr std::int64_t edge_poll_interval_max_ms = 8;
+
 /// A frame's tick exceeds its state tick by at most this.
 inline constexpr Tick prediction_tick_count_max = 30;
 

@@ -42,6 +42,7 @@ EdgeSettings create_edge_settings(const Scenario& scenario, const ScenarioSite& 
   return {.site = {.id = site.id, .position = site.position},
           .max_sessions = site.max_sessions,
           .worker_count = site.worker_count.value_or(default_worker_count),
+          .poll_interval = scenario.edge_poll_interval,
           .is_admission_enabled = scenario.is_admission_enabled,
           .codec_name = scenario.codec_name,
           .render_extra_cost = site.render_extra_cost,

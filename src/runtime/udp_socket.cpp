@@ -232,12 +232,18 @@ void UdpSocket::flush() {
   state.send_buffer.clear();
 }
 
-std::size_t UdpSocket::receive(DatagramHandler handler, std::size_t message_count_max) {
+std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, std::size_t message_count_max) {
   MessageBatch& batch = state_->incoming;
   std::size_t datagram_count = 0;
   int message_count = batch_size;
   for (std::size_t total = 0; message_count == batch_size && total < message_count_max; total += batch_size) {
     message_count = recvmmsg(state_->descriptor, batch.headers.data(), batch_size, 0, nullptr);
+    std::array<ByteView, batch_size> first_datagrams;
+    for (int index = 0; index < message_count; ++index) {
+      first_datagrams[index] = {static_cast<std::uint8_t*>(batch.slots[index].data.iov_base),
+                                get_segment_size(batch.headers[index])};
+    }
+    preview(std::span(first_datagrams).first(std::max(message_count, 0)));
     for (int index = 0; index < message_count; ++index) {
       const mmsghdr& message = batch.headers[index];
       MutableByteView data(static_cast<std::uint8_t*>(batch.slots[index].data.iov_base), message.msg_len);

@@ -30,6 +30,9 @@ class UdpSocket final : public DatagramSender {
   /// datagram is valid during the call. The handler may send, and must not call receive().
   using DatagramHandler = absl::FunctionRef<void(const Address& source, MutableByteView datagram)>;
 
+  /// Receives the first datagram of each message of a batch.
+  using BatchPreview = absl::FunctionRef<void(std::span<const ByteView> datagrams)>;
+
   /// Port 0 selects a free port. [::] also serves IPv4. Throws std::system_error, also if the address is in use.
   explicit UdpSocket(const Address& bind_address, UdpOptions options = {});
   ~UdpSocket() override;
@@ -46,7 +49,11 @@ class UdpSocket final : public DatagramSender {
 
   /// Passes the waiting datagrams to handler and returns their number. Under a flood it returns after about
   /// message_count_max messages, so that the caller keeps its deadlines.
-  std::size_t receive(DatagramHandler handler, std::size_t message_count_max = 1024);
+  std::size_t receive(DatagramHandler handler, std::size_t message_count_max = 1024) {
+    return receive(handler, [](std::span<const ByteView>) {}, message_count_max);
+  }
+  /// Calls preview before handler for each batch, so that the caller can prefetch the state that the batch needs.
+  std::size_t receive(DatagramHandler handler, BatchPreview preview, std::size_t message_count_max = 1024);
 
   [[nodiscard]] Address get_local_address() const;
   [[nodiscard]] UdpCounters get_counters() const;

@@ -136,6 +136,9 @@ void read_settings(TomlReader& reader, Scenario& scenario) {
   reader.read_table("edge", [&](TomlReader& edge) {
     scenario.codec_name = edge.find_string("codec").value_or("");
     scenario.is_admission_enabled = edge.find_boolean("admission").value_or(true);
+    if (const auto interval_ms = edge.find_integer("poll_interval_ms", 1, edge_poll_interval_max_ms)) {
+      scenario.edge_poll_interval = std::chrono::milliseconds(*interval_ms);
+    }
   });
 }
 

@@ -130,6 +130,7 @@ struct Scenario {
   /// The optional [edge] table. See EdgeSettings.
   std::string codec_name;
   bool is_admission_enabled = true;
+  Duration edge_poll_interval = default_edge_poll_interval;
 
   [[nodiscard]] Projection get_projection() const { return Projection(sites.front().position); }
 };

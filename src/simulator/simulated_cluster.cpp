@@ -100,6 +100,7 @@ void SimulatedCluster::create_edges() {
     EdgeSettings settings{.site = {site.id, site.position, address},
                           .max_sessions = site.max_sessions,
                           .worker_count = site.worker_count.value_or(1),
+                          .poll_interval = scenario_.edge_poll_interval,
                           .is_admission_enabled = scenario_.is_admission_enabled,
                           .token_keys = {token_key_},
                           .feed_node_count = std::min(logic_nodes_.size(), feed_node_count_max),

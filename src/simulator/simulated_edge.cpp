@@ -36,7 +36,7 @@ void SimulatedEdge::handle_start() {
   const std::vector<DatagramSender*> senders(settings_.worker_count, this);
   MessageSender& feed_sender = *this;
   node_ = std::make_unique<EdgeNode>(now, settings_, get_context().game, senders, feed_sender, random_);
-  const TimePoint first_poll_time = now + Duration(random_() % edge_poll_interval.count());
+  const TimePoint first_poll_time = now + Duration(random_() % settings_.poll_interval.count());
   workers_.assign(settings_.worker_count, {first_poll_time, first_poll_time});
   set_timer(first_poll_time);
 }
@@ -59,7 +59,7 @@ void SimulatedEdge::handle_timer() {
 void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   Worker& worker = workers_[worker_index];
   if (now >= worker.poll_time) {
-    worker.poll_time += ((now - worker.poll_time) / edge_poll_interval + 1) * edge_poll_interval;
+    worker.poll_time += ((now - worker.poll_time) / settings_.poll_interval + 1) * settings_.poll_interval;
     for (auto& [source, datagram] : worker.socket) {
       node_->handle_datagram(worker_index, now, source, datagram);
     }

@@ -6,7 +6,7 @@
 
 namespace twinrender {
 
-/// Hosts an EdgeNode. Each worker wakes every edge_poll_interval, and is busy for frame_cost per frame.
+/// Hosts an EdgeNode. Each worker wakes every poll_interval, and is busy for frame_cost per frame.
 class SimulatedEdge final : public SimulatedServer, private DatagramSender, private MessageSender {
  public:
   /// Receives each datagram that the edge sends.

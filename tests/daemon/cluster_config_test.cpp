@@ -90,7 +90,7 @@ auto get_fields(const EdgeConfig& edge) {
   const EdgeSettings& settings = edge.settings;
   return std::tie(edge.address, edge.bind_address, edge.admin_address, edge.realtime_priority, edge.feed_node_ids,
                   edge.udp.is_offload_enabled, edge.load_log_path, edge.drain_sessions_per_s, edge.drain_timeout_s,
-                  edge.backhaul_ms, settings.site, settings.max_sessions, settings.worker_count,
+                  edge.backhaul_ms, settings.site, settings.max_sessions, settings.worker_count, settings.poll_interval,
                   settings.utilization_max, settings.is_admission_enabled, settings.codec_name,
                   settings.render_extra_cost, settings.render_serial_cost, settings.defect);
 }
@@ -105,6 +105,7 @@ TEST_F(ClusterConfigTest, writing_preserves_every_value) {
   const EdgeSettings settings{.site = site,
                               .max_sessions = 5,
                               .worker_count = 6,
+                              .poll_interval = 8ms,
                               .utilization_max = 0.7,
                               .is_admission_enabled = false,
                               .codec_name = "lz4",

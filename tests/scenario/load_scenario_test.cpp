@@ -72,7 +72,7 @@ TEST_F(LoadScenarioTest, reads_the_optional_tables) {
   const Scenario scenario = load_with(R"(
 link = {jitter_ms = 2}
 client = {strategy = "ungated", selection_policy = "undamped", retransmission = false, handover_extra_lead_ms = 40}
-edge = {codec = "lz4", admission = false}
+edge = {codec = "lz4", admission = false, poll_interval_ms = 8}
 link_events = [{start_s = 1, end_s = 2, players = ["p1", "p2"], loss_percent = 100}]
 faults = [
   {at_s = 12, action = "drain", target = "edge:a:b, <c>", duration_s = 5},
@@ -86,6 +86,7 @@ faults = [
   EXPECT_EQ(scenario.client.handover_extra_lead, 40ms);
   EXPECT_EQ(scenario.codec_name, "lz4");
   EXPECT_FALSE(scenario.is_admission_enabled);
+  EXPECT_EQ(scenario.edge_poll_interval, 8ms);
   const LinkEvent& event = scenario.link_events.at(0);
   EXPECT_THAT(event.player_indexes.value(), ElementsAre(0, 1));
   EXPECT_FALSE(event.site_indexes);

@@ -17,6 +17,19 @@ TEST(SimulatedCluster, hands_a_rider_over_without_a_freeze) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.is_idle(); }, 1s));
 }
 
+TEST(SimulatedCluster, longest_poll_interval_neither_freezes_nor_predicts) {
+  Scenario scenario = create_handover_scenario();
+  scenario.edge_poll_interval = std::chrono::milliseconds(edge_poll_interval_max_ms);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.run_to_end();
+
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 1);
+  EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);
+  EXPECT_EQ(evaluation.get_figure("predicted_frames_percent"), 0);
+}
+
 TEST(SimulatedCluster, injects_every_kind_of_scenario_fault) {
   Scenario scenario = create_street(3, 30);
   add_player(scenario, 80, 530);

@@ -26,7 +26,7 @@ struct Packet {
 /// takes one step. The caller plays the clients.
 class ScriptedCluster {
  public:
-  static constexpr Duration step_duration = edge_poll_interval;
+  static constexpr Duration step_duration = default_edge_poll_interval;
   static constexpr TokenKey token_key{7, {1, 2, 3}};
   static constexpr std::int64_t start_unix_s = 1'000'000;
 

@@ -24,9 +24,8 @@ constexpr Duration return_delay_min = 5s;
 constexpr Tick standby_lag_max = count_ticks(standby_ping_interval) + 5;
 
 constexpr std::size_t command_queue_size_max = 1U << 20U;
-/// Commands leave at the first poll that is at most this long, plus the path delay, before a seal. It covers one poll
-/// interval of 4 ms, and 3 ms for the feed node to forward them to the leader.
-constexpr Duration command_lead_time = 7ms;
+/// Commands leave at the last poll that gives the feed node this long to forward them to the leader before a seal.
+constexpr Duration command_forwarding_time = 3ms;
 
 }  // namespace
 
@@ -247,7 +246,8 @@ std::optional<ConnectionId> FeedClient::find_most_advanced(TimePoint now,
 
 /// Returns true once per tick, since a command that reaches the leader earlier only waits there for the seal.
 bool FeedClient::advance_command_tick(TimePoint now) {
-  const TimePoint horizon = now + connections_[*active_id_]->get_path_delay() + command_lead_time;
+  const TimePoint horizon =
+      now + connections_[*active_id_]->get_path_delay() + command_forwarding_time + settings_.poll_interval;
   const Tick tick = count_ticks(get_clock().read(horizon).tick_time);
   return std::exchange(command_tick_, tick) != tick;
 }

@@ -14,6 +14,7 @@ struct FeedClientSettings {
   std::size_t preferred_feed_index = 0;
   /// Corrupts replica bytes that the bundled game does not render, for tests of the state hash.
   bool should_corrupt_hidden_state = false;
+  Duration poll_interval = default_edge_poll_interval;
 };
 
 struct FeedOutput {
