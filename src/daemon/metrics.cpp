@@ -80,8 +80,11 @@ std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
        {"logic_subscribed_edges", statistics.subscribed_edge_count, "Edges that this node feeds."},
        {"logic_applied_inputs_total", statistics.applied_input_count, "Inputs applied."},
        {"logic_dropped_commands_total", statistics.dropped_command_count, "Commands of edges that were dropped."},
+       {"logic_entry_size_limit_bytes", statistics.entry_size_limit, "The leader's limit for one entry."},
+       {"logic_deferred_share", statistics.deferred_share, "Share of sessions whose inputs edges defer in a tick."},
        {"logic_malformed_messages_total", statistics.malformed_message_count, "Malformed messages received."},
        {"logic_feed_bytes_total", statistics.feed_byte_count, "Bytes sent to edges."},
+       {"logic_peer_bytes_total", statistics.peer_byte_count, "Bytes sent to other logic nodes."},
        {"logic_feed_snapshots_total", statistics.feed_snapshot_count, "Snapshots sent to edges."}});
 }
 

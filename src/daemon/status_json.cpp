@@ -109,7 +109,7 @@ TWINRENDER_DEFINE_JSON(CommitLatency, sample_count, p50, p99, p999, max)
 TWINRENDER_DEFINE_JSON(ConsensusStatus, term, leader_id, is_ready_leader, is_caught_up, applied_index, last_index)
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
-                       feed_byte_count, feed_snapshot_count, peer_byte_count)
+                       feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, role, is_ready, cpu_seconds, consensus, statistics, commit_latency, members,
                        sites)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)

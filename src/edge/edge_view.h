@@ -32,6 +32,10 @@ struct EdgeView {
     return versions.empty() ? nullptr : versions.back()->find_session(session_id);
   }
 
+  [[nodiscard]] bool should_defer_inputs(SessionId session_id) const {
+    return !versions.empty() && versions.back()->should_defer_inputs(session_id);
+  }
+
   /// Returns the latest state at or before tick, or nothing if none is within the prediction bound.
   [[nodiscard]] std::optional<StateAtTick> find_state(Tick tick) const {
     for (std::size_t index = versions.size(); index-- > 0;) {

@@ -1,6 +1,7 @@
 #include "logic/logic_node.h"
 
 #include "logic/feed/feed_server.h"
+#include "logic/load_controller.h"
 #include "logic/logic_clock.h"
 #include "logic/sequencer.h"
 #include "world/state_hash.h"
@@ -12,6 +13,9 @@ namespace {
 constexpr Duration forwarding_delay = 1ms;
 /// Bounds the commands that wait for forwarding, also while there is no leader.
 constexpr std::size_t forwarding_queue_size_max = entry_size_max;
+/// A node forwards at most this many full entries of inputs per tick, which bounds a new leader's first burst.
+constexpr std::size_t forwarded_entry_count_max = 3;
+constexpr std::uint32_t initial_size_limit_factor = 4;
 /// A leader seals nothing while this many of its entries are uncommitted.
 constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
 constexpr std::size_t commit_latency_count_max = 4096;
@@ -37,6 +41,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         now_(now),
         state_(game.get_profile(), game.get_logic(), settings.consensus.planted_bug),
         feed_(state_, clock_.get_clock(), edges, settings.is_feed_skip_enabled),
+        applied_limits_{.entry_size = initial_size_limit_factor * settings.entry_size_limit_min},
         consensus_(now, settings.consensus, disk, *this, *this) {
     advance();
   }
@@ -49,6 +54,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     check_invariant(entry && entry->version == tick_entry_version,
                     "the entry after tick={} is malformed or its version is not {}", state_.get_tick(),
                     tick_entry_version);
+    applied_limits_ = entry->limits;
     feed_.send_tick(now, state_.apply_entry(*entry));
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(entry->tick) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
@@ -108,14 +114,24 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const bool is_complete = visit_commands(commands, prefetch, [&](const Command& command, ByteView encoding) {
       if (!is_valid_command(command)) {
         ++statistics_.malformed_message_count;
-      } else if (!(sequencer_ ? sequencer_->add_command(command, encoding) : try_queue_command(encoding))) {
+      } else if (!(sequencer_ ? sequencer_->add_command(command, encoding) : try_queue_command(command, encoding))) {
         ++statistics_.dropped_command_count;
       }
     });
     statistics_.malformed_message_count += is_complete ? 0 : 1;
   }
 
-  bool try_queue_command(ByteView encoding) {
+  bool try_queue_command(const Command& command, ByteView encoding) {
+    if (std::holds_alternative<InputCommand>(command)) {
+      if (queued_commands_.empty() && now_ >= input_quota_time_) {
+        input_quota_time_ = now_ + tick_period;
+        input_quota_ = forwarded_entry_count_max * applied_limits_.entry_size;
+      }
+      if (input_quota_ == 0) {
+        return false;
+      }
+      input_quota_ -= std::min(input_quota_, encoding.size());
+    }
     if (queued_commands_.size() + encoding.size() > forwarding_queue_size_max) {
       return false;
     }
@@ -154,11 +170,18 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const Duration last_tick_time = get_tick_duration(static_cast<std::int64_t>(last_sealed_tick_));
     clock_.start_leading(now_, term, {state_.get_clock_epoch(), last_tick_time}, restart_tick);
     sequencer_.emplace(state_, settings_.consensus.planted_bug);
+    load_controller_.emplace(settings_.entry_size_limit_min, applied_limits_);
+    sequencer_->set_limits(load_controller_->get_limits());
     accept_commands(std::exchange(queued_commands_, {}));
   }
 
   /// Seals the current tick. The ticks that were missed become an empty range.
   void seal_entry() {
+    load_controller_->add_sample({.seal_delay = now_ - get_seal_deadline(),
+                                  .commit_delay = sequencer_->get_commit_delay(now_),
+                                  .offered_size = sequencer_->take_offered_size(),
+                                  .queued_size = sequencer_->get_queued_size()});
+    sequencer_->set_limits(load_controller_->get_limits());
     const TickClockReading reading = clock_.get_clock().read(now_);
     last_sealed_tick_ = count_ticks(reading.tick_time);
     if (sequencer_->get_in_flight_entry_count() < in_flight_entry_count_max &&
@@ -195,15 +218,20 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   LogicClock clock_;
   FeedServer feed_;
   LogicStatistics statistics_;
+  LoadLimits applied_limits_;
 
   /// Present from the time at which this node is the ready leader of leader_term_ until it stops leading.
   std::optional<Sequencer> sequencer_;
+  std::optional<LoadController> load_controller_;
   std::uint64_t leader_term_ = 0;
   Tick last_sealed_tick_ = 0;
   std::vector<Duration> commit_latencies_;
 
   Bytes queued_commands_;
   TimePoint forwarding_time_ = never;
+  /// The bytes of inputs that may still be queued, and the earliest time at which that is reset.
+  std::size_t input_quota_ = 0;
+  TimePoint input_quota_time_ = distant_past;
 
   /// Last, because its constructor replays the disk into the members above.
   Consensus consensus_;
@@ -275,7 +303,9 @@ LogicStatistics LogicNode::get_statistics() const {
                                      implementation_->consensus_.get_status().malformed_message_count,
           .feed_byte_count = feed.byte_count,
           .feed_snapshot_count = feed.snapshot_count,
-          .peer_byte_count = implementation_->statistics_.peer_byte_count};
+          .peer_byte_count = implementation_->statistics_.peer_byte_count,
+          .entry_size_limit = implementation_->applied_limits_.entry_size,
+          .deferred_share = implementation_->applied_limits_.deferred_share / deferred_share_scale};
 }
 
 std::vector<Duration> LogicNode::take_commit_latencies() {

@@ -16,6 +16,9 @@ struct LogicSettings {
   /// false sends a lagging edge every tick, however far behind it is, to reproduce an update flood's backlog. It gains
   /// nothing in production. See journal/update-flood.md.
   bool is_feed_skip_enabled = true;
+  /// The least size limit of an entry, in bytes. The limit starts at four times this. The default holds 180,000 inputs
+  /// per second of the bundled game, and takes 31 Mbit/s for each follower.
+  std::uint32_t entry_size_limit_min = 64U << 10U;
 };
 
 struct LogicStatistics {
@@ -30,6 +33,9 @@ struct LogicStatistics {
   std::uint64_t feed_byte_count = 0;
   std::uint64_t feed_snapshot_count = 0;
   std::uint64_t peer_byte_count = 0;  ///< Sent to other logic nodes.
+  /// The LoadLimits of the last applied entry. The share is from 0 to 1.
+  std::size_t entry_size_limit = 0;
+  double deferred_share = 0;
 };
 
 /// One logic node, without I/O. As leader it seals one entry per tick. In every role it applies the log, feeds the

@@ -1,6 +1,14 @@
 #include "logic/sequencer.h"
 
 namespace twinrender {
+namespace {
+
+/// The queue holds this many entries of inputs. Above half of that, a session may have only one input in it.
+constexpr std::size_t queued_entry_count_max = 8;
+/// However many other commands an entry has, inputs get its size limit divided by this.
+constexpr std::size_t input_share_divisor = 4;
+
+}  // namespace
 
 Sequencer::Sequencer(const LogicState& state, PlantedBug planted_bug) : state_(state), planted_bug_(planted_bug) {}
 
@@ -8,12 +16,12 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (const auto* input = std::get_if<InputCommand>(&command)) {
     return add_input(*input, encoding);
   }
-  if (commands_.size() + encoding.size() > entry_size_max) {
+  if (other_records_.size() >= limits_.entry_size || get_queued_size() + encoding.size() > entry_size_max) {
     return false;
   }
   const auto* attach = std::get_if<AttachCommand>(&command);
   if (attach == nullptr || try_record_attach(*attach)) {
-    commands_.insert(commands_.end(), encoding.begin(), encoding.end());
+    other_records_.insert(other_records_.end(), encoding.begin(), encoding.end());
   }
   return true;
 }
@@ -30,19 +38,19 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
       (command.sequence <= last_sequence && planted_bug_ != PlantedBug::no_input_deduplication)) {
     return true;
   }
-  const bool is_first_in_entry = !is_in_flight || record->entry_number != open_entry_.number;
-  if (commands_.size() + encoding.size() > (is_first_in_entry ? entry_input_size_max : entry_input_size_max / 2)) {
+  offered_size_ += encoding.size();
+  const bool has_queued_input = is_in_flight && record->input_number > dequeued_input_count_;
+  const std::size_t queue_size_max = std::min(queued_entry_count_max * limits_.entry_size, entry_input_size_max);
+  if (get_queued_size() + encoding.size() > (has_queued_input ? queue_size_max / 2 : queue_size_max)) {
     return false;
   }
-  if (is_first_in_entry) {
-    open_entry_.input_session_ids.push_back(command.session_id);
-  }
+  queued_inputs_.push_back({command.session_id, encoding.size()});
   if (!is_in_flight) {
     record = &inputs_.insert({.id = command.session_id});
   }
   record->sequence = std::max(last_sequence, command.sequence);
-  record->entry_number = open_entry_.number;
-  commands_.insert(commands_.end(), encoding.begin(), encoding.end());
+  record->input_number = dequeued_input_count_ + queued_inputs_.size();
+  input_records_.insert(input_records_.end(), encoding.begin(), encoding.end());
   return true;
 }
 
@@ -53,20 +61,42 @@ bool Sequencer::try_record_attach(const AttachCommand& command) {
       !attaches_.insert(key).second) {
     return false;
   }
-  open_entry_.attaches.push_back(key);
+  queued_attaches_.push_back(key);
   return true;
 }
 
 Bytes Sequencer::seal_entry(TimePoint now, Tick tick, std::uint64_t clock_epoch) {
-  Bytes entry = encode_message(TickEntry{.tick = tick, .clock_epoch = clock_epoch, .commands = commands_});
-  commands_.clear();
-  open_entry_.tick = tick;
-  open_entry_.seal_time = now;
-  sealed_entries_.push_back(std::exchange(open_entry_, {.number = open_entry_.number + 1}));
-  return entry;
+  EntryRecord& entry = sealed_entries_.emplace_back(
+      EntryRecord{.tick = tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
+  const std::size_t size_limit = limits_.entry_size;
+  const std::size_t remaining_size = size_limit - std::min(size_limit, other_records_.size());
+  const std::size_t input_size = dequeue_inputs(std::max(remaining_size, size_limit / input_share_divisor), entry);
+  // The inputs come first, so that a close does not precede its session's last input.
+  other_records_.insert(other_records_.begin(), input_records_.begin(), input_records_.begin() + input_size);
+  input_records_.erase(input_records_.begin(), input_records_.begin() + input_size);
+  Bytes encoding;
+  encoding.reserve(sizeof(TickEntry) + other_records_.size());
+  WireWriter{encoding}(
+      TickEntry{.tick = tick, .clock_epoch = clock_epoch, .commands = other_records_, .limits = limits_});
+  other_records_.clear();
+  return encoding;
+}
+
+std::size_t Sequencer::dequeue_inputs(std::size_t size_limit, EntryRecord& entry) {
+  std::size_t size = 0;
+  for (; size < size_limit && !queued_inputs_.empty(); queued_inputs_.pop_front()) {
+    size += queued_inputs_.front().size;
+    entry.input_session_ids.push_back(queued_inputs_.front().session_id);
+    ++dequeued_input_count_;
+  }
+  entry.last_input_number = dequeued_input_count_;
+  return size;
 }
 
 void Sequencer::discard_last_entry() {
+  // A queued input may follow a discarded one of its session.
+  std::ignore = dequeue_inputs(input_records_.size(), sealed_entries_.back());
+  input_records_.clear();
   erase_records(sealed_entries_.back());
   sealed_entries_.pop_back();
 }
@@ -84,7 +114,7 @@ void Sequencer::erase_records(const EntryRecord& entry) {
   inputs_.prefetch_records(entry.input_session_ids);
   for (const SessionId session_id : entry.input_session_ids) {
     if (const InputRecord* record = inputs_.find(session_id);
-        record != nullptr && record->entry_number == entry.number) {
+        record != nullptr && record->input_number <= entry.last_input_number) {
       inputs_.erase(session_id);
     }
   }

@@ -4,12 +4,8 @@
 
 namespace twinrender {
 
-/// Inputs fill an entry up to this size. Above half of it, a session may add only one input per entry.
-inline constexpr std::size_t entry_input_size_max = 2U << 20U;
-/// The rest is reserved for the other commands, so that handovers continue in a flood of inputs.
-inline constexpr std::size_t entry_size_max = entry_input_size_max + (256U << 10U);
-
 /// Collects the commands of one leader's term into entries, without the repeats that are applied or in flight.
+/// Inputs that exceed an entry's size limit wait for later entries, in order of arrival.
 class Sequencer {
  public:
   /// state must have applied every entry of earlier terms, and receive no entries but this sequencer's.
@@ -20,16 +16,24 @@ class Sequencer {
     state_.get_sessions().prefetch_sessions(session_ids);
     inputs_.prefetch_records(session_ids);
   }
-  /// Takes a valid command and its encoding. Returns false if the open entry is too full for it.
+  void set_limits(const LoadLimits& limits) { limits_ = limits; }
+  /// Takes a valid command and its encoding. Returns false if too many commands are queued.
   bool add_command(const Command& command, ByteView encoding);
-  /// Closes the open entry and returns its encoding. It is in flight until one of the two calls below.
+  /// Moves queued commands into an entry and returns its encoding. It is in flight until one of the two calls below.
   [[nodiscard]] Bytes seal_entry(TimePoint now, Tick tick, std::uint64_t clock_epoch);
-  /// Reports that the last sealed entry was not appended, so that its commands are accepted again.
+  /// Reports that the last sealed entry was not appended, so that its commands and the queued ones are accepted again.
   void discard_last_entry();
   /// Reports that the entry of tick has been applied. Returns the time of its sealing, if it was in flight.
   std::optional<TimePoint> retire_entry(Tick tick);
 
   [[nodiscard]] std::size_t get_in_flight_entry_count() const { return sealed_entries_.size(); }
+  /// Returns the age of the oldest entry in flight, or 0.
+  [[nodiscard]] Duration get_commit_delay(TimePoint now) const {
+    return sealed_entries_.empty() ? Duration{} : now - sealed_entries_.front().seal_time;
+  }
+  [[nodiscard]] std::size_t get_queued_size() const { return input_records_.size() + other_records_.size(); }
+  /// Returns the size of the inputs since the last call that were neither repeats nor out of order.
+  [[nodiscard]] std::size_t take_offered_size() { return std::exchange(offered_size_, 0); }
 
  private:
   using AttachKey = std::tuple<SessionId, StreamEpoch, BootId>;
@@ -37,26 +41,40 @@ class Sequencer {
   struct EntryRecord {
     Tick tick = 0;
     TimePoint seal_time;
-    std::uint64_t number = 0;
+    std::uint64_t last_input_number = 0;
     std::vector<SessionId> input_session_ids;
     std::vector<AttachKey> attaches;
   };
 
-  /// A session's last input in flight.
+  struct QueuedInput {
+    SessionId session_id = 0;
+    std::size_t size = 0;
+  };
+
+  /// A session's last input that is queued or in flight.
   struct InputRecord {
     SessionId id = 0;
     InputSequence sequence = 0;
-    std::uint64_t entry_number = 0;
+    std::uint64_t input_number = 0;  ///< Counts the inputs of all sessions.
   };
 
   bool add_input(const InputCommand& command, ByteView encoding);
   [[nodiscard]] bool try_record_attach(const AttachCommand& command);
+  /// Removes inputs from the queue until they reach size_limit. Their records remain in input_records_.
+  [[nodiscard]] std::size_t dequeue_inputs(std::size_t size_limit, EntryRecord& entry);
   void erase_records(const EntryRecord& entry);
 
   const LogicState& state_;
   PlantedBug planted_bug_;
-  Bytes commands_;
-  EntryRecord open_entry_;
+  LoadLimits limits_;
+  std::size_t offered_size_ = 0;
+  /// Parallel to the Command records in input_records_.
+  std::deque<QueuedInput> queued_inputs_;
+  Bytes input_records_;
+  std::uint64_t dequeued_input_count_ = 0;
+  /// The commands other than inputs, which all go into the next entry.
+  Bytes other_records_;
+  std::vector<AttachKey> queued_attaches_;
   std::deque<EntryRecord> sealed_entries_;
   IdTable<InputRecord> inputs_;
   absl::flat_hash_set<AttachKey> attaches_;

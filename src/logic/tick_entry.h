@@ -6,14 +6,30 @@ namespace twinrender {
 
 inline constexpr std::uint8_t tick_entry_version = 1;
 
+/// Bounds the inputs of an entry, and those that wait for one.
+inline constexpr std::size_t entry_input_size_max = 2U << 20U;
+/// The rest is reserved for the other commands, so that handovers continue in a flood of inputs.
+inline constexpr std::size_t entry_size_max = entry_input_size_max + (256U << 10U);
+
+/// A leader's reaction to its load. It affects no replicated state.
+struct LoadLimits {
+  std::uint32_t entry_size = entry_input_size_max;  ///< The bytes of commands that an entry takes.
+  DeferredShare deferred_share = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.entry_size, self.deferred_share); }
+};
+
 /// The commands of one tick. The ticks since the preceding entry are empty.
 struct TickEntry {
   std::uint8_t version = tick_entry_version;
   Tick tick = 0;
   std::uint64_t clock_epoch = 0;  ///< Of the clock on which the leader sealed the entry.
   ByteView commands;              ///< Command records that passed is_valid_command().
+  LoadLimits limits;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.version, self.tick, self.clock_epoch, self.commands); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.version, self.tick, self.clock_epoch, self.commands, self.limits);
+  }
 };
 
 inline constexpr std::size_t command_batch_size = 32;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "protocol/commands.h"
+#include "protocol/input_deferral.h"
 #include "protocol/input_digest.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
@@ -110,10 +111,11 @@ struct FeedUpdate {
   std::vector<SessionSnapshot> sessions;
   std::vector<AttachRejection> rejections;
   std::vector<SiteChange> site_changes;
+  DeferredShare deferred_share = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
-          self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes);
+          self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share);
   }
 };
 

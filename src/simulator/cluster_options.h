@@ -18,6 +18,7 @@ struct ClusterOptions {
   Tick first_tick = 1;
   bool is_feed_skip_enabled = true;  ///< See LogicSettings.
   std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
+  std::uint32_t entry_size_limit_min = LogicSettings{}.entry_size_limit_min;
   /// The invariants of the logic tier are checked at multiples of this. Each check reads the whole state.
   Tick state_check_interval = 1;
   /// Called once for each site and each player, with its index in the scenario.

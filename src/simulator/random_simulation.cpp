@@ -20,6 +20,8 @@ constexpr Duration handover_timeout = 120s;
 constexpr Duration lease_timeout = 8s;
 /// The log drops the instance of a crashed edge and a vanished client only with its session.
 constexpr Duration session_timeout = get_tick_duration(session_timeout_entry_count) + 5s;
+/// A few players exceed this after a stall, so that the leader queues, drops and defers their inputs.
+constexpr std::uint32_t small_entry_size_limit = 32;
 
 enum class RandomStream : std::uint8_t { scenario, faults };
 
@@ -91,6 +93,8 @@ ClusterOptions draw_options(const SimulationSettings& settings, SeededRandom& ra
           .clock_drift_ppm_max = random.draw_bernoulli(0.3) ? 200.0 : 20.0,
           .first_tick = random.draw_bernoulli(0.2) ? (Tick{1} << 32U) - random() % 900 : 1,
           .snapshot_interval_entry_count = 20 + random() % 600,
+          .entry_size_limit_min =
+              random.draw_bernoulli(0.3) ? small_entry_size_limit : LogicSettings{}.entry_size_limit_min,
           .log_stream = settings.log_stream};
 }
 

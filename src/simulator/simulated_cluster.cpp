@@ -80,7 +80,8 @@ void SimulatedCluster::create_logic_nodes() {
   LogicSettings settings{.consensus = {.snapshot_interval_entry_count = options_.snapshot_interval_entry_count,
                                        .planted_bug = options_.planted_bug},
                          .first_tick = options_.first_tick,
-                         .is_feed_skip_enabled = options_.is_feed_skip_enabled};
+                         .is_feed_skip_enabled = options_.is_feed_skip_enabled,
+                         .entry_size_limit_min = options_.entry_size_limit_min};
   for (NodeId id = 1; id <= scenario_.logic_voters + scenario_.logic_learners; ++id) {
     settings.consensus.seed_members.push_back({id, fmt::format("logic:{}", id), id <= scenario_.logic_voters});
   }

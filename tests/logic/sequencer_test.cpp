@@ -48,6 +48,17 @@ TEST_F(SequencerTest, accepts_commands_again_when_their_entry_is_gone) {
   EXPECT_EQ(seal_commands(commands), encode_commands(commands));
 }
 
+TEST_F(SequencerTest, inputs_beyond_the_size_limit_wait_in_order_and_other_commands_do_not) {
+  sequencer.set_limits({.entry_size = static_cast<std::uint32_t>(2 * encode_commands({make_tap(1, 2)}).size())});
+  EXPECT_EQ(seal_commands({make_tap(1, 2), make_tap(2, 1), make_tap(1, 3), make_tap(1, 4), DetachCommand{2, 1}}),
+            encode_commands({make_tap(1, 2), DetachCommand{2, 1}}));
+  apply_commands({make_tap(1, 2)});
+  sequencer.retire_entry(2);
+  EXPECT_EQ(seal_commands({make_tap(1, 3), make_tap(1, 5)}), encode_commands({make_tap(2, 1), make_tap(1, 3)}));
+  sequencer.discard_last_entry();
+  EXPECT_EQ(seal_commands({make_tap(1, 3)}), encode_commands({make_tap(1, 3)}));
+}
+
 TEST_F(SequencerTest, one_sessions_flood_leaves_room_for_others) {
   InputSequence sequence = 2;
   while (add_command(InputCommand{1, sequence, sequence - 1, Bytes(input_payload_size_max)})) {

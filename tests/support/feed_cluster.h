@@ -42,7 +42,8 @@ class FeedCluster : private MessageSender {
 
     void send_to_peer(const Member& peer, Bytes message) override {
       if (Node& target = *cluster.nodes[peer.id - 1]; !is_isolated && !target.is_isolated && target.logic) {
-        target.inbox.emplace_back(cluster.now + peer_delay, id, std::move(message));
+        egress_idle_time = std::max(egress_idle_time, cluster.now) + cluster.peer_time_per_byte * std::ssize(message);
+        target.inbox.emplace(egress_idle_time + peer_delay, std::pair(id, std::move(message)));
       }
     }
     void send_message(ConnectionId, Bytes message) override { downlink.push_message(cluster.now, std::move(message)); }
@@ -53,7 +54,8 @@ class FeedCluster : private MessageSender {
     std::optional<LogicNode> logic;
     bool is_isolated = false;  ///< From its peers.
     bool is_paused = false;
-    std::deque<std::tuple<TimePoint, NodeId, Bytes>> inbox;
+    TimePoint egress_idle_time;
+    std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
     Link uplink;
     Link downlink;
   };
@@ -126,6 +128,8 @@ class FeedCluster : private MessageSender {
   Duration take_longest_gap() { return std::max(std::exchange(longest_gap_, {}), now - version_time_); }
 
   TimePoint now{1000s};
+  /// The transmission time on a node's egress, which its messages to all peers share.
+  Duration peer_time_per_byte{};
   MarkerGame game;
   std::vector<std::unique_ptr<Node>> nodes;
   FeedClient client;
@@ -152,8 +156,9 @@ class FeedCluster : private MessageSender {
     while (const std::optional<DiskCompletion> completion = node.disk.take_completion()) {
       node.logic->handle_disk_completion(now, *completion);
     }
-    for (; !node.inbox.empty() && std::get<0>(node.inbox.front()) <= now; node.inbox.pop_front()) {
-      node.logic->handle_peer_message(now, std::get<1>(node.inbox.front()), std::get<2>(node.inbox.front()));
+    while (!node.inbox.empty() && node.inbox.begin()->first <= now) {
+      const auto [sender_id, message] = std::move(node.inbox.extract(node.inbox.begin()).mapped());
+      node.logic->handle_peer_message(now, sender_id, message);
     }
     node.uplink.deliver_messages(now, [&](ByteView bytes) { node.logic->handle_edge_message(now, 1, bytes); });
   }

@@ -16,6 +16,7 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
   }
   const auto next = std::make_shared<WorldVersion>(*this);
   next->tick_ = update.tick;
+  next->deferred_share_ = update.deferred_share;
   next->previous_tick_ = update.previous_tick;
 
   bool is_consistent = true;

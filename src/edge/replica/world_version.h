@@ -40,6 +40,10 @@ class WorldVersion {
   [[nodiscard]] Tick get_tick() const { return tick_; }
   /// Returns the tick of the preceding log entry. The ticks between the two are committed and empty.
   [[nodiscard]] Tick get_previous_tick() const { return previous_tick_; }
+  /// Returns whether the logic tier is overloaded and asks for no inputs of the session until a later version.
+  [[nodiscard]] bool should_defer_inputs(SessionId session_id) const {
+    return is_session_deferred(session_id, tick_, deferred_share_);
+  }
   [[nodiscard]] const SessionView* find_session(SessionId session_id) const {
     const auto [index, is_found] = search_id(session_ids_, session_id);
     return is_found ? &sessions_[index] : nullptr;
@@ -69,6 +73,7 @@ class WorldVersion {
   Grid grid_;
   std::uint32_t visible_entity_count_max_;
   std::uint8_t corruption_mask_;
+  DeferredShare deferred_share_ = 0;
   Tick tick_ = 0;
   Tick previous_tick_ = 0;
   absl::flat_hash_map<CellKey, CellSlot> cells_;

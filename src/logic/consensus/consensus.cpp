@@ -142,7 +142,8 @@ void Consensus::handle_timeout(TimePoint now) {
 
 TimePoint Consensus::get_deadline() const {
   const Implementation& node = *implementation_;
-  return node.participant ? node.participant->get_deadline() : node.recovery.get_deadline();
+  return std::min(node.applier.get_deadline(),
+                  node.participant ? node.participant->get_deadline() : node.recovery.get_deadline());
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand over the entry, however the log stores it.

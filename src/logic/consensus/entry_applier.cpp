@@ -10,6 +10,7 @@ constexpr std::uint64_t trailing_entry_count_max = 256;
 /// Large entries force a snapshot before the interval ends, which bounds memory, disk use and the time to restart.
 constexpr std::size_t segment_count_limit = 16;
 constexpr std::size_t segment_count_spread = 8;
+constexpr std::size_t applied_size_limit = std::size_t{256} << 10U;
 
 }  // namespace
 
@@ -19,12 +20,14 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
     state_machine_.restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value().state);
     applied_position_ = log.get_snapshot_position();
   }
-  while (applied_position_.index < last_index) {
+  for (std::size_t size = 0; applied_position_.index < last_index && size < applied_size_limit;) {
     applied_position_ = log.get_position(applied_position_.index + 1);
     if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
+      size += entry.data.size();
       state_machine_.apply_entry(now, entry.data);
     }
   }
+  deadline_ = applied_position_.index < last_index ? now : never;
 }
 
 bool EntryApplier::save_snapshot_if_due() {

@@ -79,6 +79,7 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   }
   for (auto& [boot_id, edge] : edges_) {
     edge.update.site_changes = events.site_changes;
+    edge.update.deferred_share = events.deferred_share;
   }
 }
 

@@ -26,6 +26,7 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   events_.changed_sessions.clear();
   events_.rejections.clear();
   events_.site_changes.clear();
+  events_.deferred_share = entry.limits.deferred_share;
 
   while (const std::optional<EntityId> id = entities_.take_due_timer()) {
     logic_.handle_timer(entities_, *id);

@@ -22,6 +22,7 @@ struct TickEvents {
   std::vector<EdgeEvent<SessionId>> changed_sessions;
   std::vector<EdgeEvent<AttachRejection>> rejections;
   std::vector<SiteChange> site_changes;
+  DeferredShare deferred_share = 0;
 };
 
 /// The replicated state. It is a function of the log alone.

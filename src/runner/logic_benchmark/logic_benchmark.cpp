@@ -81,7 +81,7 @@ class LogicBenchmark {
       : settings_(settings),
         size_(scale_city(settings)),
         profile_(game.get_profile()),
-        city_(game, size_),
+        city_(game, size_, false),
         config_(create_cluster_files(settings, directory)),
         cluster_(settings.program, config_, directory / "cluster.toml", directory) {}
 
@@ -221,6 +221,8 @@ class LogicBenchmark {
             {"offered_handovers_per_s", compute_rate(driver.commands.handover_count)},
             {"offered_inputs_per_s", offered_rate},
             {"applied_inputs_per_s", applied_rate},
+            {"deferred_share", round_decimal(driver.deferred_share_sum / std::max<double>(driver.update_count, 1), 3)},
+            {"entry_size_limit", last.get_newest().statistics.entry_size_limit},
             {"commit_latency_ms", format_percentiles(commit.p50, commit.p99, commit.p999, commit.max)},
             {"seal_to_arrival_ms", format_percentiles(driver.seal_to_arrival)},
             {"feed_bytes_per_s", compute_rate(driver.feed_byte_count)},
@@ -247,7 +249,7 @@ class LogicBenchmark {
   ClusterConfig config_;
   LocalCluster cluster_;
   std::atomic<BenchmarkPhase> phase_ = BenchmarkPhase::subscribe;
-  /// Before the warm-up, since an election during it loses inputs too.
+  /// Before the warm-up, which is the first burst of inputs.
   std::uint64_t initial_term_ = 0;
   std::stop_source stop_source_;
   /// Last, since their destructors wait for threads that use the members above.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/stream_messages.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -17,14 +18,19 @@ constexpr std::int32_t tram_speed_max_cm_per_s = 800;
 constexpr std::int32_t walking_speed_max_cm_per_s = 150;
 constexpr std::int32_t crowd_speed_max_cm_per_s = 20;
 constexpr std::uint64_t crowd_taps_per_second = 8;
+/// As in an edge's InputForwarder.
+constexpr Tick retry_tick_count = 5;
+constexpr int retry_count_max = 3;
 
 }  // namespace
 
-SyntheticCity::SyntheticCity(const Game& game, const CitySize& size)
+SyntheticCity::SyntheticCity(const Game& game, const CitySize& size, bool is_lossless)
     : game_(game),
+      is_lossless_(is_lossless),
       sites_per_row_(static_cast<std::int32_t>(std::ceil(std::sqrt(size.site_count)))),
       extent_cm_(sites_per_row_ * site_spacing_cm / 2),
-      players_by_edge_(size.edge_count) {
+      players_by_edge_(size.edge_count),
+      progress_(size.player_count) {
   SeededRandom random(1);
   const auto draw_offset = [&](std::int32_t range) {
     return static_cast<std::int32_t>(random.draw_uniform(-range, range));
@@ -45,6 +51,7 @@ SyntheticCity::SyntheticCity(const Game& game, const CitySize& size)
       player.site_index = find_site(player.position);
     }
     player.session_id = random() & ~game_entity_bit;
+    player.progress_index = progress_indexes_[player.session_id] = index;
     players_by_edge_[get_edge(player.site_index)].push_back(player);
   }
 }
@@ -70,28 +77,55 @@ void SyntheticCity::append_joins(BootId edge_index, Tick tick, Bytes& records) c
   }
 }
 
-CommandCounts SyntheticCity::append_commands(BootId edge_index, Tick tick, Bytes& records) {
+CommandCounts SyntheticCity::append_commands(BootId edge_index, Tick tick, Bytes& records,
+                                             DeferredShare deferred_share) {
   SeededRandom random(tick, edge_index);
   CommandCounts counts;
   for (Player& player : players_by_edge_[edge_index]) {
-    const auto append_input = [&](Bytes payload) {
-      const InputSequence confirmed_sequence = player.sequence++;
-      WireWriter{records}(
-          Command(InputCommand{player.session_id, player.sequence, confirmed_sequence, std::move(payload)}));
+    const auto add_input = [&](bool is_move) {
+      if (player.sequence - player.committed_sequence < pending_input_count_max) {
+        player.move_flags[++player.sequence % pending_input_count_max] = is_move;
+      }
       ++counts.input_count;
     };
     if (tick % move_interval == player.move_phase) {
       counts.handover_count += advance_player(player, records) ? 1 : 0;
-      append_input(game_.encode_move(player.position, player.velocity));
+      add_input(true);
     }
     if (random() % ticks_per_second < (player.is_in_crowd ? crowd_taps_per_second : 1)) {
-      append_input(game_.encode_tap({.yaw = static_cast<std::uint16_t>(random())}));
+      add_input(false);
+    }
+    if (player.sequence > player.committed_sequence && !is_session_deferred(player.session_id, tick, deferred_share)) {
+      forward_inputs(player, tick, random, records);
     }
   }
   return counts;
 }
 
-/// A handover's source instance lasts until the next move.
+void SyntheticCity::forward_inputs(Player& player, Tick tick, SeededRandom& random, Bytes& records) const {
+  const InputSequence committed_sequence =
+      std::max(player.committed_sequence, progress_[player.progress_index].sequence.load());
+  if (committed_sequence != player.committed_sequence || player.forwarded_sequence <= committed_sequence) {
+    player.committed_sequence = committed_sequence;
+    player.forwarded_sequence = std::max(player.forwarded_sequence, committed_sequence);
+    player.progress_tick = tick;
+    player.retry_count = 0;
+  } else if (tick - player.progress_tick >= retry_tick_count * (player.retry_count + 1)) {
+    player.forwarded_sequence = committed_sequence;
+    player.progress_tick = tick;
+    player.retry_count = std::min(player.retry_count + 1, retry_count_max);
+  }
+  while (player.forwarded_sequence < std::min(player.sequence, committed_sequence + inputs_per_update_max)) {
+    const InputSequence sequence = ++player.forwarded_sequence;
+    Bytes payload = player.move_flags[sequence % pending_input_count_max]
+                        ? game_.encode_move(player.position, player.velocity)
+                        : game_.encode_tap({.yaw = static_cast<std::uint16_t>(random())});
+    WireWriter{records}(Command(InputCommand{player.session_id, sequence, committed_sequence, std::move(payload)}));
+  }
+  player.committed_sequence = is_lossless_ ? player.forwarded_sequence : committed_sequence;
+}
+
+/// A handover's source instance lasts until the first move after the attach has committed.
 bool SyntheticCity::advance_player(Player& player, Bytes& records) const {
   const auto advance_coordinate = [&](std::int32_t& coordinate_cm, std::int16_t& velocity) {
     if (std::abs(coordinate_cm + velocity / moves_per_second) > extent_cm_) {
@@ -101,14 +135,22 @@ bool SyntheticCity::advance_player(Player& player, Bytes& records) const {
   };
   advance_coordinate(player.position.east_cm, player.velocity.east_cm_per_s);
   advance_coordinate(player.position.north_cm, player.velocity.north_cm_per_s);
+  const auto append_attach = [&] {
+    WireWriter{records}(
+        Command(AttachCommand{player.session_id, player.epoch, player.epoch - 1, get_edge(player.site_index)}));
+  };
   if (player.has_source_instance) {
+    if (!is_lossless_ && progress_[player.progress_index].epoch < player.epoch) {
+      append_attach();
+      return false;
+    }
     WireWriter{records}(Command(DetachCommand{player.session_id, player.epoch - 1}));
   }
   const std::uint32_t site_index = find_site(player.position);
   player.has_source_instance = std::exchange(player.site_index, site_index) != site_index;
   if (player.has_source_instance) {
-    const StreamEpoch source_epoch = player.epoch++;
-    WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, source_epoch, get_edge(site_index)}));
+    ++player.epoch;
+    append_attach();
   }
   return player.has_source_instance;
 }

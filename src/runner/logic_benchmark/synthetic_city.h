@@ -1,6 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <bitset>
+
 #include "protocol/commands.h"
+#include "protocol/input_deferral.h"
 #include "protocol/seeded_random.h"
 #include "twinrender/game.h"
 
@@ -24,24 +30,35 @@ struct CommandCounts {
   }
 };
 
+/// What the feed has shown of a session. Any edge's thread may write it.
+struct CommittedProgress {
+  std::atomic<InputSequence> sequence = 0;
+  std::atomic<StreamEpoch> epoch = 0;
+};
+
 /// Generates the commands of a city whose sites lie on a square lattice. An edge's BootId is its index.
 ///
 /// Every player sends 2 moves and 1 tap per second. A fifth ride trams in groups of 40 that share one position; the
 /// rest walk. Players hand over to the nearest site as they move, about once in 150 s. A crowd stands within 150 m of
 /// the city's center, taps 8 times per second and is spread over the 4 sites around it.
 ///
-/// A player's commands always come from the edge at which it joined, so they stay in order without retransmission.
+/// A player's commands always come from the edge at which it joined. Like a client and its edge, it holds a bounded
+/// number of inputs, defers them on request, and repeats them until its CommittedProgress shows them.
 /// Calls for different edges may run concurrently.
 class SyntheticCity {
  public:
   /// Any this many consecutive ticks of append_joins() cover all players.
   static constexpr Tick join_tick_count = 2 * ticks_per_second;
 
-  SyntheticCity(const Game& game, const CitySize& size);
+  /// If is_lossless, every command counts as committed at once.
+  SyntheticCity(const Game& game, const CitySize& size, bool is_lossless = true);
 
   /// Both append Command records. A repeated join has no effect.
   void append_joins(BootId edge_index, Tick tick, Bytes& records) const;
-  CommandCounts append_commands(BootId edge_index, Tick tick, Bytes& records);
+  CommandCounts append_commands(BootId edge_index, Tick tick, Bytes& records, DeferredShare deferred_share = 0);
+  [[nodiscard]] CommittedProgress& get_progress(SessionId session_id) {
+    return progress_[progress_indexes_.at(session_id)];
+  }
 
   [[nodiscard]] BootId get_central_edge() const { return get_edge(find_site({})); }
 
@@ -55,18 +72,29 @@ class SyntheticCity {
     std::uint8_t move_phase = 0;
     std::uint32_t site_index = 0;
     StreamEpoch epoch = 1;
+    std::uint32_t progress_index = 0;
     InputSequence sequence = 0;
+    InputSequence forwarded_sequence = 0;
+    InputSequence committed_sequence = 0;
+    Tick progress_tick = 0;
+    std::uint8_t retry_count = 0;
+    /// Which pending inputs are moves, by sequence modulo its size. A repeated move has the current position.
+    std::bitset<pending_input_count_max> move_flags;
   };
 
   [[nodiscard]] std::uint32_t find_site(WorldPosition position) const;
   [[nodiscard]] BootId get_edge(std::uint32_t site_index) const;
   /// Returns true if the player starts a handover.
   bool advance_player(Player& player, Bytes& records) const;
+  void forward_inputs(Player& player, Tick tick, SeededRandom& random, Bytes& records) const;
 
   const Game& game_;
+  bool is_lossless_;
   std::int32_t sites_per_row_;
   std::int32_t extent_cm_;
   std::vector<std::vector<Player>> players_by_edge_;
+  std::vector<CommittedProgress> progress_;
+  absl::flat_hash_map<SessionId, std::uint32_t> progress_indexes_;
 };
 
 }  // namespace twinrender

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "daemon/keys.h"
-#include "protocol/feed_messages.h"
 
 namespace twinrender {
 namespace {
@@ -14,11 +13,20 @@ constexpr Tick ping_interval = ticks_per_second / 4;
 /// The earliest that a real edge sends its batch before a seal.
 constexpr Duration command_lead_time = 7ms;
 
+/// Two edges may write at once during a handover.
+template <typename Value>
+void raise_value(std::atomic<Value>& value, Value minimum) {
+  Value current = value.load(std::memory_order_relaxed);
+  while (current < minimum && !value.compare_exchange_weak(current, minimum, std::memory_order_relaxed)) {
+  }
+}
+
 }  // namespace
 
 void DriverStatistics::merge(const DriverStatistics& other) {
   commands.add(other.commands);
   update_count += other.update_count;
+  deferred_share_sum += other.deferred_share_sum;
   feed_byte_count += other.feed_byte_count;
   snapshot_count += other.snapshot_count;
   lost_connection_count += other.lost_connection_count;
@@ -75,7 +83,7 @@ void SyntheticEdges::send_request(Edge& edge, Tick tick, BenchmarkPhase phase) {
   if (phase == BenchmarkPhase::join) {
     city_.append_joins(edge.index, tick, commands);
   } else if (phase > BenchmarkPhase::join) {
-    const CommandCounts counts = city_.append_commands(edge.index, tick, commands);
+    const CommandCounts counts = city_.append_commands(edge.index, tick, commands, edge.deferred_share);
     statistics_.commands.add(phase == BenchmarkPhase::measure ? counts : CommandCounts{});
   }
   FeedRequest request{.view_range_cm = view_range_cm_,
@@ -104,11 +112,35 @@ void SyntheticEdges::handle_message(Edge& edge, ByteView message) {
   }
   const auto& update = std::get<FeedUpdate>(*response);
   ++edge.received_update_count;
+  edge.deferred_share = update.deferred_share;
   if (phase_ == BenchmarkPhase::measure && clock_.get_epoch() != 0) {
     ++statistics_.update_count;
+    statistics_.deferred_share_sum += update.deferred_share / deferred_share_scale;
     statistics_.feed_byte_count += message.size();
     statistics_.snapshot_count += update.is_snapshot ? 1 : 0;
     statistics_.seal_to_arrival.add((now - clock_.get_seal_time(update.tick)) / benchmark_time_unit);
+  }
+  record_progress(edge, update);
+}
+
+void SyntheticEdges::record_progress(Edge& edge, const FeedUpdate& update) {
+  if (update.is_snapshot) {
+    edge.sessions.clear();
+  }
+  std::ignore = visit_records<FeedInput>(update.inputs, [&](const FeedInput& input, ByteView) {
+    if (const auto session = edge.sessions.find(input.session_id); session != edge.sessions.end()) {
+      raise_value(session->second.progress->sequence, ++session->second.sequence);
+    }
+  });
+  for (const SessionSnapshot& snapshot : update.sessions) {
+    if (snapshot.epochs.empty()) {
+      edge.sessions.erase(snapshot.session_id);
+      continue;
+    }
+    CommittedProgress& progress = city_.get_progress(snapshot.session_id);
+    edge.sessions[snapshot.session_id] = {snapshot.inputs.input_sequence, &progress};
+    raise_value(progress.sequence, snapshot.inputs.input_sequence);
+    raise_value(progress.epoch, snapshot.epochs.back());
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include "daemon/cluster_config.h"
 #include "history/histogram.h"
-#include "protocol/tick_clock.h"
+#include "protocol/feed_messages.h"
 #include "runner/logic_benchmark/synthetic_city.h"
 #include "runtime/tls/dialer.h"
 
@@ -19,6 +19,7 @@ inline constexpr Duration benchmark_time_unit = 50us;
 struct DriverStatistics {
   CommandCounts commands;
   std::uint64_t update_count = 0;
+  double deferred_share_sum = 0;  ///< Over the updates.
   std::uint64_t feed_byte_count = 0;
   /// A node sends an edge another snapshot after the edge has fallen behind.
   std::uint64_t snapshot_count = 0;
@@ -31,7 +32,7 @@ struct DriverStatistics {
 };
 
 /// Edges that share a thread. Like a real edge, each has a TLS connection to its feed node, sends one command batch per
-/// tick, pings, and decodes and acknowledges updates. It keeps no replica, has no standby and retransmits nothing.
+/// tick, pings, and decodes and acknowledges updates. It tracks only its sessions' sequences, and has no standby.
 class SyntheticEdges {
  public:
   SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
@@ -42,14 +43,22 @@ class SyntheticEdges {
   DriverStatistics drive_edges(const std::stop_token& stop_token);
 
  private:
+  struct SessionRecord {
+    InputSequence sequence = 0;
+    CommittedProgress* progress = nullptr;
+  };
+
   struct Edge {
     BootId index = 0;
     std::shared_ptr<Dialer> dialer;
     std::uint64_t received_update_count = 0;
+    DeferredShare deferred_share = 0;
+    absl::flat_hash_map<SessionId, SessionRecord> sessions;
   };
 
   void send_request(Edge& edge, Tick tick, BenchmarkPhase phase);
   void handle_message(Edge& edge, ByteView message);
+  void record_progress(Edge& edge, const FeedUpdate& update);
 
   std::int32_t view_range_cm_;
   SyntheticCity& city_;

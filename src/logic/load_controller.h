@@ -1,0 +1,35 @@
+#pragma once
+
+#include "logic/tick_entry.h"
+#include "protocol/time.h"
+
+namespace twinrender {
+
+/// What a leader observes when it seals a tick.
+struct LoadSample {
+  Duration seal_delay{};         ///< Since the scheduled time of the first tick that was not sealed.
+  Duration commit_delay{};       ///< The age of the oldest uncommitted entry, or 0.
+  std::size_t offered_size = 0;  ///< Of the new inputs since the previous sample, the dropped ones included.
+  std::size_t queued_size = 0;   ///< Of the commands that wait for an entry.
+};
+
+/// Keeps a leader's load within what its thread, its links and a majority can commit. One loop fits the entry size
+/// limit to the commit delay. Another makes the edges defer inputs until the offered ones fit that limit.
+class LoadController {
+ public:
+  /// limits are those of the last applied entry, so a new leader continues where its predecessor stopped.
+  LoadController(std::size_t size_limit_min, const LoadLimits& limits);
+
+  void add_sample(const LoadSample& sample);
+  [[nodiscard]] LoadLimits get_limits() const;
+
+ private:
+  void update_size_limit(const LoadSample& sample);
+  void update_admitted_share(const LoadSample& sample);
+
+  double size_limit_min_;
+  double size_limit_;
+  double admitted_share_;
+};
+
+}  // namespace twinrender
