@@ -113,8 +113,14 @@ void run_logic_snapshot(benchmark::State& state) {
   WarmCity city(state);
   for ([[maybe_unused]] auto iteration : state) {
     Bytes snapshot;
-    measure_stage(state, "save_us", [&] { snapshot = city.logic.save_snapshot(); });
-    measure_stage(state, "restore_us", [&] { city.logic.restore_snapshot(snapshot); });
+    double part_us_max = 0;
+    for (bool is_complete = false; !is_complete; city.apply_commands(city.generate_commands())) {
+      part_us_max =
+          std::max(part_us_max, measure_cpu_time_us([&] { is_complete = city.logic.append_snapshot_part(snapshot); }));
+    }
+    add_average(state, "longest_part_us", part_us_max);
+    LogicState copy(city.game->get_profile(), city.game->get_logic());
+    measure_stage(state, "restore_us", [&] { copy.restore_snapshot(snapshot); });
     add_average(state, "snapshot_bytes", snapshot.size());
   }
 }

@@ -62,7 +62,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
-  [[nodiscard]] Bytes save_snapshot() const override { return state_.save_snapshot(); }
+  bool append_snapshot_part(Bytes& output) override { return state_.append_snapshot_part(output); }
 
   void restore_snapshot(ByteView snapshot) override {
     feed_.suspend_subscriptions();

@@ -56,10 +56,14 @@ void TestCluster::Node::apply_entry(TimePoint /*now*/, ByteView entry) {
   }
 }
 
-Bytes TestCluster::Node::save_snapshot() const {
-  Bytes snapshot = encode_message(std::array{applied_count, state_hash});
-  snapshot.resize(cluster.settings_.snapshot_size);
-  return snapshot;
+bool TestCluster::Node::append_snapshot_part(Bytes& output) {
+  if (remaining_part_count == 0) {
+    const std::size_t size = output.size() + cluster.settings_.snapshot_size;
+    WireWriter{output}(std::array{applied_count, state_hash});
+    output.resize(size);
+    remaining_part_count = 1 + state_hash % 8;
+  }
+  return --remaining_part_count == 0;
 }
 
 void TestCluster::Node::restore_snapshot(ByteView snapshot) {
@@ -69,6 +73,7 @@ void TestCluster::Node::restore_snapshot(ByteView snapshot) {
   }
   applied_count = count;
   state_hash = hash;
+  remaining_part_count = 0;
   ++restored_snapshot_count;
 }
 
@@ -94,7 +99,7 @@ std::vector<NodeId> TestCluster::get_node_ids() const {
 void TestCluster::start_node(NodeId id) {
   stop_node(id);
   Node& node = get_node(id);
-  node.applied_count = node.state_hash = 0;
+  node.applied_count = node.state_hash = node.remaining_part_count = 0;
   node.history_size_at_start = history_.size();
   node.settings.random_seed = random();
   node.consensus.emplace(now_, node.settings, node.disk, node, node);

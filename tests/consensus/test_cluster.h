@@ -48,7 +48,7 @@ class TestCluster {
 
     void send_to_peer(const Member& peer, Bytes message) override;
     void apply_entry(TimePoint now, ByteView entry) override;
-    [[nodiscard]] Bytes save_snapshot() const override;
+    bool append_snapshot_part(Bytes& output) override;
     void restore_snapshot(ByteView snapshot) override;
 
     TestCluster& cluster;
@@ -63,6 +63,8 @@ class TestCluster {
     std::uint64_t applied_count = 0;
     std::uint64_t state_hash = 0;
     std::uint64_t history_size_at_start = 0;
+    /// The calls of append_snapshot_part() until the snapshot in progress is complete.
+    std::uint64_t remaining_part_count = 0;
     int restored_snapshot_count = 0;
     std::string disk_error;
   };

@@ -128,6 +128,36 @@ TEST_F(LogicStateTest, restored_snapshot_continues_identically) {
   }
 }
 
+TEST_F(LogicStateTest, snapshot_in_parts_holds_the_state_at_its_first_part) {
+  SeededRandom random(1);
+  const auto apply_random_entry = [&] {
+    std::vector<Command> commands;
+    for (int count = 0; count < 20; ++count) {
+      const SessionId id = 1 + random() % 5000;
+      const Session* session = find_session(id);
+      const InputSequence sequence = session != nullptr ? session->inputs.input_sequence : 0;
+      const WorldPosition position{static_cast<std::int32_t>(random() % 100'000), 0};
+      const std::array<Command, 5> choices{
+          make_join(id, 1, position), make_join(id, 2), CloseCommand{id, 1}, make_tap(id, sequence + 1, sequence),
+          InputCommand{id, sequence + 1, sequence, MarkerGame::encode_position(position)}};
+      commands.push_back(choices[random() % choices.size()]);
+    }
+    apply_commands(commands);
+  };
+  for (int round = 0; round < 8; ++round) {
+    const Bytes expected = state.save_snapshot();
+    Bytes snapshot;
+    for (std::size_t size = 0; !state.append_snapshot_part(snapshot); size = snapshot.size()) {
+      EXPECT_LT(snapshot.size() - size, 1000 + expected.size() / 8);
+      apply_random_entry();
+    }
+    LogicScript copy;
+    copy.state.restore_snapshot(snapshot);
+    ASSERT_EQ(copy.state.save_snapshot(), expected) << "round=" << round;
+    apply_random_entry();
+  }
+}
+
 TEST_F(LogicStateTest, refuses_damaged_snapshots) {
   Bytes snapshot = state.save_snapshot();
   for (std::size_t size = 0; size < snapshot.size(); ++size) {

@@ -104,7 +104,7 @@ class Consensus::Implementation {
         context.settings.planted_bug == PlantedBug::acknowledge_before_commit && get_ready_leader() != nullptr;
     applier.apply_entries(now,
                           applies_uncommitted_entries ? context.log.get_last_index() : context.log.get_commit_index());
-    if (participant && applier.save_snapshot_if_due()) {
+    if (participant && applier.advance_snapshot()) {
       participant->report_snapshot(now);
     }
   }

@@ -34,7 +34,9 @@ class ReplicatedStateMachine {
   virtual ~ReplicatedStateMachine() = default;
   /// Receives each committed entry once, in log order.
   virtual void apply_entry(TimePoint now, ByteView entry) = 0;
-  [[nodiscard]] virtual Bytes save_snapshot() const = 0;
+  /// Appends the next part of a snapshot, and returns true after the last. Entries are applied between the parts, and
+  /// the snapshot holds the state at its first part. restore_snapshot() abandons it.
+  virtual bool append_snapshot_part(Bytes& output) = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "logic/consensus/entry_applier.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace twinrender {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::size_t applied_size_limit = std::size_t{256} << 10U;
 void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
   const MemoryLog& log = context_.log;
   if (applied_position_.index < log.get_snapshot_position().index) {
+    partial_snapshot_.reset();
     state_machine_.restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value().state);
     applied_position_ = log.get_snapshot_position();
   }
@@ -30,22 +32,26 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
   deadline_ = applied_position_.index < last_index ? now : never;
 }
 
-bool EntryApplier::save_snapshot_if_due() {
-  if (!is_snapshot_due()) {
+bool EntryApplier::advance_snapshot() {
+  const LogIndex applied_index = applied_position_.index;
+  if (!partial_snapshot_ && is_snapshot_due()) {
+    partial_snapshot_ = PartialSnapshot{{applied_position_, context_.log.get_membership_at(applied_index)}};
+  }
+  if (!partial_snapshot_ || std::exchange(partial_snapshot_->last_part_index, applied_index) == applied_index ||
+      !state_machine_.append_snapshot_part(partial_snapshot_->builder.get_output())) {
     return false;
   }
-  const Bytes state = state_machine_.save_snapshot();
-  const LogIndex index = applied_position_.index;
-  const SnapshotView snapshot{context_.log.get_position(index), context_.log.get_membership_at(index), state};
+  const LogIndex index = partial_snapshot_->description.position.index;
   // libraft must still know an entry when it is told that the entry is durable.
   const std::uint64_t trailing_count =
       std::max(std::min(trailing_entry_count_max, context_.settings.snapshot_interval_entry_count),
                index - std::min(index, context_.store.get_durable_index()));
-  context_.store.put_snapshot(snapshot, encode_snapshot(snapshot), trailing_count);
+  context_.store.put_snapshot(partial_snapshot_->description, partial_snapshot_->builder.finish_file(), trailing_count);
+  partial_snapshot_.reset();
   return true;
 }
 
-/// Serializing the state stalls a node, so each member has its own phase within the interval.
+/// Serializing the state slows a node, so each member has its own phase within the interval.
 bool EntryApplier::is_snapshot_due() const {
   const MemoryLog& log = context_.log;
   const LogIndex snapshot_index = log.get_snapshot_position().index;

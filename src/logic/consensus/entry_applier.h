@@ -13,19 +13,27 @@ class EntryApplier {
   /// Applies the entries up to last_index, after the store's snapshot if that is ahead of the state machine.
   /// It stops early after a bounded amount of data, so that the node can send and answer heartbeats in between.
   void apply_entries(TimePoint now, LogIndex last_index);
-  /// Returns true if a snapshot was due and has been passed to the store.
-  bool save_snapshot_if_due();
+  /// Starts a snapshot if one is due, or adds one part if an entry has been applied since the last. Returns true if
+  /// that has passed the snapshot to the store.
+  bool advance_snapshot();
 
   /// Returns when apply_entries() must continue, or never.
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   [[nodiscard]] LogPosition get_applied_position() const { return applied_position_; }
 
  private:
+  struct PartialSnapshot {
+    SnapshotView description;  ///< Without the state.
+    SnapshotFileBuilder builder{description};
+    LogIndex last_part_index = 0;
+  };
+
   [[nodiscard]] bool is_snapshot_due() const;
 
   ConsensusContext& context_;
   ReplicatedStateMachine& state_machine_;
   LogPosition applied_position_;
+  std::optional<PartialSnapshot> partial_snapshot_;
   TimePoint deadline_ = never;
 };
 

@@ -15,6 +15,8 @@ namespace {
 constexpr std::string_view segment_prefix = "log-";
 constexpr std::array<std::uint8_t, 4> record_marker{'T', 'W', 'R', 'L'};
 constexpr SegmentNumber snapshot_salt = 0;
+/// LEB128 permits leading zeros, so a length that is not known yet can take this many bytes.
+constexpr std::size_t padded_length_size = 5;
 
 struct RecordHeader {
   std::array<std::uint8_t, 4> marker = record_marker;
@@ -28,16 +30,19 @@ std::uint32_t compute_checksum(SegmentNumber salt, ByteView body) {
   return crc32_gzip_refl(static_cast<std::uint32_t>(salt), body.data(), body.size());
 }
 
-Bytes encode_record(SegmentNumber salt, const auto& payload, std::size_t data_size) {
+Bytes start_record(const auto& payload, std::size_t data_size) {
   constexpr std::size_t metadata_size_estimate = 4096;
   Bytes output;
   output.reserve(data_size + std::min(data_size, metadata_size_estimate));
   output.resize(sizeof(RecordHeader));
   WireWriter{output}(storage_format_version, payload);
-  const ByteView body = ByteView(output).subspan(sizeof(RecordHeader));
-  const RecordHeader header{record_marker, compute_checksum(salt, body), static_cast<std::uint32_t>(body.size())};
-  std::memcpy(output.data(), &header, sizeof header);
   return output;
+}
+
+void finish_record(SegmentNumber salt, Bytes& record) {
+  const ByteView body = ByteView(record).subspan(sizeof(RecordHeader));
+  const RecordHeader header{record_marker, compute_checksum(salt, body), static_cast<std::uint32_t>(body.size())};
+  std::memcpy(record.data(), &header, sizeof header);
 }
 
 bool is_well_formed(const LogRecord& record) {
@@ -95,11 +100,31 @@ std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
 
 Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
   const auto* entry_record = std::get_if<EntryRecord>(&record);
-  return encode_record(number, record, entry_record == nullptr ? 0 : entry_record->entry.data.size());
+  Bytes output = start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size());
+  finish_record(number, output);
+  return output;
 }
 
 Bytes encode_snapshot(const SnapshotView& snapshot) {
-  return encode_record(snapshot_salt, snapshot, snapshot.state.size());
+  Bytes file = start_record(snapshot, snapshot.state.size());
+  finish_record(snapshot_salt, file);
+  return file;
+}
+
+SnapshotFileBuilder::SnapshotFileBuilder(const SnapshotView& snapshot)
+    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)) {
+  // The empty state's length is the last byte.
+  file_.resize(file_.size() - 1 + padded_length_size);
+  state_offset_ = file_.size();
+}
+
+Bytes SnapshotFileBuilder::finish_file() {
+  std::size_t length = file_.size() - state_offset_;
+  for (std::size_t offset = state_offset_ - padded_length_size; offset < state_offset_; ++offset, length >>= 7U) {
+    file_[offset] = (length & 0x7FU) | (offset + 1 < state_offset_ ? 0x80U : 0U);
+  }
+  finish_record(snapshot_salt, file_);
+  return std::move(file_);
 }
 
 SegmentContents decode_segment(SegmentNumber number, ByteView file) {

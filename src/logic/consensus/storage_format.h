@@ -41,6 +41,20 @@ struct SegmentContents {
 [[nodiscard]] Bytes encode_log_record(SegmentNumber number, const LogRecord& record);
 [[nodiscard]] Bytes encode_snapshot(const SnapshotView& snapshot);
 
+/// Encodes a snapshot whose state is appended in parts, without a copy.
+class SnapshotFileBuilder {
+ public:
+  /// Ignores snapshot.state.
+  explicit SnapshotFileBuilder(const SnapshotView& snapshot);
+
+  [[nodiscard]] Bytes& get_output() { return file_; }
+  [[nodiscard]] Bytes finish_file();
+
+ private:
+  Bytes file_;
+  std::size_t state_offset_ = 0;
+};
+
 /// Both decoders throw DiskError on a record that has a valid checksum and another format version.
 [[nodiscard]] SegmentContents decode_segment(SegmentNumber number, ByteView file);
 [[nodiscard]] std::optional<SnapshotView> decode_snapshot(ByteView file);

@@ -1,6 +1,5 @@
 #include "logic/state/entity_store.h"
 
-#include "world/entity_records.h"
 #include "world/nearest_entities.h"
 
 namespace twinrender {
@@ -195,27 +194,31 @@ void EntityStore::begin_tick(Tick tick) {
 }
 
 void EntityStore::save(WireWriter& writer) const {
-  const ByteView records = view_entity_records(entities_.get_records());
-  writer(tick_, std::uint64_t{get_entity_count()}, std::uint64_t{timer_queue_.size()});
-  writer.write_raw(records.data(), records.size());
-  for (const auto& [tick, id] : timer_queue_) {
-    writer(std::array{tick, id});
-  }
+  writer(tick_);
+  entities_.save(writer);
+  timers_.save(writer);
+}
+
+void EntityStore::start_snapshot() {
+  entities_.start_snapshot(encode_message(tick_));
+  timers_.start_snapshot();
 }
 
 bool EntityStore::load(WireReader& reader) {
-  std::uint64_t entity_count = 0;
-  std::uint64_t timer_count = 0;
-  reader(tick_, entity_count, timer_count);
-  const bool is_complete = visit_entity_records(reader.read_raw(entity_count * sizeof(Entity)),
-                                                [&](const Entity& entity) { store_entity(entity); });
+  reader(tick_);
+  const std::optional<std::vector<Entity>> entities = SnapshotTable<Entity>::read_records(reader);
+  const std::optional<std::vector<Timer>> timers = SnapshotTable<Timer>::read_records(reader);
+  if (!entities || !timers) {
+    return false;
+  }
+  for (const Entity& entity : *entities) {
+    store_entity(entity);
+  }
   changes_ = {};
-  for (std::uint64_t index = 0; index < timer_count && reader.is_valid(); ++index) {
-    Timer timer;
-    reader(timer.tick, timer.id);
+  for (const Timer& timer : *timers) {
     set_timer(timer.id, timer.tick);
   }
-  return is_complete && reader.is_valid() && get_entity_count() == entity_count;
+  return get_entity_count() == entities->size();
 }
 
 }  // namespace twinrender

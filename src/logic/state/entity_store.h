@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include "logic/state/id_table.h"
+#include "logic/state/snapshot_table.h"
 #include "protocol/wire.h"
 #include "world/cell.h"
 
@@ -55,6 +55,11 @@ class EntityStore final : public World {
 
   /// The bytes depend only on the sequence of changes.
   void save(WireWriter& writer) const;
+  /// See SnapshotTable.
+  void start_snapshot();
+  bool append_snapshot_part(Bytes& output) {
+    return entities_.append_snapshot_part(output) && timers_.append_snapshot_part(output);
+  }
   /// Requires an empty store. Returns false if the data is malformed.
   [[nodiscard]] bool load(WireReader& reader);
 
@@ -74,12 +79,12 @@ class EntityStore final : public World {
 
   Grid grid_;
   Tick tick_ = 0;
-  IdTable<Entity> entities_;
+  SnapshotTable<Entity> entities_;
   /// The ids in each cell that is not empty, in ascending order.
   absl::flat_hash_map<CellKey, std::vector<EntityId>> cell_ids_;
   /// Copies of the cells that find_nearest() has read, which every change updates. The other cells cost nothing.
   mutable absl::node_hash_map<CellKey, Cell> query_cells_;
-  IdTable<Timer> timers_;
+  SnapshotTable<Timer> timers_;
   absl::btree_set<std::pair<Tick, EntityId>> timer_queue_;
   std::vector<EntityChange> changes_;
   std::vector<SessionId> relocated_avatars_;

@@ -7,9 +7,9 @@ namespace twinrender {
 namespace {
 
 constexpr std::uint32_t snapshot_version = 1;
-/// Upper estimates, so that a snapshot's buffer does not grow by copying.
-constexpr std::size_t snapshot_bytes_per_session = 128;
-constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 16;
+/// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
+constexpr std::size_t snapshot_bytes_per_session = 384;
+constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
 
 }  // namespace
 
@@ -158,15 +158,29 @@ void LogicState::apply_command(const SiteChange& change) {
   }
 }
 
+void LogicState::write_snapshot_header(Bytes& output) const {
+  WireWriter{output}(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
+  output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
+                 entities_.get_entity_count() * snapshot_bytes_per_entity);
+}
+
 Bytes LogicState::save_snapshot() const {
   Bytes snapshot;
-  snapshot.reserve(sessions_.get_session_count() * snapshot_bytes_per_session +
-                   entities_.get_entity_count() * snapshot_bytes_per_entity);
+  write_snapshot_header(snapshot);
   WireWriter writer(snapshot);
-  writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
   sessions_.save(writer);
   entities_.save(writer);
   return snapshot;
+}
+
+bool LogicState::append_snapshot_part(Bytes& output) {
+  if (!is_snapshot_started_) {
+    write_snapshot_header(output);
+    sessions_.start_snapshot();
+    entities_.start_snapshot();
+  }
+  is_snapshot_started_ = !(sessions_.append_snapshot_part(output) && entities_.append_snapshot_part(output));
+  return !is_snapshot_started_;
 }
 
 void LogicState::restore_snapshot(ByteView snapshot) {
@@ -176,9 +190,9 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   check_invariant(version == snapshot_version, "snapshot version={} must be {}", version, snapshot_version);
   reader(entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
   sessions_ = {};
-  sessions_.load(reader);
+  is_snapshot_started_ = false;
   entities_ = EntityStore(entities_.get_grid().get_view_range_cm());
-  const bool is_valid = entities_.load(reader);
+  const bool is_valid = sessions_.load(reader) && entities_.load(reader);
   check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
 }
 

@@ -32,7 +32,10 @@ class LogicState {
 
   /// The result is valid until the next call, and for as long as entry.commands.
   const TickEvents& apply_entry(const TickEntry& entry);
+  /// Equal states give equal bytes.
   [[nodiscard]] Bytes save_snapshot() const;
+  /// Appends the next part of a snapshot of the state as it was at the first part. Returns true after the last one.
+  bool append_snapshot_part(Bytes& output);
   /// Throws InvariantError if snapshot is malformed or has an unknown version.
   void restore_snapshot(ByteView snapshot);
 
@@ -47,6 +50,7 @@ class LogicState {
   [[nodiscard]] const SiteList& get_sites() const { return sites_; }
 
  private:
+  void write_snapshot_header(Bytes& output) const;
   void prefetch_inputs(const InputPreview& inputs) const;
   void apply_input(const InputCommand& command, ByteView payload);
   void apply_command(const AttachCommand& command);
@@ -69,6 +73,7 @@ class LogicState {
   SessionTable sessions_;
   SiteList sites_;
   TickEvents events_;
+  bool is_snapshot_started_ = false;
 };
 
 }  // namespace twinrender

@@ -65,18 +65,29 @@ std::vector<SessionId> SessionTable::list_sessions(BootId boot_id) const {
 }
 
 void SessionTable::save(WireWriter& writer) const {
-  writer(sessions_.get_records(), tombstones_, request_tick_min_);
+  writer(tombstones_, request_tick_min_);
+  sessions_.save(writer);
 }
 
-void SessionTable::load(WireReader& reader) {
-  std::vector<Session> sessions;
-  reader(sessions, tombstones_, request_tick_min_);
-  for (Session& session : sessions) {
+void SessionTable::start_snapshot() {
+  Bytes header;
+  WireWriter{header}(tombstones_, request_tick_min_);
+  sessions_.start_snapshot(std::move(header));
+}
+
+bool SessionTable::load(WireReader& reader) {
+  reader(tombstones_, request_tick_min_);
+  std::optional<std::vector<Session>> sessions = SnapshotTable<Session>::read_records(reader);
+  if (!sessions) {
+    return false;
+  }
+  for (Session& session : *sessions) {
     index_instances(sessions_.insert(std::move(session)));
   }
   for (const Tombstone& tombstone : tombstones_) {
     closed_session_ids_.insert(tombstone.session_id);
   }
+  return true;
 }
 
 }  // namespace twinrender

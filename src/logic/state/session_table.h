@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "logic/state/id_table.h"
+#include "logic/state/snapshot_table.h"
 #include "protocol/feed_messages.h"
 
 namespace twinrender {
@@ -65,8 +65,11 @@ class SessionTable {
   [[nodiscard]] std::size_t get_instance_count() const { return instances_by_edge_.size(); }
 
   void save(WireWriter& writer) const;
-  /// Requires an empty table.
-  void load(WireReader& reader);
+  /// See SnapshotTable.
+  void start_snapshot();
+  bool append_snapshot_part(Bytes& output) { return sessions_.append_snapshot_part(output); }
+  /// Requires an empty table. Returns false if the data is malformed.
+  [[nodiscard]] bool load(WireReader& reader);
 
  private:
   struct Tombstone {
@@ -80,7 +83,7 @@ class SessionTable {
   void index_instances(const Session& session);
 
   /// The order follows from the log alone, so snapshots and the expiry scan need no sorting.
-  IdTable<Session> sessions_;
+  SnapshotTable<Session> sessions_;
   std::deque<Tombstone> tombstones_;  ///< Oldest first.
   Tick request_tick_min_ = 0;
 

@@ -161,7 +161,7 @@ class ParsingStateMachine final : public ReplicatedStateMachine, public PeerSend
       std::ignore = visit_commands(entry->commands, [](const auto&) {}, [](const auto&...) {});
     }
   }
-  [[nodiscard]] Bytes save_snapshot() const override { return state_.save_snapshot(); }
+  bool append_snapshot_part(Bytes& output) override { return state_.append_snapshot_part(output); }
   void restore_snapshot(ByteView snapshot) override { state_.restore_snapshot(snapshot); }
   void send_to_peer(const Member& /*peer*/, Bytes /*message*/) override {}
 
