@@ -15,6 +15,7 @@ rollbacks and no gate.
 | Wait for a majority only | Rejected on paper. A node may have voted for a candidate whose other requests are still in flight. Only that candidate knows the term. |
 | **Recover outside Raft: ask all voters, copy the best log, then start the library** | Chosen. A node either recovers or participates, so no message needs filtering. The same copier serves followers that need a snapshot. |
 | **Also pass once a leader has committed a new entry** | Added after the [fault check](fault-check.md): with one of five voters dead, two successive restarts halted the cluster for good. |
+| **Ask again once all have replied, if another voter is recovering** | Added after the second review, which lost committed entries without it (below). It costs one round trip, and only in that case. |
 
 ## Why it is safe
 
@@ -33,6 +34,13 @@ rollbacks and no gate.
 - A learner may have forgotten its promotion. One that passed with a majority leaves Raft when it sees itself as a
   voter, before it acknowledges that entry, and passes the full gate. Promotion is refused while a voter is silent,
   because that second pass could otherwise halt the cluster.
+- The replies must describe one instant. Wrong guess: that any reply under the gate's nonce would do. Let A, B and C of
+  five voters hold an entry. A and B lose their disks, and B tells A that it is empty. B copies from C and is then cut
+  off. C loses its disk and tells A that it is empty. A has four replies without the entry, and elects a leader with
+  the two lagging voters, although at most two disks were empty at once. 46,000 random seeds had missed this. Now each
+  first reply from a start of a node begins a new round, and all must answer the latest: those starts all existed when
+  it began, so one of them holds the entry. If every other voter has recovered, no round is needed, because each holds
+  what it acknowledged.
 - A vote reply echoes a nonce of the candidate's start, because a rolled-back candidate can use a term twice.
 
 ## Measurements

@@ -69,6 +69,42 @@ TEST(RejoinOfFive, replies_of_a_majority_do_not_suffice_without_a_new_commit) {
   EXPECT_THAT(cluster.get_node(first_id).consensus->get_awaited_voter_ids(), ElementsAre(dead_id));
 }
 
+// No more than two voters lack their data at once, but the first hears from each other holder while it is empty.
+TEST(RejoinOfFive, replies_of_successive_empty_disks_do_not_suffice) {
+  TestCluster cluster({.voter_count = 5});
+  cluster.run_for(1s);
+  const auto get_id = [leader_id = cluster.get_leader_id()](NodeId offset) { return (leader_id + offset - 1) % 5 + 1; };
+  const NodeId first_id = get_id(1);
+  const NodeId second_id = get_id(0);
+  const NodeId third_id = get_id(2);
+  const auto unblock_link = [&](NodeId id, NodeId other_id) {
+    cluster.network.blocked_links.erase({id, other_id});
+    cluster.network.blocked_links.erase({other_id, id});
+  };
+  cluster.isolate_node(get_id(3));
+  cluster.isolate_node(get_id(4));
+  cluster.run_for(300ms);
+
+  cluster.network = {};
+  cluster.isolate_node(third_id);
+  unblock_link(second_id, third_id);
+  cluster.restart_with_files(first_id, {});
+  cluster.restart_with_files(second_id, {});
+  const Consensus& second = *cluster.get_node(second_id).consensus;
+  ASSERT_TRUE(cluster.run_until([&] { return second.get_awaited_voter_ids().empty(); }, 1s));
+  cluster.isolate_node(second_id);
+  unblock_link(second_id, third_id);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_caught_up(second_id); }, 1s));
+
+  cluster.network = {};
+  cluster.isolate_node(second_id);
+  cluster.restart_with_files(third_id, {});
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.get_node(first_id).consensus->get_awaited_voter_ids(), ElementsAre(second_id));
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3, 4, 5}, 1s));
+}
+
 class RejoinWithoutGate : public Rejoin {
  protected:
   RejoinWithoutGate() : Rejoin({.planted_bug = PlantedBug::no_rejoin_gate}) {}

@@ -94,9 +94,12 @@ struct PositionReply {
   /// The sender has passed the rejoin gate as a voter must, so it has forgotten nothing.
   bool has_recovered = false;
   bool is_leader = false;
+  /// Differs between starts of the sender.
+  std::uint32_t start_id = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader);
+    visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
+          self.start_id);
   }
 };
 

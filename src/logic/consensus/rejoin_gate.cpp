@@ -17,6 +17,7 @@ constexpr Duration optional_reply_timeout = 2 * request_interval;
 PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) {
   const MemoryLog& log = context.log;
   PositionReply reply{nonce, log.get_last_position(), log.get_commit_index()};
+  reply.start_id = context.settings.random_seed;
   if (log.get_last_index() == 0) {
     reply.members = context.settings.seed_members;
     return reply;
@@ -31,16 +32,18 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
 
 RejoinGate::RejoinGate(TimePoint now, ConsensusContext& context)
     : context_(context),
-      nonce_(context.random()),
+      first_nonce_(context.random()),
       start_time_(now),
       next_request_time_(now),
       term_(context.store.get_term()),
-      replies_{{context.settings.node_id, make_position_reply(context, nonce_)}} {}
+      replies_{{context.settings.node_id, make_position_reply(context, first_nonce_)}} {}
 
 void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& reply) {
-  if (reply.nonce != nonce_) {
+  const auto previous = replies_.find(sender_id);
+  if (get_round(reply) > round_ || (previous != replies_.end() && get_round(reply) < get_round(previous->second))) {
     return;
   }
+  const bool is_new_start = previous == replies_.end() || previous->second.start_id != reply.start_id;
   term_ = std::max(term_, term);
   replies_[sender_id] = reply;
   if (reply.is_leader) {
@@ -52,6 +55,10 @@ void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& 
     throw InputError(fmt::format("cannot bootstrap: nodes {} and {} are configured with different members",
                                  context_.settings.node_id, sender_id));
   }
+  if (is_new_start) {
+    ++round_;
+    send_requests();
+  }
 }
 
 void RejoinGate::record_leader_reply(Term term, const PositionReply& reply) {
@@ -62,10 +69,13 @@ void RejoinGate::record_leader_reply(Term term, const PositionReply& reply) {
 }
 
 void RejoinGate::handle_timeout(TimePoint now) {
-  if (now < next_request_time_) {
-    return;
+  if (now >= next_request_time_) {
+    next_request_time_ = now + request_interval;
+    send_requests();
   }
-  next_request_time_ = now + request_interval;
+}
+
+void RejoinGate::send_requests() {
   // A node that has replied is asked again, because its membership may change while another one stays silent.
   Membership members = context_.settings.seed_members;
   for (const Member& member : get_best_reply().second.members) {
@@ -74,7 +84,7 @@ void RejoinGate::handle_timeout(TimePoint now) {
   for (const Member& member : members) {
     if (member.id != context_.settings.node_id) {
       context_.channel.learn_address(member.id, member.address);
-      context_.channel.send_message(member.id, PositionRequest{nonce_});
+      context_.channel.send_message(member.id, PositionRequest{first_nonce_ + round_});
     }
   }
 }
@@ -102,10 +112,15 @@ std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
 
 std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {
   const PositionReply& best = get_best_reply().second;
+  Membership voters = get_voters(best.last_position.index == 0 ? context_.settings.seed_members : best.members);
+  std::erase_if(voters, [this](const Member& voter) { return voter.id == context_.settings.node_id; });
+  const bool requires_current_round = std::ranges::any_of(voters, [this](const Member& voter) {
+    return replies_.contains(voter.id) && !replies_.at(voter.id).has_recovered;
+  });
   std::vector<NodeId> ids;
-  for (const Member& member : best.last_position.index == 0 ? context_.settings.seed_members : best.members) {
-    if (member.is_voter && !replies_.contains(member.id)) {
-      ids.push_back(member.id);
+  for (const Member& voter : voters) {
+    if (!replies_.contains(voter.id) || (requires_current_round && get_round(replies_.at(voter.id)) != round_)) {
+      ids.push_back(voter.id);
     }
   }
   return ids;

@@ -10,6 +10,10 @@ namespace twinrender {
 /// A silent voter need not be awaited once a leader has committed an entry that it appended after this gate began.
 /// That leader holds every acknowledged entry that can still commit. A candidate with a forgotten vote of this node
 /// asked for it before the new entry existed, so the majority that stored the entry rejects that candidate.
+///
+/// Voters can lose and regain their data in turn, so replies from different times can all lack an entry that always
+/// existed. If another voter is recovering, every voter must therefore answer a round of requests that began after all
+/// of them had started.
 class RejoinGate {
  public:
   struct Result {
@@ -38,9 +42,14 @@ class RejoinGate {
   [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply() const;
   [[nodiscard]] bool can_bootstrap() const;
   void record_leader_reply(Term term, const PositionReply& reply);
+  void send_requests();
+  /// Returns the round that reply answers. It exceeds round_ for a reply to another gate.
+  [[nodiscard]] std::uint64_t get_round(const PositionReply& reply) const { return reply.nonce - first_nonce_; }
 
   ConsensusContext& context_;
-  Nonce nonce_;
+  Nonce first_nonce_;
+  /// Increases with each first reply from a start of a node.
+  std::uint64_t round_ = 0;
   TimePoint start_time_;
   TimePoint next_request_time_;
   Term term_;
