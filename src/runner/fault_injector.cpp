@@ -3,13 +3,14 @@
 #include <fmt/core.h>
 
 #include "history/fault_schedule.h"
+#include "runner/voter_fault_end.h"
 
 namespace twinrender {
 namespace {
 
 constexpr double poll_interval_s = 0.005;
 /// A restarted voter that takes longer to catch up gets no further allowance from the checker.
-constexpr double rejoin_timeout_s = 0.5;
+constexpr std::int64_t rejoin_timeout_us = 500'000;
 
 std::vector<NodeFaults*> select_node(std::map<std::size_t, NodeFaults>& nodes, std::size_t index) {
   return nodes.contains(index) ? std::vector{&nodes.at(index)} : std::vector<NodeFaults*>{};
@@ -66,9 +67,7 @@ void FaultInjector::run_fault(const std::stop_token& stop, std::size_t fault_ind
   }
   for (double time_s = fault.at_s; clock_.sleep_until(time_s, stop); time_s = clock_.get_time_s() + poll_interval_s) {
     if (const std::optional<Target> target = find_target(fault_index)) {
-      if (!target->nodes.empty()) {
-        hold_fault(stop, fault_index, *target);
-      }
+      hold_fault(stop, fault_index, *target);
       return;
     }
   }
@@ -81,8 +80,14 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
   const Fault& fault = scenario_.faults[fault_index];
   {
     const std::scoped_lock lock(mutex_);
-    records_[fault_index] = {std::string(get_enum_name(fault_action_names, fault.action)), target.name,
-                             clock_.get_time_us()};
+    const std::int64_t start_us = clock_.get_time_us();
+    if (target.name.starts_with(logic_target_prefix)) {
+      logic_onsets_.emplace_back(start_us, target.nodes);
+    }
+    if (target.nodes.empty()) {
+      return;
+    }
+    records_[fault_index] = {std::string(get_enum_name(fault_action_names, fault.action)), target.name, start_us};
   }
   for (NodeFaults* node : target.nodes) {
     node->begin_fault(fault);
@@ -95,25 +100,33 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
       !clock_.sleep_until(clock_.get_time_s() + fault.duration_s.value_or(0), stop)) {
     return;
   }
+  const std::int64_t heal_us = clock_.get_time_us();
   for (NodeFaults* node : target.nodes) {
     node->end_fault(fault, get_disk_copy_path(fault_index, *node));
   }
-  if (target.name.starts_with(logic_target_prefix) && fault.target != FaultTarget::logic_all) {
-    wait_for_rejoin(stop, *target.nodes.front());
-  }
+  const bool is_one_voter = target.name.starts_with(logic_target_prefix) && fault.target != FaultTarget::logic_all;
+  const std::int64_t end_us =
+      is_one_voter ? wait_for_rejoin(stop, *target.nodes.front(), heal_us) : clock_.get_time_us();
   const std::scoped_lock lock(mutex_);
-  records_[fault_index].end_us = clock_.get_time_us();
+  records_[fault_index].end_us = end_us;
 }
 
-void FaultInjector::wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node) const {
-  const double deadline_s = clock_.get_time_s() + rejoin_timeout_s;
+std::int64_t FaultInjector::wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node, std::int64_t heal_us) {
+  const std::int64_t deadline_us = heal_us + rejoin_timeout_us;
   const auto is_caught_up = [&node] {
     const std::optional<LogicStatus> status = node.find_status(&AdminClient::get_logic_status);
     return status && status->consensus.is_caught_up;
   };
-  while (!is_caught_up() && clock_.get_time_s() < deadline_s &&
+  while (!node.has_active_fault() && !is_caught_up() && clock_.get_time_us() < deadline_us &&
          clock_.sleep_until(clock_.get_time_s() + poll_interval_s, stop)) {
   }
+  const std::scoped_lock lock(mutex_);
+  std::vector<FaultOnset> onsets;
+  onsets.reserve(logic_onsets_.size());
+  for (const auto& [time_us, nodes] : logic_onsets_) {
+    onsets.push_back({time_us, std::ranges::count(nodes, &node) > 0});
+  }
+  return get_voter_fault_end_us(heal_us, std::min(clock_.get_time_us(), deadline_us), onsets);
 }
 
 std::optional<FaultInjector::Target> FaultInjector::find_target(std::size_t fault_index) {

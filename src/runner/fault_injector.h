@@ -29,7 +29,7 @@ class FaultInjector {
 
   /// Returns once every thread has ended.
   void stop_injection() { threads_.clear(); }
-  /// By index into Scenario::faults. A record starts before the injection and ends after the healing.
+  /// By index into Scenario::faults. A record starts before the injection and ends at the healing.
   [[nodiscard]] std::map<std::size_t, FaultRecord> get_records();
   /// Call it after stop_injection().
   [[nodiscard]] const std::vector<std::string>& get_failures() const { return failures_; }
@@ -43,8 +43,8 @@ class FaultInjector {
 
   void run_fault(const std::stop_token& stop, std::size_t fault_index);
   void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target);
-  /// A restarted voter is no part of a quorum until it has caught up, so its fault record lasts until then.
-  void wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node) const;
+  /// Returns the end of the fault record of a voter, once it has caught up. See get_voter_fault_end_us().
+  [[nodiscard]] std::int64_t wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node, std::int64_t heal_us);
   /// Each returns nothing if the target cannot be determined yet.
   [[nodiscard]] std::optional<Target> find_target(std::size_t fault_index);
   [[nodiscard]] std::optional<Target> find_voter(std::size_t fault_index);
@@ -57,8 +57,10 @@ class FaultInjector {
   Settings settings_;
   NodeFaultsMap logic_nodes_;
   NodeFaultsMap edges_;
-  std::mutex mutex_;  ///< For records_ and failures_.
+  std::mutex mutex_;  ///< For records_, logic_onsets_ and failures_.
   std::map<std::size_t, FaultRecord> records_;
+  /// The start time and the local nodes of each voter fault so far, those of other hosts included.
+  std::vector<std::pair<std::int64_t, std::vector<NodeFaults*>>> logic_onsets_;
   std::vector<std::string> failures_;
   std::vector<std::jthread> threads_;
 };
