@@ -3,6 +3,7 @@
 #include <httplib.h>
 
 #include "daemon/admin_paths.h"
+#include "daemon/admin_requests.h"
 #include "daemon/status_json.h"
 
 namespace twinrender {
@@ -31,7 +32,7 @@ void add_routes(httplib::Server& server, const std::string& secret, const AdminR
              }));
   for (const auto& command : routes.commands) {
     server.Post(command.first, require_secret(secret, [run = command.second](const Request& request, Response&) {
-                  run(nlohmann::json::parse(request.body.empty() ? "{}" : request.body));
+                  run(parse_request_body(request.body));
                 }));
   }
 }

@@ -1,6 +1,7 @@
 #include <asio/signal_set.hpp>
 
 #include "daemon/admin_paths.h"
+#include "daemon/admin_requests.h"
 #include "daemon/daemons.h"
 #include "daemon/edge_recorder.h"
 #include "daemon/event_loop_call.h"
@@ -20,7 +21,6 @@ using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
 constexpr Duration report_interval = 500ms;
-constexpr double sessions_per_s_max = 1e6;
 
 template <typename Unit>
 std::int64_t get_unix_time() {
@@ -177,24 +177,21 @@ class EdgeDaemon {
                        .format_metrics = [this] { return recorder_.get_metrics().format_metrics(fetch_status()); },
                        .get_status = [this] { return json(fetch_status()); }};
     routes.commands[admin_paths::start_drain] = [this](const json& body) {
-      const double rate = body.value("sessions_per_s", config_.drain_sessions_per_s);
-      if (rate <= 0 || rate > sessions_per_s_max) {
-        throw InputError(fmt::format("sessions_per_s={} must be above 0 and at most {}", rate, sessions_per_s_max));
-      }
+      const double rate = parse_drain_rate(body, config_.drain_sessions_per_s);
       call_on_event_loop(local_node_, [this, rate] { start_drain(rate); });
     };
     routes.commands[admin_paths::cancel_drain] = [this](const json&) {
       call_on_event_loop(local_node_, [this] { cancel_drain(); });
     };
     routes.commands[admin_paths::migrations] = [this](const json& body) {
-      const auto is_paused = body.at("is_paused").get<bool>();
+      const bool is_paused = parse_flag(body, "is_paused");
       call_on_event_loop(local_node_, [this, is_paused] { node_.set_migrations_paused(is_paused); });
       log_.log_event("migrations_changed", {{"is_paused", is_paused}});
     };
     routes.commands[admin_paths::reload_keys] = [this](const json&) { reload_keys(); };
     routes.commands[admin_paths::throttle_feed] = [this](const json& body) {
       require_emulation(local_node_);
-      const auto rate = body.at("kbit_per_s").get<double>();
+      const double rate = parse_feed_rate(body);
       call_on_event_loop(local_node_, [this, rate] { feed_network_.throttle_feed(rate); });
       log_.log_event("feed_throttled", {{"kbit_per_s", rate}});
     };

@@ -1,6 +1,7 @@
 #include "daemon/fault_routes.h"
 
 #include "daemon/admin_paths.h"
+#include "daemon/admin_requests.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -8,7 +9,7 @@ namespace twinrender {
 void add_isolation_route(AdminRoutes& routes, LocalNode& node, EventLog& log) {
   routes.commands[admin_paths::isolate] = [&node, &log](const nlohmann::json& body) {
     require_emulation(node);
-    const bool is_isolated = body.at("is_isolated").get<bool>();
+    const bool is_isolated = parse_flag(body, "is_isolated");
     node.is_isolated = is_isolated;
     log.log_event("isolation_changed", {{"is_isolated", is_isolated}});
   };

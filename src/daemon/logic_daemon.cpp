@@ -3,6 +3,7 @@
 #include <asio/signal_set.hpp>
 
 #include "daemon/admin_paths.h"
+#include "daemon/admin_requests.h"
 #include "daemon/daemons.h"
 #include "daemon/event_loop_call.h"
 #include "daemon/fault_routes.h"
@@ -208,18 +209,15 @@ class LogicDaemon {
                        .format_metrics = [this] { return metrics_.format_metrics(fetch_status()); },
                        .get_status = [this] { return json(fetch_status()); }};
     routes.commands[admin_paths::add_member] = [this](const json& body) {
-      const auto member = body.get<Member>();
-      if (member.id == 0 || split_address(member.address).port == 0) {
-        throw InputError("a member's id and port must not be 0");
-      }
+      const Member member = parse_member(body);
       change_membership([member](Consensus& consensus) { return consensus.add_member(Clock::now(), member); });
     };
     routes.commands[admin_paths::remove_member] = [this](const json& body) {
-      const auto id = body.at("id").get<NodeId>();
+      const NodeId id = parse_member_id(body);
       change_membership([id](Consensus& consensus) { return consensus.remove_member(Clock::now(), id); });
     };
     routes.commands[admin_paths::remove_site] = [this](const json& body) {
-      const RemoveSiteCommand command{body.at("site_id").get<std::string>()};
+      const RemoveSiteCommand command{parse_site_id(body)};
       call_on_event_loop(local_node_, [this, command] { node_.submit_command(Clock::now(), command); });
     };
     add_isolation_route(routes, local_node_, log_);

@@ -4,6 +4,7 @@
 #include <httplib.h>
 
 #include "daemon/status_json.h"
+#include "dashboard/dashboard_requests.h"
 #include "runtime/address_text.h"
 #include "web/page.h"
 
@@ -50,12 +51,11 @@ void Dashboard::add_routes(httplib::Server& server) {
     return;
   }
   server.Get("/api/player", require_secret(token_, [this](const Request& request, Response& response) {
-               const Tick known_pair_tick =
-                   std::strtoull(request.get_param_value("known_pair_tick").c_str(), nullptr, 10);
+               const Tick known_pair_tick = parse_known_pair_tick(request.get_param_value("known_pair_tick"));
                response.set_content(format_json(player_->watch_state(known_pair_tick)), json_type);
              }));
   server.Post("/api/tap", require_secret(token_, [this](const Request& request, Response& response) {
-                player_->queue_tap(nlohmann::json::parse(request.body).at("x").get<double>());
+                player_->queue_tap(parse_tap_position(request.body));
                 response.set_content("{}", json_type);
               }));
 }

@@ -85,9 +85,6 @@ json DemoPlayer::watch_state(Tick known_pair_tick) {
 }
 
 void DemoPlayer::queue_tap(double x) {
-  if (x < 0 || x > 1) {
-    throw InputError(fmt::format("x={} is not in the range 0 to 1", x));
-  }
   const std::scoped_lock lock(mutex_);
   if (queued_taps_.size() == queued_tap_count_max) {
     throw InputError(fmt::format("{} taps already wait for the demo player", queued_tap_count_max));

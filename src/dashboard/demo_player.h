@@ -14,7 +14,7 @@ class DemoPlayer {
 
   /// Returns the state, with frames as PNG in Base64. It omits the compared pair if that has known_pair_tick.
   [[nodiscard]] nlohmann::json watch_state(Tick known_pair_tick);
-  /// See DemoSession::send_tap(). Throws InputError if x is out of range or too many taps wait.
+  /// See DemoSession::send_tap(). Throws InputError if too many taps wait.
   void queue_tap(double x);
 
  private:

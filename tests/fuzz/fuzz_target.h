@@ -17,10 +17,12 @@ struct FuzzTarget {
 [[nodiscard]] std::vector<FuzzTarget> list_network_targets();
 [[nodiscard]] std::vector<FuzzTarget> list_binary_targets();
 [[nodiscard]] std::vector<FuzzTarget> list_file_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_control_targets();
 
 [[nodiscard]] inline std::vector<FuzzTarget> list_fuzz_targets() {
   std::vector<FuzzTarget> targets;
-  for (const auto& group : {list_network_targets(), list_binary_targets(), list_file_targets()}) {
+  for (const auto& group :
+       {list_network_targets(), list_binary_targets(), list_file_targets(), list_control_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

@@ -1,0 +1,58 @@
+#include "daemon/admin_requests.h"
+
+#include "daemon/status_json.h"
+#include "protocol/errors.h"
+#include "runtime/address_text.h"
+
+namespace twinrender {
+namespace {
+
+using nlohmann::json;
+
+constexpr double sessions_per_s_max = 1e6;
+
+}  // namespace
+
+json parse_request_body(const std::string& text) {
+  return text.empty() ? json::object() : json::parse(text);
+}
+
+Member parse_member(const json& body) {
+  const NodeId id = parse_member_id(body);
+  auto member = body.get<Member>();
+  if (split_address(member.address).port == 0) {
+    throw InputError(fmt::format("the port of member {} must not be 0", id));
+  }
+  return member;
+}
+
+NodeId parse_member_id(const json& body) {
+  // The library would convert any number, so that an id of 1.5 would name member 1.
+  const json& id = body.at("id");
+  if (!id.is_number_unsigned() || id == 0) {
+    throw InputError("id must be a positive 64-bit integer");
+  }
+  return id.get<NodeId>();
+}
+
+std::string parse_site_id(const json& body) {
+  return body.at("site_id").get<std::string>();
+}
+
+double parse_drain_rate(const json& body, double default_sessions_per_s) {
+  const double rate = body.value("sessions_per_s", default_sessions_per_s);
+  if (rate <= 0 || rate > sessions_per_s_max) {
+    throw InputError(fmt::format("sessions_per_s={} must be above 0 and at most {}", rate, sessions_per_s_max));
+  }
+  return rate;
+}
+
+double parse_feed_rate(const json& body) {
+  return body.at("kbit_per_s").get<double>();
+}
+
+bool parse_flag(const json& body, const char* key) {
+  return body.at(key).get<bool>();
+}
+
+}  // namespace twinrender
