@@ -65,3 +65,16 @@ With 2,000 players on 8 cores, at about 85% CPU, five of six runs collapsed afte
 With losses counted only when they cannot be lateness, and probe intervals that double, one of two such runs still
 collapsed, on the slower machine. A machine that is out of CPU still recovers slowly; see
 [failures](../docs/failures.md#what-is-not-survived).
+
+With 2,100 players on 7 cores, about 10% beyond their capacity, 47% to 58% of the refreshes were missed in three runs,
+and a frame took 6.1 to 7.4 KB instead of 4.6. At 1,800 players, 90% of the CPU, a pause of all processes for 0.3 s was
+over within a second. Three attempts to keep clients from asking for parity and resends under overload were dropped:
+
+| Sign of overload | Response | Missed refreshes, two runs |
+| --- | --- | --- |
+| A round trip queues for 60 ms | Ignore losses for 2 s | 51%, 59% |
+| The same | Also forget earlier losses and send no resend request | 46%, 67% |
+| A shard arrives 3 ticks after its refresh | The same | 35%, 46% |
+
+The amplification is not the main cause. The scheduler gives the many edge threads what they ask for, so the few load
+generator threads fall behind, and their standing queue makes every frame late.
