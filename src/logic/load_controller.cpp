@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace twinrender {
 namespace {
@@ -12,8 +13,14 @@ constexpr Duration timely_commit_delay = 3 * tick_period / 2;
 constexpr Duration timely_seal_delay = tick_period / 4;
 /// Factors per tick.
 constexpr double size_decrease = 0.92;
+constexpr double slow_size_decrease = 0.985;
 constexpr double size_increase = 1.02;
-constexpr double slow_size_increase = 1.002;
+constexpr double slow_size_increase = 1.003;
+/// For this long after a congestion, the limit rises slowly above this share of the one at which the congestion began.
+constexpr Tick congestion_memory_tick_count = 3 * ticks_per_second;
+constexpr double near_limit_share = 0.7;
+/// Congested ticks that are further apart belong to different congestions.
+constexpr Tick congestion_gap_tick_count = 6;
 
 /// Deferral starts when this many full entries are queued.
 constexpr double queued_entry_count_max = 4;
@@ -28,7 +35,8 @@ constexpr double offered_ratio_max = 2;
 LoadController::LoadController(std::size_t size_limit_min, const LoadLimits& limits)
     : size_limit_min_(static_cast<double>(size_limit_min)),
       size_limit_(std::max<double>(limits.entry_size, size_limit_min_)),
-      admitted_share_(1 - limits.deferred_share / deferred_share_scale) {}
+      admitted_share_(1 - limits.deferred_share / deferred_share_scale),
+ ticks_since_congestion_(congestion_memory_tick_count) {}
 
 void LoadController::add_sample(const LoadSample& sample) {
   update_size_limit(sample);
@@ -41,13 +49,31 @@ LoadLimits LoadController::get_limits() const {
 }
 
 void LoadController::update_size_limit(const LoadSample& sample) {
-  if (sample.commit_delay > congested_commit_delay || sample.seal_delay >= tick_period) {
-    size_limit_ *= size_decrease;
-  } else if (sample.seal_delay<timely_seal_delay&& static_cast<double>(sample.queued_size)> size_limit_ / 2) {
+  // A learner is one hop further away than a follower.
+  const Duration delay = std::max(sample.commit_delay, get_tick_duration(static_cast<std::int64_t>(sample.learner_lag) - 1));
+  ++ticks_since_congestion_;
+  if (delay > congested_commit_delay || sample.seal_delay >= tick_period) {
+    decrease_size_limit(delay);
+  } else if (sample.seal_delay < timely_seal_delay && static_cast<double>(sample.queued_size) > size_limit_ / 2) {
     // The limit stays within twice the size that has been seen to commit, so a burst cannot stall the tier.
-    size_limit_ *= sample.commit_delay < timely_commit_delay ? size_increase : slow_size_increase;
+    const bool is_near_congestion = ticks_since_congestion_ < congestion_memory_tick_count && is_near_congested_limit();
+    size_limit_ *= delay < timely_commit_delay && !is_near_congestion ? size_increase : slow_size_increase;
   }
   size_limit_ = std::clamp<double>(size_limit_, size_limit_min_, entry_input_size_max);
+}
+
+void LoadController::decrease_size_limit(Duration delay) {
+  if (std::exchange(ticks_since_congestion_, 0) > congestion_gap_tick_count) {
+    congested_limit_ = size_limit_;
+    delay_max_ = {};
+  }
+  // A delay that has stopped rising only needs time to drain.
+  size_limit_ *= is_near_congested_limit() || delay > delay_max_ + tick_period / 2 ? size_decrease : slow_size_decrease;
+  delay_max_ = std::max(delay_max_, delay);
+}
+
+bool LoadController::is_near_congested_limit() const {
+  return size_limit_ > near_limit_share * congested_limit_;
 }
 
 void LoadController::update_admitted_share(const LoadSample& sample) {

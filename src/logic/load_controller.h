@@ -9,12 +9,13 @@ namespace twinrender {
 struct LoadSample {
   Duration seal_delay{};         ///< Since the scheduled time of the first tick that was not sealed.
   Duration commit_delay{};       ///< The age of the oldest uncommitted entry, or 0.
+  std::uint64_t learner_lag = 0;  ///< See Consensus::get_learner_lag().
   std::size_t offered_size = 0;  ///< Of the new inputs since the previous sample, the dropped ones included.
   std::size_t queued_size = 0;   ///< Of the commands that wait for an entry.
 };
 
-/// Keeps a leader's load within what its thread, its links and a majority can commit. One loop fits the entry size
-/// limit to the commit delay. Another makes the edges defer inputs until the offered ones fit that limit.
+/// Keeps a leader's load within what its thread, its links, a majority and most learners can process. One loop fits the entry size
+/// limit to their delays. Another makes the edges defer inputs until the offered ones fit that limit.
 class LoadController {
  public:
   /// limits are those of the last applied entry, so a new leader continues where its predecessor stopped.
@@ -25,11 +26,17 @@ class LoadController {
 
  private:
   void update_size_limit(const LoadSample& sample);
+  void decrease_size_limit(Duration delay);
+  [[nodiscard]] bool is_near_congested_limit() const;
   void update_admitted_share(const LoadSample& sample);
 
   double size_limit_min_;
   double size_limit_;
   double admitted_share_;
+  Tick ticks_since_congestion_;
+  /// The size limit at the start of the last congestion, and the longest delay in it.
+  double congested_limit_ = 0;
+  Duration delay_max_{};
 };
 
 }  // namespace twinrender

@@ -64,6 +64,15 @@ TEST_F(RelayTest, learner_that_no_follower_reaches_gets_the_log_from_the_leader)
   EXPECT_LE(measure_learner_lag(cluster, 5s), 1U);
 }
 
+TEST_F(RelayTest, leader_ignores_the_lag_of_the_slowest_quarter_of_the_learners) {
+  const Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
+  for (NodeId slow_count = 1; slow_count <= 4; ++slow_count) {
+    cluster.get_node(voter_count + slow_count).disk.set_latency(200ms, 200ms);
+    cluster.run_for(1s);
+    EXPECT_EQ(leader.get_learner_lag(cluster.get_time()) > 10, slow_count == 4) << "slow_count=" << slow_count;
+  }
+}
+
 TEST_F(RelayTest, all_learners_follow_a_new_leader) {
   cluster.stop_node(cluster.get_leader_id());
   const std::size_t history_size = cluster.get_history_size();

@@ -182,6 +182,11 @@ ConsensusStatus Consensus::get_status() const {
           .malformed_message_count = node.malformed_message_count};
 }
 
+std::uint64_t Consensus::get_learner_lag(TimePoint now) const {
+  const RaftLeader* leader = implementation_->get_ready_leader();
+  return leader != nullptr ? leader->get_learner_lag(now) : 0;
+}
+
 const std::vector<Member>& Consensus::get_members() const {
   const MemoryLog& log = implementation_->context.log;
   return log.get_membership_at(log.get_commit_index()).members;

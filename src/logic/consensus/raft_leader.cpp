@@ -119,6 +119,18 @@ void RaftLeader::send_commit_notices() {
   }
 }
 
+LogIndex RaftLeader::get_learner_lag(TimePoint now) const {
+  std::vector<LogIndex> lags;
+  for (const Member& member : context_.log.get_latest_members()) {
+    if (!member.is_voter && is_responsive(now, member.id)) {
+      lags.push_back(context_.log.get_last_index() - core_.get_match_index(member.id));
+    }
+  }
+  std::ranges::sort(lags);
+  const std::size_t counted_learner_count = lags.size() * 3 / 4;
+  return counted_learner_count == 0 ? 0 : lags[counted_learner_count - 1];
+}
+
 bool RaftLeader::submit_entry(TimePoint now, EntryKind kind, ByteView data) {
   const LogIndex settled_index = std::min(context_.log.get_commit_index(), context_.store.get_durable_index());
   if (now < transfer_deadline_ || context_.log.get_last_index() >= settled_index + pending_entry_count_max) {

@@ -24,6 +24,8 @@ class RaftLeader {
 
   /// Returns the index of this term's barrier.
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
+  /// See Consensus::get_learner_lag().
+  [[nodiscard]] LogIndex get_learner_lag(TimePoint now) const;
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
   std::optional<std::string> add_member(TimePoint now, const Member& member);
   std::optional<std::string> remove_member(TimePoint now, NodeId id);
