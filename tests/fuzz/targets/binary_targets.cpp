@@ -80,6 +80,11 @@ std::vector<Bytes> create_decoders_seeds() {
   WireWriter{seeds.emplace_back()}(FrameShard{1, 1200, 2, 3, parity},
                                    FrameShard{1, 1200, 1, 3, ByteView(payload).last(layout.shard_size)});
   WireWriter{seeds.emplace_back()}(std::uint32_t{1}, FrameType::message, true, std::uint32_t{0}, FrameType::heartbeat);
+  const Bytes commands = encode_commands({make_tap(1, 300, 299)});
+  seeds.push_back(encode_message(FeedRequest{.commands = commands}));
+  seeds.push_back(encode_message(PeerMessage{"logic-1:1", 2, RelayRequest{6, 1, {2, 2}, 1}}));
+  const EntryBatch batch{{1, 1}, {{2, EntryKind::command, commands}}};
+  seeds.push_back(encode_message(PeerMessage{"logic-2:1", 2, RelayedAppendRequest{1, {batch, 1}}}));
   return seeds;
 }
 
@@ -121,7 +126,11 @@ bool run_game_input(ByteView input) {
     }
   });
   const Bytes snapshot = state.save_snapshot();
-  state.restore_snapshot(snapshot);
+  Bytes parts;
+  while (!state.append_snapshot_part(parts)) {
+    state.apply_entry({.tick = state.get_tick() + ticks_per_second});
+  }
+  state.restore_snapshot(parts);
   check_invariant(state.save_snapshot() == snapshot, "the snapshot of tick={} changes in a round trip",
                   state.get_tick());
   return is_valid;
