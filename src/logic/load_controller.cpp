@@ -36,7 +36,7 @@ LoadController::LoadController(std::size_t size_limit_min, const LoadLimits& lim
     : size_limit_min_(static_cast<double>(size_limit_min)),
       size_limit_(std::max<double>(limits.entry_size, size_limit_min_)),
       admitted_share_(1 - limits.deferred_share / deferred_share_scale),
- ticks_since_congestion_(congestion_memory_tick_count) {}
+      ticks_since_congestion_(congestion_memory_tick_count) {}
 
 void LoadController::add_sample(const LoadSample& sample) {
   update_size_limit(sample);
@@ -50,11 +50,12 @@ LoadLimits LoadController::get_limits() const {
 
 void LoadController::update_size_limit(const LoadSample& sample) {
   // A learner is one hop further away than a follower.
-  const Duration delay = std::max(sample.commit_delay, get_tick_duration(static_cast<std::int64_t>(sample.learner_lag) - 1));
+  const Duration delay =
+      std::max(sample.commit_delay, get_tick_duration(static_cast<std::int64_t>(sample.learner_lag) - 1));
   ++ticks_since_congestion_;
   if (delay > congested_commit_delay || sample.seal_delay >= tick_period) {
     decrease_size_limit(delay);
-  } else if (sample.seal_delay < timely_seal_delay && static_cast<double>(sample.queued_size) > size_limit_ / 2) {
+  } else if (sample.seal_delay<timely_seal_delay&& static_cast<double>(sample.queued_size)> size_limit_ / 2) {
     // The limit stays within twice the size that has been seen to commit, so a burst cannot stall the tier.
     const bool is_near_congestion = ticks_since_congestion_ < congestion_memory_tick_count && is_near_congested_limit();
     size_limit_ *= delay < timely_commit_delay && !is_near_congestion ? size_increase : slow_size_increase;

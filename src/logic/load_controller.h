@@ -7,15 +7,15 @@ namespace twinrender {
 
 /// What a leader observes when it seals a tick.
 struct LoadSample {
-  Duration seal_delay{};         ///< Since the scheduled time of the first tick that was not sealed.
-  Duration commit_delay{};       ///< The age of the oldest uncommitted entry, or 0.
+  Duration seal_delay{};          ///< Since the scheduled time of the first tick that was not sealed.
+  Duration commit_delay{};        ///< The age of the oldest uncommitted entry, or 0.
   std::uint64_t learner_lag = 0;  ///< See Consensus::get_learner_lag().
-  std::size_t offered_size = 0;  ///< Of the new inputs since the previous sample, the dropped ones included.
-  std::size_t queued_size = 0;   ///< Of the commands that wait for an entry.
+  std::size_t offered_size = 0;   ///< Of the new inputs since the previous sample, the dropped ones included.
+  std::size_t queued_size = 0;    ///< Of the commands that wait for an entry.
 };
 
-/// Keeps a leader's load within what its thread, its links, a majority and most learners can process. One loop fits the entry size
-/// limit to their delays. Another makes the edges defer inputs until the offered ones fit that limit.
+/// Keeps a leader's load within what its thread, its links, a majority and most learners can process. One loop fits the
+/// entry size limit to their delays. Another makes the edges defer inputs until the offered ones fit that limit.
 class LoadController {
  public:
   /// limits are those of the last applied entry, so a new leader continues where its predecessor stopped.

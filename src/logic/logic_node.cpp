@@ -179,7 +179,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void seal_entry() {
     load_controller_->add_sample({.seal_delay = now_ - get_seal_deadline(),
                                   .commit_delay = sequencer_->get_commit_delay(now_),
-.learner_lag = consensus_.get_learner_lag(now_),
+                                  .learner_lag = consensus_.get_learner_lag(now_),
                                   .offered_size = sequencer_->take_offered_size(),
                                   .queued_size = sequencer_->get_queued_size()});
     sequencer_->set_limits(load_controller_->get_limits());

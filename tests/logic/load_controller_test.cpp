@@ -28,7 +28,8 @@ TEST(LoadController, each_kind_of_delay_lowers_the_size_limit_to_its_minimum) {
 }
 
 TEST(LoadController, stall_of_100_ms_defers_nothing) {
-  const LoadLimits limits = repeat_sample({6000}, {.commit_delay = 100ms, .offered_size = 3000, .queued_size = 3000}, 6);
+  const LoadLimits limits =
+      repeat_sample({6000}, {.commit_delay = 100ms, .offered_size = 3000, .queued_size = 3000}, 6);
   EXPECT_GT(limits.entry_size, 3000U);
   EXPECT_EQ(limits.deferred_share, 0);
 }
