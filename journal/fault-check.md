@@ -2,7 +2,7 @@
 
 A model that had written none of the code listed the promises, wrote 35 scenarios with its own script and only the
 basic scenario keys, and played them with `twinrender run --history` on 12 cores of a shared virtual machine. The fixes
-below are by the same model, and had no second review.
+below are by the same model. Another model gave them a [second review](#second-review).
 
 ## Promises
 
@@ -89,8 +89,24 @@ Fixes 1 to 5 and 7 have tests in `tests/simulator/recovery_regression_test.cpp` 
 Wrong guess: fix 3 at first sent joins on an 80 ms path to a farther site, because the second measurement outlasted the
 round. An existing test caught it.
 
+## Second review
+
+| Fix | Verdict |
+| --- | --- |
+| 1 | The new-entry rule is sound. Only a majority that stored a new entry opens it, and that majority intersects the quorum of any candidate or later leader from before the restart. The **older rule beside it lost committed entries** with five voters and never more than two empty disks: see the [rejoin gate](rejoin-gate.md). Fixed; the test diverged before the fix. With three voters, the same order lets a voter report too early that it has caught up, and loses nothing. |
+| 2, 5, 7 | Sound by reading. No pointer to a candidate outlives the growth of the list, and a directory update cannot empty it. |
+| 3 | Sound by reading. A path that is really slow costs one more round trip, once. |
+| 4 | Sound, but a limit: after 120 s without a link the session ends. An expired session cannot reopen, whatever the tombstone's lifetime. |
+| 6 | Right in principle, since a voter that may not vote is no part of a quorum, but **weaker than the definition of an outage**. Every record grew, so two overlapping restarts got up to 5.5 s to resume instead of 5 s. And a second fault of the same voter during the extension counted as a second voter, which excused any stall for 5 s. Now a record is extended only over the onset of another voter's fault, and never into the same voter's next one. |
+| Extra probes ([simulator](simulator.md)) | Sound by reading. They add at most 40 datagrams per second and player, and only while no site replies, so they do not undo fix 7. |
+
+The replacement for fix 6 is the reviewing model's, and has unit tests but no review of its own. It still excuses a
+failure of the leader within 0.5 s of a restart if the restarted voter was needlessly slow.
+
 ## Open
 
+- Both checkers count fault records, not voters. Two overlapping faults that name the same `logic:N` count as two.
+  The roles `logic:leader` and `logic:follower` never pick a voter with an active fault.
 - Joins leave at least one session of each site to recoveries, which is half of a site with `max_sessions` 2. Giving it
   up would stop two full small sites from exchanging players.
 - An overloaded load generator discards datagrams. Clients take that for radio loss and ask for resends and parity for

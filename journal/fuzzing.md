@@ -26,6 +26,8 @@ value at every offset found it in the next run. libFuzzer's length limit also ne
 | `storage` | Division by zero on a log that starts without a membership | `DiskError` |
 | Reading, then `tests/security/` | One token caused 1,000 admissions per second, each with a renderer and log records | At most 21 in that test |
 | Reading, then `tests/security/` | 1,000 attempt reports became 1,000 log records | 16, then 4 per second |
+| Reading, then seeds of `requests` | `/members/remove` with an id of 1.5 removed member 1, and 1e300 was an undefined conversion. 119,000 inputs without such a seed had missed it. | An id must be a positive integer |
+| Reading | A status reply had the same conversion, and its addresses went to the resolver | Both are rejected |
 
 The [dependency review](dependency-review.md) has the repeated nonces, and what ASan and TSan found in the daemons.
 
@@ -55,6 +57,6 @@ with `-len_control=0`.
 - Coverage of the network targets was still rising.
 - `peer` and `storage` accept an `InvariantError`, since those sources are trusted for meaning.
 - `scenario` skips inputs with a slash or a backslash, so that it opens no file outside its directory.
-- No target covers the payloads of the TLS hello and link emulation frames, or the JSON and query strings of the admin
-  API and the dashboard. They are parsed inside code that owns a socket or resolves names.
+- `requests` and `status` start behind cpp-httplib, which parses HTTP and decodes the query string.
+- `connection` does not wait for an emulated delay, so most delayed messages are never delivered.
 - Summaries are parsed but not evaluated.

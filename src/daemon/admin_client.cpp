@@ -22,6 +22,8 @@ Status parse_status(const std::string& address, const std::string& body, const c
     }
   } catch (const json::exception& error) {
     throw AdminError(fmt::format("{} sent a malformed status: {}", address, error.what()));
+  } catch (const InputError& error) {
+    throw AdminError(fmt::format("{} sent a malformed status: {}", address, error.what()));
   }
   throw AdminError(fmt::format("{} is another kind of node: its status lacks \"{}\"", address, required_key));
 }

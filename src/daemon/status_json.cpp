@@ -1,5 +1,6 @@
 #include "daemon/status_json.h"
 
+#include "protocol/errors.h"
 #include "runtime/address_text.h"
 
 // These use the function names that nlohmann::json looks up.
@@ -32,6 +33,26 @@ Enum parse_enum(const std::array<std::string_view, count>& names, const nlohmann
   return static_cast<Enum>(std::ranges::find(names, json.get<std::string>()) - names.begin());
 }
 
+template <typename Value>
+constexpr bool holds_integers =
+    std::integral<Value> || requires { requires std::integral<typename Value::value_type>; };
+
+/// A missing key leaves value unchanged. The library would convert any real number to an integer, which is undefined
+/// behavior outside the integer's range.
+template <typename Value>
+void read_field(const nlohmann::json& object, const char* key, Value& value) {
+  if (!object.is_object()) {
+    throw InputError(fmt::format("the value that holds {} must be an object", key));
+  }
+  if (const auto field = object.find(key); field != object.end()) {
+    if (holds_integers<Value> &&
+        std::any_of(field->begin(), field->end(), std::mem_fn(&nlohmann::json::is_number_float))) {
+      throw InputError(fmt::format("{} must not hold a real number", key));
+    }
+    field->get_to(value);
+  }
+}
+
 /// JSON writes a score that is not finite as null.
 float parse_score(const nlohmann::json& json) {
   return json.get<std::optional<float>>().value_or(std::numeric_limits<float>::quiet_NaN());
@@ -44,7 +65,7 @@ void to_json(nlohmann::json& json, const Address& address) {
 }
 
 void from_json(const nlohmann::json& json, Address& address) {
-  address = resolve_address(json.get<std::string>());
+  address = parse_numeric_address(json.get<std::string>());
 }
 
 void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
@@ -71,35 +92,36 @@ void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
 
 void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
   AttemptSummary& summary = attempt.summary;
-  json.at("session_id").get_to(attempt.session_id);
+  read_field(json, "session_id", attempt.session_id);
   summary.kind = parse_enum<AttemptKind>(attempt_kind_names, json.at("kind"));
   summary.outcome = parse_enum<AttemptOutcome>(attempt_outcome_names, json.at("outcome"));
   summary.reason = parse_enum<AttemptReason>(attempt_reason_names, json.at("reason"));
-  json.at("epoch").get_to(summary.epoch);
-  json.at("source_site_id").get_to(summary.source_site_id);
-  json.at("destination_site_id").get_to(summary.destination_site_id);
-  json.at("admitted_after").get_to(summary.admitted_after);
-  json.at("first_frame_after").get_to(summary.first_frame_after);
-  json.at("switched_after").get_to(summary.switched_after);
-  json.at("ended_after").get_to(summary.ended_after);
-  json.at("matched_frame_count").get_to(summary.matched_frame_count);
-  json.at("extra_frame_count").get_to(summary.extra_frame_count);
+  read_field(json, "epoch", summary.epoch);
+  read_field(json, "source_site_id", summary.source_site_id);
+  read_field(json, "destination_site_id", summary.destination_site_id);
+  read_field(json, "admitted_after", summary.admitted_after);
+  read_field(json, "first_frame_after", summary.first_frame_after);
+  read_field(json, "switched_after", summary.switched_after);
+  read_field(json, "ended_after", summary.ended_after);
+  read_field(json, "matched_frame_count", summary.matched_frame_count);
+  read_field(json, "extra_frame_count", summary.extra_frame_count);
   summary.window_ssim_min = parse_score(json.at("window_ssim_min"));
   summary.mean_luma_difference = parse_score(json.at("mean_luma_difference"));
-  json.at("flicker").get_to(summary.flicker);
-  json.at("freeze").get_to(summary.freeze);
-  json.at("divergent_tick").get_to(summary.divergent_tick);
+  read_field(json, "flicker", summary.flicker);
+  read_field(json, "freeze", summary.freeze);
+  read_field(json, "divergent_tick", summary.divergent_tick);
 }
 
 // Like NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT, but not inline. A missing key keeps its default, so that
 // adjacent versions interoperate.
+#define TWINRENDER_READ_FIELD(field) read_field(nlohmann_json_j, #field, nlohmann_json_t.field);
 #define TWINRENDER_DEFINE_JSON(Type, ...)                                                              \
   void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) {                         \
     NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))                           \
   }                                                                                                    \
   void from_json(const nlohmann::json& nlohmann_json_j, std::type_identity_t<Type>& nlohmann_json_t) { \
-    const Type nlohmann_json_default_obj;                                                              \
-    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, __VA_ARGS__))            \
+    nlohmann_json_t = {};                                                                              \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(TWINRENDER_READ_FIELD, __VA_ARGS__))                      \
   }
 
 TWINRENDER_DEFINE_JSON(GeoPosition, latitude, longitude)

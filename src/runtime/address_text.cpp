@@ -61,6 +61,16 @@ Address resolve_address(std::string_view text) {
   return {resolve_host(host, text).ip, port};
 }
 
+Address parse_numeric_address(std::string_view text) {
+  const auto [host, port] = split_address(text);
+  Address address{.port = port};
+  const std::string ipv6_host = host.find(':') == std::string::npos ? "::ffff:" + host : host;
+  if (inet_pton(AF_INET6, ipv6_host.c_str(), address.ip.data()) != 1) {
+    throw InputError(fmt::format("the host of address \"{}\" must be an IPv4 or IPv6 address", text));
+  }
+  return address;
+}
+
 std::string format_address(const Address& address) {
   const std::string host = format_host(address);
   return fmt::format("{}:{}", is_ipv4(address) ? host : '[' + host + ']', address.port);

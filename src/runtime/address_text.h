@@ -20,6 +20,8 @@ struct HostAndPort {
 /// Resolves "host:port" or "[ipv6]:port", and prefers IPv4 for a name that has both. It may block on DNS.
 /// Throws InputError with text and the cause.
 [[nodiscard]] Address resolve_address(std::string_view text);
+/// Like resolve_address(), but a host name is an error, so it never waits for DNS.
+[[nodiscard]] Address parse_numeric_address(std::string_view text);
 /// Returns "192.0.2.1:7000" or "[2001:db8::1]:7000".
 [[nodiscard]] std::string format_address(const Address& address);
 /// Returns "192.0.2.1" or "2001:db8::1".

@@ -1,7 +1,5 @@
 #include "sdk/settings_conversion.h"
 
-#include <arpa/inet.h>
-
 #include <charconv>
 
 #include "protocol/erasure_code.h"
@@ -22,14 +20,10 @@ void check_argument(bool condition, twinrender_result result) {
   }
 }
 
-/// Unlike resolve_address(), it never waits for DNS.
-Address parse_numeric_address(std::string_view text) {
+Address convert_site_address(std::string_view text) {
   try {
-    const auto [host, port] = split_address(text);
-    Address address{.port = port};
-    const std::string ipv6_host = host.find(':') == std::string::npos ? "::ffff:" + host : host;
-    check_argument(port != 0 && inet_pton(AF_INET6, ipv6_host.c_str(), address.ip.data()) == 1,
-                   TWINRENDER_ERROR_INVALID_SITE);
+    const Address address = parse_numeric_address(text);
+    check_argument(address.port != 0, TWINRENDER_ERROR_INVALID_SITE);
     return address;
   } catch (const InputError&) {
     throw ArgumentError{TWINRENDER_ERROR_INVALID_SITE};
@@ -41,7 +35,7 @@ SiteList convert_sites(const twinrender_settings& settings) {
   SiteList sites;
   for (const twinrender_site& site : std::span(settings.sites, settings.site_count)) {
     check_argument(site.id != nullptr && site.address != nullptr, TWINRENDER_ERROR_INVALID_SITE);
-    SiteDescriptor descriptor{site.id, {site.latitude, site.longitude}, parse_numeric_address(site.address)};
+    SiteDescriptor descriptor{site.id, {site.latitude, site.longitude}, convert_site_address(site.address)};
     check_argument(!descriptor.id.empty() && descriptor.id.size() <= site_id_size_max &&
                        is_valid_position(descriptor.position) &&
                        std::ranges::count(sites, descriptor.id, &SiteDescriptor::id) == 0,

@@ -1,4 +1,4 @@
-// Targets for the setup of connections and for operators' requests. Neither resolves a name or opens a network socket.
+// Targets for the setup of connections and for the admin API. None resolves a name or opens a network socket.
 #include <asio/local/connect_pair.hpp>
 #include <asio/local/stream_protocol.hpp>
 #include <asio/write.hpp>
@@ -6,6 +6,7 @@
 #include "daemon/admin_requests.h"
 #include "daemon/keys.h"
 #include "daemon/status_json.h"
+#include "dashboard/cluster_view.h"
 #include "dashboard/dashboard_requests.h"
 #include "fuzz/fuzz_target.h"
 #include "logic/logic_node.h"
@@ -207,11 +208,41 @@ std::vector<Bytes> create_requests_seeds() {
   return seeds;
 }
 
+// Status: a node's reply to the command line and the dashboard.
+
+bool run_status_input(ByteView input) {
+  const std::string text(input.begin(), input.end());
+  const auto logic = try_parse_request([&] { return nlohmann::json::parse(text).get<LogicStatus>(); });
+  const auto edge = try_parse_request([&] { return nlohmann::json::parse(text).get<EdgeStatus>(); });
+  if (logic || edge) {
+    const ClusterConfig config{.logic_nodes = {{}}, .edges = {{}}};
+    ClusterView view;
+    std::ignore = view.update_view(1, config, {{}}, {{EdgeStatus{}}});
+    std::ignore = format_json(view.update_view(2, config, {{logic}}, {{edge}}));
+  }
+  return edge.has_value();
+}
+
+std::vector<Bytes> create_status_seeds() {
+  EdgeStatus edge;
+  edge.connected_feed_node_ids = {1};
+  edge.token_key_ids = {1};
+  edge.recent_attempts.emplace_back().summary.switched_after = 5ms;
+  const LogicStatus logic{.consensus = {.is_ready_leader = true}, .members = {{1, "a:1"}}, .sites = {{"s1"}}};
+  std::vector<Bytes> seeds;
+  for (const std::string& text :
+       {format_json(edge), format_json(logic), std::string(R"({"id": 1e300, "token_key_ids": [1e300]})")}) {
+    seeds.emplace_back(text.begin(), text.end());
+  }
+  return seeds;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_control_targets() {
   return {{"connection", run_connection_input, create_connection_seeds},
-          {"requests", run_requests_input, create_requests_seeds}};
+          {"requests", run_requests_input, create_requests_seeds},
+          {"status", run_status_input, create_status_seeds}};
 }
 
 }  // namespace twinrender
