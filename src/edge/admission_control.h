@@ -2,17 +2,19 @@
 
 #include "edge/edge_settings.h"
 #include "protocol/handover.h"
+#include "protocol/windowed_extremum.h"
 
 namespace twinrender {
 
 /// Decides how many instances a site holds, from max_sessions and the measured cost of a frame. Every instance counts
 /// as a full session from its reservation on, so a burst between two measurements cannot overload the site.
+/// Optional arrivals must also fit at the recent peak of the cost, so a core of varying speed keeps more headroom.
 class AdmissionControl {
  public:
   AdmissionControl(const EdgeSettings& settings, const GameProfile& profile);
 
-  /// Adds the workers' totals of one measurement interval.
-  void record_work(Duration interval, Duration busy_time, std::uint64_t frame_count);
+  /// Adds the workers' totals of one measurement interval. See WorkTotals.
+  void record_work(Duration interval, Duration busy_time, std::uint64_t frame_count, std::uint64_t tick_count = 0);
 
   /// Returns the instance count at which even recoveries are refused.
   [[nodiscard]] std::uint32_t get_capacity() const { return capacity_; }
@@ -34,6 +36,8 @@ class AdmissionControl {
   /// Records frame_cost_s, and returns it limited to a multiple of the recent median.
   [[nodiscard]] double limit_outlier(double frame_cost_s);
   void update_capacity();
+  /// Returns how many instances above the limit for handovers are tolerated.
+  [[nodiscard]] std::uint32_t get_headroom() const;
 
   std::uint32_t max_sessions_;
   double worker_count_;
@@ -48,9 +52,13 @@ class AdmissionControl {
   std::array<double, 20> recent_frame_costs_s_{};
   std::size_t sample_count_ = 0;
   double utilization_ = 0;
-  /// The capacity does not rise while this is positive.
-  Duration remaining_hold_time_{};
+  /// The costs of the last intervals, or 0 for those of a low load. Their median ignores a stall.
+  std::array<double, 5> loaded_frame_costs_s_{};
+  WindowedExtremum<double, std::greater<>> peak_frame_cost_s_{20s};
+  TimePoint measured_time_;
   std::uint32_t capacity_ = 0;
+  /// The instance count that is affordable at the peak cost.
+  std::uint32_t peak_limit_ = 0;
 };
 
 }  // namespace twinrender

@@ -144,6 +144,7 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
     run_due_frames(now, count);
     frame_count += count;
   } while (!due_frames_.empty() && frame_count < frame_count_max);
+  context_.counters.run_ticks.add(frame_count);
   return frame_count;
 }
 

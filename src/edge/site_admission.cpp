@@ -97,7 +97,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
 
 void SiteAdmission::regulate_load(Duration interval, WorkTotals work) {
   InstanceTable& table = site_.table;
-  control_.record_work(interval, work.busy_time, work.frame_count);
+  control_.record_work(interval, work.busy_time, work.frame_count, work.tick_count);
   if (control_.is_overloaded()) {
     table.drop_newest_twin();
   }

@@ -71,6 +71,7 @@ class Counter {
 struct WorkerCounters {
   Counter busy_ns;
   Counter rendered_frames;
+  Counter run_ticks;
   Counter predicted_frames;
   Counter retransmitted_frames;
   Counter sent_bytes;

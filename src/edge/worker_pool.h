@@ -8,6 +8,8 @@ namespace twinrender {
 struct WorkTotals {
   Duration busy_time{};
   std::uint64_t frame_count = 0;
+  /// Frames, plus the ticks that instances ran without rendering, as in their warm-up.
+  std::uint64_t tick_count = 0;
 };
 
 /// A site's render workers.
@@ -27,8 +29,10 @@ class WorkerPool {
   /// Returns the work since baseline, and advances baseline to the present.
   [[nodiscard]] WorkTotals measure_work(WorkTotals& baseline) const {
     const WorkTotals previous = std::exchange(
-        baseline, {Duration(sum_counters(&WorkerCounters::busy_ns)), sum_counters(&WorkerCounters::rendered_frames)});
-    return {baseline.busy_time - previous.busy_time, baseline.frame_count - previous.frame_count};
+        baseline, {Duration(sum_counters(&WorkerCounters::busy_ns)), sum_counters(&WorkerCounters::rendered_frames),
+                   sum_counters(&WorkerCounters::run_ticks)});
+    return {baseline.busy_time - previous.busy_time, baseline.frame_count - previous.frame_count,
+            baseline.tick_count - previous.tick_count};
   }
 
  private:

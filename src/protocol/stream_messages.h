@@ -100,7 +100,7 @@ struct StreamStatus {
   Tick state_tick = 0;
   Duration feed_delay{};
   std::uint32_t site_instance_count = 0;
-  /// 0 if the site has room for a handover. Otherwise 1 plus its instances above that limit.
+  /// 0 if the site has room for a handover, 1 to 254 as its headroom fills, and 255 beyond that or while it drains.
   std::uint8_t pressure = 0;
   bool has_pose_history = false;
   bool should_leave = false;

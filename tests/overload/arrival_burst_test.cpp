@@ -80,6 +80,32 @@ TEST(FullSites, exchange_players) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
+TEST(FullSites, exchange_players_after_a_drain_has_filled_both) {
+  Scenario scenario = create_street(3, 30);
+  scenario.sites[0].max_sessions = 50;
+  scenario.sites[1].max_sessions = 100;
+  add_players(scenario, 3, 40, 340);
+  add_players(scenario, 3, 260, -40);
+  add_players(scenario, 45, 0, 0);
+  add_players(scenario, 93, 300, 300);
+  // The players of s3 are equally far from s1 and s2, so they stay where the drain takes them.
+  scenario.sites[2].position = Projection({-37.8, 145}).unproject({150, 400});
+  for (int index = 0; index < 3; ++index) {
+    add_player(scenario, 0, 0).waypoints = {{0, {150, 400}}, {scenario.duration_s, {150, 400}}};
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(4s);
+  cluster.get_site("s3").get_node().start_drain(100);
+  cluster.advance_time(5s);
+  ASSERT_EQ(count_served_players(cluster, "s1"), 49);
+  ASSERT_EQ(count_served_players(cluster, "s2"), 98);
+  cluster.advance_time(20s);
+  for (int number = 1; number <= 6; ++number) {
+    EXPECT_EQ(cluster.get_player(fmt::format("p{}", number)).get_status().serving_site_id, number <= 3 ? "s2" : "s1");
+  }
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST(FullSites, admit_a_recovery_ahead_of_waiting_handovers) {
   Scenario scenario = create_street(3, 12);
   scenario.sites[1].max_sessions = 25;
@@ -164,6 +190,25 @@ TEST(LoadedSite, does_not_refill_between_peaks_of_the_cost) {
   const Evaluation evaluation = cluster.evaluate_run();
   record_figure(evaluation, "handover_count");
   EXPECT_LE(record_figure(evaluation, "missed_refreshes_percent"), 1.5);
+}
+
+TEST(LoadedSite, keeps_headroom_for_recurring_peaks_and_fills_once_they_end) {
+  Scenario scenario = create_loaded_site(85);
+  add_players(scenario, 10, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  std::vector<std::uint64_t> missed_counts;
+  cluster.advance_time(3s);
+  for (int period = 0; period < 3; ++period) {
+    cluster.get_site("s1").set_frame_cost(360us);
+    cluster.advance_time(1s);
+    cluster.get_site("s1").set_frame_cost(278us);
+    cluster.advance_time(15s);
+    missed_counts.push_back(cluster.get_player_counters().missed_refresh_count);
+  }
+  RecordProperty("missed_counts", fmt::format("{} and {}", missed_counts.front(), missed_counts.back()));
+  EXPECT_EQ(missed_counts.back(), missed_counts.front());
+  advance_to(cluster, 84s);
+  EXPECT_GE(count_served_players(cluster, "s1") * session_utilization, 0.9);
 }
 
 TEST(LoadedSite, loses_little_more_than_the_frames_of_a_stall) {
