@@ -162,7 +162,9 @@ class FileDisk::Implementation {
   void execute_operations(DiskQueue queue, std::vector<DiskOperation> operations) {
     for (DiskOperation& operation : operations) {
       std::visit(Overloaded{[&](AppendToFile& append) { append_to_file(append); },
-                            [&](ReplaceFile& replace) { replace_file(path_ / replace.name, *replace.data, queue); },
+                            [&](ReplaceFile& replace) {
+                              replace_file(path_ / replace.name, *replace.data, replace.data->size(), queue);
+                            },
                             [&](RemoveFile& remove) { remove_file(remove.name); }},
                  operation);
     }
@@ -195,12 +197,14 @@ class FileDisk::Implementation {
     directory_.sync_all();
   }
 
-  void replace_file(const fs::path& path, ByteView data, DiskQueue queue, Duration pause = chunk_pause) {
+  /// The new file has size bytes. data holds all of them, or one chunk that is repeated.
+  void replace_file(const fs::path& path, ByteView data, std::size_t size, DiskQueue queue,
+                    Duration pause = chunk_pause) {
     const fs::path temporary_path = path_ / fmt::format(".temporary-{}", static_cast<int>(queue));
     const File file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-    for (std::size_t offset = 0; offset < data.size(); offset += chunk_size) {
+    for (std::size_t offset = 0; offset < size; offset += chunk_size) {
       std::this_thread::sleep_for(offset == 0 ? 0ms : pause);
-      file.write_at(offset, data.subspan(offset, std::min(chunk_size, data.size() - offset)));
+      file.write_at(offset, data.subspan(offset % data.size(), std::min(chunk_size, size - offset)));
       file.sync_data();
     }
     fs::rename(temporary_path, path);
@@ -217,7 +221,7 @@ class FileDisk::Implementation {
 
   void create_spare(Duration pause) {
     const fs::path spare = path_ / fmt::format("{}new", spare_prefix);
-    replace_file(spare, Bytes(log_segment_size), DiskQueue::background, pause);
+    replace_file(spare, Bytes(chunk_size), log_segment_size, DiskQueue::background, pause);
     add_spare(spare);
   }
 

@@ -76,9 +76,14 @@ std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
   return payload;
 }
 
+/// Skips the first byte. Most of a segment is preallocated zeros, which memchr() passes with SIMD instructions.
 bool contains_valid_record(SegmentNumber number, ByteView input) {
-  while (!input.empty()) {
-    input = ByteView(std::ranges::search(input.subspan(1), record_marker).begin(), input.end());
+  while (input.size() > 1) {
+    const void* candidate = std::memchr(&input[1], record_marker.front(), input.size() - 1);
+    if (candidate == nullptr) {
+      return false;
+    }
+    input = input.subspan(static_cast<const std::uint8_t*>(candidate) - input.data());
     if (decode_record<LogRecord>(number, input)) {
       return true;
     }
