@@ -111,9 +111,13 @@ void HandoverController::sample_source(TimePoint now) {
       context_.settings.tuning.handover_extra_lead > Duration{} && context_.selector.is_near_boundary(now);
 }
 
-void HandoverController::require_delay(TimePoint now, const Candidate& destination) {
-  context_.timeline.require_delay(
-      now, context_.link.get_required_delay(destination.status->feed_delay, destination.round_trip));
+Duration HandoverController::get_required_delay(const Candidate& destination) const {
+  return context_.link.get_required_delay(destination.status->feed_delay, destination.round_trip);
+}
+
+bool HandoverController::is_full_and_slower(const Candidate& destination) const {
+  return destination.status->join_spare_count == 0 && streams_.serving->get_status().pressure == 0 &&
+         context_.timeline.get_delay() < get_required_delay(destination);
 }
 
 void HandoverController::search_handover(TimePoint now) {
@@ -132,9 +136,10 @@ void HandoverController::search_handover(TimePoint now) {
     return;
   }
   const Candidate& candidate = search_->get_best_candidate();
-  if (candidate.status && !candidate.status->unavailability && !candidate.status->handover_unavailability) {
+  if (candidate.status && !candidate.status->unavailability && !candidate.status->handover_unavailability &&
+      !is_full_and_slower(candidate)) {
     // The gate compares equal state ticks, so the presentation delay must already suit the destination.
-    require_delay(now, candidate);
+    context_.timeline.require_delay(now, get_required_delay(candidate));
     if (context_.timeline.is_steady(now) || search_->get_age(now) > 2 * handover_probe_timeout) {
       context_.selector.record_round_trip(candidate.site.id, candidate.round_trip);
       start_attempt(now, candidate);
@@ -171,7 +176,7 @@ void HandoverController::search_replacement(TimePoint now) {
                                          : 1;
   const Tick state_tick_min = health_ == SourceHealth::lagging ? monitor_.get_leading_tick() : 0;
   if (const Candidate* candidate = search_->choose_site(now, demand_count, state_tick_min)) {
-    require_delay(now, *candidate);
+    context_.timeline.require_delay(now, get_required_delay(*candidate));
     start_attempt(now, *candidate);
   } else if (const auto reason = kind == AttemptKind::join ? search_->get_refusal(now) : std::nullopt) {
     report_join_refusal(now, *reason);

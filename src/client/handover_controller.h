@@ -26,7 +26,9 @@ class HandoverController {
  private:
   void supervise_attempt(TimePoint now);
   void sample_source(TimePoint now);
-  void require_delay(TimePoint now, const Candidate& destination);
+  [[nodiscard]] Duration get_required_delay(const Candidate& destination) const;
+  /// True if preparing for destination would repeat refreshes, only for the request to be refused.
+  [[nodiscard]] bool is_full_and_slower(const Candidate& destination) const;
   void search_handover(TimePoint now);
   void search_replacement(TimePoint now);
   void start_attempt(TimePoint now, const Candidate& destination);

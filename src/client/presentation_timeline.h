@@ -25,6 +25,8 @@ class PresentationTimeline {
   [[nodiscard]] bool is_started() const { return clock_epoch_ != 0; }
   /// True if the delay suffices, and the latest correction has ended with a new frame.
   [[nodiscard]] bool is_steady(TimePoint now) const;
+  /// Returns the time from the seal of a tick to its arrival deadline.
+  [[nodiscard]] Duration get_delay() const;
   /// Returns the newest tick that is due at display_time.
   [[nodiscard]] Tick get_due_tick(TimePoint display_time) const;
   /// Returns the time by which the frame of tick must have arrived.
@@ -49,8 +51,6 @@ class PresentationTimeline {
   /// True if a tick lasts a whole number of refreshes, so that due times can coincide with refreshes.
   [[nodiscard]] bool is_phase_locked() const;
   void lock_phase(TimePoint display_time);
-  /// Returns the time from the seal of a tick to its arrival deadline.
-  [[nodiscard]] Duration get_delay() const;
   [[nodiscard]] Duration get_target_delay() const;
   /// Returns the delay below which a tick is repeated.
   [[nodiscard]] Duration get_delay_min() const;

@@ -106,6 +106,22 @@ TEST(FullSites, exchange_players_after_a_drain_has_filled_both) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
+TEST(FullSites, cost_a_waiting_player_no_refresh_even_if_slow) {
+  Scenario scenario = create_street(2, 16);
+  scenario.sites[1].max_sessions = 2;
+  scenario.sites[1].backhaul_ms = 50;
+  add_player(scenario, 80, 340);
+  add_player(scenario, 300, 300);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3s);
+  const std::uint64_t missed_count = cluster.get_player_counters().missed_refresh_count;
+  cluster.advance_time(8s);
+  EXPECT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s1");
+  EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, missed_count);
+  cluster.get_player("p2").leave();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 4s));
+}
+
 TEST(FullSites, admit_a_recovery_ahead_of_waiting_handovers) {
   Scenario scenario = create_street(3, 12);
   scenario.sites[1].max_sessions = 25;
