@@ -7,13 +7,20 @@
 namespace twinrender {
 namespace {
 
-/// At a seal, commit_delay is close to a multiple of the tick period. Three uncommitted entries mean congestion.
+/// At a seal, commit_delay is close to a multiple of the tick period. Three uncommitted entries are too many.
 constexpr Duration congested_commit_delay = 5 * tick_period / 2;
 constexpr Duration timely_commit_delay = 3 * tick_period / 2;
-constexpr Duration timely_seal_delay = tick_period / 4;
+constexpr Duration timely_seal_delay = tick_period / 2;
+/// A learner gets an entry one hop later than a follower, and is busier.
+constexpr std::int64_t learner_lag_allowance = 2;
+/// A short stall of a thread or a disk is no congestion: a delay must last, and skipped ticks must recur.
+constexpr Tick delayed_tick_count_max = 3;
+constexpr double skip_rate_max = 0.12;
+constexpr double skip_rate_tick_count = 20;
 /// Factors per tick.
 constexpr double size_decrease = 0.92;
 constexpr double slow_size_decrease = 0.985;
+constexpr double unused_size_decay = 0.998;
 constexpr double size_increase = 1.02;
 constexpr double slow_size_increase = 1.003;
 /// For this long after a congestion, the limit rises slowly above this share of the one at which the congestion began.
@@ -49,16 +56,21 @@ LoadLimits LoadController::get_limits() const {
 }
 
 void LoadController::update_size_limit(const LoadSample& sample) {
-  // A learner is one hop further away than a follower.
-  const Duration delay =
-      std::max(sample.commit_delay, get_tick_duration(static_cast<std::int64_t>(sample.learner_lag) - 1));
+  const Duration learner_delay =
+      get_tick_duration(static_cast<std::int64_t>(sample.learner_lag) - learner_lag_allowance);
+  const Duration delay = std::max(sample.commit_delay, learner_delay);
+  delayed_tick_count_ = delay > congested_commit_delay ? delayed_tick_count_ + 1 : 0;
+  const bool has_skipped_tick = sample.seal_delay >= tick_period;
+  skip_rate_ += ((has_skipped_tick ? 1 : 0) - skip_rate_) / skip_rate_tick_count;
   ++ticks_since_congestion_;
-  if (delay > congested_commit_delay || sample.seal_delay >= tick_period) {
+  if (delayed_tick_count_ > delayed_tick_count_max || (has_skipped_tick && skip_rate_ > skip_rate_max)) {
     decrease_size_limit(delay);
   } else if (sample.seal_delay<timely_seal_delay&& static_cast<double>(sample.queued_size)> size_limit_ / 2) {
-    // The limit stays within twice the size that has been seen to commit, so a burst cannot stall the tier.
+    // The limit stays at two to three times the size that has been seen to commit, so a burst cannot stall the tier.
     const bool is_near_congestion = ticks_since_congestion_ < congestion_memory_tick_count && is_near_congested_limit();
     size_limit_ *= delay < timely_commit_delay && !is_near_congestion ? size_increase : slow_size_increase;
+  } else if (static_cast<double>(sample.queued_size) < size_limit_ / 3) {
+    size_limit_ *= unused_size_decay;
   }
   size_limit_ = std::clamp<double>(size_limit_, size_limit_min_, entry_input_size_max);
 }

@@ -34,6 +34,9 @@ class IdTable {
         }
       }
     }
+    if (records_.size() == large_record_count) {
+      records_.reserve(reserved_record_count);
+    }
     insert_slot({compute_hash(record.id), static_cast<std::uint32_t>(records_.size())});
     return records_.emplace_back(std::move(record));
   }
@@ -71,6 +74,9 @@ class IdTable {
   };
 
   static constexpr std::size_t slot_count_min = 16;
+  /// Copying a large array would stall every node at the same tick. Reserved pages cost no memory until they are used.
+  static constexpr std::size_t large_record_count = 1U << 14U;
+  static constexpr std::size_t reserved_record_count = 1U << 20U;
 
   static std::uint32_t compute_hash(std::uint64_t id) {
     return static_cast<std::uint32_t>(absl::Hash<std::uint64_t>{}(id)) | 1U << 31U;
