@@ -79,3 +79,60 @@ Latencies on this machine were dominated by other processes, so only CPU and ban
 
 At load 10 the leader changed and commands were dropped during the warm-up, and synthetic edges do not retransmit. One
 thread applies the whole log on every node, so that thread is the limit, somewhere between loads 2.5 and 10.
+
+## Overload
+
+At loads 5 and 10 the tier held elections and applied 0 to 172,000 inputs/s. A leader put everything offered into its
+entries, up to 2 MiB, and then could neither send nor apply them within an election timeout.
+
+All runs below are single runs on 10 cores of a machine with a load average of 10 to 34. The synthetic edges retransmit
+from the second row on.
+
+| Step | Load, feed nodes | Applied inputs/s | Elections | Seal to edge p50 / p99 |
+| --- | --- | --- | --- | --- |
+| Relays, without load control | 10, followers | 52,000 | 1 | |
+| Entry size limit, deferral, and at most 256 KiB applied per event | 10, followers | 719,000; 714,000 | 2; 2 | 21 / 288 ms; 17 / 241 ms |
+| Snapshots in parts | 10, followers | 712,000 | 0 | 22 / 195 ms |
+| The same | 10, 3 learners and 3 voters | 701,000 | 0 | 86 / 430 ms |
+| The learners' lag as a signal | The same | 696,000; 629,000; 643,000 | 0 | 18 to 22 / 118 to 315 ms |
+| Slow changes near the last congestion | The same | 728,000; 757,000 | 0 | 22 to 26 / 129 to 339 ms |
+| Final, with short stalls ignored | 10, 3 learners and 5 voters | 674,000; 616,000 | 0 | 29 to 32 / 155 to 262 ms |
+
+The three changes of the second row were measured only together.
+
+- **Dropping at the leader** was rejected on paper. Every drop makes the edge repeat up to 32 inputs, which at load 10 is
+  about 20 million per second that some thread must decode. First come, first served would also favor the edges that poll
+  earliest. Deferring at the edge loses nothing and treats all sessions alike.
+- **A sawtooth.** With fixed factors of 0.92 and 1.02, a trace showed the limit swinging between 110 and 410 KB around a
+  capacity of about 280 KB, because a backlog keeps signalling congestion while it drains.
+- **Throttling on noise.** The first version reacted to every late commit and skipped tick. At load 2.5 with 10 learners
+  and a cap of 500 Mbit/s, it applied everything for 15 s, but in a 60 s run deferred 98% of the sessions and applied
+  365,000. We guessed that single stalls caused it. Ignoring them did **not** cure it: 371,000 and 355,000. The same load
+  keeps up with 4 learners, and with 3 voters and 5 learners, where a follower relays as much (deferred share 0.015). So
+  we now suspect the 15 nodes on 10 cores. It is unconfirmed, and needs separate machines.
+- **A ratchet.** Every burst raised the limit, to 829 KB for a load of 136 KB. An unused limit now decays; two runs that
+  kept up still ended at 521 and 547 KB, so bursts in them were frequent.
+- **Table growth.** Doubling the session and entity arrays stalled all nodes at the same tick, for 40 ms at load 1 and up
+  to 220 ms at load 10, mostly in page faults. One run at load 3.5 had an election that we did not trace. The arrays now
+  reserve a million records; its own gain was not measured. The hash indexes still grow at once.
+
+## Snapshots in parts
+
+Timers around the call showed that a real node's snapshot took far longer than the benchmark's, and confirmed the page
+faults: the log's entries take the freed memory before the next snapshot.
+
+| Load | Serialize | Copy and checksum | Page faults | Whole stall |
+| --- | --- | --- | --- | --- |
+| 1 | 9 to 12 ms | 6 to 8 ms | 3,700 | 16 to 21 ms |
+| 10 | 91 to 321 ms | 32 to 93 ms | 24,000 to 65,000 | 144 to 387 ms; both elections of that run followed one |
+
+`fork` would stall for the page tables and cannot run in the simulator. Instead each table writes 1/48 of its records per
+tick, and writes a record early if it is about to change, directly into the file's buffer. The longest part takes 0.5 to
+2.2 ms in `feed_benchmark`; the final checksum is still one pass. At load 1, the latest update of a run went from 17 ms to
+17 and 21 ms, so the benchmark shows no gain there. The effect on predicted frames was not measured.
+
+## The feed thread
+
+With 188 edges at load 2.5, `perf` put 28% of a learner's time in the kernel, 14% in OpenSSL, about 10% in building updates
+and most of the rest in applying the log. No function exceeded 6%, so we changed nothing. The next step is to move TLS and
+sockets to other threads.

@@ -72,3 +72,36 @@ The study's floor for one 100 KB write and `fdatasync` was 0.8 / 1.3 / 3.6 ms. O
 system's journal, which a snapshot write also uses. Covered segments are reused instead of zeroed, so the segment number
 salts each checksum. The study's prototype also used `O_DIRECT`. It was not tried here, because it needs aligned writes
 and not every file system supports it.
+
+## The leader's bandwidth
+
+The run with 100,000 players collapsed when its event began (full-city.md), and we had inferred that the leader's
+500 Mbit/s were the limit. `scripts/limit-logic-egress.sh` confirmed it: the same load keeps up without the cap and
+collapses with it. Single runs of 6 to 8 s at load 2.5, with 5 voters, 10 learners and 100 edges on 10 shared cores:
+
+| Variant | Cap | Applied of 386,000 inputs/s | Elections | Seal to edge p50 / p99 | Leader to peers |
+| --- | --- | --- | --- | --- | --- |
+| Before | None | All | 0 | 40 / 127 ms, and 21 / 48 ms | 1.5 Gbit/s, on paper |
+| Before | 500 Mbit/s | None | 1 | 4 ms / 4.8 s | |
+| LEB128 sequences alone | 500 Mbit/s | 56,000 | 2 | 3.9 / 7.1 s | Up to 5.1 Gbit/s queued |
+| Also relays, and no repeats | 500 Mbit/s | All | 0 | 21 / 67 ms | 251 Mbit/s |
+
+The third row showed a second cause. libraft repeats all unacknowledged entries with every new one once a peer is slow,
+so a leader that needed 0.9 Gbit/s queued 5.1. Its heartbeats then waited behind them.
+
+| Change | Own gain |
+| --- | --- |
+| An input's two sequences as LEB128 | An entry shrinks from 230 to 136 KB. Long sessions add about 10%. |
+| Followers relay to learners | The leader sends 4 copies instead of 14. |
+| An entry is repeated only after a rejection | A paused follower gets each entry once (`replication_test.cpp`). Not measured alone on real processes. |
+
+Options that we rejected on paper:
+
+- **Compression.** What remains of an input is a random 8-byte id and its payload, so LZ4 or zstd could gain little, and
+  would add time to every commit.
+- **Learners that subscribe to a follower.** They would leave libraft's progress tracking, which promotion and the rejoin
+  gate's copies rely on. A relayed request is just a delayed request of the leader, so safety needs no new argument.
+- **Relaying only committed entries.** That adds the transmission to the commit latency instead of overlapping them. The
+  price of overlapping is that a commit notice can overtake its entry, so a node now remembers the notice.
+
+Routes drift when learners stall: with 15 nodes on 10 cores, one follower served up to four learners and another none.
