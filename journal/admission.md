@@ -35,7 +35,64 @@ itself it failed in virtual time: a saturated worker spreads its misses over all
 delivered the six consecutive frames that the gate needs, and 4 of 13 excess sessions left in 8 s. With priority for
 those sources, all leave.
 
-The hold costs fill: a site whose cost has fallen again stays underused for up to 10 s.
+The hold has since been replaced by the peak cost.
+
+## Cores of varying speed
+
+With the changes above, the preset at cost 63 still missed 1.31% and 0.95% of the site's refreshes on real processes.
+27 and 21 of 110 samples were above 95%, and 87 and 51 sessions were shed: each time the hold ended, the site refilled
+at a low cost and was then overloaded.
+
+The cause is outside the process. A test program alternated two loops on one pinned vCPU for 30 s. A SIMD loop in the L1
+cache took 62 to 115 µs per 100 ms sample, and a chain of dependent multiplications took 24 to 30 µs. That fits another
+tenant on the sibling hardware thread, which we cannot observe directly. The edge's own cost per frame at a fixed number
+of sessions, over 0.5 s:
+
+| Extra work | Range | Standard deviation | Peak / mean |
+| --- | --- | --- | --- |
+| Backdrop passes, two runs | 105 to 162 µs, 75 to 164 µs | 10%, 21% | 1.16, 1.37 |
+| Serial multiplications | 81 to 95 µs | 3.1% | 1.10 |
+| The same, on two cores shared with the rest of the run, beside a build | 80 to 115 µs | 8.3% | 1.19 |
+| Spinning on the clock (not kept) | 81 to 101 µs | 3.2% | 1.17 |
+
+90% fill under a 95% ceiling needs a ratio of at most 1.056, so none of them allows both. Spinning was expected to be
+steady, but the other 23 µs of a frame vary as well.
+
+Optional arrivals must now fit at the peak, over 20 to 40 s, of the median of five 50 ms samples. The site sheds when it
+is more than its headroom above that count, without waiting for the utilization to rise. Recoveries still use the mean,
+since those players have no picture. The candidates were compared in a queue model on two backdrop traces, each also
+reversed and rotated, with a window of 30 s:
+
+| Rule | Work lost, mean and worst | Fill | Samples above 95% | Shed |
+| --- | --- | --- | --- | --- |
+| Mean and hold | 4.2%, 7.0% | 84% | 16.3 | 109 |
+| Peak of the median of 3 | 0.013%, 0.075% | 73% | 0 | 29 |
+| Peak of the median of 5 (chosen: it ignores a stall of two samples) | 0.018%, 0.11% | 72% | 0 | 30 |
+| The same, window of 10 s | 0.028%, 0.11% | 73% | 0 | 32 |
+| Peak of the median of 9 | 0.061%, 0.31% | 74% | 1.0 | 30 |
+| Peak of the mean of 10 | 0.10%, 0.29% | 77% | 3.0 | 28 |
+
+| Test | Mean and hold | Peak |
+| --- | --- | --- |
+| The cost rises from 278 to 400 µs: missed refreshes (the faster reaction alone) | 828 | 259 |
+| Peaks of 1 s every 16 s: refreshes missed after the first (the memory alone) | 848 | 0 |
+| The cost alternates every 3 s: missed refreshes, handovers | 0.55%, 42 | 0.22%, 15 |
+| Real, backdrop 63, two and four runs: missed refreshes | 0.95% to 1.31% | 0 to 0.039% |
+| Its cost: fill | 81% to 86% | 69% to 77% |
+| Real, serial 53, one and three runs: missed refreshes | 0.105% | 0 to 0.001% |
+| Its cost: fill | 90% | 78% to 87% |
+
+The first version took the warm-up of 25 twins for a peak of 12%, and filled a steady core to 83%. The peak now divides
+by all ticks that instances ran, not only by frames.
+
+The preset did not start at 85%: at cost 63 its 170 residents need about 120% to 140% of the core, so the site was full before
+the bursts. They all fit at a backdrop cost of 33 and a serial cost of 50 or 53 in three of five runs, at 79% to 80%.
+
+## Exchanges after a drain
+
+Drains and exchanges shared the limit of 98%, so two sites that a drain had filled exchanged nobody: 0 of 6 players
+crossed. Exchanges now have another 1%, and all 6 cross. Pressure is now a share of the headroom, not a count, so that
+sites of different sizes compare correctly.
 
 ## Wrong guesses
 
@@ -48,8 +105,8 @@ The hold costs fill: a site whose cost has fallen again stays underused for up t
 
 ## Limits
 
-- The guard of 0.05% has not been shown on real processes at 91%. It needs a core of steady speed: even on
-  a quiet virtual machine, 139 sessions took 61% to 84% of theirs. A longer hold would avoid repeated overloads at the cost of
-  fill, and was not tried.
-- Below a capacity of 38 the headroom is one instance, which exchanges and recoveries share.
-- Two sites that both stand at 98%, as after a neighbour's drain, exchange nobody until a player leaves.
+- 90% fill with at most 95% busy has been shown only in virtual time. It needs a core of steady speed.
+- A cost above every recent peak still overloads the site for a moment.
+- Preemption by other processes counts as cost once it lasts 150 ms. One starved run fell to 52% fill.
+- Below a capacity of 38 the headroom is one instance, which drains, exchanges and recoveries share. Two such sites that a
+  drain has filled exchange nobody until a player leaves.

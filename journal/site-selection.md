@@ -106,6 +106,15 @@ No figure of the players who circle a boundary changed, nor that of 3,000 who st
 Exempting every player above 7 m/s without recent travel gained less (7.2% to 6.4% for trams at 100 m, seed 1) and made
 one walker repeat, so it was dropped.
 
+## Slower destinations
+
+A handover to a slower site needs a longer presentation delay. At 60 Hz every new frame advances at least one tick, so
+the delay can only rise by repeating a refresh. The alternatives are a longer delay for everyone, or predicting every
+frame at that site, and each costs a guard. The repeat therefore stays.
+
+It was also spent on sites that then refused the request. A player who waited for a full site with 50 ms of backhaul
+missed 2 refreshes, and now misses none: the client skips a slower site whose probe reports no room.
+
 ## The whole system
 
 The `boundary` preset with 300 players confirms the selector's figures with real handovers, both simulated and on real
