@@ -51,6 +51,22 @@ with `-len_control=0`.
 | `configuration` | 820,621 | 1,579 |
 | `history` | 996,678 | 2,846 |
 | `results` | 175,864 | 1,752 |
+| `connection` | 75,103 | 1,728 |
+| `requests` | 826,164 | 3,423 |
+| `status` | 2,928,188 | 2,786 |
+
+After the relay, the load control and the gate's rounds changed these formats, their targets ran for another 10 minutes
+at commit `d5aab53`, from the earlier corpora.
+
+| Target | Executions | Coverage |
+| --- | --- | --- |
+| `uplink` | 31,952 | 10,850 |
+| `feed_request` | 40,261 | 10,225 |
+| `feed_response` | 39,038 | 10,507 |
+| `peer` | 19,923 | 11,624 |
+| `storage` | 5,075,073 | 2,953 |
+
+At that commit, all 619 tests passed under ASan and UBSan, and the 178 tests of the threaded modules under TSan.
 
 ## Gaps
 

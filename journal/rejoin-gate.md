@@ -53,6 +53,7 @@ transfers. It compares every applied entry with one common history, and then req
 | --- | --- | --- |
 | **With the gate** | **0 of 23,000** | **0 of 23,000** |
 | With the gate and the new-entry rule | Not repeated | 0 of 6,000 |
+| With the rounds too; as many again with relayed learners | 0 of 6,000 | 0 of 6,000 |
 | `PlantedBug::no_rejoin_gate` | 227 of 500 | 230 of 500 |
 | `PlantedBug::acknowledge_before_commit` | 403 of 500 | 459 of 500 |
 
