@@ -27,9 +27,9 @@ Duration add_wrapping(Duration first, Duration second) {
 }  // namespace
 
 RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> record, WorkerContext& context)
-    : context_(context),
+    : downlink_(*record, context),
+      context_(context),
       record_(std::move(record)),
-      downlink_(*record_, context),
       renderer_(context.game.create_renderer(context.renderer_settings)),
       input_forwarder_(now),
       receive_time_(now),

@@ -40,9 +40,9 @@ class RenderInstance {
   void send_frame(TimePoint now, const FrameHeader& header);
   [[nodiscard]] StreamStatus get_status(TimePoint now) const;
 
+  Downlink downlink_;
   WorkerContext& context_;
   std::shared_ptr<InstanceRecord> record_;
-  Downlink downlink_;
   std::unique_ptr<Renderer> renderer_;
   VisibilityCache visibility_cache_;
   InputForwarder input_forwarder_;
