@@ -41,6 +41,13 @@ rollbacks and no gate.
   first reply from a start of a node begins a new round, and all must answer the latest: those starts all existed when
   it began, so one of them holds the entry. If every other voter has recovered, no round is needed, because each holds
   what it acknowledged.
+- A committed promotion must survive in some reply, or the gate does not ask the new voter. A third review found that it
+  need not: from two voters to three, the leader and the new voter committed the promotion and later entries, the
+  leader lost its disk, and the other voter's log named only the two. Four to five is the same with two disks. Until
+  such a promotion commits, the new voter's acknowledgements of it do not count, and it does not campaign, since it
+  would then count itself. Each half has a test that lost entries without it. An odd number of voters needs no rule,
+  because any new majority contains an old one. The random faults, on 3 and 5 voters, had missed it. With the
+  rule, 2,200 seeds on 4 voters pass.
 - A vote reply echoes a nonce of the candidate's start, because a rolled-back candidate can use a term twice.
 
 ## Measurements

@@ -63,6 +63,53 @@ TEST(Membership, cluster_grows_from_one_voter_and_shrinks_to_another) {
   EXPECT_TRUE(cluster.wait_for_progress({3}, 1s));
 }
 
+/// Two voters, and the learner 3, whose promotion reaches only the leader and itself.
+class InterruptedPromotion : public testing::Test {
+ protected:
+  InterruptedPromotion() {
+    cluster.run_for(1s);
+    leader_id = cluster.get_leader_id();
+    follower_id = 3 - leader_id;
+    cluster.isolate_node(follower_id);
+    EXPECT_EQ(cluster.get_node(leader_id).consensus->add_member(cluster.get_time(), TestCluster::make_member(3, true)),
+              std::nullopt);
+    cluster.run_for(100ms);
+    cluster.network = {};
+  }
+
+  void expect_progress_after_empty_disk(NodeId id) {
+    cluster.network = {};
+    cluster.isolate_node(3);
+    cluster.restart_with_files(id, {});
+    cluster.run_for(2s);
+    cluster.network = {};
+    EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
+  }
+
+  TestCluster cluster{{.voter_count = 2, .learner_count = 1}};
+  NodeId leader_id = 0;
+  NodeId follower_id = 0;
+};
+
+TEST_F(InterruptedPromotion, loses_nothing_with_the_leaders_disk) {
+  expect_progress_after_empty_disk(leader_id);
+}
+
+TEST_F(InterruptedPromotion, loses_nothing_if_the_new_voter_could_lead_a_forgetful_majority) {
+  // The leader's disk loses the promotion first, and the follower's after the new voter has had time to pass it on.
+  cluster.isolate_node(leader_id);
+  cluster.restart_with_files(leader_id, {});
+  cluster.network.blocked_links.erase({leader_id, follower_id});
+  cluster.network.blocked_links.erase({follower_id, leader_id});
+  cluster.isolate_node(3);
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_node(leader_id).consensus->get_status().last_index > 0; }, 1s));
+  cluster.network = {};
+  cluster.isolate_node(leader_id);
+  cluster.run_for(1s);
+  expect_progress_after_empty_disk(follower_id);
+}
+
 TEST(Membership, disk_from_the_time_of_one_voter_does_not_lead_the_grown_cluster) {
   TestCluster cluster({.voter_count = 1, .learner_count = 2});
   cluster.run_for(1s);

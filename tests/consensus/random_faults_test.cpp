@@ -209,6 +209,14 @@ TEST_P(RandomFaults, repeat_exactly_from_a_seed) {
   EXPECT_EQ(first.get_sent_byte_count(), second.get_sent_byte_count());
 }
 
+// The extra node's promotion is then provisional.
+TEST(RandomFaultsOfFourVoters, lose_no_applied_entry_and_end_in_progress) {
+  for (const std::uint64_t seed : get_seed_range(100)) {
+    EXPECT_EQ(find_failure(seed, 4, PlantedBug::none), "")
+        << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(VoterCount, RandomFaults, testing::Values(3, 5), testing::PrintToStringParamName());
 
 }  // namespace

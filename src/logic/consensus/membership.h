@@ -1,6 +1,6 @@
 #pragma once
 
-#include "logic/consensus/log_entry.h"
+#include "logic/consensus/memory_log.h"
 
 namespace twinrender {
 
@@ -11,6 +11,9 @@ inline constexpr std::size_t member_count_max = 64;
 [[nodiscard]] bool has_voter(const Membership& members, NodeId id);
 [[nodiscard]] Membership get_voters(Membership members);
 [[nodiscard]] bool is_sole_voter(const Membership& members, NodeId id);
+/// True while the uncommitted latest membership adds id to an even number of voters. With id, half of those would be a
+/// majority, and could all forget the promotion that the rejoin gate needs to know. So id neither counts nor campaigns.
+[[nodiscard]] bool is_provisional_voter(const MemoryLog& log, NodeId id);
 /// Inserts member in order of id, or replaces the member that has its id.
 void put_member(Membership& members, const Member& member);
 /// Returns the reason why members cannot form a cluster, if there is one.

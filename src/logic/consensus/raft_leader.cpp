@@ -51,6 +51,9 @@ void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, Append
       send_entries(now, sender_id, {index, index, true});
       return;
     }
+    if (const MemoryLog& log = context_.log; is_provisional_voter(log, sender_id)) {
+      reply.last_index = std::min(reply.last_index, log.get_membership_at(log.get_last_index()).index - 1);
+    }
     reply.last_index = std::max(reply.last_index, match_index);
   }
   core_.receive_message(now, sender_id, term, reply);

@@ -135,7 +135,8 @@ void RaftParticipant::handle_timeout(TimePoint now) {
     leader_id_ = 0;
     election_timer_.schedule_retry(now, context_.random());
     // The library cannot handle a disk completion as candidate.
-    if (is_voter() && context_.store.is_log_durable()) {
+    if (is_voter() && !is_provisional_voter(context_.log, context_.settings.node_id) &&
+        context_.store.is_log_durable()) {
       core_.start_election(now);
     }
   }
