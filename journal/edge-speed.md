@@ -78,3 +78,14 @@ over within a second. Three attempts to keep clients from asking for parity and 
 
 The amplification is not the main cause. The scheduler gives the many edge threads what they ask for, so the few load
 generator threads fall behind, and their standing queue makes every frame late.
+
+## Against the baseline
+
+| Alternating runs, 2,000 players | Baseline | Then current | Ratio |
+| --- | --- | --- | --- |
+| Before the batched prefetching | 230 (229 to 238) | 579 (556 to 580) | 2.5 |
+| After it, on another host, with the baseline's default of 4 load generator threads | 82 (81 to 90) | 567 (524 to 575) | Invalid: the baseline missed over half of its refreshes |
+| After it, with 7 threads | 224 (217 to 231) | 545 (541 to 562) | 2.4 |
+
+The hosts differ by more than that change gains. With 5,000 players, alternating on one host, it gave 513 (489 to 535)
+against 493 (483 to 531), which is within the noise. Only the simultaneous pairs resolve it.
