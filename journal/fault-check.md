@@ -100,8 +100,10 @@ round. An existing test caught it.
 | 6 | Right in principle, since a voter that may not vote is no part of a quorum, but **weaker than the definition of an outage**. Every record grew, so two overlapping restarts got up to 5.5 s to resume instead of 5 s. And a second fault of the same voter during the extension counted as a second voter, which excused any stall for 5 s. Now a record is extended only over the onset of another voter's fault, and never into the same voter's next one. |
 | Extra probes ([simulator](simulator.md)) | Sound by reading. They add at most 40 datagrams per second and player, and only while no site replies, so they do not undo fix 7. |
 
-The replacement for fix 6 is the reviewing model's, and has unit tests but no review of its own. It still excuses a
-failure of the leader within 0.5 s of a restart if the restarted voter was needlessly slow.
+The replacement for fix 6 is the reviewing model's, and a third model found it at least as strict as before, by reading.
+It still excuses a failure of the leader within 0.5 s of a restart if the restarted voter was needlessly slow, or could
+already vote but had not yet applied its log. Only the rule has unit tests, and not its use in the fault injector. That
+third review also found that [a promotion could lose entries](rejoin-gate.md), which is fixed.
 
 ## Open
 

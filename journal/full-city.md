@@ -75,7 +75,7 @@ the end: 71% of refreshes were missed. The recovery, acknowledgement and freeze 
 
 An entry is then 230 KB, so a leader sends 110 Mbit/s to each of 14 peers, 1.5 Gbit/s in all, three times what a tunnel
 carried. On loopback the same input rate commits in 2.6 ms. We infer that the leader's bandwidth was the limit, and did
-not confirm it by a second run. The design changes that follow are untried: learners that replicate from followers,
+not confirm it by a second run. The design changes that follow are learners that replicate from followers,
 compressed entries, and a leader that sheds inputs when its commits slow down, so that overload does not feed itself.
 
 The leader's bandwidth was [confirmed later on one machine](logic-tier-speed.md), where those three changes were made.

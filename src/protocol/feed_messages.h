@@ -13,7 +13,7 @@
 
 namespace twinrender {
 
-inline constexpr std::uint8_t feed_protocol_version = 1;
+inline constexpr std::uint8_t feed_protocol_version = 2;
 
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;

@@ -6,7 +6,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t snapshot_version = 1;
+constexpr std::uint32_t snapshot_version = 2;
 /// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
 constexpr std::size_t snapshot_bytes_per_session = 384;
 constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
