@@ -1,29 +1,110 @@
 # Independent fault check
 
-A model that had written none of the code listed the promises, wrote 35 scenarios with its own script and only the
-basic scenario keys, and played them with `twinrender run --history` on 12 cores of a shared virtual machine. The fixes
-below are by the same model. Another model gave them a [second review](#second-review).
+Two models that had written none of the code each listed the promises, wrote scenarios with their own scripts and played
+them with `twinrender run --history`. Causes and the label "starved" are model-labelled. The fixes are by the same
+models, and had no second review.
 
 ## Promises
 
-| Promise | Checked by |
-| --- | --- |
-| An acknowledged input is applied once, in order, at one tick | Both checkers, by digest |
-| Ticks rise strictly, from one stream at a time; prediction spans at most 30 ticks | Both |
-| Handover freeze is at most 15 ms at p99, and only a recovery bypasses the gate | Both |
-| Frames resume within 2 s of an edge fault or a link's return, and 5 s of the logic tier's; a failover is no outage | Both |
-| A first frame comes within 2 s, and inputs are acknowledged | Both; a further check bounds each acknowledgement by 2 s |
-| No site exceeds its capacity | Both |
-| A failed or draining site gets no arrivals, and a drain completes | A further check |
-| Recovery takes at most 250 ms at p99, also beside 85% loaded neighbours | Pooled gaps |
-| A node with an old or empty disk catches up first | Both, by digest |
-| A bad scenario exits with 2 and names file, line and cause; no process outlives a signal | 24 of 24 files; 6 of 6 signals, SIGKILL included |
+"Both" are `twinrender check` and a second implementation in Python. The last column is the last check.
 
-"Both" are `twinrender check` and a second implementation in Python. In every run with a history, their verdicts and
-figures agreed with each other and with `run`. **No run, starved or not, broke the order of inputs or ticks, a digest,
-the gate or a site's capacity.**
+| Promise | Source | Checked by | Result |
+| --- | --- | --- | --- |
+| An acknowledged input is applied once, in order, at one tick | Brief, README | Both, by digest | Held |
+| Ticks rise strictly, from one stream at a time; prediction spans at most 30 ticks | Brief, definitions | Both | Held |
+| Handover freeze is at most 15 ms at p99; a failed match leaves the source serving; only a recovery bypasses the gate | Brief, README | Both | Held |
+| Frames resume within 2 s of an edge fault or a link's return, and 5 s of the logic tier's; a failover is no outage | Brief, definitions | Both | Held where there was room |
+| A first frame comes within 2 s, and inputs are acknowledged | Definitions | Both; a further check bounds each acknowledgement by 2 s | Held where there was room |
+| No site exceeds its capacity | Brief, architecture | Both | Held; but see `admission_cpu` below |
+| A failed or draining site gets no arrivals, and a drain completes | Scenarios, operations | A further check | Held |
+| Recovery takes 200 ms at p99, also beside 85% loaded neighbours | README, failures | Pooled gaps | Held |
+| A node with an old or empty disk catches up first | Storage | Both, by digest | Held |
+| A failed relay costs its learners only time; an edge changes its feed node without a gap | Storage, feed | Both | Held |
+| A snapshot written in parts holds the state at its first part | Storage | Both, by digest after restarts from such snapshots | Held |
+| Under overload inputs wait, none is lost, and handovers continue; so above 120 inputs per second | Feed, overload | Both | Held |
+| Sessions survive 40 s without a radio and 38 s without the logic tier | Failures | Both | Held |
+| A rolling restart by SIGTERM uses ordinary handovers | Operations | Both | Held |
+| A bad scenario exits with 2 and names file, line and cause; no process outlives a signal | Scenarios, running | 24 files, 6 signals | Held |
+| An entry is synced before it is acknowledged; torn writes and partial partitions are survived | Storage, simulator | Only simulated, since SIGKILL keeps the page cache | 0 of 10,000 seeds failed |
 
-## Scenarios
+Not checked here: membership changes, key rotation, the security page, the C API, and runs on several hosts.
+
+## The last check
+
+Commit 43dee21, seed 31, each scenario once: 32 new ones and the 35 of the first check. Runs of 1,400 or 2,000 players ran
+singly on 26 cores, and the others three at a time on 8 cores each. Output and logic data were on tmpfs, so no run waited
+for a disk. The load generator's lag was at most 2.2 ms at p99.
+
+**65 of 67 runs held every promise.** In all 67 the three verdicts and their figures agreed, the p99 freeze was 0 wherever
+a handover completed (26,887 in all), and none broke the order of inputs or ticks, a digest, the gate or a capacity.
+
+| Failed run | Violation | Cause |
+| --- | --- | --- |
+| Busiest site killed for 8 s, all sites at 85% | 60 waits above 2 s: 40 recoveries of up to 8.3 s, and 20 joins | 337 players, and room for 295 |
+| 8 players on five sites with `max_sessions` 2 | 3 late or missing first frames, and 45 inputs never acknowledged | Joins leave each site's last session to recoveries |
+
+Both are documented limits, and failed in the first check too.
+
+The city runs with one failed site and enough room have **3,475 recoveries: p50 150 ms, p99 200 ms, maximum 217 ms**.
+`simulate --seed 7200001 --seeds 5000` with 3 and with 5 voters failed no seed. Its longest gap after an edge fault was
+1,717 ms (seed 7203798, 3 voters).
+
+| New scenarios | Content | Recovery p99 / maximum, ms |
+| --- | --- | --- |
+| `relay_*` (4) | 3 or 4 learners. Each action on followers, pauses of 30 to 600 ms, a relay together with a second one or the leader, leader faults. | |
+| `learner*` (4) | Each action on learners, all learners dead, all feed nodes of two edges dead, the whole tier failed | 167 / 167 |
+| `snapshot_*` (3) | An interval of 30 entries, so that every node is always writing one. Each action, copies during an unfinished one, 500 short stays, four cold restarts. | |
+| `flood_*` (3) | 400 players at 40 to 70 taps per second through failovers and outages; 20 players above the rate limit | 267 / 267 |
+| `admission_*` (3) | Faults during arrival bursts, during drains, and with sites limited by CPU | 200 / 200 |
+| `probes_*` (2) | A site dies inside radio outages of 0.2 to 3 s; nine of 16 sites fail together | 417 / 433 |
+| `rolling_restart`, `slow_poll` | SIGTERM to edges and every logic node; faults at `poll_interval_ms = 8` | 167 / 183 |
+| `random_*` (3) | Independent random faults of voters, learners and edges, with a flood and constant snapshots | 183 / 367 |
+| `city_edges`, `city_sites` | Each action on sources, destinations and the busiest sites | 167 / 200 |
+| `city_logic`, `city_relays`, `city_snapshots`, `city_tier` | Each action on leader and follower, without and with learners; restarts timed to the default snapshots; the whole tier | |
+| `city_flood`, `city_flood_backlog` | 40 and 60 taps per player and second through failovers and outages | 167 / 167 |
+
+Only `city_flood` was seen to defer inputs, with a share of up to 0.74. The only site's return after a kill took up to
+1,533 ms, against 1,317 ms in the first check. The late players sent their requests 0.4 s after the others. Probably an
+extra probe reached the new process before its feed did, and a stale site is probed again only after 400 ms.
+
+### The runs before it
+
+51 runs on earlier commits served to debug the scenarios, while other work used the remaining cores. None broke the
+order, a digest, the gate or `max_sessions`, and the checkers always agreed.
+
+| Runs | Failures | Cause |
+| --- | --- | --- |
+| 22 small ones, seed 21, on 3 cores each | 12 with a p99 freeze of 17 to 200 ms | Too few cores. In those examined, most gaps came 0.1 s after a process started, or during a flood (lag up to 38 ms). All 22 held in the simulator. |
+| 10 of those 12 and two new ones, on 7 cores, after the fix below | `learners_feed_loss`: p99 freeze 17 ms, and 200 ms over all attempts | 45 missed refreshes at one site when three learners started together. One player of an edge without a feed had a gap of 217 ms. |
+| `city_flood_backlog`, 1,200 players on 7 cores | p99 freeze 50 ms | Starved (114 ms) |
+| Two floods, with a build whose entry size limit may fall to 256 bytes | 87 acknowledgements took 2 to 2.25 s | The build forces deferral (share 0.97). Both checkers passed both runs. |
+| Five city runs, 900 players on 7 cores | `city_snapshots`: p99 freeze 250 ms. `city_tier`: 133 ms, first frames after up to 14 s, 36 inputs unacknowledged. | Starved (13 and 277 ms) from times without a fault, probably by other processes; that was not measured. |
+| Those two again, on a later commit | None | They used 3.8 and 2.5 cores. |
+| Seven small ones, seed 23 | `admission_cpu`: p99 freeze 17 ms | Open, below |
+
+`rolling_restart` also failed the further check, which allowed a site 0.2 s after SIGTERM for its last arrival. SIGTERM
+starts a drain, and the handover in question was admitted before it, so the check now allows a drain's 1.5 s.
+
+### Fix
+
+A logic node's start scanned the zeros of each 16 MiB segment byte by byte, and allocated 16 MiB to write a spare. With
+`memchr` and one repeated chunk, its first 0.5 s take 5,090 page faults instead of 9,060, and a median of 149 ms of CPU
+instead of 169 ms (five noisy runs each). The passes on 7 cores are more likely due to the cores than to this.
+
+### Open
+
+In `admission_cpu` with seed 23, a drain filled a site to 106 instances, 85% busy. The cost of a frame then rose by at
+least 18%, above its recent peak, and the site was 100% busy for 1 s and 97% busy 4 s later. 0.5% of all refreshes were
+missed. The same seed held in the simulator, where the cost is constant, and seeds 21 and 31 held on real processes. More
+headroom would prevent it and cost fill, so admission is unchanged.
+
+## The first check
+
+35 scenarios with only the basic scenario keys, on 12 cores of a shared virtual machine. In every run with a history,
+the checkers' verdicts and figures agreed with each other and with `run`. No run, starved or not, broke the order of
+inputs or ticks, a digest, the gate or a site's capacity.
+
+### Scenarios
 
 Round 1 is seed 1 before the fixes. Round 2 is seed 2 after fixes 1 to 6. Recovery times are p99 / maximum in round 2.
 
@@ -72,7 +153,12 @@ p99, in ms; above about 5 the run is starved. Unrelated compilers were seen on t
 The unstarved runs of seed 2 with one failed site and enough room have 1,812 recoveries: p50 167 ms, p99 200 ms,
 maximum 250 ms.
 
-## Fixes
+A repeat with seed 11 on commit a0be0a3 ran partly beside a linter. All three checkers agreed, and no run broke the order,
+a digest, the gate or a capacity. Its 1,523 recoveries took 167 ms at p50, 200 ms at p99 and at most 233 ms. The freeze
+limit failed in seven starved runs, and with three voters of which one was dead and one restarted (16.7 ms, 58
+handovers). 14 joins were refused for over 2 s when all sites were full.
+
+### Fixes
 
 Fixes 1 to 5 and 7 have tests in `tests/simulator/recovery_regression_test.cpp` or `tests/consensus/recovery_test.cpp`.
 
@@ -89,7 +175,7 @@ Fixes 1 to 5 and 7 have tests in `tests/simulator/recovery_regression_test.cpp` 
 Wrong guess: fix 3 at first sent joins on an 80 ms path to a farther site, because the second measurement outlasted the
 round. An existing test caught it.
 
-## Second review
+### Second review
 
 | Fix | Verdict |
 | --- | --- |
@@ -105,7 +191,7 @@ It still excuses a failure of the leader within 0.5 s of a restart if the restar
 already vote but had not yet applied its log. Only the rule has unit tests, and not its use in the fault injector. That
 third review also found that [a promotion could lose entries](rejoin-gate.md), which is fixed.
 
-## Open
+### Open
 
 - Both checkers count fault records, not voters. Two overlapping faults that name the same `logic:N` count as two.
   The roles `logic:leader` and `logic:follower` never pick a voter with an active fault.
@@ -117,7 +203,7 @@ third review also found that [a promotion could lose entries](rejoin-gate.md), w
   one at a follower's kill and one without a fault. The cause was not found, and fix 7 does not explain the later pass.
   The same build froze none of 1,128 in a simulated replay, which points to scheduling.
 
-## The simulator's evaluation
+### The simulator's evaluation
 
 Its two corrections, for chained outages and for taps during a suspension, apply only to simulated runs. The first
 excuses an input only if no 2 s without an outage follow it, and the second removes exactly the suspended interval. Both
