@@ -33,7 +33,8 @@ Not checked here: membership changes, key rotation, the security page, the C API
 
 Commit 43dee21, seed 31, each scenario once: 32 new ones and the 35 of the first check. Runs of 1,400 or 2,000 players ran
 singly on 26 cores, and the others three at a time on 8 cores each. Output and logic data were on tmpfs, so no run waited
-for a disk. The load generator's lag was at most 2.2 ms at p99.
+for a disk. The load generator's lag was at most 2.2 ms at p99. Commits b3acf5f (voter promotion) and 5d7e674
+(format versions) came after this check.
 
 **65 of 67 runs held every promise.** In all 67 the three verdicts and their figures agreed, the p99 freeze was 0 wherever
 a handover completed (26,887 in all), and none broke the order of inputs or ticks, a digest, the gate or a capacity.
