@@ -40,3 +40,11 @@ The price is that players return up to 48 s after a feed has healed.
   because the presentation delay rises first. The client therefore compares the feed delays of its two streams.
 - A long hold-off at the edge was considered and not built: an edge cannot tell its own lag from a slow logic tier, so
   one pause would stop handovers everywhere.
+
+## The crowd of 5,000 on one machine
+
+[The current figures](../docs/overload.md#update-flood) have four real runs with 5,600 players. Three more, alternating
+with the first three but on the build before batched prefetching and overload control, had a p99 freeze of 67, 17 and
+0 ms and missed 0.56%, 0.019% and 0. In both builds the result followed the time that the virtual CPUs waited for their
+host: 28 to 45 s in the worst pair of runs, and about 1 s in the best. With 6,000 players, one run had a p99 freeze of 0
+and missed 0.14%.
