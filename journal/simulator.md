@@ -38,19 +38,19 @@ Two failures were errors of the evaluation. Both corrections have a test.
   no 2 s without an outage follow it.
 - A player suspended for several seconds created fewer taps than the workload check expected.
 
-## Open: a slow leader keeps leading
+## A slow leader kept leading
 
-Seed 203484 on 5 voters, 1 of 20,000 new seeds, fails: a join takes 3.7 s. The replies of voters 3 and 4 do not reach
+Seed 203484 on 5 voters, 1 of 20,000 new seeds, failed: a join took 3.7 s. The replies of voters 3 and 4 do not reach
 the leader 1 or voter 2, and the leader's disk then takes 100 to 600 ms per write. Its majority of 1, 2 and 5 commits at
 that pace, so every edge lags and refuses joins. Voters 3, 4 and 5 could form a healthy majority, but all still hear the
 leader's heartbeats.
 
-| Option, all on paper | Objection |
+| Option | Result; the first three on paper |
 | --- | --- |
 | Step down when commits are slow and a voter is silent | If that voter is really dead, the election needs the stalled disk too, and slow commits become an outage. Under overload it would bring back repeated elections. |
 | Transfer when the leader's own disk is the slow one | The same, and the transferee may be voter 2, whose majority is no better. |
 | Followers report the pre-votes that they hear | Voters 3 and 4 send none. |
-| Ask each healthy follower whether it reaches a majority without the slow voter, and transfer only then | None found. It needs a new message, and is not built. |
+| **Probe whether a healthy follower reaches a majority without the slow voter, and transfer only then** | Chosen. Voter 5 leads 0.17 s after the stall begins, and the join takes 0.12 s. A dead voter answers no probe, so it causes no election. |
 
 ## Planted bugs
 

@@ -131,5 +131,30 @@ TEST(CommitNotice, learner_applies_one_network_delay_after_the_leader_despite_it
   }
 }
 
+TEST(SlowLeader, yields_to_the_follower_that_reaches_a_majority_without_it) {
+  TestCluster cluster({.voter_count = 5});
+  cluster.run_for(1s);
+  const auto get_id = [leader_id = cluster.get_leader_id()](NodeId offset) { return (leader_id + offset - 1) % 5 + 1; };
+  for (const NodeId sender_id : {get_id(2), get_id(3)}) {
+    cluster.network.blocked_links.insert({{sender_id, get_id(0)}, {sender_id, get_id(1)}});
+  }
+  cluster.run_for(500ms);
+  cluster.get_node(get_id(0)).disk.set_latency(400ms, 400ms);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_leader_id() == get_id(4); }, 500ms));
+  EXPECT_TRUE(cluster.wait_for_progress({get_id(2), get_id(3), get_id(4)}, 100ms));
+}
+
+TEST(SlowLeader, stays_if_every_majority_needs_it) {
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const auto term = cluster.get_node(leader_id).consensus->get_status().term;
+  cluster.stop_node(leader_id % 3 + 1);
+  cluster.get_node(leader_id).disk.set_latency(400ms, 400ms);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_leader_id(), leader_id);
+  EXPECT_EQ(cluster.get_node(leader_id).consensus->get_status().term, term);
+}
+
 }  // namespace
 }  // namespace twinrender

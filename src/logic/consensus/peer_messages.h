@@ -137,9 +137,18 @@ struct CopyReply {
   }
 };
 
+/// Travels from a leader to a follower, to another voter, and back the same way. See SuccessorSearch.
+struct RouteProbe {
+  std::array<NodeId, 4> route{};
+  std::uint8_t receiver_index = 0;  ///< In route.
+  LogIndex timed_index = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.route, self.receiver_index, self.timed_index); }
+};
+
 using PeerMessageBody =
     std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest, PositionRequest,
-                 PositionReply, CopyRequest, CopyReply, RelayRequest, RelayedAppendRequest>;
+                 PositionReply, CopyRequest, CopyReply, RelayRequest, RelayedAppendRequest, RouteProbe>;
 
 struct PeerMessage {
   /// Lets a receiver reply whose membership does not include the sender yet.

@@ -29,6 +29,7 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
       quorum_check_time_(now + RaftCore::quorum_timeout),
       heartbeat_time_(now + heartbeat_interval),
       relay_selector_(context.settings.node_id, context.log, core),
+      successor_search_(context, core),
       announced_commit_index_(context.log.get_commit_index()) {
   if (context.log.get_last_position().term != context.store.get_term()) {
     core.submit_entry(now, EntryKind::barrier, {});
@@ -216,17 +217,23 @@ std::optional<std::string> RaftLeader::submit_membership(TimePoint now, const Me
 }
 
 void RaftLeader::transfer_leadership(TimePoint now) {
-  if (now < transfer_deadline_) {
-    return;
-  }
-  transferee_id_ = 0;
+  NodeId best_id = 0;
   for (const Member& voter : get_voters(context_.log.get_latest_members())) {
     if (voter.id != context_.settings.node_id && is_responsive(now, voter.id) &&
-        (transferee_id_ == 0 || core_.get_match_index(voter.id) > core_.get_match_index(transferee_id_))) {
-      transferee_id_ = voter.id;
+        (best_id == 0 || core_.get_match_index(voter.id) > core_.get_match_index(best_id))) {
+      best_id = voter.id;
     }
   }
-  if (transferee_id_ != 0) {
+  start_transfer(now, best_id);
+}
+
+void RaftLeader::search_successor(TimePoint now) {
+  start_transfer(now, successor_search_.poll(now, [&](NodeId id) { return is_responsive(now, id); }));
+}
+
+void RaftLeader::start_transfer(TimePoint now, NodeId transferee_id) {
+  if (transferee_id != 0 && now >= transfer_deadline_) {
+    transferee_id_ = transferee_id;
     transfer_deadline_ = now + transfer_timeout;
     send_transfer_request(now);
   }

@@ -3,6 +3,7 @@
 #include "logic/consensus/consensus_context.h"
 #include "logic/consensus/raft_core.h"
 #include "logic/consensus/relay_selector.h"
+#include "logic/consensus/successor_search.h"
 
 namespace twinrender {
 
@@ -21,6 +22,9 @@ class RaftLeader {
   void send_relay_requests();
   /// Tells all peers the commit index if it has risen.
   void send_commit_notices();
+  /// Transfers leadership if commits are slow and a follower could do better.
+  void search_successor(TimePoint now);
+  void record_route(const RouteProbe& probe) { successor_search_.record_route(probe); }
 
   /// Returns the index of this term's barrier.
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
@@ -36,6 +40,7 @@ class RaftLeader {
   [[nodiscard]] bool has_pending_membership() const;
   std::optional<std::string> promote_member(TimePoint now, const Member& member);
   std::optional<std::string> submit_membership(TimePoint now, const Membership& members);
+  void start_transfer(TimePoint now, NodeId transferee_id);
   void send_transfer_request(TimePoint now);
 
   ConsensusContext& context_;
@@ -47,6 +52,7 @@ class RaftLeader {
   /// The last entry sent to each peer since it last rejected a request.
   std::map<NodeId, LogIndex> sent_indexes_;
   RelaySelector relay_selector_;
+  SuccessorSearch successor_search_;
   std::vector<std::pair<NodeId, RelayRequest>> relay_requests_;
   LogIndex first_index_ = 0;
   LogIndex announced_commit_index_;

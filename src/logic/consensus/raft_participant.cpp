@@ -50,6 +50,7 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
                      handle_append_request(now, relayed.leader_id, term, relayed.request);
                    }
                  },
+                 [&](RouteProbe& probe) { handle_route_probe(probe); },
                  [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
                  [&](VoteReply& reply) {
                    if (reply.nonce == nonce_) {
@@ -98,6 +99,15 @@ void RaftParticipant::relay_entries(NodeId leader_id, Term term, const RelayRequ
     context_.channel.send_message(request.learner_id,
                                   RelayedAppendRequest{leader_id, {std::move(batch), request.commit_index}});
   } while (previous_index < request.last_position.index);
+}
+
+void RaftParticipant::handle_route_probe(RouteProbe probe) {
+  if (probe.receiver_index + 1U < probe.route.size()) {
+    const NodeId receiver_id = probe.route[++probe.receiver_index];
+    context_.channel.send_message(receiver_id, probe);
+  } else if (leader_) {
+    leader_->record_route(probe);
+  }
 }
 
 /// An entry with the announced term and at most the announced index precedes the committed one in its leader's log.
@@ -158,6 +168,7 @@ void RaftParticipant::flush_outputs(TimePoint now) {
   if (leader_) {
     leader_->send_relay_requests();
     leader_->send_commit_notices();
+    leader_->search_successor(now);
   }
 }
 

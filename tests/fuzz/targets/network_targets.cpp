@@ -264,8 +264,9 @@ std::vector<Bytes> create_peer_seeds() {
   std::vector<Bytes> messages;
   for (const PeerMessageBody& body : std::initializer_list<PeerMessageBody>{
            AppendRequest{batch, 5}, AppendReply{0, 1}, CommitNotice{{2, 5}}, VoteRequest{1, {2, 9}, true},
-           VoteReply{1, true, true}, TransferRequest{{2, 9}}, PositionRequest{1}, PositionReply{1, {2, 9}, 5, members},
-           CopyRequest{1}, CopyReply{1, {2, 9}, 5, batch}, CopyReply{1, {2, 9}, 5, SnapshotChunk{5, 0, true, data}}}) {
+           VoteReply{1, true, true}, TransferRequest{{2, 9}}, RouteProbe{{2, 3, 2, 1}, 3, 9}, PositionRequest{1},
+           PositionReply{1, {2, 9}, 5, members}, CopyRequest{1}, CopyReply{1, {2, 9}, 5, batch},
+           CopyReply{1, {2, 9}, 5, SnapshotChunk{5, 0, true, data}}}) {
     // The envelope of LogicNode: a clock reading, the kind and the body.
     WireWriter{messages.emplace_back()}(TickClockReading{}, std::uint8_t{0},
                                         encode_message(PeerMessage{"logic-1:1", 2, body}));
