@@ -68,6 +68,14 @@ Only `city_flood` was seen to defer inputs, with a share of up to 0.74. The only
 1,533 ms, against 1,317 ms in the first check. The late players sent their requests 0.4 s after the others. Probably an
 extra probe reached the new process before its feed did, and a stale site is probed again only after 400 ms.
 
+### Repeat after the last fixes
+
+The same 67 scenarios ran unchanged with seed 41 on commit 158530c, which has the promotion rule, the new format versions
+and the [transfer away from a stalled disk](simulator.md). The author of those fixes started the run. Again 65 held every
+promise, the checkers agreed, and every p99 freeze was 0. The same two failed: 329 players with room for 294, and
+`max_sessions` 2. `city_edges` and `city_sites` had 2,759 recoveries, with a p99 of 167 ms and at most 217 ms. An
+earlier start on 5d7e674 was stopped after two passing runs, because the code changed.
+
 ### The runs before it
 
 51 runs on earlier commits served to debug the scenarios, while other work used the remaining cores. None broke the
