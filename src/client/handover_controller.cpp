@@ -200,7 +200,7 @@ void HandoverController::send_attach_request(TimePoint now) {
   Attempt& attempt = *streams_.attempt;
   attempt.request.cookie = attempt.destination.status->cookie;
   attempt.request_time = now;
-  send_handshake(now, context_, attempt.destination, attempt.request);
+  search_->send_handshake(now, attempt.destination, attempt.request);
 }
 
 void HandoverController::handle_attach_reply(TimePoint now, const AttachReply& reply) {

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t first_round_site_count = 4;
 /// The last round, for the players of a large site whose small neighbours are full.
 constexpr std::size_t last_round_site_count = 64;
+constexpr std::uint32_t inferred_demand_count_max = 64;
 /// A site's probe interval doubles with each probe, so that a stall or an outage causes no storm of probes.
 constexpr Duration probe_interval_min = 50ms;
 constexpr Duration probe_interval_max = 400ms;
@@ -31,16 +32,6 @@ std::uint32_t get_reported_spare_count(const SiteStatus& status, AttemptKind kin
 }
 
 }  // namespace
-
-void send_handshake(TimePoint now, ClientContext& context, const Candidate& candidate,
-                    std::optional<AttachRequest> attach) {
-  Bytes plaintext =
-      encode_message(HandshakeRequest{{.tag = candidate.tag, .send_time = now.time_since_epoch()}, std::move(attach)});
-  plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
-  context.sender.send_datagram(
-      candidate.site.address,
-      seal_handshake(DatagramType::handshake_request, context.settings.credentials, plaintext, context.random));
-}
 
 SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, SiteList sites)
     : context_(context),
@@ -100,6 +91,17 @@ const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& r
   return &*candidate;
 }
 
+void SiteSearch::send_handshake(TimePoint now, const Candidate& candidate, std::optional<AttachRequest> attach) {
+  Bytes plaintext =
+      encode_message(HandshakeRequest{.prefix = {.tag = candidate.tag, .send_time = now.time_since_epoch()},
+                                      .attach = std::move(attach),
+                                      .overflow_kind = is_overflowing_ ? std::optional(kind_) : std::nullopt});
+  plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
+  context_.sender.send_datagram(
+      candidate.site.address,
+      seal_handshake(DatagramType::handshake_request, context_.settings.credentials, plaintext, context_.random));
+}
+
 void SiteSearch::send_probes(TimePoint now) {
   if (!has_reply_) {
     const auto added_count = static_cast<std::size_t>(get_age(now) / widening_interval);
@@ -112,14 +114,14 @@ void SiteSearch::send_probes(TimePoint now) {
   for (std::size_t index = 0; index < candidates_.size(); ++index) {
     Candidate& candidate = candidates_[index];
     if ((index < probed_count_ || candidate.is_distant_sample) && now >= candidate.next_probe_time) {
-      send_handshake(now, context_, candidate, std::nullopt);
+      send_handshake(now, candidate, std::nullopt);
       candidate.probe_interval = std::clamp(2 * candidate.probe_interval, probe_interval_min, probe_interval_max);
       candidate.next_probe_time = now + candidate.probe_interval;
     }
   }
   if (now >= extra_probe_time_ && probed_count_ > 0) {
     extra_probe_time_ = now + extra_probe_interval;
-    send_handshake(now, context_, candidates_[extra_probe_count_++ % probed_count_], std::nullopt);
+    send_handshake(now, candidates_[extra_probe_count_++ % probed_count_], std::nullopt);
   }
 }
 
@@ -137,6 +139,9 @@ void SiteSearch::add_distant_samples() {
 }
 
 void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptReason reason) {
+  if (reason == AttemptReason::no_capacity) {
+    demand_count_min_ = std::min(2 * demand_count_min_, inferred_demand_count_max);
+  }
   for (Candidate& candidate : candidates_) {
     if (candidate.site.id == site_id) {
       candidate.excluded_until = until;
@@ -151,6 +156,10 @@ void SiteSearch::handle_cancellation(TimePoint now, const std::string& site_id) 
   if (failed != probed.end()) {
     std::rotate(failed, std::next(failed), probed.end());
   }
+  restart_round(now);
+}
+
+void SiteSearch::restart_round(TimePoint now) {
   for (Candidate& candidate : candidates_) {
     candidate.status.reset();
     candidate.slow_reply_time = never;
@@ -190,6 +199,7 @@ bool SiteSearch::is_reply_expected(TimePoint now) const {
 }
 
 const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_count, Tick state_tick_min) {
+  demand_count = std::max(demand_count, demand_count_min_);
   absl::InlinedVector<std::pair<const Candidate*, std::uint32_t>, first_round_site_count> choices;
   std::uint64_t spare_count = 0;
   for (const Candidate& candidate : get_probed()) {
@@ -218,6 +228,17 @@ const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_cou
     add_candidates(context_.selector.rank_sites(last_round_site_count));
   }
   if (spare_count < demand_count && !is_outage && try_widen(now)) {
+    send_probes(now);
+    return nullptr;
+  }
+  if (choices.empty() && is_last_round_ && !std::exchange(is_overflowing_, true)) {
+    // A refusal under the ordinary limit says nothing about the headroom.
+    for (Candidate& candidate : candidates_) {
+      if (candidate.exclusion_reason == AttemptReason::no_capacity) {
+        candidate.excluded_until = distant_past;
+      }
+    }
+    restart_round(now);
     send_probes(now);
     return nullptr;
   }

@@ -23,9 +23,6 @@ struct Candidate {
   AttemptReason exclusion_reason = AttemptReason::no_capacity;
 };
 
-void send_handshake(TimePoint now, ClientContext& context, const Candidate& candidate,
-                    std::optional<AttachRequest> attach);
-
 /// Probes candidate sites and chooses the one to ask for an instance. A handover has one candidate. A join or a
 /// recovery starts with the nearest few, and probes the others when those lack room or do not answer.
 class SiteSearch {
@@ -36,6 +33,8 @@ class SiteSearch {
   /// Returns the candidate that sent reply, or null if reply is ignored.
   const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply, Duration expected_round_trip);
   void send_probes(TimePoint now);
+  /// Sends a probe if attach is absent.
+  void send_handshake(TimePoint now, const Candidate& candidate, std::optional<AttachRequest> attach);
   void exclude(const std::string& site_id, TimePoint until, AttemptReason reason);
   /// Starts a new round, since nothing was probed during the attempt and an outdated status is no refusal. The site
   /// moves behind the other probed ones, so that two broken sites cannot take turns.
@@ -61,6 +60,8 @@ class SiteSearch {
   [[nodiscard]] bool has_current_site(TimePoint now) const;
   void add_candidates(SiteList sites);
   void add_distant_samples();
+  /// Forgets every status, and makes every probe due.
+  void restart_round(TimePoint now);
   bool try_widen(TimePoint now);
 
   ClientContext& context_;
@@ -72,8 +73,11 @@ class SiteSearch {
   TimePoint round_start_time_;
   TimePoint extra_probe_time_;
   std::size_t extra_probe_count_ = 0;
+  /// Doubles with each lost race for a site's room, which shows that others search too.
+  std::uint32_t demand_count_min_ = 1;
   bool has_reply_ = false;
   bool is_last_round_ = false;
+  bool is_overflowing_ = false;  ///< See HandshakeRequest::overflow_kind.
   bool has_distant_samples_ = false;
 };
 

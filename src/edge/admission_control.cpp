@@ -11,7 +11,7 @@ constexpr double averaging_time_s = 1;
 /// The weight of the expected cost against the first measurements.
 constexpr double prior_frame_count = 30;
 /// The share of the capacity that joins and ordinary handovers leave free. Drains may use half of it, exchanges between
-/// full sites three quarters, and only recoveries all.
+/// full sites three quarters, and recoveries and overflowing joins all.
 constexpr double headroom_share = 0.04;
 /// An interval whose frames cost more than this multiple of the recent median had a scheduling stall.
 constexpr double outlier_cost_ratio = 2;
@@ -106,6 +106,11 @@ std::uint32_t AdmissionControl::get_headroom() const {
 std::uint32_t AdmissionControl::get_limit(AttemptKind kind) const {
   return kind == AttemptKind::recovery || capacity_ <= 1 ? capacity_
                                                          : std::min(capacity_ - get_headroom(), peak_limit_);
+}
+
+std::uint32_t AdmissionControl::get_overflow_limit() const {
+  // Below a measured capacity the headroom also absorbs errors of the measurement, so it stays free.
+  return capacity_ < max_sessions_ ? get_limit(AttemptKind::join) : std::min(capacity_, peak_limit_);
 }
 
 std::uint8_t AdmissionControl::get_pressure(std::size_t instance_count) const {

@@ -20,6 +20,8 @@ class AdmissionControl {
   [[nodiscard]] std::uint32_t get_capacity() const { return capacity_; }
   /// Returns the instance count at which requests of kind are refused.
   [[nodiscard]] std::uint32_t get_limit(AttemptKind kind) const;
+  /// Returns the instance count at which joins are refused although no other site has room for them.
+  [[nodiscard]] std::uint32_t get_overflow_limit() const;
   /// See StreamStatus::pressure.
   [[nodiscard]] std::uint8_t get_pressure(std::size_t instance_count) const;
   [[nodiscard]] bool can_admit(AttemptKind kind, std::uint8_t source_pressure, std::size_t instance_count) const;

@@ -43,6 +43,9 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Byte
     if (!request) {
       return false;
     }
+    if (request->overflow_kind) {
+      handler_.handle_overflow(now, *request->overflow_kind);
+    }
     if (request->attach && is_cookie_valid(now, source, token->session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
       reply.attach = {epoch, handler_.admit(now, credentials, source, std::move(*request->attach))};

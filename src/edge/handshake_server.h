@@ -12,6 +12,8 @@ class AdmissionHandler {
 
   /// The caller sets the cookie.
   [[nodiscard]] virtual SiteStatus get_site_status(TimePoint now) const = 0;
+  /// See HandshakeRequest::overflow_kind.
+  virtual void handle_overflow(TimePoint now, AttemptKind kind) = 0;
   /// The client has proved that it holds credentials and receives at address.
   virtual std::variant<Admission, Refusal> admit(TimePoint now, const SessionCredentials& credentials,
                                                  const Address& address, AttachRequest request) = 0;

@@ -7,13 +7,14 @@ namespace {
 constexpr Duration refusal_retry_delay = 2s;
 /// Each admission costs a renderer, two log records and a snapshot in the feed, so one session's are spaced.
 constexpr Duration session_admission_interval = 50ms;
+/// Outlasts a refused join's retry delay and its next search.
+constexpr Duration overflow_lifetime = 1500ms;
 
 }  // namespace
 
 SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
   const auto get_spare_count = [&](AttemptKind kind) {
-    return static_cast<std::uint32_t>(std::max<std::size_t>(control_.get_limit(kind), site_.table.get_size()) -
-                                      site_.table.get_size());
+    return static_cast<std::uint32_t>(std::max(get_limit(now, kind), site_.table.get_size()) - site_.table.get_size());
   };
   return {.clock = site_.feed.get_clock().read(now),
           .state_tick = site_.view.get_state_tick(),
@@ -22,6 +23,27 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
           .join_spare_count = get_spare_count(AttemptKind::join),
           .recovery_spare_count = get_spare_count(AttemptKind::recovery),
           .handover_unavailability = get_unavailability(now, AttemptKind::handover)};
+}
+
+void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
+  if (kind == AttemptKind::recovery) {
+    recovery_overflow_end_time_ = now + overflow_lifetime;
+  } else if (kind == AttemptKind::join && control_.get_overflow_limit() > control_.get_limit(kind)) {
+    join_overflow_end_time_ = now + overflow_lifetime;
+  }
+}
+
+std::size_t SiteAdmission::get_limit(TimePoint now, AttemptKind kind) const {
+  return kind == AttemptKind::join && now < join_overflow_end_time_ && now >= recovery_overflow_end_time_
+             ? control_.get_overflow_limit()
+             : control_.get_limit(kind);
+}
+
+bool SiteAdmission::has_room(TimePoint now, const AttachRequest& request) const {
+  // Handovers would take each instance that another handover frees, before a waiting player's next probe.
+  const bool is_headroom_claimed = now < std::max(recovery_overflow_end_time_, join_overflow_end_time_);
+  return is_headroom_claimed ? site_.table.get_size() < get_limit(now, request.kind)
+                             : control_.can_admit(request.kind, request.source_pressure, site_.table.get_size());
 }
 
 std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const SessionCredentials& credentials,
@@ -68,7 +90,7 @@ std::optional<AttemptReason> SiteAdmission::find_refusal(TimePoint now, SessionI
   if (const std::optional<AttemptReason> reason = get_unavailability(now, request.kind)) {
     return reason;
   }
-  if (!control_.can_admit(request.kind, request.source_pressure, site_.table.get_size())) {
+  if (!has_room(now, request)) {
     return AttemptReason::no_capacity;
   }
   return std::nullopt;

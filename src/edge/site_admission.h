@@ -27,6 +27,7 @@ class SiteAdmission final : public AdmissionHandler {
   explicit SiteAdmission(const Site& site) : site_(site), control_(site.settings, site.profile) {}
 
   [[nodiscard]] SiteStatus get_site_status(TimePoint now) const override;
+  void handle_overflow(TimePoint now, AttemptKind kind) override;
   std::variant<Admission, Refusal> admit(TimePoint now, const SessionCredentials& credentials, const Address& address,
                                          AttachRequest request) override;
 
@@ -45,6 +46,9 @@ class SiteAdmission final : public AdmissionHandler {
   }
 
  private:
+  /// Returns the instance count at which requests of kind are refused, exchanges aside.
+  [[nodiscard]] std::size_t get_limit(TimePoint now, AttemptKind kind) const;
+  [[nodiscard]] bool has_room(TimePoint now, const AttachRequest& request) const;
   [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind) const;
   [[nodiscard]] std::optional<AttemptReason> find_refusal(TimePoint now, SessionId session_id,
                                                           const AttachRequest& request) const;
@@ -56,6 +60,9 @@ class SiteAdmission final : public AdmissionHandler {
   std::optional<double> drain_rate_;
   double departure_credit_ = 0;
   bool are_migrations_paused_ = false;
+  /// Until these times, players without a picture claim the headroom. Recoveries precede joins, and both handovers.
+  TimePoint recovery_overflow_end_time_ = distant_past;
+  TimePoint join_overflow_end_time_ = distant_past;
 
   std::uint64_t admitted_count_ = 0;
   std::uint64_t refused_count_ = 0;

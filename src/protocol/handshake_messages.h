@@ -8,7 +8,7 @@
 namespace twinrender {
 
 /// Rises only with a change that appending fields cannot express.
-inline constexpr std::uint16_t client_protocol_version = 1;
+inline constexpr std::uint16_t client_protocol_version = 2;
 
 /// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 128;
@@ -52,8 +52,10 @@ struct AttachRequest {
 struct HandshakeRequest {
   HandshakePrefix prefix;
   std::optional<AttachRequest> attach;
+  /// Set by a join or a recovery that found every nearby site full. It claims the site's headroom for its kind.
+  std::optional<AttemptKind> overflow_kind;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.attach); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.attach, self.overflow_kind); }
 };
 
 struct SiteStatus {

@@ -31,6 +31,15 @@ TEST(AdmissionControl, reserves_headroom_for_exchanges_and_recoveries) {
   EXPECT_EQ(fill_site(admission, AttemptKind::recovery, 0), 200U);
 }
 
+TEST(AdmissionControl, overflow_uses_the_headroom_of_max_sessions_but_not_of_a_measured_capacity) {
+  EXPECT_EQ(create_admission(200).get_overflow_limit(), 200U);
+
+  AdmissionControl admission = create_admission(5000);
+  measure_cost(admission, 100us, 141);
+  EXPECT_EQ(admission.get_overflow_limit(), admission.get_limit(AttemptKind::join));
+  EXPECT_LT(admission.get_overflow_limit(), admission.get_capacity());
+}
+
 TEST(AdmissionControl, two_full_sites_exchange_players_at_every_size) {
   for (std::uint32_t max_sessions = 2; max_sessions <= 300; ++max_sessions) {
     const AdmissionControl admission = create_admission(max_sessions);

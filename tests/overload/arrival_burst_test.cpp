@@ -136,16 +136,59 @@ TEST(FullSites, admit_a_recovery_ahead_of_waiting_handovers) {
   EXPECT_EQ(count_served_players(cluster, "s1"), 8);
 }
 
+TEST(FullSites, keep_their_headroom_while_another_site_can_take_a_join) {
+  Scenario scenario = create_small_sites();
+  add_players(scenario, 30, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  EXPECT_EQ(count_served_players(cluster, "s1"), 24);
+  EXPECT_EQ(count_served_players(cluster, "s2"), 6);
+}
+
+TEST(FullSites, give_their_last_sessions_to_joins_and_still_recover_what_fits) {
+  Scenario scenario = create_street(5, 8);
+  for (ScenarioSite& site : scenario.sites) {
+    site.max_sessions = 2;
+  }
+  for (const double east_m : {0, 300, 600, 900}) {
+    add_players(scenario, 2, east_m, east_m);
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(4s);
+  cluster.get_site("s2").crash();
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_EQ(evaluation.get_figure("join_refusal_count"), 0);
+}
+
+TEST(FullSites, do_not_let_handovers_take_the_room_that_recoveries_wait_for) {
+  Scenario scenario = create_street(6, 10);
+  for (ScenarioSite& site : scenario.sites) {
+    site.max_sessions = 12;
+  }
+  // The players cross the street in both directions, so handovers always wait. Five sites hold exactly all of them.
+  for (int index = 0; index < 60; ++index) {
+    add_player(scenario, 25 * index, 1500 - 25 * index);
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(5s);
+  ASSERT_GT(count_attempts(cluster, "no_capacity"), 0);
+  cluster.get_site("s3").crash();
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST(FullSites, refuse_new_players_explicitly_until_there_is_room) {
   Scenario scenario = create_small_sites();
-  add_players(scenario, 24, 0, 0);
-  add_players(scenario, 24, 300, 300);
+  add_players(scenario, 25, 0, 0);
+  add_players(scenario, 25, 300, 300);
   add_player(scenario, 100, 100).waypoints.front().time_s = 2;
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(6s);
-  EXPECT_EQ(cluster.get_player("p49").get_status().serving_site_id, "");
+  EXPECT_EQ(cluster.get_player("p51").get_status().serving_site_id, "");
   cluster.get_player("p1").leave();
-  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_player("p49").get_status().serving_site_id.empty(); }, 2s));
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_player("p51").get_status().serving_site_id.empty(); }, 2s));
   // Each refusal names a delay of 0.4 to 0.8 s.
   const double refusal_count = record_figure(cluster.evaluate_run(), "join_refusal_count");
   EXPECT_GE(refusal_count, 4);
