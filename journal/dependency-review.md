@@ -4,7 +4,8 @@
 
 Tests on loopback and a healthy disk never reach most of a library's or the kernel's error paths, and cannot show a
 repeated nonce. The code was therefore read beside libraft 0.22.1's source and Asio 1.22's headers. The kernel's
-behavior and the limits of NIST SP 800-38D are from memory, and only the refusal to segment was reproduced.
+behavior and the limits of NIST SP 800-38D were from memory until the [second pass](#second-pass), and only the refusal to
+segment was reproduced.
 
 ## Mismatches, all fixed
 
@@ -29,6 +30,21 @@ behavior and the limits of NIST SP 800-38D are from memory, and only the refusal
 | `UDP_SEGMENT` limits | At most 64 segments and 65,507 bytes per message, and only the last segment is shorter. |
 | Partial `sendmmsg` | The loop resumes at the first unsent message, and skips exactly one on an error. |
 | Short writes | `pwrite` is repeated. An error ends the queue without a retry. |
+
+## Second pass
+
+A model that did not write the code read the relays, snapshots in parts, load control, leadership transfer, and the
+socket, TLS and file code.
+
+| Subject | Source | Result |
+| --- | --- | --- |
+| TLS key usage | RFC 8446, section 5.5, as quoted by other implementations; OpenSSL's tracker | **Mismatch, fixed.** AES-GCM permits 2^24.5 records per key, and OpenSSL never updates a key by itself. A follower's link at 65 Mbit/s got there in about 13 hours. A session now sends a KeyUpdate every 2^23 records. |
+| TLS errors | `SSL_get_error(3)` | The error queue is cleared before each read. After a fatal read, a connection with queued frames still tries one write. Left, since the connection closes either way: at worst the alert is lost and the logged reason is less precise. |
+| `UDP_SEGMENT` | `udp_send_skb()` and `udp_v6_send_skb()` of several kernel versions | Confirmed: `EIO` for IPsec or no checksum offload, and `EINVAL` or, in later kernels, `EMSGSIZE` above the MTU. The limit is 64 segments or, later, 128. Older kernels count the headers against it, and the fallback covers their `EINVAL`. |
+| Partial `sendmmsg` | `sendmmsg(2)` | Confirmed: an error is reported only for the first message, and the caller resumes there. |
+| `fsync` | `fsync(2)`, `posix_fadvise(2)` | Confirmed: a directory needs its own sync, and eviction needs a sync first. Eviction is only an attempt. That a failed sync leaves clean pages is in neither page, and remains from memory. |
+| Random nonces | NIST SP 800-38D, section 8.3, as quoted by several projects | Confirmed: 2^32 per key. The publication itself was not read. |
+| libraft | 0.22.1's source | `RAFT_SNAPSHOT` takes or closes its configuration, also for an index behind the applied one. Relayed entries take the same path as the leader's. `RAFT_TIMEOUT_NOW` is ignored while entries are not durable, so a transfer gives no candidate a disk completion. |
 
 ## Review of corrected checks
 

@@ -1,1 +1,1 @@
-twinrender_add_test(udp twinrender_udp)
+twinrender_add_test(udp twinrender_runtime)

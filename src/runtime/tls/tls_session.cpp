@@ -29,7 +29,8 @@ TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method(
   check_loaded(SSL_CTX_use_PrivateKey_file(context, files.private_key.c_str(), SSL_FILETYPE_PEM), files.private_key);
 }
 
-TlsSession::TlsSession(const TlsContext& context, bool is_client) : ssl_(SSL_new(context.context_.get())) {
+TlsSession::TlsSession(const TlsContext& context, bool is_client, std::uint64_t key_record_count_max)
+    : ssl_(SSL_new(context.context_.get())), key_record_count_max_(key_record_count_max) {
   check_openssl(ssl_ != nullptr, "creating a TLS session");
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   if (is_client) {
@@ -53,7 +54,17 @@ void TlsSession::decrypt(ByteView ciphertext, Bytes& plaintext) {
 }
 
 bool TlsSession::encrypt(ByteView plaintext) {
-  return plaintext.empty() || SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) > 0;
+  if (plaintext.empty()) {
+    return true;
+  }
+  if (key_record_count_ >= key_record_count_max_) {
+    key_record_count_ = 0;
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+      return false;
+    }
+  }
+  key_record_count_ += (plaintext.size() - 1) / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  return SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) > 0;
 }
 
 void TlsSession::take_ciphertext(Bytes& ciphertext) {

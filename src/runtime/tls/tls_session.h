@@ -29,7 +29,12 @@ class TlsContext {
 
 class TlsSession {
  public:
-  TlsSession(const TlsContext& context, bool is_client);
+  /// RFC 8446, section 5.5, permits 2^24.5 records per AES-GCM key, and OpenSSL does not count them.
+  static constexpr std::uint64_t default_key_record_count_max = std::uint64_t{1} << 23U;
+
+  /// The session replaces its sending key once that has encrypted key_record_count_max records.
+  TlsSession(const TlsContext& context, bool is_client,
+             std::uint64_t key_record_count_max = default_key_record_count_max);
 
   /// Advances the handshake, and appends the plaintext of complete records to plaintext. A client starts the handshake
   /// with an empty ciphertext. Throws ConnectionError.
@@ -45,6 +50,8 @@ class TlsSession {
 
  private:
   OpensslPointer<SSL, SSL_free> ssl_;
+  std::uint64_t key_record_count_max_;
+  std::uint64_t key_record_count_ = 0;
 };
 
 }  // namespace twinrender
