@@ -63,13 +63,14 @@ void LoadController::update_size_limit(const LoadSample& sample) {
   const bool has_skipped_tick = sample.seal_delay >= tick_period;
   skip_rate_ += ((has_skipped_tick ? 1 : 0) - skip_rate_) / skip_rate_tick_count;
   ++ticks_since_congestion_;
+  const auto queued_size = static_cast<double>(sample.queued_size);
   if (delayed_tick_count_ > delayed_tick_count_max || (has_skipped_tick && skip_rate_ > skip_rate_max)) {
     decrease_size_limit(delay);
-  } else if (sample.seal_delay<timely_seal_delay&& static_cast<double>(sample.queued_size)> size_limit_ / 2) {
+  } else if (queued_size > size_limit_ / 2 && sample.seal_delay < timely_seal_delay) {
     // The limit stays at two to three times the size that has been seen to commit, so a burst cannot stall the tier.
     const bool is_near_congestion = ticks_since_congestion_ < congestion_memory_tick_count && is_near_congested_limit();
     size_limit_ *= delay < timely_commit_delay && !is_near_congestion ? size_increase : slow_size_increase;
-  } else if (static_cast<double>(sample.queued_size) < size_limit_ / 3) {
+  } else if (queued_size < size_limit_ / 3) {
     size_limit_ *= unused_size_decay;
   }
   size_limit_ = std::clamp<double>(size_limit_, size_limit_min_, entry_input_size_max);

@@ -1,5 +1,6 @@
 #include "logic/logic_node.h"
 
+#include "logic/consensus/membership.h"
 #include "logic/feed/feed_server.h"
 #include "logic/load_controller.h"
 #include "logic/logic_clock.h"
@@ -200,9 +201,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (queued_commands_.empty()) {
       return nullptr;
     }
-    const std::vector<Member>& members = consensus_.get_members();
-    const auto leader = std::ranges::find(members, consensus_.get_status().leader_id, &Member::id);
-    return leader == members.end() || leader->id == settings_.consensus.node_id ? nullptr : &*leader;
+    const NodeId leader_id = consensus_.get_status().leader_id;
+    return leader_id == settings_.consensus.node_id ? nullptr : find_member(consensus_.get_members(), leader_id);
   }
 
   /// Runs handle at time now.

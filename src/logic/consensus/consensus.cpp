@@ -146,7 +146,7 @@ TimePoint Consensus::get_deadline() const {
                   node.participant ? node.participant->get_deadline() : node.recovery.get_deadline());
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand over the entry, however the log stores it.
+// NOLINTNEXTLINE(performance-unnecessary-value-param): callers move the entry in, however the log stores it.
 bool Consensus::submit_entry(TimePoint now, Bytes entry) {
   RaftLeader* leader = implementation_->get_ready_leader();
   if (leader == nullptr || !leader->submit_entry(now, EntryKind::command, entry)) {

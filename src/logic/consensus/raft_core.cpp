@@ -33,7 +33,7 @@ void check_result(int result, std::string_view operation) {
   check_invariant(result == 0, "libraft failed in {}: {}", operation, result == 0 ? "" : raft_strerror(result));
 }
 
-/// The library wants a distinct address for each member and never interprets it, so the id serves as one.
+/// The library requires a distinct address for each member and never interprets it, so the id serves as one.
 raft_configuration make_configuration(const Membership& members) {
   raft_configuration configuration;
   raft_configuration_init(&configuration);

@@ -40,7 +40,7 @@ class RaftCore {
 
   void receive_message(TimePoint now, NodeId sender_id, Term term, const AppendRequest& request);
   void receive_message(TimePoint now, NodeId sender_id, Term term, const AppendReply& reply);
-  /// The caller decides whether the current leader deserves protection: the library does not.
+  /// The caller, not the library, decides whether to ignore a request while the current leader is alive.
   void receive_message(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request);
   void receive_message(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply);
   void receive_message(TimePoint now, NodeId sender_id, Term term, const TransferRequest& request);
