@@ -50,6 +50,17 @@ rollbacks and no gate.
   rule, 2,200 seeds on 4 voters pass.
 - A vote reply echoes a nonce of the candidate's start, because a rolled-back candidate can use a term twice.
 
+## Second review of the promotion rule
+
+The reviewer was a model that did not write the code. It found no way to lose an entry or to elect two leaders in a term.
+The rule only withholds acknowledgements and candidacies, and a transfer cannot bypass it, because the leader sends the
+request only once the transferee's match index, which the rule limits, is its last index. The change added tests and
+altered none.
+
+The rule costs availability for one round trip. In a scripted run from two voters to three, the leader committed the
+promotion and died before its commit notice arrived. The other two committed nothing until it returned. They cannot tell
+this from a promotion that never committed, so it stays, and `docs/storage.md` lists it as a limit.
+
 ## Measurements
 
 `RandomFaults` in `tests/consensus/` injects 80 steps per seed: crashes with torn writes, pauses, one-way partitions,

@@ -55,6 +55,28 @@ were measured only together.
 The 130 ms timeout is 50 ms of tolerated stall, 25 ms of heartbeat interval and a margin for serializing a snapshot.
 In 1,000 rounds of 50 ms stalls on random nodes, with occasional 400 ms syncs, the term did not change.
 
+## Transfers away from a slow majority
+
+A model that did not write the code reviewed `SuccessorSearch` ([simulator](simulator.md)). It is safe, since it only
+starts an ordinary transfer. It cannot fire while every voter replies to the leader: those that have stored the timed
+entry would be a majority, and it would have committed. The change added tests and altered none.
+
+It could livelock, however, because a probe does not touch the disk, so a silent voter with a slow disk counts as healthy.
+Both cases have five voters, three of them with 300 to 600 ms per sync.
+
+| Variant | Terms in the 10 s after one requested transfer, 100 seeds | Entries committed per 30 s if each fast voter cannot hear a different slow one |
+| --- | --- | --- |
+| No search | 4 to 5 | 1,760 to 1,790 |
+| As reviewed | Up to 38 | Mostly 0, in about 115 terms |
+| A voter drops probes while its disk lags | Up to 38 | Mostly 0 |
+| No search before the term's first commit | 4 to 5 | 140 to 200 |
+| **Also 30 s between a node's transfers** | Not repeated | **1,550 to 1,630** |
+
+In the first case, the slow voters are silent only because they are storing the new term. Wrong guess for the second:
+that a slow voter knows that it lags. The leader sends a silent peer no entries, so its disk is idle. Each chosen rule
+has a test that fails without it. Making probes write to the disk would avoid the needless transfers that remain, and
+was not tried.
+
 ## Log files
 
 Time in ms from appending an entry until it is durable, at 60 entries per second for 60 s, with a 20 MB snapshot every

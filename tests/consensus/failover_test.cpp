@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <span>
 
 #include "consensus/seed_range.h"
 #include "consensus/test_cluster.h"
@@ -154,6 +155,46 @@ TEST(SlowLeader, stays_if_every_majority_needs_it) {
   cluster.run_for(3s);
   EXPECT_EQ(cluster.get_leader_id(), leader_id);
   EXPECT_EQ(cluster.get_node(leader_id).consensus->get_status().term, term);
+}
+
+/// Slows the disks of three of five voters. Returns the ids of the leader, the other fast voter and the slow ones.
+std::vector<NodeId> slow_down_majority(TestCluster& cluster) {
+  cluster.run_for(1s);
+  std::vector<NodeId> ids = cluster.get_node_ids();
+  std::ranges::rotate(ids, std::ranges::find(ids, cluster.get_leader_id()));
+  for (const NodeId id : std::span(ids).subspan(2)) {
+    cluster.get_node(id).disk.set_latency(300ms, 600ms);
+  }
+  return ids;
+}
+
+TEST(SlowMajority, keeps_the_first_leader_that_it_elects) {
+  for (const std::uint64_t seed : get_seed_range(30)) {
+    TestCluster cluster({.seed = seed, .voter_count = 5});
+    const std::vector<NodeId> ids = slow_down_majority(cluster);
+    const auto get_status = [&](NodeId id) { return cluster.get_node(id).consensus->get_status(); };
+    const auto first_term = get_status(ids[0]).term;
+    cluster.get_node(ids[0]).consensus->transfer_leadership(cluster.get_time());
+    const auto is_new_leader = [&](NodeId id) {
+      return get_status(id).leader_id == id && get_status(id).term > first_term;
+    };
+    ASSERT_TRUE(cluster.run_until([&] { return std::ranges::any_of(ids, is_new_leader); }, 5s)) << "seed " << seed;
+    const NodeId leader_id = *std::ranges::find_if(ids, is_new_leader);
+    const auto term = get_status(leader_id).term;
+    cluster.run_for(5s);
+    EXPECT_EQ(get_status(leader_id).term, term) << "seed " << seed;
+  }
+}
+
+TEST(SlowMajority, commits_although_each_fast_voter_seems_a_better_leader_to_the_other) {
+  for (const std::uint64_t seed : get_seed_range(10)) {
+    TestCluster cluster({.seed = seed, .voter_count = 5});
+    const std::vector<NodeId> ids = slow_down_majority(cluster);
+    cluster.network.blocked_links = {{ids[2], ids[0]}, {ids[3], ids[1]}};
+    const std::size_t history_size = cluster.get_history_size();
+    cluster.run_for(60s);
+    EXPECT_GE(cluster.get_history_size() - history_size, 45 * ticks_per_second) << "seed " << seed;
+  }
 }
 
 }  // namespace

@@ -227,8 +227,14 @@ void RaftLeader::transfer_leadership(TimePoint now) {
   start_transfer(now, best_id);
 }
 
-void RaftLeader::search_successor(TimePoint now) {
-  start_transfer(now, successor_search_.poll(now, [&](NodeId id) { return is_responsive(now, id); }));
+bool RaftLeader::search_successor(TimePoint now) {
+  if (context_.log.get_commit_index() < first_index_) {
+    // A slow voter is silent until it has stored the new term, and would then answer probes like a healthy one.
+    return false;
+  }
+  const NodeId successor_id = successor_search_.poll(now, [&](NodeId id) { return is_responsive(now, id); });
+  start_transfer(now, successor_id);
+  return successor_id != 0;
 }
 
 void RaftLeader::start_transfer(TimePoint now, NodeId transferee_id) {

@@ -22,8 +22,8 @@ class RaftLeader {
   void send_relay_requests();
   /// Tells all peers the commit index if it has risen.
   void send_commit_notices();
-  /// Transfers leadership if commits are slow and a follower could do better.
-  void search_successor(TimePoint now);
+  /// Transfers leadership if commits are slow and a follower could do better. Returns true if it has found one.
+  bool search_successor(TimePoint now);
   void record_route(const RouteProbe& probe) { successor_search_.record_route(probe); }
 
   /// Returns the index of this term's barrier.

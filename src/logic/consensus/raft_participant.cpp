@@ -9,6 +9,9 @@
 namespace twinrender {
 namespace {
 
+/// Probes cannot tell that an idle disk is slow, so two leaders could otherwise transfer to each other without end.
+constexpr Duration search_cooldown = 30s;
+
 /// Removes the entries that the snapshot covers. They are committed, so the leader's are the same.
 void skip_compacted_entries(EntryBatch& batch, LogPosition snapshot_position) {
   if (batch.previous.index < snapshot_position.index) {
@@ -168,7 +171,10 @@ void RaftParticipant::flush_outputs(TimePoint now) {
   if (leader_) {
     leader_->send_relay_requests();
     leader_->send_commit_notices();
-    leader_->search_successor(now);
+    if ((now >= search_cooldown_end_ || term_ == transferred_term_) && leader_->search_successor(now)) {
+      search_cooldown_end_ = now + search_cooldown;
+      transferred_term_ = term_;
+    }
   }
 }
 
