@@ -13,7 +13,7 @@ namespace twinrender {
 /// What an edge has observed since its previous report.
 struct EdgeReport {
   std::int64_t unix_us = 0;
-  LoadSample load;
+  SiteLoadSample load;
   bool is_ready = false;
   std::vector<ReportedAttempt> attempts;
 };

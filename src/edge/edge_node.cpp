@@ -125,7 +125,7 @@ EdgeStatistics EdgeNode::get_statistics() const {
   return statistics;
 }
 
-LoadSample EdgeNode::take_load_sample(TimePoint now) {
+SiteLoadSample EdgeNode::take_load_sample(TimePoint now) {
   const Duration interval = std::max(now - std::exchange(load_sample_time_, now), Duration{1});
   const double utilization = std::chrono::duration<double>(workers_.measure_work(sampled_work_).busy_time) / interval /
                              static_cast<double>(settings_.worker_count);

@@ -40,7 +40,7 @@ class EdgeNode {
 
   [[nodiscard]] EdgeStatistics get_statistics() const;
   /// Returns the load since the last call.
-  [[nodiscard]] LoadSample take_load_sample(TimePoint now);
+  [[nodiscard]] SiteLoadSample take_load_sample(TimePoint now);
   /// Returns the attempts that clients reported since the last call. It retains a bounded number.
   [[nodiscard]] std::vector<ReportedAttempt> take_reported_attempts() { return exchange_.reported_attempts.take_all(); }
 

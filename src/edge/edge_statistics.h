@@ -27,7 +27,7 @@ struct EdgeStatistics {
   FeedStatistics feed;
 };
 
-struct LoadSample {
+struct SiteLoadSample {
   std::uint32_t peak_instance_count = 0;
   double utilization = 0;
 };

@@ -149,7 +149,8 @@ void RandomFaults::remove_learner() {
 }
 
 void RandomFaults::degrade_network() {
-  const NetworkConditions conditions{draw_time(0ms, 10ms), random_.draw_uniform(0, 0.15), random_.draw_uniform(0, 0.3)};
+  const ServerNetworkConditions conditions{draw_time(0ms, 10ms), random_.draw_uniform(0, 0.15),
+                                           random_.draw_uniform(0, 0.3)};
   SimulationContext& context = cluster_.get_context();
   context.trace.log("the network has jitter_us={} loss={:.3f} duplication={:.3f}", conditions.jitter / 1us,
                     conditions.loss_probability, conditions.duplicate_probability);

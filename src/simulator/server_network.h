@@ -10,7 +10,7 @@ namespace twinrender {
 /// Names a logic node, an edge, or the radio network that stands for all players.
 using EndpointIndex = std::size_t;
 
-struct NetworkConditions {
+struct ServerNetworkConditions {
   /// Mean of an exponential extra delay per message. It reorders peer messages.
   Duration jitter = 100us;
   /// A lost peer message is gone. On a connection, a loss delays the message by a retransmission.
@@ -38,7 +38,7 @@ class ServerNetwork {
   }
   [[nodiscard]] std::size_t get_endpoint_count() const { return endpoint_count_; }
 
-  void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+  void set_conditions(const ServerNetworkConditions& conditions) { conditions_ = conditions; }
   [[nodiscard]] bool draw_loss() { return random_.draw_bernoulli(conditions_.loss_probability); }
   [[nodiscard]] bool draw_duplicate() { return random_.draw_bernoulli(conditions_.duplicate_probability); }
   [[nodiscard]] Duration draw_jitter() {
@@ -52,7 +52,7 @@ class ServerNetwork {
 
   std::size_t endpoint_count_;
   std::vector<int> block_counts_;
-  NetworkConditions conditions_;
+  ServerNetworkConditions conditions_;
   SeededRandom random_;
 };
 

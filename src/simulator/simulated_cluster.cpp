@@ -179,7 +179,7 @@ void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
 void SimulatedCluster::sample_site_loads() {
   for (const auto& edge : edges_) {
     if (edge->is_responsive()) {
-      const LoadSample sample = edge->get_node().take_load_sample(edge->read_clock());
+      const SiteLoadSample sample = edge->get_node().take_load_sample(edge->read_clock());
       site_loads_.push_back({edge->get_site().id, get_time() / 1us, sample.peak_instance_count, sample.utilization});
     }
   }

@@ -1,7 +1,7 @@
 // Each target runs real clients, edges and logic nodes, and lets the input alter the messages of one channel.
 #include "daemon/status_json.h"
 #include "fuzz/fuzz_target.h"
-#include "fuzz/targets/datagram_relay.h"
+#include "fuzz/targets/packet_cipher.h"
 #include "logic/consensus/peer_messages.h"
 #include "protocol/stream_messages.h"
 #include "support/logic_script.h"
@@ -104,15 +104,15 @@ class NetworkScript {
     if (is_datagram && parse_datagram_header(packet.data).value().session_id != fuzzed_session_id) {
       return;
     }
-    relay_.observe_packet(packet);
+    cipher_.observe_packet(packet);
     if (packet.channel != channel_) {
       return;
     }
-    std::optional<Bytes> plaintext = is_datagram ? relay_.open_packet(packet) : packet.data;
+    std::optional<Bytes> plaintext = is_datagram ? cipher_.open_packet(packet) : packet.data;
     if (!plaintext) {
       return;
     }
-    const unsigned kind = is_datagram && DatagramRelay::is_handshake(packet) ? 7 : plaintext->front() % 7;
+    const unsigned kind = is_datagram && PacketCipher::is_handshake(packet) ? 7 : plaintext->front() % 7;
     const Action action = ((step_.kind_mask >> kind) & 1U) != 0 ? step_.get_action() : Action::wait;
     if (action == Action::patch) {
       patch_bytes(*plaintext, step_);
@@ -131,7 +131,7 @@ class NetworkScript {
 
   void set_plaintext(Packet& packet, ByteView plaintext) {
     if (packet.channel <= Channel::downlink) {
-      relay_.seal_packet(packet, plaintext);
+      cipher_.seal_packet(packet, plaintext);
     } else {
       packet.data.assign(plaintext.begin(), plaintext.end());
     }
@@ -139,7 +139,7 @@ class NetworkScript {
 
   Channel channel_;
   ScriptedCluster cluster_;
-  DatagramRelay relay_{ScriptedCluster::create_credentials(fuzzed_session_id), cluster_.random};
+  PacketCipher cipher_{ScriptedCluster::create_credentials(fuzzed_session_id), cluster_.random};
   ScriptedPlayer player_{cluster_, fuzzed_session_id};
   /// Another session, which the fuzzed client must not disturb.
   std::optional<ScriptedPlayer> bystander_;

@@ -10,10 +10,10 @@
 namespace twinrender {
 
 /// Holds one session's keys, so that a fuzzer can work on plaintexts. Every datagram of the session in one direction
-/// must pass through both open_packet() and seal_packet(), since the relay numbers the packets itself.
-class DatagramRelay {
+/// must pass through both open_packet() and seal_packet(), since this class numbers the packets itself.
+class PacketCipher {
  public:
-  DatagramRelay(const SessionCredentials& credentials, RandomSource& random)
+  PacketCipher(const SessionCredentials& credentials, RandomSource& random)
       : credentials_(credentials), random_(random) {}
 
   /// Derives a stream's keys if packet admits one.
