@@ -5,6 +5,7 @@
 
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
+#include "scenario/edge_keys.h"
 #include "scenario/toml_reader.h"
 
 namespace twinrender {
@@ -111,9 +112,7 @@ class ConfigReader {
     settings.site.position = {reader.get_real("latitude", -90, 90), reader.get_real("longitude", -180, 180)};
     assign_if_present(settings.max_sessions, reader.find_integer("max_sessions", 0, UINT32_MAX));
     assign_if_present(settings.worker_count, reader.find_integer("worker_count", 1, worker_count_max));
-    if (const auto interval_ms = reader.find_integer("poll_interval_ms", 1, edge_poll_interval_max_ms)) {
-      settings.poll_interval = std::chrono::milliseconds(*interval_ms);
-    }
+    settings.poll_interval = read_edge_poll_interval(reader);
     assign_if_present(settings.utilization_max, reader.find_real("utilization_max", 0.01, 1));
     assign_if_present(settings.codec_name, reader.find_string("codec"));
     assign_if_present(settings.render_extra_cost, reader.find_integer("render_extra_cost", 0, 1'000'000));

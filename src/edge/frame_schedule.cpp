@@ -3,7 +3,7 @@
 namespace twinrender {
 namespace {
 
-/// An instance falls silent this many ticks after its last pose, so that a client notices a broken uplink.
+/// An instance stops sending this many ticks after its last pose, so that a client notices a broken uplink.
 constexpr Tick unrequested_tick_count_max = 12;
 /// The client's downlink margin lets a frame that leaves this late still arrive in time.
 constexpr Duration lateness_max = 12ms;
@@ -23,7 +23,7 @@ bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval
                        tick - state_tick >= stalled_state_tick_count + static_cast<Tick>(count_ticks(deadline - now))));
 }
 
-void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update) {
+void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval) {
   const bool is_newer_timeline = !timeline_id_ || static_cast<std::int8_t>(update.timeline_id - *timeline_id_) > 0;
   if (is_newer_timeline) {
     timeline_id_ = update.timeline_id;
@@ -45,7 +45,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update) {
   const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
   origin_deadline_.add_sample(now,
                               now + budget - get_tick_duration(static_cast<std::int64_t>(update.tick - origin_tick_)));
-  if (origin_deadline_.get_value() + poll_interval_ < previous_deadline) {
+  if (origin_deadline_.get_value() + poll_interval < previous_deadline) {
     advance_time_ = now;
   }
   if (NamedPose& entry = poses_[update.tick % poses_.size()]; update.tick >= entry.tick) {
@@ -66,9 +66,9 @@ PendingFrame FrameSchedule::get_pending_frame() const {
   return {get_deadline(next_tick_), next_tick_, newest_pose_tick_ >= next_tick_};
 }
 
-void FrameSchedule::skip_late_ticks(TimePoint now) {
-  // The newest requested tick is rendered even if late: after a rise in path delay, a late frame beats none.
-  const TimePoint deadline_min = now - (now - advance_time_ <= poll_interval_ ? advanced_lateness_max : lateness_max);
+void FrameSchedule::skip_late_ticks(TimePoint now, Duration poll_interval) {
+  // The newest requested tick is rendered even if late: after a rise in path delay, every frame is late.
+  const TimePoint deadline_min = now - (now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
   while (next_tick_ != newest_pose_tick_ && get_pending_frame().deadline < deadline_min) {
     ++next_tick_;
   }

@@ -12,19 +12,17 @@ struct PendingFrame {
   bool has_pose = false;
   bool is_handing_over = false;
 
-  [[nodiscard]] bool is_due(TimePoint now, Tick state_tick, Duration poll_interval = default_edge_poll_interval) const;
+  [[nodiscard]] bool is_due(TimePoint now, Tick state_tick, Duration poll_interval) const;
 };
 
 /// Decides which tick an instance renders next, when, and with which pose. A frame is rendered as soon as its pose and
 /// its state have both arrived, so the uplink margin that the pose did not need protects the downlink.
 class FrameSchedule {
  public:
-  explicit FrameSchedule(Duration poll_interval = default_edge_poll_interval) : poll_interval_(poll_interval) {}
-
-  void add_update(TimePoint now, const StreamUpdate& update);
+  void add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval);
   [[nodiscard]] PendingFrame get_pending_frame() const;
-  /// Passes over ticks that can no longer reach their refresh.
-  void skip_late_ticks(TimePoint now);
+  /// Skips ticks that can no longer reach their refresh.
+  void skip_late_ticks(TimePoint now, Duration poll_interval);
   /// Returns the pose for the pending tick. If that is lost, it returns the next later one, or else the latest.
   [[nodiscard]] const PoseSample& get_pose() const;
   void finish_tick(bool is_rendered);
@@ -37,7 +35,6 @@ class FrameSchedule {
 
   [[nodiscard]] TimePoint get_deadline(Tick tick) const;
 
-  Duration poll_interval_;
   std::array<NamedPose, 16> poses_{};
   std::optional<std::uint8_t> timeline_id_;
   /// The deadline of tick origin_tick_.

@@ -32,8 +32,7 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
       record_(std::move(record)),
       renderer_(context.game.create_renderer(context.renderer_settings)),
       input_forwarder_(now),
-      receive_time_(now),
-      schedule_(context.poll_interval) {}
+      receive_time_(now) {}
 
 void RenderInstance::prefetch_record() const {
   prefetch_object(*record_);
@@ -85,7 +84,7 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   }
   echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
   client_clock_epoch_ = update.clock_epoch;
-  schedule_.add_update(now, update);
+  schedule_.add_update(now, update, context_.poll_interval);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
 
   const EncodedSiteUpdate* site_update = context_.view->site_update.get();
@@ -123,7 +122,7 @@ void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
 }
 
 void RenderInstance::run_tick(TimePoint now) {
-  schedule_.skip_late_ticks(now);
+  schedule_.skip_late_ticks(now, context_.poll_interval);
   const PendingFrame pending = schedule_.get_pending_frame();
   if (!pending.is_due(now, context_.view->get_state_tick(), context_.poll_interval)) {
     return;

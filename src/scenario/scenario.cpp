@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scenario/edge_keys.h"
 #include "scenario/link_keys.h"
 #include "scenario/scenario_tables.h"
 #include "scenario/toml_reader.h"
@@ -136,9 +137,7 @@ void read_settings(TomlReader& reader, Scenario& scenario) {
   reader.read_table("edge", [&](TomlReader& edge) {
     scenario.codec_name = edge.find_string("codec").value_or("");
     scenario.is_admission_enabled = edge.find_boolean("admission").value_or(true);
-    if (const auto interval_ms = edge.find_integer("poll_interval_ms", 1, edge_poll_interval_max_ms)) {
-      scenario.edge_poll_interval = std::chrono::milliseconds(*interval_ms);
-    }
+    scenario.edge_poll_interval = read_edge_poll_interval(edge);
   });
 }
 

@@ -6,6 +6,7 @@ namespace twinrender {
 namespace {
 
 constexpr TimePoint start_time{100s};
+constexpr Duration poll_interval = default_edge_poll_interval;
 
 StreamUpdate create_update(Tick tick, std::uint8_t timeline_id = 1) {
   return {.timeline_id = timeline_id,
@@ -16,55 +17,55 @@ StreamUpdate create_update(Tick tick, std::uint8_t timeline_id = 1) {
 
 TEST(FrameSchedule, renders_once_pose_and_state_have_arrived) {
   FrameSchedule schedule;
-  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 1000));
-  schedule.add_update(start_time, create_update(500));
-  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 499));
-  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time, 500));
-  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 14ms, 499));
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 1000, poll_interval));
+  schedule.add_update(start_time, create_update(500), poll_interval);
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 499, poll_interval));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time, 500, poll_interval));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 14ms, 499, poll_interval));
 }
 
 TEST(FrameSchedule, a_lost_pose_falls_back_to_the_previous_one_at_the_deadline) {
   FrameSchedule schedule;
-  schedule.add_update(start_time, create_update(500));
+  schedule.add_update(start_time, create_update(500), poll_interval);
   schedule.finish_tick(true);
   const PendingFrame pending = schedule.get_pending_frame();
   EXPECT_EQ(pending.tick, 501U);
   EXPECT_EQ(pending.deadline, start_time + 14ms + tick_period);
-  EXPECT_FALSE(pending.is_due(start_time + tick_period, 501));
-  EXPECT_TRUE(pending.is_due(pending.deadline, 501));
+  EXPECT_FALSE(pending.is_due(start_time + tick_period, 501, poll_interval));
+  EXPECT_TRUE(pending.is_due(pending.deadline, 501, poll_interval));
   EXPECT_EQ(schedule.get_pose().pose.yaw, 500);
 }
 
 TEST(FrameSchedule, a_delayed_update_does_not_postpone_the_deadline) {
   FrameSchedule schedule;
-  schedule.add_update(start_time, create_update(500));
+  schedule.add_update(start_time, create_update(500), poll_interval);
   schedule.finish_tick(true);
-  schedule.add_update(start_time + tick_period + 9ms, create_update(501));
+  schedule.add_update(start_time + tick_period + 9ms, create_update(501), poll_interval);
   EXPECT_EQ(schedule.get_pending_frame().deadline, start_time + 14ms + tick_period);
 }
 
-TEST(FrameSchedule, falls_silent_without_updates_and_resumes_at_the_current_tick) {
+TEST(FrameSchedule, stops_rendering_without_updates_and_resumes_at_the_current_tick) {
   FrameSchedule schedule;
-  schedule.add_update(start_time, create_update(500));
-  schedule.skip_late_ticks(start_time + 4s);
+  schedule.add_update(start_time, create_update(500), poll_interval);
+  schedule.skip_late_ticks(start_time + 4s, poll_interval);
   schedule.finish_tick(true);
-  schedule.skip_late_ticks(start_time + 4s);
+  schedule.skip_late_ticks(start_time + 4s, poll_interval);
   EXPECT_EQ(schedule.get_pending_frame().deadline, never);
 
-  schedule.add_update(start_time + 4s, create_update(740));
-  schedule.skip_late_ticks(start_time + 4s);
+  schedule.add_update(start_time + 4s, create_update(740), poll_interval);
+  schedule.skip_late_ticks(start_time + 4s, poll_interval);
   EXPECT_GE(schedule.get_pending_frame().tick, 739U);
-  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 4s, 740));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 4s, 740, poll_interval));
 }
 
 TEST(FrameSchedule, a_restarted_tick_clock_never_repeats_a_rendered_tick) {
   FrameSchedule schedule;
-  schedule.add_update(start_time, create_update(500));
+  schedule.add_update(start_time, create_update(500), poll_interval);
   schedule.finish_tick(true);
-  schedule.add_update(start_time + 3s, create_update(680));
-  schedule.add_update(start_time + 3s, create_update(495, 2));
+  schedule.add_update(start_time + 3s, create_update(680), poll_interval);
+  schedule.add_update(start_time + 3s, create_update(495, 2), poll_interval);
   EXPECT_EQ(schedule.get_pending_frame().tick, 501U);
-  schedule.add_update(start_time + 3s, create_update(681, 1));
+  schedule.add_update(start_time + 3s, create_update(681, 1), poll_interval);
   EXPECT_EQ(schedule.get_pending_frame().tick, 501U);
   EXPECT_FALSE(schedule.get_pending_frame().has_pose);
 }
