@@ -13,9 +13,13 @@ struct ClientTuning {
   HandoverStrategy strategy = HandoverStrategy::gated;
   SelectionPolicy selection_policy = SelectionPolicy::predictive;
   SimilarityThresholds thresholds;
-  /// Requests an overdue frame again, on a lossy link and around a handover. See journal/loss-recovery.md.
+  /// Requests an overdue frame again, on a lossy link and around a handover. Under burst loss, false lowers the p99
+  /// pose age from 50 to 39 ms, but misses 0.3% of the refreshes instead of 0.006% and sends 36% more bytes. Use false
+  /// where pose age matters more than freezes. See journal/loss-recovery.md.
   bool is_retransmission_enabled = true;
-  /// Raises the number of parity datagrams on a lossy link and around a handover. See journal/loss-recovery.md.
+  /// Raises the number of parity datagrams on a lossy link and around a handover. Under burst loss, false saves 6% of
+  /// the bytes, but leaves a path that is too long for a resend without added protection. Use false where all paths
+  /// are short and bandwidth is scarce. See journal/loss-recovery.md.
   bool is_adaptive_parity_enabled = true;
   /// Renders this much earlier near a cell boundary and around a handover, which bridges a radio blackout of that
   /// length. There it raises pose age by as much, above its guard, and it raises tap latency everywhere, so it is off.

@@ -34,7 +34,7 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
       requested_tick > due_tick + correction_tick_count_max) {
     requested_tick = 0;
   }
-  // Ticks that can no longer make their refresh are passed over, but the newest one always goes out.
+  // Ticks that can no longer reach their refresh are skipped, but the newest one is always requested.
   const Tick hopeless_tick =
       std::max(timeline.get_tick_at_deadline(now + round_trip), due_tick - std::min(due_tick, backlog_tick_count_max));
   requested_tick = std::max(requested_tick, std::min(hopeless_tick, due_tick - std::min<Tick>(due_tick, 1)));

@@ -32,6 +32,7 @@ struct EdgeSettings {
   std::size_t feed_node_count = 0;
   std::size_t preferred_feed_index = 0;
   std::string codec_name;
+  /// For load tests. See RendererSettings::extra_cost and RendererSettings::serial_cost.
   std::uint32_t render_extra_cost = 0;
   std::uint32_t render_serial_cost = 0;
   /// A RendererSettings::defect, or "hidden_state" to corrupt the replica outside the view. For tests of the gate.

@@ -32,7 +32,9 @@ struct GeneratorOptions {
   /// arrival-burst: whether CPU limits the site instead of max_sessions, and its ScenarioSite::render_extra_cost then.
   bool is_cpu_limited = false;
   std::uint32_t render_extra_cost = 60;
-  /// arrival-burst: whether that cost is the site's ScenarioSite::render_serial_cost instead.
+  /// arrival-burst: whether that cost is the site's ScenarioSite::render_serial_cost instead, whose duration varies
+  /// less on a shared physical core. It is off because it does not resemble drawing; turn it on for repeatable runs on
+  /// a shared machine. See journal/admission.md.
   bool is_cost_serial = false;
 };
 
