@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "twinrender/types.h"
@@ -15,17 +16,28 @@ struct FuzzTarget {
 };
 
 [[nodiscard]] std::vector<FuzzTarget> list_network_targets();
-[[nodiscard]] std::vector<FuzzTarget> list_binary_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_decoder_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_game_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_storage_targets();
 [[nodiscard]] std::vector<FuzzTarget> list_file_targets();
-[[nodiscard]] std::vector<FuzzTarget> list_control_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_connection_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_admin_targets();
 
 [[nodiscard]] inline std::vector<FuzzTarget> list_fuzz_targets() {
   std::vector<FuzzTarget> targets;
-  for (const auto& group :
-       {list_network_targets(), list_binary_targets(), list_file_targets(), list_control_targets()}) {
+  for (const auto& group : {list_network_targets(), list_decoder_targets(), list_game_targets(), list_storage_targets(),
+                            list_file_targets(), list_connection_targets(), list_admin_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;
+}
+
+[[nodiscard]] inline std::string convert_to_text(ByteView input) {
+  return {input.begin(), input.end()};
+}
+
+[[nodiscard]] inline Bytes convert_to_bytes(std::string_view text) {
+  return {text.begin(), text.end()};
 }
 
 /// Returns false if parse throws Error, the documented way in which it rejects its input.

@@ -1,19 +1,13 @@
 // Scenarios and observers that the tests of bad radios and displays share.
 #pragma once
 
-#include "creatures/creatures_game.h"
+#include "support/creatures_fixture.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
 
 inline constexpr std::array attempt_phases{HandoverPhase::requested, HandoverPhase::warming, HandoverPhase::matching,
                                            HandoverPhase::switched};
-
-/// The bundled game, whose frames take several datagrams.
-inline const Game& get_creatures_game() {
-  static const std::unique_ptr<Game> game = create_creatures_game();
-  return *game;
-}
 
 /// Records each player's frames and input latency, for expectations that the report's figures cannot express.
 class FrameLog final : public HistorySink {

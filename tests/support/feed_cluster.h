@@ -5,6 +5,7 @@
 #include "edge/replica/feed_client.h"
 #include "logic/logic_node.h"
 #include "simulator/simulated_disk.h"
+#include "support/disk_completions.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
@@ -153,9 +154,7 @@ class FeedCluster : private MessageSender {
     if (now >= node.logic->get_deadline()) {
       node.logic->handle_timeout(now);
     }
-    while (const std::optional<DiskCompletion> completion = node.disk.take_completion()) {
-      node.logic->handle_disk_completion(now, *completion);
-    }
+    deliver_disk_completions(now, node.disk, *node.logic);
     while (!node.inbox.empty() && node.inbox.begin()->first <= now) {
       const auto [sender_id, message] = std::move(node.inbox.extract(node.inbox.begin()).mapped());
       node.logic->handle_peer_message(now, sender_id, message);

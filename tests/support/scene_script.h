@@ -5,16 +5,11 @@
 #include <ostream>
 #include <random>
 
-#include "creatures/creatures_game.h"
 #include "creatures/integer_math.h"
+#include "support/creatures_fixture.h"
 #include "support/map_world.h"
 
 namespace twinrender {
-
-inline const Game& get_creatures_game() {
-  static const std::unique_ptr<Game> game = create_creatures_game();
-  return *game;
-}
 
 struct Surroundings {
   const char* name;

@@ -8,6 +8,7 @@
 #include "protocol/seeded_random.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/tiny_game.h"
+#include "support/disk_completions.h"
 
 namespace twinrender {
 
@@ -67,9 +68,7 @@ class ScriptedCluster {
       if (now >= host->node.get_deadline()) {
         host->node.handle_timeout(now);
       }
-      while (const std::optional<DiskCompletion> completion = host->disk.take_completion()) {
-        host->node.handle_disk_completion(now, *completion);
-      }
+      deliver_disk_completions(now, host->disk, host->node);
     }
     for (const auto& host : edge_hosts_) {
       host->node.poll(now, start_unix_s + (now - start_time) / 1s);

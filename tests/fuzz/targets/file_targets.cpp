@@ -25,14 +25,6 @@ const fs::path& get_directory() {
   return directory.get_path();
 }
 
-std::string convert_to_text(ByteView input) {
-  return {input.begin(), input.end()};
-}
-
-Bytes convert_to_bytes(std::string_view text) {
-  return {text.begin(), text.end()};
-}
-
 fs::path write_file(std::string_view name, const std::string& contents) {
   fs::path path = get_directory() / name;
   std::ofstream(path, std::ios::binary) << contents;

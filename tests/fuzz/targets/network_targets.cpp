@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t edge_count = 2;
 constexpr SessionId fuzzed_session_id = 1;
 constexpr Duration script_duration_max = 3s;
-constexpr Duration bystander_gap_max = 250ms;
+constexpr Duration other_player_frame_gap_max = 250ms;
 
 enum class Action : std::uint8_t {
   wait,
@@ -30,7 +30,7 @@ enum class Action : std::uint8_t {
 struct ScriptStep {
   std::uint8_t action = 0;
   std::uint8_t step_count = 0;
-  /// The bits select the messages to alter: 7 handshakes, and n others whose first byte is n modulo 7.
+  /// Selects the messages to alter. Bit 7 selects handshakes, and bit n the others whose first byte is n modulo 7.
   std::uint8_t kind_mask = 0xFF;
   std::uint8_t offset = 0;
   ByteView data;
@@ -53,12 +53,12 @@ class NetworkScript {
     cluster_.handle_downlink = [this](Packet& packet) {
       if (packet.client_address == player_.address) {
         player_.handle_packet(packet);
-      } else if (bystander_ && packet.client_address == bystander_->address) {
-        bystander_->handle_packet(packet);
+      } else if (other_player_ && packet.client_address == other_player_->address) {
+        other_player_->handle_packet(packet);
       }
     };
     if (channel == Channel::uplink) {
-      bystander_.emplace(cluster_, fuzzed_session_id + 1000);
+      other_player_.emplace(cluster_, fuzzed_session_id + 1000);
     }
   }
 
@@ -82,10 +82,10 @@ class NetworkScript {
   void run_step() {
     cluster_.run_step();
     player_.run_step();
-    if (bystander_) {
-      bystander_->run_step();
-      const Duration gap = cluster_.now - bystander_->frame_time;
-      check_invariant(bystander_->frame_time == distant_past || gap <= bystander_gap_max,
+    if (other_player_) {
+      other_player_->run_step();
+      const Duration gap = cluster_.now - other_player_->frame_time;
+      check_invariant(other_player_->frame_time == distant_past || gap <= other_player_frame_gap_max,
                       "another session has had no frame for gap_ms={}", gap / 1ms);
     }
   }
@@ -141,8 +141,8 @@ class NetworkScript {
   ScriptedCluster cluster_;
   PacketCipher cipher_{ScriptedCluster::create_credentials(fuzzed_session_id), cluster_.random};
   ScriptedPlayer player_{cluster_, fuzzed_session_id};
-  /// Another session, which the fuzzed client must not disturb.
-  std::optional<ScriptedPlayer> bystander_;
+  /// A session that the fuzzed client must not disturb.
+  std::optional<ScriptedPlayer> other_player_;
   ScriptStep step_;
 };
 
@@ -174,22 +174,22 @@ Bytes concatenate(std::initializer_list<Bytes> parts) {
 std::vector<Bytes> create_scripts(const std::vector<Bytes>& messages) {
   const Bytes join = encode_step(Action::wait, 40);
   const Bytes drain = encode_step(Action::drain, 30);
-  const Bytes rest = encode_step(Action::wait, 15);
-  std::vector<Bytes> seeds{
-      concatenate({join, drain, encode_step(Action::wait, 255), encode_step(Action::wait, 255)}),
-      concatenate({join, encode_step(Action::change_address, 20, {}, 99), rest}),
-      concatenate({encode_step(Action::patch_envelope, 20, Bytes(4, 1), 10), rest}),
-      concatenate({join, drain, encode_step(Action::wait, 255), encode_step(Action::patch, 60, Bytes{1}, 30), rest})};
+  const Bytes final_wait = encode_step(Action::wait, 15);
+  std::vector<Bytes> seeds{concatenate({join, drain, encode_step(Action::wait, 255), encode_step(Action::wait, 255)}),
+                           concatenate({join, encode_step(Action::change_address, 20, {}, 99), final_wait}),
+                           concatenate({encode_step(Action::patch_envelope, 20, Bytes(4, 1), 10), final_wait}),
+                           concatenate({join, drain, encode_step(Action::wait, 255),
+                                        encode_step(Action::patch, 60, Bytes{1}, 30), final_wait})};
   // A run is too slow for a fuzzer to find each field's extreme values by chance.
-  const Bytes highest = encode_message(std::numeric_limits<std::int64_t>::max());
-  const Bytes lowest = encode_message(std::numeric_limits<std::int64_t>::min());
+  const Bytes maximum = encode_message(std::numeric_limits<std::int64_t>::max());
+  const Bytes minimum = encode_message(std::numeric_limits<std::int64_t>::min());
   for (std::uint8_t offset = 1; offset < 112; ++offset) {
-    seeds.push_back(concatenate({encode_step(Action::patch, 15, lowest, offset), rest}));
+    seeds.push_back(concatenate({encode_step(Action::patch, 15, minimum, offset), final_wait}));
     seeds.push_back(
-        concatenate({join, encode_step(Action::patch, 15, offset % 2 == 0 ? lowest : highest, offset), rest}));
+        concatenate({join, encode_step(Action::patch, 15, offset % 2 == 0 ? minimum : maximum, offset), final_wait}));
   }
   for (const Bytes& message : messages) {
-    seeds.push_back(concatenate({join, encode_step(Action::insert, 10, message), rest}));
+    seeds.push_back(concatenate({join, encode_step(Action::insert, 10, message), final_wait}));
   }
   return seeds;
 }

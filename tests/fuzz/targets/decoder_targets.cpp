@@ -1,0 +1,91 @@
+// Reads each input as an image, as shards, as TLS frames and as every kind of message.
+#include "client/frame_buffer.h"
+#include "fuzz/fuzz_target.h"
+#include "logic/consensus/peer_messages.h"
+#include "protocol/handshake_messages.h"
+#include "runtime/tls/framing.h"
+#include "runtime/tls/tls_session.h"
+#include "support/logic_script.h"
+#include "twinrender/codecs.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::array<std::string_view, 2> codec_names{"tile", "lz4"};
+constexpr std::array<FrameFormat, 3> frame_formats{{{8, 8}, {40, 24, true}, {128, 72}}};
+
+template <typename... Messages>
+void decode_messages(ByteView input) {
+  ((std::ignore = decode_message<Messages>(input)), ...);
+}
+
+bool decode_image(ByteView input, FrameCodec& codec, const FrameFormat& format) {
+  Bytes pixels(format.get_frame_size());
+  if (!codec.decode(input, pixels)) {
+    return false;
+  }
+  Bytes encoded(codec.get_encoded_size_max());
+  encoded.resize(codec.encode(pixels, encoded));
+  Bytes decoded(pixels.size());
+  check_invariant(codec.decode(encoded, decoded) && decoded == pixels, "a frame of width={} changes in a round trip",
+                  format.width);
+  return true;
+}
+
+bool run_decoders_input(ByteView input) {
+  bool is_image = false;
+  for (const std::string_view name : codec_names) {
+    for (const FrameFormat& format : frame_formats) {
+      is_image = decode_image(input, *create_frame_codec(name, format), format) || is_image;
+    }
+  }
+  decode_messages<HandshakeRequest, HandshakeReply, UplinkMessage, DownlinkMessage, FeedRequest, FeedResponse>(input);
+  std::ignore = decode_peer_message(input);
+  std::ignore = open_handshake({}, input);
+  FrameBuffer buffer(data_shard_count_max * shard_size_max);
+  std::ignore = visit_records<FrameShard>(
+      input, [&](const FrameShard& shard, ByteView /*encoding*/) { std::ignore = buffer.add_shard({}, shard); });
+  try_parse<ConnectionError>([&] {
+    while (parse_frame(input, 1000)) {
+    }
+  });
+  return is_image;
+}
+
+std::vector<Bytes> create_decoders_seeds() {
+  std::vector<Bytes> seeds;
+  for (const std::string_view name : codec_names) {
+    for (const FrameFormat& format : frame_formats) {
+      Bytes pixels(format.get_frame_size());
+      for (std::size_t index = 0; index < pixels.size(); index += 97) {
+        pixels[index] = index;
+      }
+      const std::unique_ptr<FrameCodec> codec = create_frame_codec(name, format);
+      Bytes& seed = seeds.emplace_back(codec->get_encoded_size_max());
+      seed.resize(codec->encode(pixels, seed));
+    }
+  }
+  Bytes payload;
+  WireWriter{payload}(FrameHeader{.tick = 1}, StreamStatus{});
+  payload.resize(1200);
+  const ShardLayout layout = get_shard_layout(payload.size(), shard_size_max);
+  Bytes parity(layout.shard_size);
+  encode_parity(layout, payload, 2, parity);
+  WireWriter{seeds.emplace_back()}(FrameShard{1, 1200, 2, 3, parity},
+                                   FrameShard{1, 1200, 1, 3, ByteView(payload).last(layout.shard_size)});
+  WireWriter{seeds.emplace_back()}(std::uint32_t{1}, FrameType::message, true, std::uint32_t{0}, FrameType::heartbeat);
+  const Bytes commands = encode_commands({make_tap(1, 300, 299)});
+  seeds.push_back(encode_message(FeedRequest{.commands = commands}));
+  seeds.push_back(encode_message(PeerMessage{"logic-1:1", 2, RelayRequest{6, 1, {2, 2}, 1}}));
+  const EntryBatch batch{{1, 1}, {{2, EntryKind::command, commands}}};
+  seeds.push_back(encode_message(PeerMessage{"logic-2:1", 2, RelayedAppendRequest{1, {batch, 1}}}));
+  return seeds;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> list_decoder_targets() {
+  return {{"decoders", run_decoders_input, create_decoders_seeds}};
+}
+
+}  // namespace twinrender
