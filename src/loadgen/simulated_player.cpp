@@ -166,7 +166,7 @@ void SimulatedPlayer::join() {
   const GameProfile& profile = context_.game.get_profile();
   const PlanePosition position = link_.measure_position(client_time_ - start_time_);
   ClientSettings settings{.credentials = options_.credentials,
-                          .sites = options_.initial_sites ? options_.initial_sites : context_.sites,
+                          .sites = context_.sites,
                           .join_payload = encode_move(position),
                           .compatibility_id = profile.compatibility_id,
                           .frame_format = profile.frame_format,

@@ -14,8 +14,6 @@ struct PlayerOptions {
   Duration latch_time = 50us;
   std::uint64_t first_packet_number = 0;
   PlantedBug planted_bug = PlantedBug::none;
-  /// The sites that the client knows when it joins. Null means PlayerContext::sites.
-  std::shared_ptr<const SiteList> initial_sites;
   /// See Client::set_overlap_observer().
   std::function<void(const OverlapSnapshot&)> overlap_observer;
 };

@@ -13,8 +13,6 @@ struct ClusterOptions {
   PlantedBug planted_bug = PlantedBug::none;
   /// Each clock's drift is drawn from this range around 0.
   double clock_drift_ppm_max = 20;
-  /// Replaces the drawn drift of every player's clock.
-  std::optional<double> player_clock_drift_ppm;
   Tick first_tick = 1;
   bool is_feed_skip_enabled = true;  ///< See LogicSettings.
   std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;

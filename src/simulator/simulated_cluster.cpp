@@ -70,10 +70,10 @@ SimulatedCluster::SimulatedCluster(Scenario scenario, const Game& game, ClusterO
   schedule_scenario_faults(*this);
 }
 
-NodeClock SimulatedCluster::draw_clock(std::optional<double> drift_ppm) {
+NodeClock SimulatedCluster::draw_clock() {
   const Duration offset(context_.random() % clock_offset_max.count());
-  const double drawn_ppm = context_.random.draw_uniform(-options_.clock_drift_ppm_max, options_.clock_drift_ppm_max);
-  return {offset, drift_ppm.value_or(drawn_ppm)};
+  const double drift_ppm = context_.random.draw_uniform(-options_.clock_drift_ppm_max, options_.clock_drift_ppm_max);
+  return {offset, drift_ppm};
 }
 
 void SimulatedCluster::create_logic_nodes() {
@@ -154,8 +154,8 @@ void SimulatedCluster::create_players() {
       }
     };
     devices_.push_back(std::make_unique<SimulatedDevice>(
-        context_, draw_clock(options_.player_clock_drift_ppm), *player_context_, player_index,
-        std::move(player_options), create_address(AddressKind::player, player_index), route_datagram));
+        context_, draw_clock(), *player_context_, player_index, std::move(player_options),
+        create_address(AddressKind::player, player_index), route_datagram));
     devices_.back()->start();
   }
 }

@@ -70,7 +70,7 @@ class SimulatedCluster {
   [[nodiscard]] Evaluation evaluate_run();
 
  private:
-  [[nodiscard]] NodeClock draw_clock(std::optional<double> drift_ppm = std::nullopt);
+  [[nodiscard]] NodeClock draw_clock();
   void create_logic_nodes();
   void create_edges();
   void create_players();
