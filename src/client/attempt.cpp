@@ -12,6 +12,8 @@ constexpr Duration gate_timeout = get_tick_duration(180);
 constexpr Duration first_frame_timeout = 450ms;
 /// No other site is probed during an attempt, so one that cannot settle a suspicion of the source must end.
 constexpr Duration suspicion_timeout = 300ms;
+/// Parity and resends repair up to about this share of lost datagrams.
+constexpr float loss_share_excess_max = 0.12F;
 
 }  // namespace
 
@@ -40,6 +42,10 @@ std::unique_ptr<Attempt> create_attempt(TimePoint now, const ClientContext& cont
                                            .gate = {settings.frame_format, settings.tuning.thresholds},
                                            .is_urgent = kind != AttemptKind::handover,
                                            .urgent_time = now});
+}
+
+bool StreamSet::is_twin_lossy() const {
+  return serving && get_twin()->get_loss_share() > serving->get_loss_share() + loss_share_excess_max;
 }
 
 std::optional<AttemptReason> StreamSet::find_cancellation(TimePoint now, Duration suspicion_time) const {
@@ -74,6 +80,9 @@ std::optional<AttemptReason> StreamSet::find_cancellation(TimePoint now, Duratio
     return AttemptReason::link_congested;
   }
   if (age > gate_timeout) {
+    if (is_twin_lossy()) {
+      return AttemptReason::twin_lossy;
+    }
     return attempt->gate.get_last_scores() ? AttemptReason::similarity_below_threshold : AttemptReason::twin_late;
   }
   return std::nullopt;

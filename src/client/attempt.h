@@ -53,6 +53,9 @@ struct StreamSet {
   /// Returns the serving stream and the twin. Either may be null.
   [[nodiscard]] std::array<Stream*, 2> get_streams() const { return {serving.get(), get_twin()}; }
 
+  /// True while the twin's path loses far more than the source's. Its frames can match by chance, and a switch would
+  /// then miss refreshes. Requires a twin.
+  [[nodiscard]] bool is_twin_lossy() const;
   /// Returns why attempt must end now, if it must. suspicion_time is the time since serving was last healthy.
   [[nodiscard]] std::optional<AttemptReason> find_cancellation(TimePoint now, Duration suspicion_time) const;
   /// Requires attempt.

@@ -176,7 +176,10 @@ void HandoverController::search_replacement(TimePoint now) {
                                          : 1;
   const Tick state_tick_min = health_ == SourceHealth::lagging ? monitor_.get_leading_tick() : 0;
   if (const Candidate* candidate = search_->choose_site(now, demand_count, state_tick_min)) {
-    context_.timeline.require_delay(now, get_required_delay(*candidate));
+    // A lagging source still delivers frames and may catch up, so a longer delay now would be a needless gap.
+    if (health_ != SourceHealth::lagging) {
+      context_.timeline.require_delay(now, get_required_delay(*candidate));
+    }
     start_attempt(now, *candidate);
   } else if (const auto reason = kind == AttemptKind::join ? search_->get_refusal(now) : std::nullopt) {
     report_join_refusal(now, *reason);
@@ -281,7 +284,7 @@ void HandoverController::complete_attempt(TimePoint now, TimePoint display_time,
     summary.reason = AttemptReason::first_instance;
   } else if (!has_passed_gate && !is_comparison) {
     summary.kind = AttemptKind::recovery;
-    summary.reason = health_ == SourceHealth::lagging ? AttemptReason::source_lagging : AttemptReason::source_silent;
+    summary.reason = health_ == SourceHealth::silent ? AttemptReason::source_silent : AttemptReason::source_lagging;
   }
   if (streams_.serving) {
     streams_.serving->send_repeatedly(StreamRelease{});

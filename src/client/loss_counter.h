@@ -19,14 +19,27 @@ class LossCounter {
   /// Returns how many more datagrams have been missing ever since the previous call. A reordered one has not.
   std::uint64_t take_loss_count() {
     const std::uint64_t lost_count = std::exchange(missing_count_min_, expected_count_ - received_count_);
-    return lost_count - std::min(std::exchange(lost_count_, lost_count), lost_count);
+    const std::uint64_t added_count = lost_count - std::min(std::exchange(lost_count_, lost_count), lost_count);
+    recent_lost_count_ = recent_lost_count_ * retained_share + static_cast<float>(added_count);
+    recent_count_ = recent_count_ * retained_share +
+                    static_cast<float>(expected_count_ - std::exchange(taken_expected_count_, expected_count_));
+    return added_count;
   }
 
+  /// Returns the share of datagrams lost over about the last 32 calls of take_loss_count.
+  [[nodiscard]] float get_loss_share() const { return recent_lost_count_ / std::max(recent_count_, 1.0F); }
+
  private:
+  static constexpr float retained_share = 1 - 1.0F / 32;
+
   std::uint64_t expected_count_ = 0;
   std::uint64_t received_count_ = 0;
   std::uint64_t missing_count_min_ = 0;
   std::uint64_t lost_count_ = 0;
+  std::uint64_t taken_expected_count_ = 0;
+  /// Exponentially decayed totals.
+  float recent_lost_count_ = 0;
+  float recent_count_ = 0;
 };
 
 }  // namespace twinrender

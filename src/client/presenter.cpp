@@ -90,7 +90,8 @@ const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time
     attempt.gate.compare_state(source_frame->header, frame->header);
   }
   const HandoverStrategy strategy = context_.settings.tuning.strategy;
-  const bool has_passed_gate = attempt.gate.is_open(displayed_tick_) && frame->header.tick == due_tick;
+  const bool has_passed_gate = attempt.gate.is_open(displayed_tick_) && frame->header.tick == due_tick &&
+                               (attempt.is_urgent || !streams_.is_twin_lossy());
   const bool may_bypass_gate =
       (attempt.is_urgent && !attempt.gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
   if (context_.settings.planted_bug == PlantedBug::switch_to_older_tick && has_passed_gate) {

@@ -24,6 +24,7 @@ class Stream {
   void send_repeatedly(const UplinkMessage& message);
   /// See LossCounter. Call it once per tick.
   [[nodiscard]] std::uint64_t take_loss_count() { return losses_.take_loss_count(); }
+  [[nodiscard]] float get_loss_share() const { return losses_.get_loss_share(); }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
   [[nodiscard]] StreamEpoch get_epoch() const { return epoch_; }

@@ -45,8 +45,9 @@ enum class AttemptReason : std::uint8_t {
   source_returned,
   link_congested,
   session_closed,
+  twin_lossy,
 };
-inline constexpr std::array<std::string_view, 20> attempt_reason_names{
+inline constexpr std::array<std::string_view, 21> attempt_reason_names{
     "closer_site",       "source_draining",
     "source_silent",     "source_lagging",
     "first_instance",    "no_capacity",
@@ -56,7 +57,8 @@ inline constexpr std::array<std::string_view, 20> attempt_reason_names{
     "state_mismatch",    "similarity_below_threshold",
     "twin_late",         "twin_silent",
     "twin_ended",        "source_returned",
-    "link_congested",    "session_closed"};
+    "link_congested",    "session_closed",
+    "twin_lossy"};
 
 /// Returns "unknown" for a value outside names, which a peer may send.
 template <typename Enum, std::size_t count>

@@ -163,18 +163,24 @@ TEST(FullSites, give_their_last_sessions_to_joins_and_still_recover_what_fits) {
 }
 
 TEST(FullSites, do_not_let_handovers_take_the_room_that_recoveries_wait_for) {
-  Scenario scenario = create_street(6, 10);
-  for (ScenarioSite& site : scenario.sites) {
-    site.max_sessions = 12;
+  Scenario scenario = create_street(12, 10);
+  const Projection projection = scenario.get_projection();
+  for (int index = 0; ScenarioSite & site : scenario.sites) {
+    const auto [row, column] = std::div(index++, 4);
+    site.position = projection.unproject({street_site_spacing_m * column, street_site_spacing_m * row});
+    site.max_sessions = 30;
   }
-  // The players cross the street in both directions, so handovers always wait. Five sites hold exactly all of them.
-  for (int index = 0; index < 60; ++index) {
-    add_player(scenario, 25 * index, 1500 - 25 * index);
+  // The players cross the grid in all directions, so handovers always wait. Eleven sites hold exactly all of them.
+  SeededRandom random(1);
+  for (int count = 0; count < 330; ++count) {
+    for (Waypoint& waypoint : add_player(scenario, 0, 0).waypoints) {
+      waypoint.position = {random.draw_uniform(0, 900), random.draw_uniform(0, 600)};
+    }
   }
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(5s);
   ASSERT_GT(count_attempts(cluster, "no_capacity"), 0);
-  cluster.get_site("s3").crash();
+  cluster.get_site("s6").crash();
   cluster.run_to_end();
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }

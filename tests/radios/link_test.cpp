@@ -30,6 +30,22 @@ TEST_P(IndependentLoss, freezes_no_handover_when_it_starts_suddenly) {
 
 INSTANTIATE_TEST_SUITE_P(Percent, IndependentLoss, testing::Values(1, 2, 5));
 
+TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {
+  Scenario scenario = create_street(2, 20);
+  for (int count = 0; count < 20; ++count) {
+    add_player(scenario, 0, 0).waypoints = {
+        {0, {100, 0}}, {3, {street_site_spacing_m, 0}}, {20, {street_site_spacing_m, 0}}};
+  }
+  scenario.link_events = {{0, 8, std::nullopt, std::vector<std::size_t>{1}, {{&LinkParameters::loss_percent, 40}}}};
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_EQ(evaluation.get_figure("freeze_max_ms"), 0);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 20);
+  EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_lossy");
+}
+
 TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   Scenario scenario = create_riders(40, 2);
   scenario.link = {.loss_percent = 1, .loss_burst_packets = 3};

@@ -35,6 +35,27 @@ TEST(Recovery, player_leaves_a_source_and_a_twin_that_both_lose_their_feeds) {
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s3", 1s));
 }
 
+TEST(Recovery, slower_replacement_costs_no_refresh_if_the_lagging_source_catches_up) {
+  Scenario scenario = create_street(2, 5);
+  scenario.sites[1].backhaul_ms = 60;
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3s);
+  ServerNetwork& network = cluster.get_context().network;
+  const EndpointIndex source_endpoint = cluster.get_site("s1").get_endpoint();
+  for (const auto& node : cluster.get_logic_nodes()) {
+    network.block(node->get_endpoint(), source_endpoint);
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_player("p1").get_status().destination_site_id == "s2"; }, 1s));
+  for (const auto& node : cluster.get_logic_nodes()) {
+    network.unblock(node->get_endpoint(), source_endpoint);
+  }
+  cluster.run_to_end();
+  ASSERT_EQ(cluster.get_attempts("p1").size(), 1);
+  EXPECT_EQ(cluster.get_attempts("p1").front().reason, "source_returned");
+  EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, 0);
+}
+
 TEST(Recovery, destination_that_cannot_commit_is_not_asked_again_when_the_source_dies) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
