@@ -77,6 +77,10 @@ that a slow voter knows that it lags. The leader sends a silent peer no entries,
 has a test that fails without it. Making probes write to the disk would avoid the needless transfers that remain, and
 was not tried.
 
+`SlowMajority.keeps_the_first_leader_that_it_elects` runs 30 seeds. Of 500, seeds 134 and 202 fail, with the same terms
+when the search is disabled, so an ordinary election on those disks deposes the leader. It was not traced further.
+With both rules, 1,000 seeds each of `RandomFaults` on 3, 4 and 5 voters pass, as do 10,000 of the simulator on 5.
+
 ## Log files
 
 Time in ms from appending an entry until it is durable, at 60 entries per second for 60 s, with a 20 MB snapshot every
