@@ -10,12 +10,12 @@ models, and had no second review.
 
 | Promise | Source | Checked by | Result |
 | --- | --- | --- | --- |
-| An acknowledged input is applied once, in order, at one tick | Brief, README | Both, by digest | Held |
-| Ticks rise strictly, from one stream at a time; prediction spans at most 30 ticks | Brief, definitions | Both | Held |
-| Handover freeze is at most 15 ms at p99; a failed match leaves the source serving; only a recovery bypasses the gate | Brief, README | Both | Held |
-| Frames resume within 2 s of an edge fault or a link's return, and 5 s of the logic tier's; a failover is no outage | Brief, definitions | Both | Held where there was room |
+| An acknowledged input is applied once, in order, at one tick | Requirements, README | Both, by digest | Held |
+| Ticks rise strictly, from one stream at a time; prediction spans at most 30 ticks | Requirements, definitions | Both | Held |
+| Handover freeze is at most 15 ms at p99; a failed match leaves the source serving; only a recovery bypasses the gate | Requirements, README | Both | Held |
+| Frames resume within 2 s of an edge fault or a link's return, and 5 s of the logic tier's; a failover is no outage | Requirements, definitions | Both | Held where there was room |
 | A first frame comes within 2 s, and inputs are acknowledged | Definitions | Both; a further check bounds each acknowledgement by 2 s | Held where there was room |
-| No site exceeds its capacity | Brief, architecture | Both | Held; but see `admission_cpu` below |
+| No site exceeds its capacity | Requirements, architecture | Both | Held; but see `admission_cpu` below |
 | A failed or draining site gets no arrivals, and a drain completes | Scenarios, operations | A further check | Held |
 | Recovery takes 200 ms at p99, also beside 85% loaded neighbours | README, failures | Pooled gaps | Held |
 | A node with an old or empty disk catches up first | Storage | Both, by digest | Held |

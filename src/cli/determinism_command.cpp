@@ -20,6 +20,9 @@ struct DeterminismArguments {
 int run_determinism_check(const Game& game, const DeterminismArguments& arguments) {
   const bool has_reference = !arguments.reference_path.empty();
   const ChecksumList reference = has_reference ? read_checksums(arguments.reference_path) : ChecksumList{};
+  if (has_reference && exists(arguments.output_path) && equivalent(arguments.output_path, arguments.reference_path)) {
+    throw InputError(fmt::format("--output would replace the reference {}", arguments.reference_path.string()));
+  }
   const Scenario scenario = arguments.scenario_path.empty()
                                 ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
                                 : load_scenario(arguments.scenario_path);

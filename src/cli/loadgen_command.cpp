@@ -61,7 +61,12 @@ bool run_loadgen(LoadgenArguments arguments, const Game& game) {
     std::signal(signal_number, [](int) { is_interrupted = true; });
   }
   settings.should_stop = [] { return is_interrupted.load(); };
-  run_load_generator(scenario, game, settings);
+  const std::uint64_t frame_count = run_load_generator(scenario, game, settings);
+  // One of several generators may have no player, and their common report gives the verdict.
+  if (frame_count == 0 && !is_interrupted && !arguments.start_unix_us) {
+    throw std::runtime_error(fmt::format("no player displayed a frame; check that the cluster of {} is running",
+                                         arguments.config_path.string()));
+  }
   return !is_interrupted;
 }
 

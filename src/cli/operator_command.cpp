@@ -97,8 +97,9 @@ void add_member_command(CLI::App& app) {
     const Member member = config.get_logic_node(id->as<NodeId>()).get_member();
     ClusterAdmin(config).repeat_on_leader(
         [&](const AdminClient& client) { client.add_member(member); },
-        [&](const LogicStatus& leader) { return std::ranges::count(leader.members, member) > 0; },
-        get_timeout(timeout));
+        [&](const LogicStatus& leader) { return std::ranges::count(leader.members, member) > 0; }, get_timeout(timeout),
+        fmt::format("node {} has not caught up, and may remain a learner; check that it runs at {}", member.id,
+                    member.address));
     fmt::print("node {} is a {}\n", member.id, member.is_voter ? "voter" : "learner");
   });
 
@@ -106,11 +107,11 @@ void add_member_command(CLI::App& app) {
   set_config_callback(*remove, [id = remove->add_option("id", "The node's id")->required(),
                                 timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
     const auto node_id = id->as<NodeId>();
-    ClusterAdmin(config).repeat_on_leader(
+    const bool is_removed = ClusterAdmin(config).repeat_on_leader(
         [&](const AdminClient& client) { client.remove_member(node_id); },
         [&](const LogicStatus& leader) { return std::ranges::count(leader.members, node_id, &Member::id) == 0; },
         get_timeout(timeout));
-    fmt::print("node {} is not a member\n", node_id);
+    fmt::print("node {} {}\n", node_id, is_removed ? "is removed" : "was not a member, so nothing changed");
   });
 }
 
@@ -121,11 +122,12 @@ void add_site_command(CLI::App& app) {
   set_config_callback(*remove, [site = remove->add_option("site", "The site_id")->required(),
                                 timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
     const auto site_id = site->as<std::string>();
-    ClusterAdmin(config).repeat_on_leader(
+    const bool is_removed = ClusterAdmin(config).repeat_on_leader(
         [&](const AdminClient& client) { client.remove_site(site_id); },
         [&](const LogicStatus& leader) { return std::ranges::count(leader.sites, site_id, &SiteDescriptor::id) == 0; },
         get_timeout(timeout));
-    fmt::print("{} is not in the site directory\n", site_id);
+    fmt::print("{} {}\n", site_id,
+               is_removed ? "is removed from the site directory" : "was not in the site directory, so nothing changed");
   });
 }
 

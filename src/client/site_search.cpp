@@ -10,7 +10,7 @@ constexpr std::size_t first_round_site_count = 4;
 /// The last round, for the players of a large site whose small neighbours are full.
 constexpr std::size_t last_round_site_count = 64;
 constexpr std::uint32_t inferred_demand_count_max = 64;
-/// A site's probe interval doubles with each probe, so that a stall or an outage causes no storm of probes.
+/// A site's probe interval doubles with each probe, so that a stall or an outage does not multiply the probes.
 constexpr Duration probe_interval_min = 50ms;
 constexpr Duration probe_interval_max = 400ms;
 /// A loss burst lasts a number of packets, so slow probes prolong it. After reply_silence_max without any reply, one

@@ -109,20 +109,22 @@ LogicStatus ClusterAdmin::query_leader() const {
   throw AdminError(describe_missing_leader(replies));
 }
 
-void ClusterAdmin::repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,
-                                    Duration timeout) const {
+bool ClusterAdmin::repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,
+                                    Duration timeout, const std::string& timeout_cause) const {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   std::optional<std::uint64_t> refusal_term;
+  bool has_sent_command = false;
   while (true) {
     const LogicReplies replies = query_logic_nodes();
     const std::optional<LogicStatus> leader = find_leader(replies);
     if (leader && is_done(*leader)) {
-      return;
+      return has_sent_command;
     }
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw AdminError("timeout: " + (leader ? "the change has not committed" : describe_missing_leader(replies)));
+      throw AdminError("timeout: " + (leader ? timeout_cause : describe_missing_leader(replies)));
     }
     if (leader) {
+      has_sent_command = true;
       try {
         command(AdminClient(config_.get_logic_node(leader->id).admin_address, secret_));
       } catch (const AdminError&) {

@@ -39,10 +39,11 @@ class ClusterAdmin {
 
   /// Throws AdminError if no reachable node leads.
   [[nodiscard]] LogicStatus query_leader() const;
-  /// Repeats command on the current leader until is_done holds for its status. Throws AdminError if the leader refuses
-  /// command, or after timeout.
-  void repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,
-                        Duration timeout) const;
+  /// Repeats command on the current leader until is_done holds for its status. Returns false if it held from the start.
+  /// Throws AdminError if the leader refuses command, or after timeout. That error names timeout_cause if there is a
+  /// leader.
+  bool repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,
+                        Duration timeout, const std::string& timeout_cause = "the change has not committed") const;
 
  private:
   [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node) const;

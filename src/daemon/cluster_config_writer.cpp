@@ -11,6 +11,13 @@ std::int64_t to_integer(auto value) {
   return static_cast<std::int64_t>(value);
 }
 
+/// A path below config_directory is relative, so that a copy of that directory does not use the original's data.
+std::string format_path(const std::filesystem::path& path, const std::filesystem::path& config_directory) {
+  const std::filesystem::path absolute_path = absolute(path);
+  const std::filesystem::path relative_path = absolute_path.lexically_relative(config_directory);
+  return relative_path.empty() || *relative_path.begin() == ".." ? absolute_path : relative_path;
+}
+
 toml::table make_node_table(const NodeConfig& node, toml::table table) {
   table.insert("address", node.address);
   table.insert("bind_address", node.get_bind_address());
@@ -21,15 +28,15 @@ toml::table make_node_table(const NodeConfig& node, toml::table table) {
   return table;
 }
 
-toml::table make_logic_table(const LogicConfig& node) {
+toml::table make_logic_table(const LogicConfig& node, const std::filesystem::path& config_directory) {
   return make_node_table(
       node, toml::table{{"id", to_integer(node.id)},
                         {"voter", node.is_voter},
-                        {"data_directory", absolute(node.data_directory).string()},
+                        {"data_directory", format_path(node.data_directory, config_directory)},
                         {"snapshot_interval_entry_count", to_integer(node.snapshot_interval_entry_count)}});
 }
 
-toml::table make_edge_table(const EdgeConfig& edge) {
+toml::table make_edge_table(const EdgeConfig& edge, const std::filesystem::path& config_directory) {
   const EdgeSettings& settings = edge.settings;
   toml::table table{{"site_id", settings.site.id},
                     {"latitude", settings.site.position.latitude},
@@ -55,7 +62,7 @@ toml::table make_edge_table(const EdgeConfig& edge) {
     table.insert("feed_node_ids", std::move(feed_node_ids));
   }
   if (!edge.load_log_path.empty()) {
-    table.insert("load_log_path", absolute(edge.load_log_path).string());
+    table.insert("load_log_path", format_path(edge.load_log_path, config_directory));
   }
   return make_node_table(edge, std::move(table));
 }
@@ -73,11 +80,13 @@ void insert_tables(toml::table& root, std::string_view key, const auto& nodes, c
 }  // namespace
 
 void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
-  toml::table root{{"keys_directory", absolute(config.keys_directory).string()},
+  const std::filesystem::path directory = absolute(path).parent_path();
+  toml::table root{{"keys_directory", format_path(config.keys_directory, directory)},
                    {"emulation", config.is_emulation_enabled},
                    {"first_tick", to_integer(config.first_tick)}};
-  insert_tables(root, "logic", config.logic_nodes, make_logic_table);
-  insert_tables(root, "edge", config.edges, make_edge_table);
+  insert_tables(root, "logic", config.logic_nodes,
+                [&](const LogicConfig& node) { return make_logic_table(node, directory); });
+  insert_tables(root, "edge", config.edges, [&](const EdgeConfig& edge) { return make_edge_table(edge, directory); });
   std::ofstream file(path);
   if (!(file << root << '\n' << std::flush)) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());

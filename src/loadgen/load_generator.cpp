@@ -115,9 +115,12 @@ void supervise_threads(const LoadGeneratorSettings& settings, TimePoint start_ti
 
 }  // namespace
 
-void run_load_generator(const Scenario& scenario, const Game& game, const LoadGeneratorSettings& settings) {
+std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, const LoadGeneratorSettings& settings) {
   using std::chrono::system_clock;
   const system_clock::time_point start_time = settings.start_time.value_or(system_clock::now() + start_delay);
+  if (settings.picture_path.has_parent_path()) {
+    create_directories(settings.picture_path.parent_path());
+  }
   OverlapRecorder overlap_recorder;
   const PlayerWorkerSettings worker_settings{
       .scenario = scenario,
@@ -153,6 +156,7 @@ void run_load_generator(const Scenario& scenario, const Game& game, const LoadGe
   } else if (!settings.picture_path.empty()) {
     fmt::print(stderr, "warning: no handover was recorded, so {} is not written\n", settings.picture_path.string());
   }
+  return summary.frame_count;
 }
 
 std::vector<std::size_t> read_player_indexes(const std::filesystem::path& path, std::size_t player_count) {

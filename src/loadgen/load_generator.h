@@ -33,8 +33,8 @@ struct LoadGeneratorSettings {
   std::function<bool()> should_stop;
 };
 
-/// Plays the scenario against a running cluster, and returns once the output is written.
-void run_load_generator(const Scenario& scenario, const Game& game, const LoadGeneratorSettings& settings);
+/// Plays the scenario against a running cluster, and writes the output. Returns the count of displayed frames.
+std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, const LoadGeneratorSettings& settings);
 
 /// Reads one index into Scenario::players per line. Throws InputError with the line and cause.
 [[nodiscard]] std::vector<std::size_t> read_player_indexes(const std::filesystem::path& path, std::size_t player_count);

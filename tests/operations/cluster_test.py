@@ -37,6 +37,39 @@ class ClusterTest(ClusterFixture):
         self.assertGreater(self.get_leader_status()["consensus"]["term"], term)
         self.assertEqual((self.cluster_directory / "keys/admin_secret").read_text(), secret)
 
+    def test_a_copy_of_the_directory_uses_its_own_data(self) -> None:
+        self.write_scenario(["a"], "logic_voters = 3")
+        self.create_cluster()
+        self.stop_nodes()
+        original_directory = self.cluster_directory
+        self.cluster_directory = shutil.copytree(original_directory, self.directory / "copy")
+        shutil.rmtree(original_directory)
+        self.assertIn("Started 4 of 4 nodes", self.start_nodes())
+        self.assertFalse(original_directory.exists())
+
+    def test_commands_say_when_they_had_no_effect(self) -> None:
+        self.write_scenario(["a"], duration_s=2)
+        self.create_cluster()
+        self.assertIn("nothing changed", self.run_command("site", "remove", "typo"))
+        self.assertIn("nothing changed", self.run_command("member", "remove", 9))
+        self.append_table("logic", 7002, id=2, data_directory="data/logic-2")
+        wait_until(lambda: "node 2 has not caught up" in self.run_command(
+            "member", "add", 2, "--timeout", 1, expected_statuses=(1,)) and self.list_member_ids() == [1, 2])
+        self.assertIn("node 2 is removed", self.run_command("member", "remove", 2))
+
+        self.stop_nodes()
+        output = self.run_command("loadgen", "--scenario", self.scenario_path, "--output", self.directory / "load",
+                                  "--name", "test", "--picture", self.directory / "new/a.png", expected_statuses=(1,))
+        self.assertIn("no player displayed a frame", output)
+        self.assertTrue((self.directory / "new").is_dir())
+
+    def test_determinism_keeps_its_reference(self) -> None:
+        path = self.directory / "checksums.txt"
+        self.run_program("determinism", "--duration", 1, "--output", path)
+        reference = path.read_text()
+        self.run_program("determinism", "--duration", 2, "--compare", path, "--output", path, expected_statuses=(2,))
+        self.assertEqual(path.read_text(), reference)
+
     def test_up_does_not_bootstrap_after_data_loss(self) -> None:
         self.write_scenario(["a"], "logic_voters = 3")
         self.create_cluster()

@@ -1,1 +1,1 @@
-twinrender_add_test(udp twinrender_runtime)
+twinrender_add_test(udp twinrender_udp)
