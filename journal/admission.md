@@ -94,6 +94,32 @@ Drains and exchanges shared the limit of 98%, so two sites that a drain had fill
 crossed. Exchanges now have another 1%, and all 6 cross. Pressure is now a share of the headroom, not a count, so that
 sites of different sizes compare correctly.
 
+## A full district
+
+The fault check showed joins refused for good on sites below `max_sessions`: the headroom, at least one session, was
+closed to them. A second defect appeared while testing the fix. When a failed site's players fitted the others exactly,
+exchanges took every instance that another exchange freed, before a waiting player's next probe.
+
+A search that finds its 64 nearest sites full now marks its probes, and each site keeps its headroom for such players
+for 1.5 s. Below a measured capacity, joins still leave the headroom free, since it absorbs errors of the measurement.
+All figures are simulated.
+
+| Case | A flag in the join's attach request (rejected) | Marked probes, and the spread below |
+| --- | --- | --- |
+| 100 players, one site with `max_sessions` 100: join p99 | 914 ms, 4 refusals | 96 ms |
+| 400 players at one spot, 40 sites of 10: join p99 | 1,144 ms | 500 ms |
+| 120 players at one spot, 60 sites of 2: join p99 | 1,743 ms | 401 ms |
+| 330 moving players, 12 sites of 30, one killed: longest recovery | 4,976 ms; 10 players over 2 s | 983 ms |
+
+Joins at one spot all asked the nearest site with room, lost the race, and all asked the next. A search now doubles its
+estimate of the competing players with each refusal, and spreads over that much room. That is the gain of rows 2 and 3,
+which was not measured apart from the marks. The test of row 4 fails if only the hold on handovers is removed.
+
+The cost: a district that joins have filled to `max_sessions` has no room for a twin, so nobody hands over there until a
+player leaves, and a failed site's players find no headroom.
+
+Wrong guess: that a street of six sites would reproduce row 4. It needs a grid, where each site has many neighbours.
+
 ## Wrong guesses
 
 - Queueing at 91% was expected to cost refreshes. It costs none in virtual time, because the clients' phases spread the

@@ -95,3 +95,22 @@ link its pose age guard. It stays off by default. **The default misses the freez
 
 Not tried: a second, speculative render of each tick near a boundary, displayed only if the fresh one is lost. It would
 age only the two or three frames in the blackout, but needs a second renderer, since renderers have temporal state.
+
+## A lossy path to the destination
+
+With heavy loss towards one site only, resends and parity still produced six consecutive matches, and the player left a
+healthy source for missed refreshes. The switch now waits while the twin's share of lost datagrams, over about 32 ticks,
+exceeds the source's by a limit. A wait was chosen over an immediate cancellation, since one burst on the shared radio can
+hit the two streams unevenly. Simulated, 60 players who ride to the lossy site:
+
+| Loss | No limit: handovers, freeze p99, missed refreshes | Limit of 8 points: handovers, missed refreshes |
+| --- | --- | --- |
+| 5% | 60, 0, 0.003% | 60, 0 |
+| 10% | 60, 0, 0 | 59, 0.003% |
+| 15% | 60, 0, 0.005% | 15, 0 |
+| 20% | 60, 0, 0.03% | 1, 0 |
+| 30% | 60, 17 ms, 0.33% | 0, 0 |
+| 60% | 33, 133 ms, 4.9% | 0, 0 |
+
+Eight points held back handovers that were harmless, so the limit is 12. On real processes without a limit, 0, 1 and 13
+of 60 handovers froze at 10%, 20% and 35%.
