@@ -77,8 +77,13 @@ that a slow voter knows that it lags. The leader sends a silent peer no entries,
 has a test that fails without it. Making probes write to the disk would avoid the needless transfers that remain, and
 was not tried.
 
-`SlowMajority.keeps_the_first_leader_that_it_elects` runs 30 seeds. Of 500, seeds 134 and 202 fail, with the same terms
-when the search is disabled, so an ordinary election on those disks deposes the leader. It was not traced further.
+The first case's test expected the first elected leader to stay, and failed for seeds 134 and 202 of 500, also without
+the search. A model that wrote neither traced both. A slow voter holds its messages until its term is durable, so one
+sync releases a vote for one node and a pre-vote for another. The second node starts term 8 within 1 ms of the first
+winning term 7, and deposes it. Raft permits that, and a leader of term 10 followed within 1.2 s, so the test was wrong.
+`SlowMajority.keeps_the_first_leader_that_all_voters_follow` starts its 5 s once every voter has heard the winner. It
+passes 4,000 seeds, and fails 16 of its 30 without the rule of the first commit. The replacement had no second review.
+
 With both rules, 1,000 seeds each of `RandomFaults` on 3, 4 and 5 voters pass, as do 10,000 of the simulator on 5.
 
 ## Log files

@@ -168,18 +168,22 @@ std::vector<NodeId> slow_down_majority(TestCluster& cluster) {
   return ids;
 }
 
-TEST(SlowMajority, keeps_the_first_leader_that_it_elects) {
+TEST(SlowMajority, keeps_the_first_leader_that_all_voters_follow) {
   for (const std::uint64_t seed : get_seed_range(30)) {
     TestCluster cluster({.seed = seed, .voter_count = 5});
     const std::vector<NodeId> ids = slow_down_majority(cluster);
     const auto get_status = [&](NodeId id) { return cluster.get_node(id).consensus->get_status(); };
     const auto first_term = get_status(ids[0]).term;
     cluster.get_node(ids[0]).consensus->transfer_leadership(cluster.get_time());
-    const auto is_new_leader = [&](NodeId id) {
-      return get_status(id).leader_id == id && get_status(id).term > first_term;
+    // Until every voter has heard the winner, one may still win a pre-vote for the next term and depose it.
+    const auto has_common_leader = [&] {
+      const auto first = get_status(ids[0]);
+      return first.term > first_term && first.leader_id != 0 && std::ranges::all_of(ids, [&](NodeId id) {
+               return get_status(id).term == first.term && get_status(id).leader_id == first.leader_id;
+             });
     };
-    ASSERT_TRUE(cluster.run_until([&] { return std::ranges::any_of(ids, is_new_leader); }, 5s)) << "seed " << seed;
-    const NodeId leader_id = *std::ranges::find_if(ids, is_new_leader);
+    ASSERT_TRUE(cluster.run_until(has_common_leader, 5s)) << "seed " << seed;
+    const NodeId leader_id = get_status(ids[0]).leader_id;
     const auto term = get_status(leader_id).term;
     cluster.run_for(5s);
     EXPECT_EQ(get_status(leader_id).term, term) << "seed " << seed;
