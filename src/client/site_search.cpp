@@ -72,6 +72,7 @@ const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& r
   }
   candidate->round_trip = candidate->status ? std::min(candidate->round_trip, round_trip) : round_trip;
   candidate->status = reply.status;
+  candidate->cookie = reply.status.cookie;
   candidate->reply_time = now;
   // In a logic outage every player probes at once, and an early repeat would only find the same state.
   if (kind_ == AttemptKind::recovery &&
@@ -92,10 +93,10 @@ const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& r
 }
 
 void SiteSearch::send_handshake(TimePoint now, const Candidate& candidate, std::optional<AttachRequest> attach) {
-  Bytes plaintext =
-      encode_message(HandshakeRequest{.prefix = {.tag = candidate.tag, .send_time = now.time_since_epoch()},
-                                      .attach = std::move(attach),
-                                      .overflow_kind = is_overflowing_ ? std::optional(kind_) : std::nullopt});
+  Bytes plaintext = encode_message(HandshakeRequest{
+      .prefix = {.tag = candidate.tag, .send_time = now.time_since_epoch()},
+      .attach = std::move(attach),
+      .overflow = is_overflowing_ ? std::optional(OverflowClaim{candidate.cookie, kind_}) : std::nullopt});
   plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
   context_.sender.send_datagram(
       candidate.site.address,
@@ -193,6 +194,10 @@ bool SiteSearch::has_full_site() const {
   });
 }
 
+bool SiteSearch::has_room(TimePoint now) const {
+  return std::ranges::any_of(candidates_, [&](const Candidate& site) { return get_spare_count(now, site) > 0; });
+}
+
 bool SiteSearch::is_reply_expected(TimePoint now) const {
   return !has_reply_ ||
          now - round_start_time_ < (kind_ == AttemptKind::recovery ? recovery_reply_timeout : join_reply_timeout);
@@ -231,7 +236,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_cou
     send_probes(now);
     return nullptr;
   }
-  if (choices.empty() && is_last_round_ && !std::exchange(is_overflowing_, true)) {
+  if (is_last_round_ && !has_room(now) && !std::exchange(is_overflowing_, true)) {
     // A refusal under the ordinary limit says nothing about the headroom.
     for (Candidate& candidate : candidates_) {
       if (candidate.exclusion_reason == AttemptReason::no_capacity) {
@@ -254,8 +259,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_cou
 
 std::optional<AttemptReason> SiteSearch::get_refusal(TimePoint now) const {
   const auto best = std::ranges::find_if(candidates_, [](const Candidate& site) { return site.status.has_value(); });
-  if (best == candidates_.end() || probed_count_ < candidates_.size() || is_reply_expected(now) ||
-      std::ranges::any_of(candidates_, [&](const Candidate& site) { return get_spare_count(now, site) > 0; })) {
+  if (best == candidates_.end() || probed_count_ < candidates_.size() || is_reply_expected(now) || has_room(now)) {
     return std::nullopt;
   }
   return best->status->unavailability.value_or(best->exclusion_reason);

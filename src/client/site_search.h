@@ -10,6 +10,7 @@ struct Candidate {
   SiteDescriptor site;
   std::uint32_t tag = 0;  ///< Identifies the site in replies.
   std::optional<SiteStatus> status;
+  AddressCookie cookie;  ///< Of the latest status, which a new round discards.
   Duration round_trip{};
   TimePoint reply_time = distant_past;
   /// When the first unexpectedly slow reply came. Only a probe sent since then shows the path's round trip.
@@ -57,6 +58,7 @@ class SiteSearch {
   [[nodiscard]] bool is_reply_expected(TimePoint now) const;
   [[nodiscard]] std::span<const Candidate> get_probed() const { return std::span(candidates_).first(probed_count_); }
   [[nodiscard]] bool has_full_site() const;
+  [[nodiscard]] bool has_room(TimePoint now) const;
   [[nodiscard]] bool has_current_site(TimePoint now) const;
   void add_candidates(SiteList sites);
   void add_distant_samples();
@@ -77,7 +79,7 @@ class SiteSearch {
   std::uint32_t demand_count_min_ = 1;
   bool has_reply_ = false;
   bool is_last_round_ = false;
-  bool is_overflowing_ = false;  ///< See HandshakeRequest::overflow_kind.
+  bool is_overflowing_ = false;  ///< See OverflowClaim.
   bool has_distant_samples_ = false;
 };
 

@@ -43,8 +43,8 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Byte
     if (!request) {
       return false;
     }
-    if (request->overflow_kind) {
-      handler_.handle_overflow(now, *request->overflow_kind);
+    if (request->overflow && is_cookie_valid(now, source, token->session_id, request->overflow->cookie)) {
+      handler_.handle_overflow(now, request->overflow->kind);
     }
     if (request->attach && is_cookie_valid(now, source, token->session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;

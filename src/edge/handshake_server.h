@@ -12,7 +12,7 @@ class AdmissionHandler {
 
   /// The caller sets the cookie.
   [[nodiscard]] virtual SiteStatus get_site_status(TimePoint now) const = 0;
-  /// See HandshakeRequest::overflow_kind.
+  /// See OverflowClaim. The client has proved its address.
   virtual void handle_overflow(TimePoint now, AttemptKind kind) = 0;
   /// The client has proved that it holds credentials and receives at address.
   virtual std::variant<Admission, Refusal> admit(TimePoint now, const SessionCredentials& credentials,

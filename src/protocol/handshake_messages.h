@@ -48,14 +48,21 @@ struct AttachRequest {
   }
 };
 
+/// Sent by a join or a recovery that found every nearby site full. It claims the site's headroom for its kind.
+struct OverflowClaim {
+  AddressCookie cookie;
+  AttemptKind kind{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.cookie, self.kind); }
+};
+
 /// A probe if attach is absent.
 struct HandshakeRequest {
   HandshakePrefix prefix;
   std::optional<AttachRequest> attach;
-  /// Set by a join or a recovery that found every nearby site full. It claims the site's headroom for its kind.
-  std::optional<AttemptKind> overflow_kind;
+  std::optional<OverflowClaim> overflow;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.attach, self.overflow_kind); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.attach, self.overflow); }
 };
 
 struct SiteStatus {

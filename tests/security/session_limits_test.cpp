@@ -5,6 +5,18 @@ namespace {
 
 using SessionLimits = SecurityFixture;
 
+TEST_F(SessionLimits, only_a_validated_address_claims_the_headroom) {
+  const SiteStatus status = exchange_request(credentials, seal_request(credentials)).status;
+  Bytes plaintext = encode_message(HandshakeRequest{.overflow = OverflowClaim{status.cookie, AttemptKind::join}});
+  plaintext.resize(handshake_plaintext_size);
+  const Bytes claim = seal_handshake(DatagramType::handshake_request, credentials, plaintext, cluster.random);
+  EXPECT_EQ(exchange_request(credentials, claim, other_address).status.join_spare_count, status.join_spare_count);
+  EXPECT_GT(exchange_request(credentials, claim).status.join_spare_count, status.join_spare_count);
+
+  cluster.run_for(4s);
+  EXPECT_EQ(exchange_request(credentials, claim).status.join_spare_count, status.join_spare_count);
+}
+
 struct EpochPattern {
   const char* name;
   StreamEpoch (*get_epoch)(StreamEpoch index);

@@ -141,7 +141,10 @@ class ScriptedCluster {
         : cluster(owner),
           index(edge_index),
           node(owner.now,
-               {.site = owner.sites[index], .token_keys = {token_key}, .feed_node_count = owner.logic_hosts_.size()},
+               {.site = owner.sites[index],
+                .max_sessions = 100,
+                .token_keys = {token_key},
+                .feed_node_count = owner.logic_hosts_.size()},
                get_tiny_game(), std::array<DatagramSender*, 1>{this}, *this, owner.random) {
       for (ConnectionId id = 0; id < owner.logic_hosts_.size(); ++id) {
         node.get_feed().handle_connect(owner.now, id);
