@@ -101,7 +101,7 @@ closed to them. A second defect appeared while testing the fix. When a failed si
 exchanges took every instance that another exchange freed, before a waiting player's next probe.
 
 A search that finds its 64 nearest sites full now marks its probes, and each site keeps its headroom for such players
-for 1.5 s. Below a measured capacity, joins still leave the headroom free, since it absorbs errors of the measurement.
+for 0.6 s. Below a measured capacity, joins still leave the headroom free, since it absorbs errors of the measurement.
 All figures are simulated.
 
 | Case | A flag in the join's attach request (rejected) | Marked probes, and the spread below |
@@ -114,6 +114,11 @@ All figures are simulated.
 Joins at one spot all asked the nearest site with room, lost the race, and all asked the next. A search now doubles its
 estimate of the competing players with each refusal, and spreads over that much room. That is the gain of rows 2 and 3,
 which was not measured apart from the marks. The test of row 4 fails if only the hold on handovers is removed.
+
+The table was measured with a claim of 1.5 s, which had to outlast a refused join's pause of 0.4 to 0.8 s and its new
+search. On real processes, that claim and pause delayed two joins by 2.3 and 2.4 s after the last recovery. A refused join
+now keeps its search, at one probe per site and 400 ms. A twin whose release was lost also held a full district's last
+session for 6 s, so only a displayed instance has the long lease.
 
 The cost: a district that joins have filled to `max_sessions` has no room for a twin, so nobody hands over there until a
 player leaves, and a failed site's players find no headroom.

@@ -114,3 +114,23 @@ hit the two streams unevenly. Simulated, 60 players who ride to the lossy site:
 
 Eight points held back handovers that were harmless, so the limit is 12. On real processes without a limit, 0, 1 and 13
 of 60 handovers froze at 10%, 20% and 35%.
+
+A lossy attempt at first lasted the gate's 3 s, longer than a site's first backoff, so a draining site's players
+alternated between two lossy neighbours: 64 to 74 of 100 left. With a cancellation after 1 s, all 100 did.
+
+The limit misses 10% loss in bursts of 5: 16 of 60 real handovers froze after the switch. An overlap of 12 frames often
+sees no burst at all, so this was left as a limit.
+
+## Recovery on a very lossy link
+
+At 60% loss each way, 16% of the round trips succeed, and a search spent most of its time waiting for a probe's reply.
+Simulated, five seeds of 400 players whose site is killed; the counts are players above 2 s:
+
+| Variant | 40% | 50% | 60% |
+| --- | --- | --- | --- |
+| Before | 9 | 63 | 358 |
+| Urgent requests every 10 ms once overdue; extra probes after an unanswered request, or if the source's stream was lossy; a site that did not answer is excluded for 150 ms, not 500 ms | 0 | 0 | 13 |
+| **Also 8 ms between those probes if the stream was lossy** | 0 | 0 | 3 |
+
+The parts of the second row were not measured singly. An unanswered request alone keeps 25 ms, because an overloaded site
+also leaves requests unanswered.

@@ -14,6 +14,9 @@ constexpr Duration first_frame_timeout = 450ms;
 constexpr Duration suspicion_timeout = 300ms;
 /// Parity and resends repair up to about this share of lost datagrams.
 constexpr float loss_share_excess_max = 0.12F;
+/// Outlasts the effect of one loss burst. Two such attempts end within a site's first backoff, so a third site is
+/// tried.
+constexpr Duration lossy_twin_timeout = 1s;
 
 }  // namespace
 
@@ -79,10 +82,10 @@ std::optional<AttemptReason> StreamSet::find_cancellation(TimePoint now, Duratio
   if (serving->is_congested() && twin.is_congested()) {
     return AttemptReason::link_congested;
   }
+  if (age > lossy_twin_timeout && is_twin_lossy()) {
+    return AttemptReason::twin_lossy;
+  }
   if (age > gate_timeout) {
-    if (is_twin_lossy()) {
-      return AttemptReason::twin_lossy;
-    }
     return attempt->gate.get_last_scores() ? AttemptReason::similarity_below_threshold : AttemptReason::twin_late;
   }
   return std::nullopt;

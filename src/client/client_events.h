@@ -22,10 +22,9 @@ struct AttemptFinished {
   AttemptSummary summary;
 };
 
-/// No site in reach admits the player. The client tries again after retry_delay.
+/// No site in reach admits the player. The client keeps trying, and repeats this event while it is refused.
 struct JoinRefused {
   AttemptReason reason{};
-  Duration retry_delay{};
 };
 
 /// The logic tier has ended the session. A new session needs new credentials.

@@ -11,12 +11,16 @@ constexpr Duration handover_probe_timeout = 400ms;
 /// A search is replaced at this age, since the player has moved and sites may have been added.
 constexpr Duration search_lifetime = 5s;
 constexpr Duration request_interval = 35ms;
+/// Once a player without a picture has lost a request or its reply, the link may lose most of them.
+constexpr Duration urgent_request_interval = 10ms;
 constexpr Duration settling_time = 1s;
 constexpr Duration site_retry_delay = 1s;
 constexpr Duration retry_delay_max = 10s;
 /// A refused recovery asks the same site again this soon, since the player has no picture.
 constexpr Duration recovery_retry_delay = 150ms;
-constexpr Duration join_retry_delay_min = 400ms;
+constexpr Duration join_refusal_interval = 600ms;
+/// Above this share of lost datagrams, most probes get no reply.
+constexpr float heavy_loss_share = 0.3F;
 
 /// A slow logic tier delays all feeds alike, so only the difference to another site's counts.
 bool is_lagging(const Stream& stream, const Stream& other) {
@@ -98,8 +102,12 @@ void HandoverController::supervise_attempt(TimePoint now) {
       health_ == SourceHealth::healthy ? Duration{} : std::max<Duration>(now - healthy_time_, 1ns);
   if (const std::optional<AttemptReason> reason = streams_.find_cancellation(now, suspicion_time)) {
     fail_attempt(now, attempt.stream ? AttemptOutcome::cancelled : AttemptOutcome::refused, *reason, std::nullopt);
-  } else if (!attempt.stream && now - attempt.request_time >= request_interval) {
-    send_attach_request(now);
+  } else if (!attempt.stream) {
+    const bool is_overdue =
+        attempt.is_urgent && now - attempt.start_time > attempt.destination.round_trip + request_interval;
+    if (now - attempt.request_time >= (is_overdue ? urgent_request_interval : request_interval)) {
+      send_attach_request(now);
+    }
   }
 }
 
@@ -159,13 +167,14 @@ void HandoverController::search_replacement(TimePoint now) {
   const AttemptKind kind = streams_.serving ? AttemptKind::recovery : AttemptKind::join;
   if (!search_ || search_->get_kind() != kind || search_->get_age(now) > search_lifetime) {
     search_.reset();
-    SiteList sites = kind == AttemptKind::join && now < next_search_time_
-                         ? SiteList{}
-                         : context_.selector.rank_sites(candidate_count_max);
+    SiteList sites = context_.selector.rank_sites(candidate_count_max);
     if (sites.empty()) {
       return;
     }
     search_.emplace(now, context_, kind, std::move(sites));
+    if (streams_.serving && streams_.serving->get_loss_share() > heavy_loss_share) {
+      search_->expect_heavy_loss();
+    }
   }
   search_->send_probes(now);
   if (!has_source_failed()) {
@@ -187,10 +196,10 @@ void HandoverController::search_replacement(TimePoint now) {
 }
 
 void HandoverController::report_join_refusal(TimePoint now, AttemptReason reason) {
-  const Duration retry_delay = join_retry_delay_min + join_retry_delay_min * context_.random.draw<std::uint8_t>() / 255;
-  context_.events.push(JoinRefused{reason, retry_delay});
-  next_search_time_ = now + retry_delay;
-  search_.reset();
+  if (now >= next_join_refusal_time_) {
+    next_join_refusal_time_ = now + join_refusal_interval;
+    context_.events.push(JoinRefused{reason});
+  }
 }
 
 void HandoverController::start_attempt(TimePoint now, const Candidate& destination) {
@@ -264,7 +273,8 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
     if (reason == AttemptReason::source_returned) {
       context_.selector.record_failed_recovery(now);
     }
-    search_->exclude(site_id, now + (retry_delay ? recovery_retry_delay : site_retry_delay / 2), reason);
+    search_->exclude(site_id, now + (outcome == AttemptOutcome::refused ? recovery_retry_delay : site_retry_delay / 2),
+                     reason);
     if (outcome == AttemptOutcome::cancelled) {
       search_->handle_cancellation(now, site_id);
     }

@@ -48,6 +48,7 @@ class HandoverController {
   SourceHealth health_ = SourceHealth::healthy;
   StreamEpoch highest_epoch_ = 0;
   TimePoint next_search_time_ = distant_past;
+  TimePoint next_join_refusal_time_ = distant_past;
   bool is_closed_ = false;
 };
 

@@ -17,6 +17,7 @@ constexpr Duration probe_interval_max = 400ms;
 /// site is probed at extra_probe_interval, which bounds the added traffic whatever the number of candidates.
 constexpr Duration reply_silence_max = probe_interval_max + probe_interval_min;
 constexpr Duration extra_probe_interval = 25ms;
+constexpr Duration lossy_probe_interval = 8ms;
 /// While no site answers, the search adds one site at this interval.
 constexpr Duration widening_interval = 100ms;
 /// An older status no longer tells whether a site is alive.
@@ -53,7 +54,9 @@ void SiteSearch::add_candidates(SiteList sites) {
 
 const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& reply, Duration expected_round_trip) {
   const auto candidate = std::ranges::find(candidates_, reply.prefix.tag, &Candidate::tag);
-  extra_probe_time_ = now + reply_silence_max;
+  if (!is_link_lossy_ && !has_lost_request_) {
+    extra_probe_time_ = now + reply_silence_max;
+  }
   const Duration client_time = now.time_since_epoch();
   if (candidate == candidates_.end() || reply.prefix.send_time > client_time ||
       reply.prefix.send_time < client_time - status_lifetime) {
@@ -121,7 +124,7 @@ void SiteSearch::send_probes(TimePoint now) {
     }
   }
   if (now >= extra_probe_time_ && probed_count_ > 0) {
-    extra_probe_time_ = now + extra_probe_interval;
+    extra_probe_time_ = now + (is_link_lossy_ ? lossy_probe_interval : extra_probe_interval);
     send_handshake(now, candidates_[extra_probe_count_++ % probed_count_], std::nullopt);
   }
 }
@@ -147,8 +150,19 @@ void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptRea
     if (candidate.site.id == site_id) {
       candidate.excluded_until = until;
       candidate.exclusion_reason = reason;
+      if (reason == AttemptReason::no_reply) {
+        // The site may have failed since its last reply, so it must answer a probe first.
+        candidate.reply_time = distant_past;
+        has_lost_request_ = true;
+        extra_probe_time_ = distant_past;
+      }
     }
   }
+}
+
+void SiteSearch::expect_heavy_loss() {
+  is_link_lossy_ = true;
+  extra_probe_time_ = distant_past;
 }
 
 void SiteSearch::handle_cancellation(TimePoint now, const std::string& site_id) {

@@ -36,6 +36,8 @@ class SiteSearch {
   void send_probes(TimePoint now);
   /// Sends a probe if attach is absent.
   void send_handshake(TimePoint now, const Candidate& candidate, std::optional<AttachRequest> attach);
+  /// Sends extra probes at a high rate for the rest of the search.
+  void expect_heavy_loss();
   void exclude(const std::string& site_id, TimePoint until, AttemptReason reason);
   /// Starts a new round, since nothing was probed during the attempt and an outdated status is no refusal. The site
   /// moves behind the other probed ones, so that two broken sites cannot take turns.
@@ -78,6 +80,9 @@ class SiteSearch {
   /// Doubles with each lost race for a site's room, which shows that others search too.
   std::uint32_t demand_count_min_ = 1;
   bool has_reply_ = false;
+  /// With either, the extra probes continue although sites reply.
+  bool is_link_lossy_ = false;
+  bool has_lost_request_ = false;
   bool is_last_round_ = false;
   bool is_overflowing_ = false;  ///< See OverflowClaim.
   bool has_distant_samples_ = false;

@@ -20,9 +20,9 @@ constexpr Duration path_change_time_max = 200ms;
 
 Stream::Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const StreamIdentity& identity,
                Duration round_trip)
-    : context_(context),
-      cipher_(context.settings.credentials.session_key, identity, DatagramType::uplink,
+    : cipher_(context.settings.credentials.session_key, identity, DatagramType::uplink,
               context.settings.first_packet_number),
+      context_(context),
       frames_(std::min(frame_prefix_size_max + context.codec.get_encoded_size_max(),
                        data_shard_count_max * shard_size_max)),
       receive_time_(now),

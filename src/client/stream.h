@@ -48,8 +48,8 @@ class Stream {
   void handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock);
   void handle_site_update(const SiteUpdate& update);
 
-  ClientContext& context_;
   StreamCipher cipher_;
+  ClientContext& context_;
   FrameBuffer frames_;
   LossCounter losses_;
   StreamStatus status_;

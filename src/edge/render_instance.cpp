@@ -7,8 +7,8 @@
 namespace twinrender {
 namespace {
 
-/// A served instance outlasts a tunnel of a few seconds. A reservation returns quickly.
-constexpr Duration granted_lease = 6s;
+/// A displayed instance outlasts a tunnel of a few seconds. Any other expires soon, since its release may be lost.
+constexpr Duration displayed_lease = 6s;
 constexpr Duration reserved_lease = 1s;
 /// A twin is granted before the gate can have seen enough matching frames.
 constexpr std::uint64_t ungranted_frame_count = 4;
@@ -219,7 +219,7 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
 }
 
 bool RenderInstance::check_end(TimePoint now) {
-  const Duration lease = record_->state == InstanceState::granted ? granted_lease : reserved_lease;
+  const Duration lease = record_->is_displayed() ? displayed_lease : reserved_lease;
   if (now - receive_time_ > lease && context_.planted_bug != PlantedBug::no_lease_expiry) {
     record_->end(AttemptReason::twin_ended);
   }

@@ -7,8 +7,8 @@ namespace {
 constexpr Duration refusal_retry_delay = 2s;
 /// Each admission costs a renderer, two log records and a snapshot in the feed, so one session's are spaced.
 constexpr Duration session_admission_interval = 50ms;
-/// Outlasts a refused join's retry delay and its next search.
-constexpr Duration overflow_lifetime = 1500ms;
+/// Outlasts a waiting player's longest probe interval.
+constexpr Duration overflow_lifetime = 600ms;
 
 }  // namespace
 

@@ -195,7 +195,7 @@ TEST(FullSites, refuse_new_players_explicitly_until_there_is_room) {
   EXPECT_EQ(cluster.get_player("p51").get_status().serving_site_id, "");
   cluster.get_player("p1").leave();
   EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_player("p51").get_status().serving_site_id.empty(); }, 2s));
-  // Each refusal names a delay of 0.4 to 0.8 s.
+  // The refusal is repeated every 0.6 s.
   const double refusal_count = record_figure(cluster.evaluate_run(), "join_refusal_count");
   EXPECT_GE(refusal_count, 4);
   EXPECT_LE(refusal_count, 12);

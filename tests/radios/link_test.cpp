@@ -46,6 +46,18 @@ TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {
   EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_lossy");
 }
 
+TEST(LossyDestination, two_of_them_do_not_keep_a_drain_from_a_clean_site) {
+  Scenario scenario = create_street(4, 8);
+  for (int count = 0; count < 10; ++count) {
+    add_player(scenario, 0, 0);
+  }
+  scenario.link_events = {{0, 8, std::nullopt, std::vector<std::size_t>{1, 2}, {{&LinkParameters::loss_percent, 40}}}};
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  cluster.advance_time(1s);
+  cluster.get_site("s1").get_node().start_drain(100);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_site("s1").get_statistics().instance_count == 0; }, 6s));
+}
+
 TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   Scenario scenario = create_riders(40, 2);
   scenario.link = {.loss_percent = 1, .loss_burst_packets = 3};

@@ -56,6 +56,30 @@ TEST(Recovery, slower_replacement_costs_no_refresh_if_the_lagging_source_catches
   EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, 0);
 }
 
+TEST(Recovery, succeeds_in_time_on_a_link_that_loses_most_datagrams) {
+  Scenario scenario = create_street(3, 8);
+  for (int count = 0; count < 40; ++count) {
+    add_player(scenario, 0, 0);
+  }
+  scenario.link_events = {{.start_s = 1.5, .end_s = 6, .overrides = {{&LinkParameters::loss_percent, 60}}}};
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_site("s1").crash();
+  cluster.run_to_end();
+  EXPECT_EQ(cluster.evaluate_run().violations.get_entry(Promise::recovery).count, 0);
+}
+
+TEST(Recovery, twin_whose_release_is_lost_frees_its_session_within_a_second) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::matching));
+  cluster.advance_time(50ms);
+  SimulatedEdge& destination = cluster.get_site("s2");
+  cluster.get_context().network.block(ServerNetwork::radio_endpoint, destination.get_endpoint());
+  ASSERT_EQ(destination.get_statistics().instance_count, 1);
+  EXPECT_TRUE(cluster.run_until([&] { return destination.get_statistics().instance_count == 0; }, 1200ms));
+  EXPECT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s1");
+}
+
 TEST(Recovery, destination_that_cannot_commit_is_not_asked_again_when_the_source_dies) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
