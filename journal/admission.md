@@ -118,7 +118,8 @@ which was not measured apart from the marks. The test of row 4 fails if only the
 The table was measured with a claim of 1.5 s, which had to outlast a refused join's pause of 0.4 to 0.8 s and its new
 search. On real processes, that claim and pause delayed two joins by 2.3 and 2.4 s after the last recovery. A refused join
 now keeps its search, at one probe per site and 400 ms. A twin whose release was lost also held a full district's last
-session for 6 s, so only a displayed instance has the long lease.
+session for 6 s, so only a displayed instance has the long lease. So did players who left inside a radio outage, for
+which 10 recoveries waited up to 4.5 s. While the headroom is claimed, every lease is 1 s, and they take 317 ms.
 
 The cost: a district that joins have filled to `max_sessions` has no room for a twin, so nobody hands over there until a
 player leaves, and a failed site's players find no headroom.

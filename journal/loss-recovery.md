@@ -116,7 +116,9 @@ Eight points held back handovers that were harmless, so the limit is 12. On real
 of 60 handovers froze at 10%, 20% and 35%.
 
 A lossy attempt at first lasted the gate's 3 s, longer than a site's first backoff, so a draining site's players
-alternated between two lossy neighbours: 64 to 74 of 100 left. With a cancellation after 1 s, all 100 did.
+alternated between two lossy neighbours: 64 to 74 of 100 left. With a cancellation after 1 s, all 100 did. Three lossy
+neighbours then used up the three attempts of 30 s, and 41 to 48 left. Exempting a drain from that limit was rejected,
+because a site that sheds sessions in a flood would thrash. `twin_lossy` now counts as a refusal, and all 100 leave.
 
 The limit misses 10% loss in bursts of 5: 16 of 60 real handovers froze after the switch. An overlap of 12 frames often
 sees no burst at all, so this was left as a limit.
@@ -134,3 +136,7 @@ Simulated, five seeds of 400 players whose site is killed; the counts are player
 
 The parts of the second row were not measured singly. An unanswered request alone keeps 25 ms, because an overloaded site
 also leaves requests unanswered.
+
+At 35% and 50% loss, 26 to 43 of 180 joins took a site kilometres away, because the nearest one's two or three probes were
+lost, and then froze in the handover back. Probing the nearer silent sites every 8 ms left 0 to 4, and asking a site again
+after one unanswered request 0 to 2. Those still freeze, since such a link misses refreshes at any time.

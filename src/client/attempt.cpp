@@ -14,8 +14,7 @@ constexpr Duration first_frame_timeout = 450ms;
 constexpr Duration suspicion_timeout = 300ms;
 /// Parity and resends repair up to about this share of lost datagrams.
 constexpr float loss_share_excess_max = 0.12F;
-/// Outlasts the effect of one loss burst. Two such attempts end within a site's first backoff, so a third site is
-/// tried.
+/// Outlasts the effect of one loss burst.
 constexpr Duration lossy_twin_timeout = 1s;
 
 }  // namespace

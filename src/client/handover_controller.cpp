@@ -16,6 +16,8 @@ constexpr Duration urgent_request_interval = 10ms;
 constexpr Duration settling_time = 1s;
 constexpr Duration site_retry_delay = 1s;
 constexpr Duration retry_delay_max = 10s;
+/// A lossy path says nothing about other sites, so it does not count towards the limit on attempts.
+constexpr Duration lossy_site_retry_delay = 6s;
 /// A refused recovery asks the same site again this soon, since the player has no picture.
 constexpr Duration recovery_retry_delay = 150ms;
 constexpr Duration join_refusal_interval = 600ms;
@@ -254,6 +256,8 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
   } else if (summary.kind == AttemptKind::handover) {
     if (retry_delay && reason != AttemptReason::feed_lagging) {
       context_.selector.record_refusal(now, site_id, *retry_delay);
+    } else if (reason == AttemptReason::twin_lossy) {
+      context_.selector.record_refusal(now, site_id, lossy_site_retry_delay);
     } else if (attempt->stream && is_lagging(*attempt->stream, *streams_.serving)) {
       context_.selector.record_lagging_site(now, site_id);
     } else {
@@ -268,13 +272,13 @@ void HandoverController::fail_attempt(TimePoint now, AttemptOutcome outcome, Att
       search_->handle_cancellation(now, site_id);
     }
   } else if (reason == AttemptReason::incompatible) {
-    search_->exclude(site_id, never, reason);
+    search_->exclude(now, site_id, never, reason);
   } else {
     if (reason == AttemptReason::source_returned) {
       context_.selector.record_failed_recovery(now);
     }
-    search_->exclude(site_id, now + (outcome == AttemptOutcome::refused ? recovery_retry_delay : site_retry_delay / 2),
-                     reason);
+    search_->exclude(now, site_id,
+                     now + (outcome == AttemptOutcome::refused ? recovery_retry_delay : site_retry_delay / 2), reason);
     if (outcome == AttemptOutcome::cancelled) {
       search_->handle_cancellation(now, site_id);
     }

@@ -123,9 +123,29 @@ void SiteSearch::send_probes(TimePoint now) {
       candidate.next_probe_time = now + candidate.probe_interval;
     }
   }
+  if (kind_ == AttemptKind::join && has_reply_ && is_reply_expected(now)) {
+    repeat_nearer_probes(now);
+  }
   if (now >= extra_probe_time_ && probed_count_ > 0) {
     extra_probe_time_ = now + (is_link_lossy_ ? lossy_probe_interval : extra_probe_interval);
     send_handshake(now, candidates_[extra_probe_count_++ % probed_count_], std::nullopt);
+  }
+}
+
+void SiteSearch::repeat_nearer_probes(TimePoint now) {
+  const std::span probed = get_probed();
+  const auto choice =
+      std::ranges::find_if(probed, [&](const Candidate& site) { return get_spare_count(now, site) > 0; });
+  if (choice == probed.end() || now - std::max(nearer_probe_time_, round_start_time_) < lossy_probe_interval) {
+    return;
+  }
+  nearer_probe_time_ = now;
+  for (const Candidate& candidate :
+       std::span(probed.begin(), choice)
+           .first(std::min<std::size_t>(choice - probed.begin(), first_round_site_count))) {
+    if (!candidate.status) {
+      send_handshake(now, candidate, std::nullopt);
+    }
   }
 }
 
@@ -142,7 +162,7 @@ void SiteSearch::add_distant_samples() {
   candidates_.back().is_distant_sample = true;
 }
 
-void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptReason reason) {
+void SiteSearch::exclude(TimePoint now, const std::string& site_id, TimePoint until, AttemptReason reason) {
   if (reason == AttemptReason::no_capacity) {
     demand_count_min_ = std::min(2 * demand_count_min_, inferred_demand_count_max);
   }
@@ -153,8 +173,13 @@ void SiteSearch::exclude(const std::string& site_id, TimePoint until, AttemptRea
       if (reason == AttemptReason::no_reply) {
         // The site may have failed since its last reply, so it must answer a probe first.
         candidate.reply_time = distant_past;
-        has_lost_request_ = true;
         extra_probe_time_ = distant_past;
+        if (!std::exchange(has_lost_request_, true) && kind_ == AttemptKind::join) {
+          // A join has time to ask the nearest site once more.
+          candidate.excluded_until = distant_past;
+          candidate.status.reset();
+          round_start_time_ = now;
+        }
       }
     }
   }

@@ -38,7 +38,7 @@ class SiteSearch {
   void send_handshake(TimePoint now, const Candidate& candidate, std::optional<AttachRequest> attach);
   /// Sends extra probes at a high rate for the rest of the search.
   void expect_heavy_loss();
-  void exclude(const std::string& site_id, TimePoint until, AttemptReason reason);
+  void exclude(TimePoint now, const std::string& site_id, TimePoint until, AttemptReason reason);
   /// Starts a new round, since nothing was probed during the attempt and an outdated status is no refusal. The site
   /// moves behind the other probed ones, so that two broken sites cannot take turns.
   void handle_cancellation(TimePoint now, const std::string& site_id);
@@ -64,6 +64,8 @@ class SiteSearch {
   [[nodiscard]] bool has_current_site(TimePoint now) const;
   void add_candidates(SiteList sites);
   void add_distant_samples();
+  /// Probes the silent sites ahead of the nearest one with room, so that loss does not send a join to a distant site.
+  void repeat_nearer_probes(TimePoint now);
   /// Forgets every status, and makes every probe due.
   void restart_round(TimePoint now);
   bool try_widen(TimePoint now);
@@ -76,6 +78,7 @@ class SiteSearch {
   /// When the latest sites were added or probed again, or the first reply came, whichever is later.
   TimePoint round_start_time_;
   TimePoint extra_probe_time_;
+  TimePoint nearer_probe_time_ = distant_past;
   std::size_t extra_probe_count_ = 0;
   /// Doubles with each lost race for a site's room, which shows that others search too.
   std::uint32_t demand_count_min_ = 1;

@@ -53,6 +53,7 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
     view_.feed_delay = feed_.get_typical_delay();
     view_.instance_count = static_cast<std::uint32_t>(table_.get_size());
     view_.pressure = site_admission_.get_pressure();
+    view_.is_headroom_claimed = site_admission_.is_headroom_claimed(now);
     exchange_.publish_view(view_);
   }
 }

@@ -24,6 +24,7 @@ struct EdgeView {
   Duration feed_delay{};
   std::uint32_t instance_count = 0;
   std::uint8_t pressure = 0;
+  bool is_headroom_claimed = false;  ///< See OverflowClaim.
   std::shared_ptr<const EncodedSiteUpdate> site_update;
 
   [[nodiscard]] Tick get_state_tick() const { return versions.empty() ? 0 : versions.back()->get_tick(); }

@@ -7,7 +7,8 @@
 namespace twinrender {
 namespace {
 
-/// A displayed instance outlasts a tunnel of a few seconds. Any other expires soon, since its release may be lost.
+/// A displayed instance outlasts a tunnel of a few seconds, unless other players wait for room. Any other expires
+/// soon, since its release may be lost.
 constexpr Duration displayed_lease = 6s;
 constexpr Duration reserved_lease = 1s;
 /// A twin is granted before the gate can have seen enough matching frames.
@@ -219,7 +220,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
 }
 
 bool RenderInstance::check_end(TimePoint now) {
-  const Duration lease = record_->is_displayed() ? displayed_lease : reserved_lease;
+  const Duration lease =
+      record_->is_displayed() && !context_.view->is_headroom_claimed ? displayed_lease : reserved_lease;
   if (now - receive_time_ > lease && context_.planted_bug != PlantedBug::no_lease_expiry) {
     record_->end(AttemptReason::twin_ended);
   }

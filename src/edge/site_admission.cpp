@@ -41,9 +41,8 @@ std::size_t SiteAdmission::get_limit(TimePoint now, AttemptKind kind) const {
 
 bool SiteAdmission::has_room(TimePoint now, const AttachRequest& request) const {
   // Handovers would take each instance that another handover frees, before a waiting player's next probe.
-  const bool is_headroom_claimed = now < std::max(recovery_overflow_end_time_, join_overflow_end_time_);
-  return is_headroom_claimed ? site_.table.get_size() < get_limit(now, request.kind)
-                             : control_.can_admit(request.kind, request.source_pressure, site_.table.get_size());
+  return is_headroom_claimed(now) ? site_.table.get_size() < get_limit(now, request.kind)
+                                  : control_.can_admit(request.kind, request.source_pressure, site_.table.get_size());
 }
 
 std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const SessionCredentials& credentials,

@@ -39,6 +39,9 @@ class SiteAdmission final : public AdmissionHandler {
 
   /// See StreamStatus::pressure.
   [[nodiscard]] std::uint8_t get_pressure() const;
+  [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {
+    return now < std::max(recovery_overflow_end_time_, join_overflow_end_time_);
+  }
   void fill_statistics(EdgeStatistics& statistics) const;
   /// Returns the highest instance count since the last call.
   [[nodiscard]] std::size_t take_peak_instance_count() {

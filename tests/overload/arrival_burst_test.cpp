@@ -185,6 +185,24 @@ TEST(FullSites, do_not_let_handovers_take_the_room_that_recoveries_wait_for) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
+TEST(FullSites, give_the_sessions_of_silent_players_to_waiting_recoveries) {
+  Scenario scenario = create_street(2, 8);
+  for (ScenarioSite& site : scenario.sites) {
+    site.max_sessions = 25;
+  }
+  add_player(scenario, 300, 300).waypoints.back().time_s = 2.5;
+  add_players(scenario, 15, 300, 300);
+  add_players(scenario, 10, 0, 0);
+  // The release of p1 is lost.
+  scenario.link_events = {{2, 3, std::vector<std::size_t>{0}, std::nullopt, {{&LinkParameters::loss_percent, 100}}}};
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3500ms);
+  ASSERT_EQ(cluster.get_site("s2").get_statistics().instance_count, 16);
+  cluster.get_site("s1").crash();
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST(FullSites, refuse_new_players_explicitly_until_there_is_room) {
   Scenario scenario = create_small_sites();
   add_players(scenario, 25, 0, 0);

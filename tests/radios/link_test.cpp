@@ -46,16 +46,28 @@ TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {
   EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_lossy");
 }
 
-TEST(LossyDestination, two_of_them_do_not_keep_a_drain_from_a_clean_site) {
-  Scenario scenario = create_street(4, 8);
+TEST(LossyDestination, three_of_them_do_not_keep_a_drain_from_a_clean_site) {
+  Scenario scenario = create_street(5, 14);
   for (int count = 0; count < 10; ++count) {
     add_player(scenario, 0, 0);
   }
-  scenario.link_events = {{0, 8, std::nullopt, std::vector<std::size_t>{1, 2}, {{&LinkParameters::loss_percent, 40}}}};
+  scenario.link_events = {
+      {0, 14, std::nullopt, std::vector<std::size_t>{1, 2, 3}, {{&LinkParameters::loss_percent, 40}}}};
   SimulatedCluster cluster(scenario, get_creatures_game());
   cluster.advance_time(1s);
   cluster.get_site("s1").get_node().start_drain(100);
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_site("s1").get_statistics().instance_count == 0; }, 6s));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_site("s1").get_statistics().instance_count == 0; }, 12s));
+}
+
+TEST(HeavyLoss, does_not_send_joins_to_a_distant_site) {
+  Scenario scenario = create_street(4, 3);
+  scenario.link.loss_percent = 35;
+  for (int count = 0; count < 100; ++count) {
+    add_player(scenario, 0, 0);
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(1500ms);
+  EXPECT_GE(cluster.get_site("s1").get_statistics().instance_count, 98);
 }
 
 TEST(BurstLoss, freezes_handovers_only_without_recovery) {
