@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "radio_fixture.h"
 
 namespace twinrender {
@@ -46,17 +48,24 @@ TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {
   EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_lossy");
 }
 
-TEST(LossyDestination, three_of_them_do_not_keep_a_drain_from_a_clean_site) {
-  Scenario scenario = create_street(5, 14);
+/// Returns whether s1 drains within timeout, if its lossy_site_count nearest sites lose 40% and the next one nothing.
+bool drain_past_lossy_sites(std::size_t lossy_site_count, Duration timeout) {
+  Scenario scenario = create_street(lossy_site_count + 2, to_seconds(timeout) + 2);
   for (int count = 0; count < 10; ++count) {
     add_player(scenario, 0, 0);
   }
-  scenario.link_events = {
-      {0, 14, std::nullopt, std::vector<std::size_t>{1, 2, 3}, {{&LinkParameters::loss_percent, 40}}}};
+  std::vector<std::size_t> site_indexes(lossy_site_count);
+  std::iota(site_indexes.begin(), site_indexes.end(), 1);
+  scenario.link_events = {{0, scenario.duration_s, std::nullopt, site_indexes, {{&LinkParameters::loss_percent, 40}}}};
   SimulatedCluster cluster(scenario, get_creatures_game());
   cluster.advance_time(1s);
   cluster.get_site("s1").get_node().start_drain(100);
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_site("s1").get_statistics().instance_count == 0; }, 12s));
+  return cluster.run_until([&] { return cluster.get_site("s1").get_statistics().instance_count == 0; }, timeout);
+}
+
+TEST(LossyDestination, several_do_not_keep_a_drain_from_a_clean_site) {
+  EXPECT_TRUE(drain_past_lossy_sites(2, 6s));
+  EXPECT_TRUE(drain_past_lossy_sites(3, 7s));
 }
 
 TEST(HeavyLoss, does_not_send_joins_to_a_distant_site) {
