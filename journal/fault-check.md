@@ -1,8 +1,8 @@
 # Independent fault check
 
-Two models that had written none of the code each listed the promises, wrote scenarios with their own scripts and played
-them with `twinrender run --history`. Causes and the label "starved" are model-labelled. The fixes are by the same
-models, and had no second review.
+Models that had written none of the code listed the promises, wrote scenarios with their own scripts and played them
+with `twinrender run --history`. Causes and the label "starved" are model-labelled. Each section says who reviewed its
+fixes.
 
 ## Promises
 
@@ -12,12 +12,12 @@ models, and had no second review.
 | --- | --- | --- | --- |
 | An acknowledged input is applied once, in order, at one tick | Requirements, README | Both, by digest | Held |
 | Ticks rise strictly, from one stream at a time; prediction spans at most 30 ticks | Requirements, definitions | Both | Held |
-| Handover freeze is at most 15 ms at p99; a failed match leaves the source serving; only a recovery bypasses the gate | Requirements, README | Both | Held |
+| Handover freeze is at most 15 ms at p99; a failed match leaves the source serving; only a recovery bypasses the gate | Requirements, README | Both | Failed in six runs, see below |
 | Frames resume within 2 s of an edge fault or a link's return, and 5 s of the logic tier's; a failover is no outage | Requirements, definitions | Both | Held where there was room |
 | A first frame comes within 2 s, and inputs are acknowledged | Definitions | Both; a further check bounds each acknowledgement by 2 s | Held where there was room |
-| No site exceeds its capacity | Requirements, architecture | Both | Held; but see `admission_cpu` below |
-| A failed or draining site gets no arrivals, and a drain completes | Scenarios, operations | A further check | Held |
-| Recovery takes 200 ms at p99, also beside 85% loaded neighbours | README, failures | Pooled gaps | Held |
+| No site exceeds its capacity | Requirements, architecture | Both | Held |
+| A failed or draining site gets no arrivals, and a drain completes | Scenarios, operations | A further check | Held, but for 1 player among very lossy sites |
+| Recovery takes 200 ms at p99, also beside 85% loaded neighbours | README, failures | Pooled gaps | Held; 217 ms beside such neighbours alone |
 | A node with an old or empty disk catches up first | Storage | Both, by digest | Held |
 | A failed relay costs its learners only time; an edge changes its feed node without a gap | Storage, feed | Both | Held |
 | A snapshot written in parts holds the state at its first part | Storage | Both, by digest after restarts from such snapshots | Held |
@@ -30,6 +30,46 @@ models, and had no second review.
 Not checked here: membership changes, key rotation, the security page, the C API, and runs on several hosts.
 
 ## The last check
+
+Commit 0c6bbf3, seed 81, 116 scenarios, each once, on at most 28 cores beside a linter on four others. They had 79 million
+frames, 34,763 handovers and 5.8 million taps. The three verdicts agreed in every run. **No run lost or reordered an
+acknowledged input, moved a tick backwards, or broke a digest or a capacity. 105 passed every check.** The city's 4,437
+recoveries took 150 ms at p50, 200 ms at p99 and at most 233 ms.
+
+| Runs | Failure | Cause |
+| --- | --- | --- |
+| `disk_sequence`, `drain_and_kill`, `drain_everything`, `city_logic` | p99 freeze 16.7 ms | Starved: lag p99 4 to 12 ms, and the host stole up to 2.6 cores in part of that time. They passed with seed 71. |
+| `joins_during_faults` | p99 freeze 16.7 ms | A stall of 28 ms is suspected, not confirmed. It passed with seeds 51, 61 and 71. |
+| `threshold_destinations` | p99 freeze 16.7 ms | [10% loss in bursts of 5](loss-recovery.md), not fixed |
+| `melbourne_oversubscribed` | 75 waits above 2 s, and one player left with inputs unacknowledged | By construction: 352 players, room for 290. No room stayed unused. |
+| Three with 75 to 120 ms of backhaul | Promises held, but 2 to 57 switches bypassed the gate without an edge fault | A slow feed counts as lagging |
+| `drain_very_lossy_sites` | Promises held, but 1 of 100 players stayed | Three unanswered requests used up its attempts |
+
+### The three rounds before it
+
+A different model ran each round, added scenarios and reviewed the previous round's fixes or replaced tests.
+
+| Commit, seed | Passed | Defects found, all fixed |
+| --- | --- | --- |
+| c32a386, 51 | 22 of 28 new ones | Joins refused below `max_sessions`; switches to a lossy path; a recovery from a lagging source raised the presentation delay although the source returned |
+| d93c267, 61 | 25 of 28, and 5 of 10 new ones | A lost release held a session for 6 s; a claim on the headroom delayed joins; slow recoveries at 60% loss; a drain alternated between lossy sites |
+| fdacb9b, 71 | 104 of 113 | Players who left inside a radio outage held sessions; lossy joins took distant sites; a drain gave up after three lossy sites |
+
+[Admission](admission.md) and [loss recovery](loss-recovery.md) have the fixes. With seed 71, `admission_cpu` froze 4 of
+151 handovers for one refresh when a core slowed down, and `site_link_events` 6 of 306 in a stall of the whole machine.
+
+| Replaced test | Why it was wrong | Review |
+| --- | --- | --- |
+| `melbourne_busiest` | More players than room, so two promises contradict each other | `melbourne_exact_room` is as strict. The oversubscribed case stays, with a check that no room is unused. |
+| `long_tap_bursts` | Its extra bound of 2 s per input contradicts the limit of 120 inputs per second after an outage | The queueing bound is loose by about 1.5 s inside the backlog |
+| `one_player` | Two of its faults waited for overlaps that the limit on attempts prevents | Accepted, but the longer route is less strict. The original still exits with 1. |
+| A drain past two lossy sites | It was not wrong | Restored, beside the case of three |
+
+Left from the reviews: `twin_lossy` has no growing backoff (455 cancellations for 100 players); one lost probe lets a claim
+lapse; discarded datagrams in an overloaded load generator count as loss and trigger the fast probes; and a player's own
+orphaned reservation can block it for 1 s.
+
+## The second check
 
 Commit 43dee21, seed 31, each scenario once: 32 new ones and the 35 of the first check. Runs of 1,400 or 2,000 players ran
 singly on 26 cores, and the others three at a time on 8 cores each. Output and logic data were on tmpfs, so no run waited
@@ -204,8 +244,6 @@ third review also found that [a promotion could lose entries](rejoin-gate.md), w
 
 - Both checkers count fault records, not voters. Two overlapping faults that name the same `logic:N` count as two.
   The roles `logic:leader` and `logic:follower` never pick a voter with an active fault.
-- Joins leave at least one session of each site to recoveries, which is half of a site with `max_sessions` 2. Giving it
-  up would stop two full small sites from exchanging players.
 - An overloaded load generator discards datagrams. Clients take that for radio loss and ask for resends and parity for
   20 s: 22% of the frames were resent in the worst run.
 - The run with a lag of 3.9 ms froze 16 of 1,126 handovers for one refresh. Its misses came in bursts at a few sites,

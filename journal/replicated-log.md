@@ -82,7 +82,8 @@ the search. A model that wrote neither traced both. A slow voter holds its messa
 sync releases a vote for one node and a pre-vote for another. The second node starts term 8 within 1 ms of the first
 winning term 7, and deposes it. Raft permits that, and a leader of term 10 followed within 1.2 s, so the test was wrong.
 `SlowMajority.keeps_the_first_leader_that_all_voters_follow` starts its 5 s once every voter has heard the winner. It
-passes 4,000 seeds, and fails 16 of its 30 without the rule of the first commit. The replacement had no second review.
+passes 4,000 seeds, and fails 16 of its 30 without the rule of the first commit. A third model accepted it by
+reading, and noted that it does not bound the terms before all voters agree.
 
 With both rules, 1,000 seeds each of `RandomFaults` on 3, 4 and 5 voters pass, as do 10,000 of the simulator on 5.
 
