@@ -25,7 +25,7 @@ fixes.
 | Sessions survive 40 s without a radio and 38 s without the logic tier | Failures | Both | Held |
 | A rolling restart by SIGTERM uses ordinary handovers | Operations | Both | Held |
 | A bad scenario exits with 2 and names file, line and cause; no process outlives a signal | Scenarios, running | 24 files, 6 signals | Held |
-| An entry is synced before it is acknowledged; torn writes and partial partitions are survived | Storage, simulator | Only simulated, since SIGKILL keeps the page cache | 0 of 10,000 seeds failed |
+| An entry is synced before it is acknowledged; torn writes and partial partitions are survived | Storage, simulator | Only simulated, since SIGKILL keeps the page cache | 0 of 20,000 seeds failed |
 
 Not checked here: membership changes, key rotation, the security page, the C API, and runs on several hosts.
 
@@ -44,6 +44,9 @@ recoveries took 150 ms at p50, 200 ms at p99 and at most 233 ms.
 | `melbourne_oversubscribed` | 75 waits above 2 s, and one player left with inputs unacknowledged | By construction: 352 players, room for 290. No room stayed unused. |
 | Three with 75 to 120 ms of backhaul | Promises held, but 2 to 57 switches bypassed the gate without an edge fault | A slow feed counts as lagging |
 | `drain_very_lossy_sites` | Promises held, but 1 of 100 players stayed | Three unanswered requests used up its attempts |
+
+On the same program, `simulate --seed 200001 --seeds 10000` failed no seed with 3 or 5 voters, and the test suite passed
+under the `asan` and `tsan` presets.
 
 ### The three rounds before it
 
