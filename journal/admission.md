@@ -124,6 +124,9 @@ which 10 recoveries waited up to 4.5 s. While the headroom is claimed, every lea
 The cost: a district that joins have filled to `max_sessions` has no room for a twin, so nobody hands over there until a
 player leaves, and a failed site's players find no headroom.
 
+The first claim needed no cookie, so a replayed probe could hold back a site's exchanges until its token expired. A review
+found that, and the claim now carries the site's address cookie.
+
 Wrong guess: that a street of six sites would reproduce row 4. It needs a grid, where each site has many neighbours.
 
 ## Wrong guesses

@@ -46,3 +46,11 @@ a cancellation extended the handover's last frame.
 | An edge predicted at once if the state trailed by 3 ticks, even with a distant deadline. Beside a far twin, poses arrive that early. | The ticks until the deadline are allowed for. |
 | A required delay less than 8 ms above the current one was ignored, so frames could stay predicted. | The required delay is a lower bound, with 5 ms for the feed's jitter. |
 | Right after a path shortens, half a round trip overstates the downlink, and the clock keeps that error for seconds. | Readings carry no path delay for 200 ms. |
+
+## Leaving a lagging source
+
+A recovery raised the presentation delay for its destination before the request. A lagging source still delivers frames,
+so when it caught up, as after a leader failover with 60 to 120 ms of backhaul, the gap had been needless: 30 gaps of 50 to
+67 ms and a p99 freeze of 33 ms on real processes. The delay now rises only after such a switch. In four simulated seeds,
+missed refreshes fell from 0.067–0.082% to 0.056–0.064%, and the worst p99.9 freeze from 33 ms to 0. In 15 slow-feed cases
+the switch came at most 20 ms later, with 2 more missed refreshes.
