@@ -140,9 +140,8 @@ void SiteSearch::repeat_nearer_probes(TimePoint now) {
     return;
   }
   nearer_probe_time_ = now;
-  for (const Candidate& candidate :
-       std::span(probed.begin(), choice)
-           .first(std::min<std::size_t>(choice - probed.begin(), first_round_site_count))) {
+  const auto nearer_count = static_cast<std::size_t>(choice - probed.begin());
+  for (const Candidate& candidate : probed.first(std::min(nearer_count, first_round_site_count))) {
     if (!candidate.status) {
       send_handshake(now, candidate, std::nullopt);
     }
@@ -166,22 +165,23 @@ void SiteSearch::exclude(TimePoint now, const std::string& site_id, TimePoint un
   if (reason == AttemptReason::no_capacity) {
     demand_count_min_ = std::min(2 * demand_count_min_, inferred_demand_count_max);
   }
-  for (Candidate& candidate : candidates_) {
-    if (candidate.site.id == site_id) {
-      candidate.excluded_until = until;
-      candidate.exclusion_reason = reason;
-      if (reason == AttemptReason::no_reply) {
-        // The site may have failed since its last reply, so it must answer a probe first.
-        candidate.reply_time = distant_past;
-        extra_probe_time_ = distant_past;
-        if (!std::exchange(has_lost_request_, true) && kind_ == AttemptKind::join) {
-          // A join has time to ask the nearest site once more.
-          candidate.excluded_until = distant_past;
-          candidate.status.reset();
-          round_start_time_ = now;
-        }
-      }
-    }
+  const auto candidate = std::ranges::find(candidates_, site_id, [](const Candidate& site) { return site.site.id; });
+  if (candidate == candidates_.end()) {
+    return;
+  }
+  candidate->excluded_until = until;
+  candidate->exclusion_reason = reason;
+  if (reason != AttemptReason::no_reply) {
+    return;
+  }
+  // The site may have failed since its last reply, so it must answer a probe first.
+  candidate->reply_time = distant_past;
+  extra_probe_time_ = distant_past;
+  if (!std::exchange(has_lost_request_, true) && kind_ == AttemptKind::join) {
+    // A join has time to ask the nearest site once more.
+    candidate->excluded_until = distant_past;
+    candidate->status.reset();
+    round_start_time_ = now;
   }
 }
 

@@ -5,13 +5,6 @@
 
 namespace twinrender {
 
-/// Adds player_count players who move from start_east_m to end_east_m.
-inline void add_players(Scenario& scenario, std::size_t player_count, double start_east_m, double end_east_m) {
-  for (std::size_t index = 0; index < player_count; ++index) {
-    add_player(scenario, start_east_m, end_east_m);
-  }
-}
-
 inline std::size_t count_served_players(const SimulatedCluster& cluster, std::string_view site_id) {
   return std::ranges::count_if(cluster.get_players(), [&](const auto& player) {
     return !player->has_left() && player->get_status().serving_site_id == site_id;

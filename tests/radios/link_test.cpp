@@ -51,9 +51,7 @@ TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {
 /// Returns whether s1 drains within timeout, if its lossy_site_count nearest sites lose 40% and the next one nothing.
 bool drain_past_lossy_sites(std::size_t lossy_site_count, Duration timeout) {
   Scenario scenario = create_street(lossy_site_count + 2, to_seconds(timeout) + 2);
-  for (int count = 0; count < 10; ++count) {
-    add_player(scenario, 0, 0);
-  }
+  add_players(scenario, 10, 0, 0);
   std::vector<std::size_t> site_indexes(lossy_site_count);
   std::iota(site_indexes.begin(), site_indexes.end(), 1);
   scenario.link_events = {{0, scenario.duration_s, std::nullopt, site_indexes, {{&LinkParameters::loss_percent, 40}}}};
@@ -71,9 +69,7 @@ TEST(LossyDestination, several_do_not_keep_a_drain_from_a_clean_site) {
 TEST(HeavyLoss, does_not_send_joins_to_a_distant_site) {
   Scenario scenario = create_street(4, 3);
   scenario.link.loss_percent = 35;
-  for (int count = 0; count < 100; ++count) {
-    add_player(scenario, 0, 0);
-  }
+  add_players(scenario, 100, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(1500ms);
   EXPECT_GE(cluster.get_site("s1").get_statistics().instance_count, 98);

@@ -58,9 +58,7 @@ TEST(Recovery, slower_replacement_costs_no_refresh_if_the_lagging_source_catches
 
 TEST(Recovery, succeeds_in_time_on_a_link_that_loses_most_datagrams) {
   Scenario scenario = create_street(3, 8);
-  for (int count = 0; count < 40; ++count) {
-    add_player(scenario, 0, 0);
-  }
+  add_players(scenario, 40, 0, 0);
   scenario.link_events = {{.start_s = 1.5, .end_s = 6, .overrides = {{&LinkParameters::loss_percent, 60}}}};
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(2s);
@@ -93,9 +91,7 @@ TEST(Recovery, players_reach_a_distant_site_when_the_nearest_twenty_are_full) {
   for (ScenarioSite& site : std::span(scenario.sites).subspan(1, 20)) {
     site.max_sessions = 1;
   }
-  for (int count = 0; count < 30; ++count) {
-    add_player(scenario, 0, 0);
-  }
+  add_players(scenario, 30, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(500ms);
   cluster.get_site("s1").crash();

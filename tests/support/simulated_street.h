@@ -33,6 +33,13 @@ inline ScenarioPlayer& add_player(Scenario& scenario, double start_east_m, doubl
                      .taps = {{0, scenario.duration_s, 4}}});
 }
 
+/// Adds player_count players who move from start_east_m to end_east_m.
+inline void add_players(Scenario& scenario, std::size_t player_count, double start_east_m, double end_east_m) {
+  for (std::size_t index = 0; index < player_count; ++index) {
+    add_player(scenario, start_east_m, end_east_m);
+  }
+}
+
 /// Returns 14 s in which p1 rides from s1 to s2. The site s3 is further east.
 inline Scenario create_handover_scenario() {
   Scenario scenario = create_street(3, 14);
