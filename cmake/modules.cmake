@@ -1,11 +1,12 @@
 # Builds every .cpp file below the calling directory into the static library twinrender_<name>.
-# The remaining arguments are the libraries that it links.
+# The remaining arguments are the libraries that it links. Only a module of lab/ has lab/ in its include path.
 function(twinrender_add_module name)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent_directory)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(twinrender_${name} STATIC ${sources})
   target_include_directories(twinrender_${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
-    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+    $<BUILD_INTERFACE:${parent_directory}>)
   target_link_libraries(twinrender_${name} PUBLIC ${ARGN})
 endfunction()
 
@@ -26,4 +27,16 @@ function(twinrender_add_subdirectories)
     cmake_path(GET list_file PARENT_PATH directory)
     add_subdirectory(${directory})
   endforeach()
+endfunction()
+
+# Builds the shared library twinrender::<name> from the remaining arguments. It exports only what <name>.map lists.
+function(twinrender_add_shared_library name)
+  set(target twinrender_${name}_shared)
+  set(symbol_map ${CMAKE_CURRENT_SOURCE_DIR}/${name}.map)
+  add_library(${target} SHARED ${ARGN})
+  add_library(twinrender::${name} ALIAS ${target})
+  target_include_directories(${target} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_link_options(${target} PRIVATE LINKER:--version-script=${symbol_map},--as-needed,-z,noexecstack)
+  set_target_properties(${target} PROPERTIES OUTPUT_NAME twinrender_${name} EXPORT_NAME ${name}
+    VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${symbol_map})
 endfunction()

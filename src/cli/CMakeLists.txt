@@ -1,2 +1,1 @@
-twinrender_add_module(cli CLI11::CLI11 twinrender_protocol twinrender_scenario twinrender_simulator twinrender_loadgen twinrender_daemon twinrender_runner twinrender_determinism twinrender_dashboard)
-target_compile_definitions(twinrender_cli PRIVATE TWINRENDER_VERSION="${PROJECT_VERSION}")
+twinrender_add_module(cli CLI11::CLI11 twinrender_daemon twinrender_dashboard)

@@ -15,15 +15,6 @@ struct CommandContext {
   int exit_status = 0;
 };
 
-void add_loadgen_command(CLI::App& app, CommandContext& context);
-void add_run_command(CLI::App& app, CommandContext& context);
-void add_report_command(CLI::App& app, CommandContext& context);
-void add_check_command(CLI::App& app, CommandContext& context);
-void add_scenario_command(CLI::App& app, CommandContext& context);
-void add_simulate_command(CLI::App& app, CommandContext& context);
-void add_benchmark_command(CLI::App& app, CommandContext& context);
-void add_cluster_command(CLI::App& app, CommandContext& context);
-void add_determinism_command(CLI::App& app, CommandContext& context);
 void add_client_settings_command(CLI::App& app, CommandContext& context);
 void add_dashboard_command(CLI::App& app, CommandContext& context);
 void add_node_commands(CLI::App& app, CommandContext& context);

@@ -5,8 +5,8 @@
 
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
-#include "scenario/edge_keys.h"
-#include "scenario/toml_reader.h"
+#include "config/edge_keys.h"
+#include "config/toml_reader.h"
 
 namespace twinrender {
 namespace {

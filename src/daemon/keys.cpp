@@ -12,7 +12,7 @@
 
 #include "protocol/errors.h"
 #include "runtime/system_random.h"
-#include "scenario/toml_reader.h"
+#include "config/toml_reader.h"
 
 namespace twinrender {
 namespace {

@@ -1,1 +1,1 @@
-twinrender_add_module(dashboard twinrender_daemon twinrender_loadgen twinrender_web)
+twinrender_add_module(dashboard twinrender_daemon twinrender_client twinrender_pictures twinrender_web)

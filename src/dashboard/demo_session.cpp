@@ -1,7 +1,7 @@
 #include "dashboard/demo_session.h"
 
 #include "daemon/keys.h"
-#include "loadgen/move_payload.h"
+#include "protocol/move_payload.h"
 #include "protocol/time.h"
 #include "runtime/address_text.h"
 

@@ -1,3 +1,3 @@
-twinrender_add_test(daemon twinrender_cli twinrender_daemon twinrender_runner twinrender_creatures)
+twinrender_add_test(daemon twinrender_program twinrender_daemon twinrender_runner twinrender_creatures)
 target_compile_definitions(daemon_test PRIVATE TWINRENDER_PROGRAM="$<TARGET_FILE:twinrender>")
 add_dependencies(daemon_test twinrender)

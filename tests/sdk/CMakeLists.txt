@@ -1,4 +1,4 @@
-twinrender_add_test(sdk twinrender::client twinrender_cli twinrender_creatures)
+twinrender_add_test(sdk twinrender::client twinrender_program twinrender_creatures)
 
 # Applies this project's warnings and linters to the examples.
 add_library(example_objects OBJECT ${PROJECT_SOURCE_DIR}/examples/lanterns.cpp ${PROJECT_SOURCE_DIR}/examples/play.c)

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <limits>
+
+#include "protocol/site.h"
 #include "protocol/time.h"
-#include "scenario/scenario.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -19,13 +22,6 @@ inline Bytes encode_move(const Game& game, PlanePosition position, PlanePosition
   return game.encode_move(
       {to_centimeters<std::int32_t>(position.east_m), to_centimeters<std::int32_t>(position.north_m)},
       {to_centimeters<std::int16_t>(velocity.east_m), to_centimeters<std::int16_t>(velocity.north_m)});
-}
-
-/// Returns the game's move to position, with the player's velocity over the last move_interval.
-inline Bytes encode_move(const Game& game, const ScenarioPlayer& player, double time_s, PlanePosition position) {
-  const double interval_s = to_seconds(move_interval);
-  const PlanePosition offset = player.get_position(time_s) - player.get_position(time_s - interval_s);
-  return encode_move(game, position, offset * (1 / interval_s));
 }
 
 }  // namespace twinrender

@@ -1,6 +1,8 @@
+// The composition root: the only file that knows both the product and the test harness.
 #include "twinrender/command_line.h"
 
 #include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "protocol/errors.h"
 
 namespace twinrender {

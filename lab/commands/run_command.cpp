@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "history/definitions.h"
 #include "history/history_replay.h"
 #include "history/history_tables.h"

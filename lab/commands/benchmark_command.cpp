@@ -1,4 +1,4 @@
-#include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "runner/logic_benchmark/logic_benchmark.h"
 
 namespace twinrender {

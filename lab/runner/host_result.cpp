@@ -5,7 +5,7 @@
 #include "daemon/status_json.h"
 #include "runner/output_directory.h"
 #include "runner/system_information.h"
-#include "scenario/input_file.h"
+#include "config/input_file.h"
 
 namespace twinrender {
 namespace {

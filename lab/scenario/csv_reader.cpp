@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "scenario/input_file.h"
+#include "config/input_file.h"
 
 namespace twinrender {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "protocol/errors.h"
 #include "scenario/generator/generator.h"
 #include "scenario/scenario_limits.h"

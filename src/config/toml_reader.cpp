@@ -1,11 +1,11 @@
-#include "scenario/toml_reader.h"
+#include "config/toml_reader.h"
 
 #include <fmt/format.h>
 #include <fmt/ostream.h>
 
 #include <algorithm>
 
-#include "scenario/input_file.h"
+#include "config/input_file.h"
 
 namespace twinrender {
 namespace {

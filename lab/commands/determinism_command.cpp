@@ -1,4 +1,4 @@
-#include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "determinism/determinism_check.h"
 #include "determinism/input_stream.h"
 #include "protocol/errors.h"

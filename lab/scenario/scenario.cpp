@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "scenario/edge_keys.h"
+#include "config/edge_keys.h"
 #include "scenario/link_keys.h"
 #include "scenario/scenario_tables.h"
-#include "scenario/toml_reader.h"
+#include "config/toml_reader.h"
 
 namespace twinrender {
 namespace {

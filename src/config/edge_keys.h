@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/time.h"
-#include "scenario/toml_reader.h"
+#include "config/toml_reader.h"
 
 namespace twinrender {
 

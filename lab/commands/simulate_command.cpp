@@ -1,7 +1,7 @@
 #include <iostream>
 #include <thread>
 
-#include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "history/history_recorder.h"
 #include "history/history_tables.h"
 #include "history/report_format.h"

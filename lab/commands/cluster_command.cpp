@@ -4,7 +4,7 @@
 
 #include <asio/ip/address.hpp>
 
-#include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "protocol/errors.h"
 #include "runner/detached_cluster.h"
 #include "runner/host_list.h"

@@ -3,7 +3,7 @@
 #include <iostream>
 #include <numeric>
 
-#include "cli/commands.h"
+#include "commands/lab_commands.h"
 #include "daemon/cluster_config.h"
 #include "daemon/keys.h"
 #include "loadgen/load_generator.h"

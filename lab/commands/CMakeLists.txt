@@ -1,0 +1,1 @@
+twinrender_add_module(lab_commands twinrender_cli twinrender_simulator twinrender_runner twinrender_determinism)

@@ -1,0 +1,1 @@
+twinrender_add_module(config twinrender_protocol tomlplusplus::tomlplusplus)
