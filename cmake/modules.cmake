@@ -20,9 +20,10 @@ function(twinrender_add_test name)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
 
-# Adds each subdirectory of the calling directory that has a CMakeLists.txt.
+# Adds each subdirectory that has a CMakeLists.txt, of the optional argument or else of the calling directory.
 function(twinrender_add_subdirectories)
-  file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  cmake_path(APPEND CMAKE_CURRENT_SOURCE_DIR ${ARGN} */CMakeLists.txt OUTPUT_VARIABLE pattern)
+  file(GLOB list_files CONFIGURE_DEPENDS ${pattern})
   foreach(list_file ${list_files})
     cmake_path(GET list_file PARENT_PATH directory)
     add_subdirectory(${directory})
