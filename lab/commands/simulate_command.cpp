@@ -5,6 +5,7 @@
 #include "history/history_recorder.h"
 #include "history/history_tables.h"
 #include "history/report_format.h"
+#include "protocol/errors.h"
 #include "simulator/random_simulation.h"
 #include "simulator/simulated_cluster.h"
 
@@ -28,6 +29,7 @@ struct SimulateArguments {
   std::size_t job_count = std::max(1U, std::thread::hardware_concurrency());
   std::string bug_name;
   bool is_verbose = false;
+  bool should_replace_files = false;
   std::string scenario_path;
   std::filesystem::path history_directory;
 
@@ -75,12 +77,26 @@ bool simulate_seeds(const SimulateArguments& arguments) {
   return failure_count == 0;
 }
 
+void check_no_table_exists(const std::filesystem::path& history_directory) {
+  std::vector<std::string_view> prefixes{"faults", "site_load"};
+  prefixes.insert(prefixes.end(), player_table_prefixes.begin(), player_table_prefixes.end());
+  for (const std::string_view prefix : prefixes) {
+    if (const auto paths = list_files(history_directory, prefix, ".csv"); !paths.empty()) {
+      throw InputError(
+          fmt::format("{} exists; pass another directory to --history, or --force to replace it", paths.front().string()));
+    }
+  }
+}
+
 /// Returns whether every promise held.
 bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
   Scenario scenario = load_scenario(arguments.scenario_path);
   scenario.seed = arguments.seed.value_or(scenario.seed);
   std::optional<HistoryRecorder> recorder;
   if (!arguments.history_directory.empty()) {
+    if (!arguments.should_replace_files) {
+      check_no_table_exists(arguments.history_directory);
+    }
     recorder.emplace(scenario, arguments.history_directory, "simulated");
   }
   SimulatedCluster cluster(scenario, game,
@@ -96,6 +112,7 @@ bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
   }
   if (recorder) {
     recorder->finish();
+    write_faults(arguments.history_directory / "faults.csv", cluster.get_fault_records());
     write_site_loads(arguments.history_directory / "site_load.csv", cluster.get_site_loads());
   }
   fmt::print("All figures are simulated, in virtual time.\n{}", format_figures_text(evaluation));
@@ -116,6 +133,8 @@ void add_simulate_command(CLI::App& app, CommandContext& context) {
                                               "Play this scenario file and its faults instead, and print the report");
   command
       ->add_option("--history", arguments->history_directory, "Write the scenario's history tables into this directory")
+      ->needs(scenario);
+  command->add_flag("--force", arguments->should_replace_files, "Let --history replace existing tables")
       ->needs(scenario);
   command->add_option("--seeds", arguments->seed_count, "Number of consecutive seeds")
       ->check(CLI::Range(std::size_t{1}, seed_count_max))

@@ -1,1 +1,1 @@
-twinrender_add_module(runner twinrender_loadgen twinrender_history twinrender_daemon twinrender_web Threads::Threads)
+twinrender_add_module(runner twinrender_loadgen twinrender_history twinrender_faults twinrender_daemon twinrender_web Threads::Threads)

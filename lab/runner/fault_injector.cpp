@@ -2,34 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "history/fault_schedule.h"
-#include "runner/voter_fault_end.h"
-
 namespace twinrender {
 namespace {
 
 constexpr double poll_interval_s = 0.005;
-/// A restarted voter that takes longer to catch up gets no further allowance from the checker.
-constexpr std::int64_t rejoin_timeout_us = 500'000;
-
-std::vector<NodeFaults*> select_node(std::map<std::size_t, NodeFaults>& nodes, std::size_t index) {
-  return nodes.contains(index) ? std::vector{&nodes.at(index)} : std::vector<NodeFaults*>{};
-}
-
-bool restarts_without_duration(FaultAction action) {
-  return action == FaultAction::restart || action == FaultAction::restart_empty_disk ||
-         action == FaultAction::restart_old_disk;
-}
 
 }  // namespace
-
-std::string format_logic_target(const Scenario& scenario, std::size_t logic_index) {
-  return fmt::format("{}{}", logic_index < scenario.logic_voters ? logic_target_prefix : "learner:", logic_index + 1);
-}
-
-std::string format_edge_target(const Scenario& scenario, std::size_t site_index) {
-  return fmt::format("{}{}", edge_target_prefix, scenario.sites[site_index].id);
-}
 
 FaultInjector::FaultInjector(const Scenario& scenario, const LocalCluster& cluster, const ScenarioClock& clock,
                              Settings settings)
@@ -58,7 +36,7 @@ std::filesystem::path FaultInjector::get_disk_copy_path(std::size_t fault_index,
 
 void FaultInjector::run_fault(const std::stop_token& stop, std::size_t fault_index) try {
   const Fault& fault = scenario_.faults[fault_index];
-  if (fault.action == FaultAction::restart_old_disk && clock_.sleep_until(fault.at_s / 2, stop)) {
+  if (fault.action == FaultAction::restart_old_disk && clock_.sleep_until(get_disk_copy_time_s(fault), stop)) {
     for (auto& [logic_index, node] : logic_nodes_) {
       if (fault.target != FaultTarget::logic_node || fault.target_index == logic_index) {
         node.copy_disk(get_disk_copy_path(fault_index, node));
@@ -78,16 +56,13 @@ void FaultInjector::run_fault(const std::stop_token& stop, std::size_t fault_ind
 
 void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target) {
   const Fault& fault = scenario_.faults[fault_index];
+  if (target.nodes.empty()) {
+    return;
+  }
   {
     const std::scoped_lock lock(mutex_);
-    const std::int64_t start_us = clock_.get_time_us();
-    if (target.name.starts_with(logic_target_prefix)) {
-      logic_onsets_.emplace_back(start_us, target.nodes);
-    }
-    if (target.nodes.empty()) {
-      return;
-    }
-    records_[fault_index] = {std::string(get_enum_name(fault_action_names, fault.action)), target.name, start_us};
+    records_[fault_index] = {std::string(get_enum_name(fault_action_names, fault.action)), target.name,
+                             clock_.get_time_us()};
   }
   for (NodeFaults* node : target.nodes) {
     node->begin_fault(fault);
@@ -96,58 +71,52 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
   while (fault.action == FaultAction::restart && std::ranges::any_of(target.nodes, is_running) &&
          clock_.sleep_until(clock_.get_time_s() + poll_interval_s, stop)) {
   }
-  if ((!fault.duration_s && !restarts_without_duration(fault.action)) ||
-      !clock_.sleep_until(clock_.get_time_s() + fault.duration_s.value_or(0), stop)) {
+  const std::optional<double> duration_s = get_fault_duration_s(fault);
+  if (!duration_s || !clock_.sleep_until(clock_.get_time_s() + *duration_s, stop)) {
     return;
   }
-  const std::int64_t heal_us = clock_.get_time_us();
   for (NodeFaults* node : target.nodes) {
     node->end_fault(fault, get_disk_copy_path(fault_index, *node));
   }
-  const bool is_one_voter = target.name.starts_with(logic_target_prefix) && fault.target != FaultTarget::logic_all;
-  const std::int64_t end_us =
-      is_one_voter ? wait_for_rejoin(stop, *target.nodes.front(), heal_us) : clock_.get_time_us();
-  const std::scoped_lock lock(mutex_);
-  records_[fault_index].end_us = end_us;
+  if (!is_data_loss(fault.action) || wait_for_catch_up(stop, target)) {
+    const std::scoped_lock lock(mutex_);
+    records_[fault_index].end_us = clock_.get_time_us();
+  }
 }
 
-std::int64_t FaultInjector::wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node, std::int64_t heal_us) {
-  const std::int64_t deadline_us = heal_us + rejoin_timeout_us;
-  const auto is_caught_up = [&node] {
-    const std::optional<LogicStatus> status = node.find_status(&AdminClient::get_logic_status);
-    return status && status->consensus.is_caught_up;
+bool FaultInjector::wait_for_catch_up(const std::stop_token& stop, const Target& target) const {
+  // The checkers count each record as one voter, so a node's next fault ends this record.
+  const auto is_finished = [](const NodeFaults* node) {
+    const std::optional<LogicStatus> status = node->find_status(&AdminClient::get_logic_status);
+    return node->has_active_fault() || (status && status->consensus.is_caught_up);
   };
-  while (!node.has_active_fault() && !is_caught_up() && clock_.get_time_us() < deadline_us &&
-         clock_.sleep_until(clock_.get_time_s() + poll_interval_s, stop)) {
+  while (!std::ranges::all_of(target.nodes, is_finished)) {
+    if (!clock_.sleep_until(clock_.get_time_s() + poll_interval_s, stop)) {
+      return false;
+    }
   }
-  const std::scoped_lock lock(mutex_);
-  std::vector<FaultOnset> onsets;
-  onsets.reserve(logic_onsets_.size());
-  for (const auto& [time_us, nodes] : logic_onsets_) {
-    onsets.push_back({time_us, std::ranges::count(nodes, &node) > 0});
-  }
-  return get_voter_fault_end_us(heal_us, std::min(clock_.get_time_us(), deadline_us), onsets);
+  return true;
 }
 
 std::optional<FaultInjector::Target> FaultInjector::find_target(std::size_t fault_index) {
-  const Fault& fault = scenario_.faults[fault_index];
-  switch (fault.target) {
-    case FaultTarget::edge_site:
-      return Target{format_edge_target(scenario_, fault.target_index), select_node(edges_, fault.target_index)};
-    case FaultTarget::logic_node:
-      return Target{format_logic_target(scenario_, fault.target_index), select_node(logic_nodes_, fault.target_index)};
-    case FaultTarget::handover_source:
-    case FaultTarget::handover_destination:
-      return settings_.should_find_overlap(fault_index) ? find_overlap(fault_index) : Target{};
-    case FaultTarget::logic_leader:
-    case FaultTarget::logic_follower:
-      return logic_nodes_.empty() ? Target{} : find_voter(fault_index);
-    case FaultTarget::logic_all:
-      break;
+  const FaultTarget role = scenario_.faults[fault_index].target;
+  const bool targets_overlap = role == FaultTarget::handover_source || role == FaultTarget::handover_destination;
+  const bool targets_voter = role == FaultTarget::logic_leader || role == FaultTarget::logic_follower;
+  if ((targets_overlap && !settings_.should_find_overlap(fault_index)) || (targets_voter && logic_nodes_.empty())) {
+    return Target{};
   }
-  Target target{std::string(all_logic_target)};
-  for (auto& [logic_index, node] : logic_nodes_) {
-    target.nodes.push_back(&node);
+  const std::optional<ResolvedTarget> resolved = resolve_fault_target(scenario_, fault_index, *this);
+  if (!resolved) {
+    return std::nullopt;
+  }
+  Target target{resolved->name};
+  for (const std::size_t logic_index : resolved->logic_indexes) {
+    if (logic_nodes_.contains(logic_index)) {
+      target.nodes.push_back(&logic_nodes_.at(logic_index));
+    }
+  }
+  if (resolved->site_index && edges_.contains(*resolved->site_index)) {
+    target.nodes.push_back(&edges_.at(*resolved->site_index));
   }
   return target;
 }
@@ -163,33 +132,16 @@ std::optional<std::size_t> FaultInjector::find_leader_index() {
   return latest.leader_id == 0 ? std::nullopt : std::optional(latest.leader_id - 1);
 }
 
-/// Every host with a logic node picks the same voter, since it asks before the fault can cause an election.
-std::optional<FaultInjector::Target> FaultInjector::find_voter(std::size_t fault_index) {
-  const auto is_available = [this](std::size_t logic_index) {
-    return !logic_nodes_.contains(logic_index) || !logic_nodes_.at(logic_index).has_active_fault();
-  };
-  const std::optional<std::size_t> leader_index = find_leader_index();
-  if (scenario_.faults[fault_index].target == FaultTarget::logic_leader) {
-    return leader_index && is_available(*leader_index)
-               ? std::optional(Target{"logic:leader", select_node(logic_nodes_, *leader_index)})
-               : std::nullopt;
-  }
-  for (std::size_t offset = 0; leader_index && offset < scenario_.logic_voters; ++offset) {
-    const std::size_t logic_index = (fault_index + offset) % scenario_.logic_voters;
-    if (logic_index != *leader_index && is_available(logic_index)) {
-      return Target{"logic:follower", select_node(logic_nodes_, logic_index)};
-    }
-  }
-  return std::nullopt;
+bool FaultInjector::has_active_fault(std::size_t logic_index) {
+  return logic_nodes_.contains(logic_index) && logic_nodes_.at(logic_index).has_active_fault();
 }
 
-std::optional<FaultInjector::Target> FaultInjector::find_overlap(std::size_t fault_index) {
-  const bool targets_source = scenario_.faults[fault_index].target == FaultTarget::handover_source;
+std::optional<std::size_t> FaultInjector::find_overlap_site_index(bool is_source) {
   for (auto& [site_index, edge] : edges_) {
     const std::optional<EdgeStatus> status = edge.find_status(&AdminClient::get_edge_status);
     if (status &&
-        (targets_source ? status->statistics.outgoing_overlap_count : status->statistics.incoming_overlap_count) > 0) {
-      return Target{format_edge_target(scenario_, site_index), {&edge}};
+        (is_source ? status->statistics.outgoing_overlap_count : status->statistics.incoming_overlap_count) > 0) {
+      return site_index;
     }
   }
   return std::nullopt;

@@ -2,18 +2,15 @@
 
 #include <functional>
 
+#include "faults/fault_targets.h"
 #include "history/records.h"
 #include "runner/node_faults.h"
 #include "runner/scenario_clock.h"
 
 namespace twinrender {
 
-/// Returns the target of a fault record. A learner is not "logic:N", since its failure costs no quorum.
-[[nodiscard]] std::string format_logic_target(const Scenario& scenario, std::size_t logic_index);
-[[nodiscard]] std::string format_edge_target(const Scenario& scenario, std::size_t site_index);
-
 /// Injects a scenario's faults into this host's nodes, each on a thread of its own. Stopping heals nothing.
-class FaultInjector {
+class FaultInjector final : private ClusterObserver {
  public:
   struct Settings {
     /// Holds the copies for restart_old_disk, on the file system of the data directories.
@@ -29,7 +26,7 @@ class FaultInjector {
 
   /// Returns once every thread has ended.
   void stop_injection() { threads_.clear(); }
-  /// By index into Scenario::faults. A record starts before the injection and ends at the healing.
+  /// By index into Scenario::faults. A record starts before the injection. See is_data_loss() for its end.
   [[nodiscard]] std::map<std::size_t, FaultRecord> get_records();
   /// Call it after stop_injection().
   [[nodiscard]] const std::vector<std::string>& get_failures() const { return failures_; }
@@ -43,13 +40,13 @@ class FaultInjector {
 
   void run_fault(const std::stop_token& stop, std::size_t fault_index);
   void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target);
-  /// Returns the end of the fault record of a voter, once it has caught up. See get_voter_fault_end_us().
-  [[nodiscard]] std::int64_t wait_for_rejoin(const std::stop_token& stop, const NodeFaults& node, std::int64_t heal_us);
-  /// Each returns nothing if the target cannot be determined yet.
+  /// Returns false if the run stops before each node has caught up or has another fault.
+  [[nodiscard]] bool wait_for_catch_up(const std::stop_token& stop, const Target& target) const;
+  /// Returns nothing if the target cannot be determined yet.
   [[nodiscard]] std::optional<Target> find_target(std::size_t fault_index);
-  [[nodiscard]] std::optional<Target> find_voter(std::size_t fault_index);
-  [[nodiscard]] std::optional<Target> find_overlap(std::size_t fault_index);
-  [[nodiscard]] std::optional<std::size_t> find_leader_index();
+  [[nodiscard]] std::optional<std::size_t> find_leader_index() override;
+  [[nodiscard]] bool has_active_fault(std::size_t logic_index) override;
+  [[nodiscard]] std::optional<std::size_t> find_overlap_site_index(bool is_source) override;
   [[nodiscard]] std::filesystem::path get_disk_copy_path(std::size_t fault_index, const NodeFaults& node) const;
 
   const Scenario& scenario_;
@@ -57,10 +54,8 @@ class FaultInjector {
   Settings settings_;
   NodeFaultsMap logic_nodes_;
   NodeFaultsMap edges_;
-  std::mutex mutex_;  ///< For records_, logic_onsets_ and failures_.
+  std::mutex mutex_;  ///< For records_ and failures_.
   std::map<std::size_t, FaultRecord> records_;
-  /// The start time and the local nodes of each voter fault so far, those of other hosts included.
-  std::vector<std::pair<std::int64_t, std::vector<NodeFaults*>>> logic_onsets_;
   std::vector<std::string> failures_;
   std::vector<std::jthread> threads_;
 };

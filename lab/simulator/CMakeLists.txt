@@ -1,1 +1,1 @@
-twinrender_add_module(simulator twinrender_logic twinrender_edge twinrender_loadgen twinrender_history)
+twinrender_add_module(simulator twinrender_logic twinrender_edge twinrender_loadgen twinrender_history twinrender_faults)

@@ -5,6 +5,7 @@
 #include "edge/edge_settings.h"
 #include "loadgen/simulated_player.h"
 #include "logic/logic_node.h"
+#include "protocol/planted_bugs.h"
 
 namespace twinrender {
 

@@ -1,5 +1,6 @@
 #include "simulator/scenario_faults.h"
 
+#include "faults/fault_targets.h"
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -33,56 +34,103 @@ void restart_when(SimulatedCluster& cluster, SimulatedServer& server, Duration t
                         });
 }
 
-std::vector<SimulatedLogicNode*> find_logic_targets(const SimulatedCluster& cluster, const Fault& fault) {
-  const SimulatedLogicNode* leader = cluster.find_leader();
-  std::vector<SimulatedLogicNode*> targets;
-  for (const auto& node : cluster.get_logic_nodes()) {
-    const bool is_follower = leader != nullptr && node.get() != leader && node->is_responsive();
-    if (fault.target == FaultTarget::logic_all || (fault.target == FaultTarget::logic_leader && node.get() == leader) ||
-        (fault.target == FaultTarget::logic_follower && is_follower && targets.empty()) ||
-        (fault.target == FaultTarget::logic_node && node->get_id() == fault.target_index + 1)) {
-      targets.push_back(node.get());
+/// One fault of the scenario, from its wait for a target to the end of its record.
+class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, private ClusterObserver {
+ public:
+  ScenarioFault(SimulatedCluster& cluster, std::size_t fault_index, FaultRecordMap& records)
+      : cluster_(cluster),
+        fault_index_(fault_index),
+        fault_(cluster.get_scenario().faults[fault_index]),
+        records_(records) {}
+
+  void schedule_start() {
+    if (fault_.action == FaultAction::restart_old_disk) {
+      cluster_.schedule_at(from_seconds(get_disk_copy_time_s(fault_)),
+                           std::bind_front(&ScenarioFault::copy_disks, shared_from_this()));
     }
-  }
-  return targets;
-}
-
-SimulatedEdge* find_edge_target(SimulatedCluster& cluster, const Fault& fault) {
-  if (fault.target == FaultTarget::handover_source || fault.target == FaultTarget::handover_destination) {
-    return find_handover_site(cluster, HandoverPhase::warming, fault.target == FaultTarget::handover_source);
-  }
-  return fault.target == FaultTarget::edge_site ? cluster.get_sites()[fault.target_index].get() : nullptr;
-}
-
-void schedule_fault(SimulatedCluster& cluster, const Fault& fault) {
-  const auto old_disks = std::make_shared<std::map<NodeId, SimulatedDisk::Files>>();
-  if (fault.action == FaultAction::restart_old_disk) {
-    cluster.schedule_at(from_seconds(fault.at_s / 2), [&cluster, old_disks] {
-      for (const auto& node : cluster.get_logic_nodes()) {
-        (*old_disks)[node->get_id()] = node->get_disk().get_files();
-      }
+    cluster_.schedule_at(from_seconds(fault_.at_s), [self = shared_from_this()] {
+      self->cluster_.schedule_when(std::bind_front(&ScenarioFault::try_resolve_target, self),
+                                   std::bind_front(&ScenarioFault::start_fault, self));
     });
   }
-  const auto has_target = [&cluster, &fault] {
-    return find_edge_target(cluster, fault) != nullptr || !find_logic_targets(cluster, fault).empty();
-  };
-  const auto start_fault = [&cluster, &fault, old_disks] {
-    std::vector<FaultEnd> ends;
-    if (SimulatedEdge* edge = find_edge_target(cluster, fault)) {
-      ends.push_back(start_edge_fault(cluster, *edge, fault));
+
+ private:
+  std::optional<std::size_t> find_leader_index() override {
+    const SimulatedLogicNode* leader = cluster_.find_leader();
+    return leader != nullptr ? std::optional(leader->get_id() - 1) : std::nullopt;
+  }
+
+  bool has_active_fault(std::size_t logic_index) override {
+    const SimulatedLogicNode& node = *cluster_.get_logic_nodes()[logic_index];
+    return !node.is_responsive() || node.is_isolated();
+  }
+
+  std::optional<std::size_t> find_overlap_site_index(bool is_source) override {
+    const SimulatedEdge* edge = find_handover_site(cluster_, HandoverPhase::warming, is_source);
+    const auto& sites = cluster_.get_sites();
+    const auto site = std::ranges::find(sites, edge, &std::unique_ptr<SimulatedEdge>::get);
+    return site != sites.end() ? std::optional<std::size_t>(site - sites.begin()) : std::nullopt;
+  }
+
+  void copy_disks() {
+    for (const auto& node : cluster_.get_logic_nodes()) {
+      old_disks_[node->get_id() - 1] = node->get_disk().get_files();
     }
-    for (SimulatedLogicNode* node : find_logic_targets(cluster, fault)) {
-      ends.push_back(start_logic_fault(cluster, *node, fault.action, (*old_disks)[node->get_id()]));
+  }
+
+  bool try_resolve_target() {
+    target_ = resolve_fault_target(cluster_.get_scenario(), fault_index_, *this);
+    return target_.has_value();
+  }
+
+  void start_fault() {
+    records_[fault_index_] = {std::string(get_enum_name(fault_action_names, fault_.action)), target_->name,
+                              cluster_.get_time() / 1us};
+    if (target_->site_index) {
+      SimulatedEdge& edge = *cluster_.get_sites()[*target_->site_index];
+      servers_.emplace_back(&edge, edge.get_crash_count());
+      ends_.push_back(start_edge_fault(cluster_, edge, fault_));
     }
-    if (fault.duration_s) {
-      for (FaultEnd& end : ends) {
-        cluster.schedule_at(cluster.get_time() + from_seconds(*fault.duration_s), std::move(end));
-      }
+    for (const std::size_t logic_index : target_->logic_indexes) {
+      SimulatedLogicNode& node = *cluster_.get_logic_nodes()[logic_index];
+      servers_.emplace_back(&node, node.get_crash_count());
+      ends_.push_back(start_logic_fault(cluster_, node, fault_.action, old_disks_[logic_index]));
     }
-  };
-  cluster.schedule_at(from_seconds(fault.at_s),
-                      [&cluster, has_target, start_fault] { cluster.schedule_when(has_target, start_fault); });
-}
+    if (const std::optional<double> duration_s = get_fault_duration_s(fault_)) {
+      cluster_.schedule_at(cluster_.get_time() + from_seconds(*duration_s),
+                           std::bind_front(&ScenarioFault::end_fault, shared_from_this()));
+    }
+  }
+
+  void end_fault() {
+    for (const FaultEnd& end : ends_) {
+      end();
+    }
+    cluster_.schedule_when(std::bind_front(&ScenarioFault::is_record_complete, shared_from_this()),
+                           [self = shared_from_this()] {
+                             self->records_[self->fault_index_].end_us = self->cluster_.get_time() / 1us;
+                           });
+  }
+
+  bool is_record_complete() {
+    if (fault_.action == FaultAction::restart) {
+      return std::ranges::all_of(servers_,
+                                 [](const auto& server) { return server.first->get_crash_count() > server.second; });
+    }
+    return !is_data_loss(fault_.action) || std::ranges::all_of(target_->logic_indexes, [this](std::size_t index) {
+      return has_active_fault(index) || cluster_.get_logic_nodes()[index]->get_status().is_caught_up;
+    });
+  }
+
+  SimulatedCluster& cluster_;
+  std::size_t fault_index_;
+  const Fault& fault_;
+  FaultRecordMap& records_;
+  std::map<std::size_t, SimulatedDisk::Files> old_disks_;  ///< By logic node index.
+  std::optional<ResolvedTarget> target_;
+  std::vector<std::pair<const SimulatedServer*, std::uint64_t>> servers_;  ///< With their crash counts at the start.
+  std::vector<FaultEnd> ends_;
+};
 
 }  // namespace
 
@@ -148,9 +196,9 @@ SimulatedEdge* find_handover_site(SimulatedCluster& cluster, HandoverPhase phase
   return nullptr;
 }
 
-void schedule_scenario_faults(SimulatedCluster& cluster) {
-  for (const Fault& fault : cluster.get_scenario().faults) {
-    schedule_fault(cluster, fault);
+void schedule_scenario_faults(SimulatedCluster& cluster, FaultRecordMap& records) {
+  for (std::size_t fault_index = 0; fault_index < cluster.get_scenario().faults.size(); ++fault_index) {
+    std::make_shared<ScenarioFault>(cluster, fault_index, records)->schedule_start();
   }
 }
 

@@ -20,6 +20,7 @@ void request_membership(SimulatedCluster& cluster, const Member& member, bool sh
 [[nodiscard]] SimulatedEdge* find_handover_site(SimulatedCluster& cluster, HandoverPhase phase, bool is_source);
 
 /// Schedules the faults of the cluster's scenario. One whose target does not exist yet waits for it.
-void schedule_scenario_faults(SimulatedCluster& cluster);
+/// records must live as long as the cluster.
+void schedule_scenario_faults(SimulatedCluster& cluster, FaultRecordMap& records);
 
 }  // namespace twinrender

@@ -67,7 +67,7 @@ SimulatedCluster::SimulatedCluster(Scenario scenario, const Game& game, ClusterO
   outage_monitor_.emplace(context_, logic_nodes_, scenario_.logic_voters, edges_);
   repeat_action(supervision_interval, [this] { outage_monitor_->take_sample(get_time()); });
   repeat_action(load_sample_interval, [this] { sample_site_loads(); });
-  schedule_scenario_faults(*this);
+  schedule_scenario_faults(*this, fault_records_);
 }
 
 NodeClock SimulatedCluster::draw_clock() {
@@ -263,6 +263,12 @@ SimulatedLogicNode* SimulatedCluster::find_leader() const {
     }
   }
   return leader;
+}
+
+std::vector<FaultRecord> SimulatedCluster::get_fault_records() const {
+  std::vector<FaultRecord> records;
+  std::ranges::transform(fault_records_, std::back_inserter(records), &FaultRecordMap::value_type::second);
+  return records;
 }
 
 bool SimulatedCluster::is_idle() const {

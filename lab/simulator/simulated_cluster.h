@@ -18,6 +18,9 @@ struct RadioDatagram {
   ByteView data;
 };
 
+/// By index into Scenario::faults.
+using FaultRecordMap = std::map<std::size_t, FaultRecord>;
+
 /// The real logic nodes, edges and clients of a scenario, in virtual time. A run depends only on the arguments and the
 /// calls. Every function that advances time throws InvariantError if a node or the InvariantChecker fails a check.
 /// docs/simulator.md has an example.
@@ -63,6 +66,8 @@ class SimulatedCluster {
   [[nodiscard]] const std::vector<HandoverRecord>& get_attempts(std::string_view player_id) const;
   [[nodiscard]] const OutageMonitor& get_outages() const { return *outage_monitor_; }
   [[nodiscard]] std::span<const SiteLoadRecord> get_site_loads() const { return site_loads_; }
+  /// Returns the records of the scenario's faults that have started.
+  [[nodiscard]] std::vector<FaultRecord> get_fault_records() const;
   /// Returns whether no edge holds an instance or a reservation, and the leader's log holds no instance.
   [[nodiscard]] bool is_idle() const;
   /// Makes the remaining players leave, and returns the figures and the verdict. Call it once. Time may advance
@@ -94,6 +99,7 @@ class SimulatedCluster {
   std::vector<std::unique_ptr<SimulatedDevice>> devices_;
   std::optional<OutageMonitor> outage_monitor_;
   std::vector<SiteLoadRecord> site_loads_;
+  FaultRecordMap fault_records_;
   DatagramFilter datagram_filter_;
 };
 

@@ -11,15 +11,18 @@ class SimulatedServer : public SimulatedProcess {
       : SimulatedProcess(context, std::move(name), clock), endpoint_(endpoint) {}
 
   [[nodiscard]] EndpointIndex get_endpoint() const { return endpoint_; }
+  [[nodiscard]] bool is_isolated() const { return isolation_count_ > 0; }
 
   /// Silently drops all traffic to and from this server, until a matching reconnect().
   void isolate() {
     get_context().trace.log("{} is isolated", get_name());
+    ++isolation_count_;
     apply_to_all_paths(&ServerNetwork::block);
   }
 
   void reconnect() {
     get_context().trace.log("{} is reconnected", get_name());
+    --isolation_count_;
     apply_to_all_paths(&ServerNetwork::unblock);
   }
 
@@ -33,6 +36,7 @@ class SimulatedServer : public SimulatedProcess {
   }
 
   EndpointIndex endpoint_;
+  int isolation_count_ = 0;
 };
 
 }  // namespace twinrender

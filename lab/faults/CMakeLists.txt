@@ -1,0 +1,1 @@
+twinrender_add_module(faults twinrender_history twinrender_scenario)
