@@ -2,10 +2,10 @@
 
 #include <sys/utsname.h>
 
+#include "config/input_file.h"
 #include "daemon/status_json.h"
 #include "runner/output_directory.h"
 #include "runner/system_information.h"
-#include "config/input_file.h"
 
 namespace twinrender {
 namespace {

@@ -6,9 +6,9 @@
 #include <cmath>
 
 #include "config/edge_keys.h"
+#include "config/toml_reader.h"
 #include "scenario/link_keys.h"
 #include "scenario/scenario_tables.h"
-#include "config/toml_reader.h"
 
 namespace twinrender {
 namespace {

@@ -1,8 +1,8 @@
 // The keys of an edge that scenario files and cluster configurations share.
 #pragma once
 
-#include "protocol/time.h"
 #include "config/toml_reader.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 

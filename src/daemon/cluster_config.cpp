@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/errors.h"
-#include "runtime/address_text.h"
 #include "config/edge_keys.h"
 #include "config/toml_reader.h"
+#include "protocol/errors.h"
+#include "runtime/address_text.h"
 
 namespace twinrender {
 namespace {

@@ -10,9 +10,9 @@
 #include <fstream>
 #include <map>
 
+#include "config/toml_reader.h"
 #include "protocol/errors.h"
 #include "runtime/system_random.h"
-#include "config/toml_reader.h"
 
 namespace twinrender {
 namespace {
