@@ -90,7 +90,7 @@ void run_logic_tick(benchmark::State& state) {
   });
   state.counters["subscribe_us"] = subscribe_us;
 
-  Sequencer sequencer(city.logic, PlantedBug::none);
+  Sequencer sequencer(city.logic);
   for ([[maybe_unused]] auto iteration : state) {
     const Bytes commands = city.generate_commands();
     measure_stage(state, "sequence_us", [&] {

@@ -25,6 +25,8 @@ struct EdgeView {
   std::uint32_t instance_count = 0;
   std::uint8_t pressure = 0;
   bool is_headroom_claimed = false;  ///< See OverflowClaim.
+  /// false while the directory assigns this site's id to another edge.
+  bool is_site_owner = true;
   std::shared_ptr<const EncodedSiteUpdate> site_update;
 
   [[nodiscard]] Tick get_state_tick() const { return versions.empty() ? 0 : versions.back()->get_tick(); }

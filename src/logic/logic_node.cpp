@@ -4,7 +4,9 @@
 #include "logic/feed/feed_server.h"
 #include "logic/load_controller.h"
 #include "logic/logic_clock.h"
+#include "logic/peer_envelope.h"
 #include "logic/sequencer.h"
+#include "logic/state/format_migration.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
@@ -21,16 +23,6 @@ constexpr std::uint32_t initial_size_limit_factor = 4;
 constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
 constexpr std::size_t commit_latency_count_max = 4096;
 
-enum class EnvelopeKind : std::uint8_t { consensus, commands };
-
-struct PeerEnvelope {
-  TickClockReading clock;
-  EnvelopeKind kind = EnvelopeKind::consensus;
-  ByteView body;  ///< A message of Consensus, or Command records.
-
-  static void visit_fields(auto& self, auto& visit) { visit(self.clock, self.kind, self.body); }
-};
-
 }  // namespace
 
 class LogicNode::Implementation final : private ReplicatedStateMachine, private PeerSender {
@@ -40,7 +32,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       : settings_(settings),
         peers_(peers),
         now_(now),
-        state_(game.get_profile(), game.get_logic(), settings.consensus.planted_bug),
+        state_(game.get_profile(), game.get_logic(), settings.epoch_order),
         feed_(state_, clock_.get_clock(), edges, settings.is_feed_skip_enabled),
         applied_limits_{.entry_size = initial_size_limit_factor * settings.entry_size_limit_min},
         consensus_(now, settings.consensus, disk, *this, *this) {
@@ -51,7 +43,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   friend class LogicNode;
 
   void apply_entry(TimePoint now, ByteView encoding) override {
-    const std::optional<TickEntry> entry = decode_message<TickEntry>(encoding);
+    const std::optional<Bytes> migrated =
+        !encoding.empty() && encoding.front() == 2 ? migrate_version_2_entry(encoding) : std::nullopt;
+    const std::optional<TickEntry> entry = decode_message<TickEntry>(migrated ? ByteView(*migrated) : encoding);
     check_invariant(entry && entry->version == tick_entry_version,
                     "the entry after tick={} is malformed or its version is not {}", state_.get_tick(),
                     tick_entry_version);
@@ -170,7 +164,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         last_sealed_tick_ == 0 ? settings_.first_tick : last_sealed_tick_ + prediction_tick_count_max + 1;
     const Duration last_tick_time = get_tick_duration(static_cast<std::int64_t>(last_sealed_tick_));
     clock_.start_leading(now_, term, {state_.get_clock_epoch(), last_tick_time}, restart_tick);
-    sequencer_.emplace(state_, settings_.consensus.planted_bug);
+    sequencer_.emplace(state_);
     load_controller_.emplace(settings_.entry_size_limit_min, applied_limits_);
     sequencer_->set_limits(load_controller_->get_limits());
     accept_commands(std::exchange(queued_commands_, {}));

@@ -10,8 +10,6 @@ constexpr std::size_t input_share_divisor = 4;
 
 }  // namespace
 
-Sequencer::Sequencer(const LogicState& state, PlantedBug planted_bug) : state_(state), planted_bug_(planted_bug) {}
-
 bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (const auto* input = std::get_if<InputCommand>(&command)) {
     return add_input(*input, encoding);
@@ -28,14 +26,13 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
 
 bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
   InputRecord* record = inputs_.find(command.session_id);
-  const bool is_in_flight = record != nullptr;
+  const bool is_in_flight = record != nullptr && record->incarnation_number == command.incarnation_number;
   const Session* session = is_in_flight ? nullptr : state_.get_sessions().find(command.session_id);
-  if (!is_in_flight && session == nullptr) {
+  if (!is_in_flight && (session == nullptr || session->incarnation_number != command.incarnation_number)) {
     return true;
   }
   const InputSequence last_sequence = is_in_flight ? record->sequence : session->inputs.input_sequence;
-  if (command.sequence > last_sequence + 1 ||
-      (command.sequence <= last_sequence && planted_bug_ != PlantedBug::no_input_deduplication)) {
+  if (command.sequence != last_sequence + 1) {
     return true;
   }
   offered_size_ += encoding.size();
@@ -45,10 +42,11 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
     return false;
   }
   queued_inputs_.push_back({command.session_id, encoding.size()});
-  if (!is_in_flight) {
+  if (record == nullptr) {
     record = &inputs_.insert({.id = command.session_id});
   }
-  record->sequence = std::max(last_sequence, command.sequence);
+  record->incarnation_number = command.incarnation_number;
+  record->sequence = command.sequence;
   record->input_number = dequeued_input_count_ + queued_inputs_.size();
   input_records_.insert(input_records_.end(), encoding.begin(), encoding.end());
   return true;
@@ -56,8 +54,9 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
 
 bool Sequencer::try_record_attach(const AttachCommand& command) {
   const Session* session = state_.get_sessions().find(command.session_id);
-  const AttachKey key{command.session_id, command.epoch, command.boot_id};
-  if ((session != nullptr && session->has_instance({command.epoch, command.boot_id})) ||
+  const AttachKey key{command.session_id, command.incarnation_id, command.epoch, command.boot_id};
+  if ((session != nullptr && session->incarnation_id == command.incarnation_id &&
+       session->has_instance({command.epoch, command.boot_id})) ||
       !attaches_.insert(key).second) {
     return false;
   }

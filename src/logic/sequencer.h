@@ -9,7 +9,7 @@ namespace twinrender {
 class Sequencer {
  public:
   /// state must have applied every entry of earlier terms, and receive no entries but this sequencer's.
-  Sequencer(const LogicState& state, PlantedBug planted_bug);
+  explicit Sequencer(const LogicState& state) : state_(state) {}
 
   /// Speeds up add_command() for the inputs of these sessions.
   void prefetch_sessions(std::span<const SessionId> session_ids) const {
@@ -36,7 +36,7 @@ class Sequencer {
   [[nodiscard]] std::size_t take_offered_size() { return std::exchange(offered_size_, 0); }
 
  private:
-  using AttachKey = std::tuple<SessionId, StreamEpoch, BootId>;
+  using AttachKey = std::tuple<SessionId, IncarnationId, StreamEpoch, BootId>;
 
   struct EntryRecord {
     Tick tick = 0;
@@ -54,6 +54,7 @@ class Sequencer {
   /// A session's last input that is queued or in flight.
   struct InputRecord {
     SessionId id = 0;
+    IncarnationNumber incarnation_number = 0;
     InputSequence sequence = 0;
     std::uint64_t input_number = 0;  ///< Counts the inputs of all sessions.
   };
@@ -65,7 +66,6 @@ class Sequencer {
   void erase_records(const EntryRecord& entry);
 
   const LogicState& state_;
-  PlantedBug planted_bug_;
   LoadLimits limits_;
   std::size_t offered_size_ = 0;
   /// Parallel to the Command records in input_records_.

@@ -15,6 +15,7 @@ bool is_valid_command(const Command& command) {
                         [](const AttachCommand& attach) {
                           return attach.session_id != 0 && (attach.session_id & game_entity_bit) == 0 &&
                                  attach.epoch > attach.source_epoch &&
+                                 (attach.join_payload || !attach.replaced_incarnation_id) &&
                                  (!attach.join_payload || attach.join_payload->size() <= input_payload_size_max);
                         },
                         [](const RegisterSiteCommand& registration) {

@@ -5,6 +5,8 @@
 #include <optional>
 #include <variant>
 
+#include "protocol/handover.h"
+#include "protocol/incarnation.h"
 #include "protocol/site.h"
 #include "protocol/wire.h"
 #include "twinrender/types.h"
@@ -17,28 +19,32 @@ using BootId = std::uint64_t;
 /// Bounds a session's inputs that are unacknowledged at the client, and so the ticks that the logic tier retains.
 inline constexpr std::size_t pending_input_count_max = 256;
 
-/// Applied only if sequence is the session's next.
+/// Applied only if incarnation_number is the session's current one and sequence is its next.
 struct InputCommand {
   SessionId session_id = 0;
   InputSequence sequence = 0;
   /// The client has received the ticks of all inputs up to this one, so the logic tier may discard them.
   InputSequence confirmed_sequence = 0;
   Bytes payload;
+  IncarnationNumber incarnation_number = 0;
 
-  /// Inputs are nearly all of the log, so both sequences are encoded in a few bytes.
+  /// Inputs are nearly all of the log, so the numbers are encoded in a few bytes. The payload comes last.
   template <typename Self>
   static void visit_fields(Self& self, auto& visit) {
     Varint encoded_sequence{self.sequence};
     Varint unconfirmed_count{self.sequence - self.confirmed_sequence};
-    visit(self.session_id, encoded_sequence, unconfirmed_count, self.payload);
+    Varint encoded_incarnation{self.incarnation_number};
+    visit(self.session_id, encoded_incarnation, encoded_sequence, unconfirmed_count, self.payload);
     if constexpr (!std::is_const_v<Self>) {
+      self.incarnation_number = static_cast<IncarnationNumber>(encoded_incarnation.value);
       self.sequence = encoded_sequence.value;
       self.confirmed_sequence = encoded_sequence.value - unconfirmed_count.value;
     }
   }
 };
 
-/// Valid only if epoch exceeds every earlier epoch of the session. It ends every instance except source_epoch.
+/// Valid only if epoch exceeds every earlier epoch of the session, and the session's incarnation is incarnation_id or
+/// replaced_incarnation_id. It ends every instance except source_epoch of the same incarnation.
 struct AttachCommand {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
@@ -48,18 +54,29 @@ struct AttachCommand {
   std::optional<Bytes> join_payload;
   /// The edge's state tick at admission. A command older than a closed session's tombstone cannot open a session.
   Tick request_tick = 0;
+  IncarnationId incarnation_id = 0;
+  /// From a ResumeHint, and only with join_payload. A delayed command names an earlier incarnation and has no effect.
+  std::optional<IncarnationId> replaced_incarnation_id;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.session_id, self.epoch, self.source_epoch, self.boot_id, self.join_payload, self.request_tick);
+    visit(self.session_id, self.epoch, self.source_epoch, self.boot_id, self.join_payload, self.request_tick,
+          self.incarnation_id, self.replaced_incarnation_id);
   }
 };
+
+/// Decides whether an attach with epoch may follow highest_epoch.
+using EpochOrder = bool (*)(StreamEpoch epoch, StreamEpoch highest_epoch);
+inline bool is_newer_epoch(StreamEpoch epoch, StreamEpoch highest_epoch) {
+  return epoch > highest_epoch;
+}
 
 /// Ends exactly this instance, on whichever edge it is.
 struct DetachCommand {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
+  IncarnationId incarnation_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch, self.incarnation_id); }
 };
 
 /// Postpones the expiry of a session that sends no inputs. Inputs and attaches postpone it too.
@@ -69,12 +86,13 @@ struct RenewCommand {
   static void visit_fields(auto& self, auto& visit) { visit(self.session_id); }
 };
 
-/// Ends the session, if epoch is one of its live instances.
+/// Ends the session, if this is one of its live instances.
 struct CloseCommand {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
+  IncarnationId incarnation_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch, self.incarnation_id); }
 };
 
 /// Adds a site to the directory, or replaces the site with the same id.
@@ -97,9 +115,16 @@ using Command = std::variant<InputCommand, AttachCommand, DetachCommand, RenewCo
 struct AttachRejection {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
-  bool is_session_closed = false;  ///< Otherwise the epoch was stale.
+  bool is_session_closed = false;
+  IncarnationId incarnation_id = 0;  ///< Of the command.
+  /// session_closed, session_replaced if another incarnation holds the session, or stale_request.
+  AttemptReason reason = AttemptReason::stale_request;
+  /// For a join that met another incarnation. Its reason is stale_request.
+  std::optional<ResumeHint> resume_hint;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch, self.is_session_closed); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.session_id, self.epoch, self.is_session_closed, self.incarnation_id, self.reason, self.resume_hint);
+  }
 };
 
 }  // namespace twinrender

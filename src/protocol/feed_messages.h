@@ -13,7 +13,7 @@
 
 namespace twinrender {
 
-inline constexpr std::uint8_t feed_protocol_version = 2;
+inline constexpr std::uint8_t feed_protocol_version = 3;
 
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;
@@ -89,9 +89,12 @@ struct SessionSnapshot {
   absl::InlinedVector<StreamEpoch, 2> epochs;  ///< Ascending. Empty if the session has left the edge.
   InputProgress inputs;
   std::uint64_t avatar_cell_key = 0;
+  IncarnationId incarnation_id = 0;
+  IncarnationNumber incarnation_number = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.session_id, self.epochs, self.inputs, self.avatar_cell_key);
+    visit(self.session_id, self.epochs, self.inputs, self.avatar_cell_key, self.incarnation_id,
+          self.incarnation_number);
   }
 };
 

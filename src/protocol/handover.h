@@ -46,19 +46,23 @@ enum class AttemptReason : std::uint8_t {
   link_congested,
   session_closed,
   twin_lossy,
+  // Ends of a session, besides session_closed.
+  session_replaced,
+  session_rolled_back,
 };
-inline constexpr std::array<std::string_view, 21> attempt_reason_names{
-    "closer_site",       "source_draining",
-    "source_silent",     "source_lagging",
-    "first_instance",    "no_capacity",
-    "draining",          "feed_lagging",
-    "migrations_paused", "incompatible",
-    "stale_request",     "no_reply",
-    "state_mismatch",    "similarity_below_threshold",
-    "twin_late",         "twin_silent",
-    "twin_ended",        "source_returned",
-    "link_congested",    "session_closed",
-    "twin_lossy"};
+inline constexpr std::array<std::string_view, 23> attempt_reason_names{
+    "closer_site",        "source_draining",
+    "source_silent",      "source_lagging",
+    "first_instance",     "no_capacity",
+    "draining",           "feed_lagging",
+    "migrations_paused",  "incompatible",
+    "stale_request",      "no_reply",
+    "state_mismatch",     "similarity_below_threshold",
+    "twin_late",          "twin_silent",
+    "twin_ended",         "source_returned",
+    "link_congested",     "session_closed",
+    "twin_lossy",         "session_replaced",
+    "session_rolled_back"};
 
 /// Returns "unknown" for a value outside names, which a peer may send.
 template <typename Enum, std::size_t count>

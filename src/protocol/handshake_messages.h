@@ -8,7 +8,7 @@
 namespace twinrender {
 
 /// Rises only with a change that appending fields cannot express.
-inline constexpr std::uint16_t client_protocol_version = 2;
+inline constexpr std::uint16_t client_protocol_version = 3;
 
 /// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 128;
@@ -41,10 +41,13 @@ struct AttachRequest {
   std::optional<Bytes> join_payload;
   /// Random for each attempt.
   std::uint64_t attempt_id = 0;
+  /// See AttachCommand.
+  IncarnationId incarnation_id = 0;
+  std::optional<IncarnationId> replaced_incarnation_id;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.epoch, self.source_epoch, self.kind, self.compatibility_id, self.source_pressure,
-          self.join_payload, self.attempt_id);
+          self.join_payload, self.attempt_id, self.incarnation_id, self.replaced_incarnation_id);
   }
 };
 
@@ -99,8 +102,9 @@ struct Admission {
 struct Refusal {
   AttemptReason reason{};
   Duration retry_delay{};
+  std::optional<ResumeHint> resume_hint;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.reason, self.retry_delay); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.reason, self.retry_delay, self.resume_hint); }
 };
 
 struct AttachReply {

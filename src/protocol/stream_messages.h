@@ -5,6 +5,7 @@
 
 #include "protocol/datagram.h"
 #include "protocol/handover.h"
+#include "protocol/incarnation.h"
 #include "protocol/tick_clock.h"
 
 namespace twinrender {
@@ -161,8 +162,9 @@ struct SiteUpdate {
 /// The instance's last message.
 struct StreamEnd {
   AttemptReason reason{};
+  std::optional<ResumeHint> resume_hint;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.reason); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.reason, self.resume_hint); }
 };
 
 using DownlinkMessage = std::variant<FrameShard, StreamStatus, SiteUpdate, PathChallenge, StreamEnd>;

@@ -176,16 +176,6 @@ TEST_F(LogicStateTest, site_directory_reports_only_real_changes) {
   EXPECT_THAT(state.get_sites(), ElementsAre(moved));
 }
 
-TEST(PlantedBugs, disable_their_checks) {
-  LogicScript repeating(15'000, PlantedBug::no_input_deduplication);
-  repeating.apply_commands({make_join(1, 10), make_tap(1, 1), make_tap(1, 1)});
-  EXPECT_EQ(repeating.state.get_applied_input_count(), 2U);
-
-  LogicScript reviving(15'000, PlantedBug::no_epoch_check);
-  reviving.apply_commands({make_join(1, 10), AttachCommand{1, 3, 1, 30}, AttachCommand{1, 2, 1, 20}});
-  EXPECT_THAT(reviving.find_session(1)->instances, ElementsAre(Instance{1, 10}, Instance{2, 20}));
-}
-
 TEST(CommandValidation, rejects_values_outside_the_limits) {
   EXPECT_TRUE(is_valid_command(make_tap(1, pending_input_count_max)));
   EXPECT_TRUE(is_valid_command(make_join(1, 1)));

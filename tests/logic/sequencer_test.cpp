@@ -23,7 +23,7 @@ class SequencerTest : public testing::Test, public LogicScript {
     return {records.begin(), records.end()};
   }
 
-  Sequencer sequencer{state, PlantedBug::none};
+  Sequencer sequencer{state};
   Tick sealed_tick = 1;
 };
 

@@ -16,6 +16,12 @@ struct SessionView : InputProgress {
   /// The live instances on this edge.
   absl::InlinedVector<StreamEpoch, 2> epochs;
   Entity avatar;
+  IncarnationId incarnation_id = 0;
+  IncarnationNumber incarnation_number = 0;
+
+  [[nodiscard]] bool has_instance(IncarnationId incarnation, StreamEpoch epoch) const {
+    return incarnation == incarnation_id && std::ranges::count(epochs, epoch) > 0;
+  }
 };
 
 /// An instance's scratch state for visibility queries. It affects their speed, never their result.

@@ -134,6 +134,8 @@ void UpdateBuilder::add_session_snapshot(BootId boot_id, Edge& edge, SessionId s
     return;
   }
   snapshot.inputs = session->inputs;
+  snapshot.incarnation_id = session->incarnation_id;
+  snapshot.incarnation_number = session->incarnation_number;
   snapshot.avatar_cell_key = state_.get_entities().get_cell_key(session_id);
   move_avatar(edge, session_id, snapshot.avatar_cell_key);
 }

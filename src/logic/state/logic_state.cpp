@@ -6,15 +6,15 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t snapshot_version = 2;
+constexpr std::uint32_t snapshot_version = 3;
 /// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
 constexpr std::size_t snapshot_bytes_per_session = 384;
 constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
 
 }  // namespace
 
-LogicState::LogicState(const GameProfile& profile, const GameLogic& logic, PlantedBug planted_bug)
-    : logic_(logic), planted_bug_(planted_bug), entities_(profile.view_range_cm) {}
+LogicState::LogicState(const GameProfile& profile, const GameLogic& logic, EpochOrder epoch_order)
+    : logic_(logic), epoch_order_(epoch_order), entities_(profile.view_range_cm) {}
 
 const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   check_invariant(entry.tick > get_tick(), "entry tick={} must exceed applied_tick={}", entry.tick, get_tick());
@@ -61,12 +61,8 @@ void LogicState::prefetch_inputs(const InputPreview& inputs) const {
 
 void LogicState::apply_input(const InputCommand& command, ByteView payload) {
   Session* session = sessions_.find(command.session_id);
-  if (session == nullptr) {
-    return;
-  }
-  const InputSequence next_sequence = session->inputs.input_sequence + 1;
-  if (command.sequence > next_sequence ||
-      (command.sequence < next_sequence && planted_bug_ != PlantedBug::no_input_deduplication)) {
+  if (session == nullptr || session->incarnation_number != command.incarnation_number ||
+ command.sequence != session->inputs.input_sequence + 1) {
     return;
   }
   const auto unconfirmed_count = static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence);
@@ -100,20 +96,50 @@ void LogicState::apply_command(const AttachCommand& command) {
   Session* session = sessions_.find(command.session_id);
   if (session == nullptr) {
     session = open_session(command);
-  } else if (session->has_instance(instance)) {
+  } else if (session->incarnation_id == command.incarnation_id && session->has_instance(instance)) {
     return;
   }
-  if (session == nullptr || (command.epoch <= session->highest_epoch && planted_bug_ != PlantedBug::no_epoch_check)) {
-    events_.rejections.push_back({command.boot_id, {command.session_id, command.epoch, session == nullptr}});
+  if (std::optional<AttachRejection> rejection = find_rejection(command, session)) {
+    events_.rejections.push_back({command.boot_id, *rejection});
     return;
   }
-  end_instances(*session, [&](const Instance& other) { return other.epoch != command.source_epoch; });
+  const bool is_new_incarnation = session->incarnation_id != command.incarnation_id;
+  end_instances(*session,
+                [&](const Instance& other) { return is_new_incarnation || other.epoch != command.source_epoch; });
+  if (is_new_incarnation) {
+    session->incarnation_id = command.incarnation_id;
+    ++session->incarnation_number;
+    session->inputs.input_sequence = 0;
+    session->inputs.input_digest = 0;
+    session->inputs.unconfirmed_ticks.clear();
+  }
   InstanceList instances = session->instances;
   instances.push_back(instance);
   sessions_.set_instances(*session, instances);
   session->highest_epoch = std::max(session->highest_epoch, command.epoch);
   session->activity_entry_number = entry_number_;
   events_.changed_sessions.push_back({command.boot_id, session->id});
+}
+
+std::optional<AttachRejection> LogicState::find_rejection(const AttachCommand& command, const Session* session) const {
+  AttachRejection rejection{
+      .session_id = command.session_id, .epoch = command.epoch, .incarnation_id = command.incarnation_id};
+  if (session == nullptr) {
+    rejection.reason = AttemptReason::session_closed;
+    rejection.is_session_closed = true;
+    return rejection;
+  }
+  const bool is_current = session->incarnation_id == command.incarnation_id;
+  if ((is_current || session->incarnation_id == command.replaced_incarnation_id) &&
+      epoch_order_(command.epoch, session->highest_epoch)) {
+    return std::nullopt;
+  }
+  if (!is_current && command.join_payload) {
+    rejection.resume_hint = {session->incarnation_id, session->highest_epoch};
+  } else if (!is_current) {
+    rejection.reason = AttemptReason::session_replaced;
+  }
+  return rejection;
 }
 
 Session* LogicState::open_session(const AttachCommand& command) {
@@ -123,11 +149,14 @@ Session* LogicState::open_session(const AttachCommand& command) {
   Entity avatar = logic_.open_session(entities_, command.session_id, *command.join_payload);
   avatar.id = command.session_id;
   entities_.store_entity(avatar);
-  return &sessions_.open(command.session_id);
+  Session& session = sessions_.open(command.session_id);
+  session.incarnation_id = command.incarnation_id;
+  return &session;
 }
 
 void LogicState::apply_command(const DetachCommand& command) {
-  if (Session* session = sessions_.find(command.session_id)) {
+  Session* session = sessions_.find(command.session_id);
+  if (session != nullptr && session->incarnation_id == command.incarnation_id) {
     end_instances(*session, [&](const Instance& instance) { return instance.epoch == command.epoch; });
   }
 }
@@ -140,7 +169,8 @@ void LogicState::apply_command(const RenewCommand& command) {
 
 void LogicState::apply_command(const CloseCommand& command) {
   Session* session = sessions_.find(command.session_id);
-  if (session != nullptr && std::ranges::count(session->instances, command.epoch, &Instance::epoch) > 0) {
+  if (session != nullptr && session->incarnation_id == command.incarnation_id &&
+      std::ranges::count(session->instances, command.epoch, &Instance::epoch) > 0) {
     close_session(*session);
   }
 }
@@ -187,12 +217,13 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   WireReader reader(snapshot);
   std::uint32_t version = 0;
   reader(version);
-  check_invariant(version == snapshot_version, "snapshot version={} must be {}", version, snapshot_version);
+  check_invariant(version == 2 || version == snapshot_version, "snapshot version={} must be 2 or {}", version,
+                  snapshot_version);
   reader(entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
   sessions_ = {};
   is_snapshot_started_ = false;
   entities_ = EntityStore(entities_.get_grid().get_view_range_cm());
-  const bool is_valid = sessions_.load(reader) && entities_.load(reader);
+  const bool is_valid = sessions_.load(reader, version) && entities_.load(reader);
   check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
 }
 

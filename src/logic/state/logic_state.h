@@ -3,7 +3,6 @@
 #include "logic/state/entity_store.h"
 #include "logic/state/session_table.h"
 #include "logic/tick_entry.h"
-#include "protocol/planted_bugs.h"
 
 namespace twinrender {
 
@@ -28,7 +27,7 @@ struct TickEvents {
 /// The replicated state. It is a function of the log alone.
 class LogicState {
  public:
-  LogicState(const GameProfile& profile, const GameLogic& logic, PlantedBug planted_bug = PlantedBug::none);
+  LogicState(const GameProfile& profile, const GameLogic& logic, EpochOrder epoch_order = is_newer_epoch);
 
   /// The result is valid until the next call, and for as long as entry.commands.
   const TickEvents& apply_entry(const TickEntry& entry);
@@ -58,13 +57,15 @@ class LogicState {
   void apply_command(const RenewCommand& command);
   void apply_command(const CloseCommand& command);
   void apply_command(const SiteChange& change);
+  [[nodiscard]] std::optional<AttachRejection> find_rejection(const AttachCommand& command,
+                                                              const Session* session) const;
   [[nodiscard]] Session* open_session(const AttachCommand& command);
   void close_session(Session& session);
   /// Ends the instances for which should_end returns true.
   void end_instances(Session& session, const auto& should_end);
 
   const GameLogic& logic_;
-  PlantedBug planted_bug_;
+  EpochOrder epoch_order_;
   std::uint64_t entry_number_ = 0;
   Tick previous_tick_ = 0;
   std::uint64_t clock_epoch_ = 0;

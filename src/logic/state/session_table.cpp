@@ -1,5 +1,7 @@
 #include "logic/state/session_table.h"
 
+#include "logic/state/format_migration.h"
+
 namespace twinrender {
 
 void SessionTable::prefetch_sessions(std::span<const SessionId> session_ids) const {
@@ -75,9 +77,10 @@ void SessionTable::start_snapshot() {
   sessions_.start_snapshot(std::move(header));
 }
 
-bool SessionTable::load(WireReader& reader) {
+bool SessionTable::load(WireReader& reader, std::uint32_t snapshot_version) {
   reader(tombstones_, request_tick_min_);
-  std::optional<std::vector<Session>> sessions = SnapshotTable<Session>::read_records(reader);
+  std::optional<std::vector<Session>> sessions =
+      snapshot_version == 2 ? read_version_2_sessions(reader) : SnapshotTable<Session>::read_records(reader);
   if (!sessions) {
     return false;
   }

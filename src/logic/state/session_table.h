@@ -31,6 +31,8 @@ using InstanceList = absl::InlinedVector<Instance, 2>;
 struct alignas(table_alignment) Session {
   SessionId id = 0;
   std::uint64_t activity_entry_number = 0;  ///< The last entry with an input, attach or renewal.
+  IncarnationId incarnation_id = 0;
+  IncarnationNumber incarnation_number = 0;
   StreamEpoch highest_epoch = 0;
   InstanceList instances;  ///< In ascending epoch order. Only SessionTable::set_instances() changes it.
   InputProgress inputs;
@@ -39,7 +41,8 @@ struct alignas(table_alignment) Session {
     return std::ranges::count(instances, instance) > 0;
   }
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs);
+    visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs, self.incarnation_id,
+          self.incarnation_number);
   }
 };
 
@@ -69,7 +72,7 @@ class SessionTable {
   void start_snapshot();
   bool append_snapshot_part(Bytes& output) { return sessions_.append_snapshot_part(output); }
   /// Requires an empty table. Returns false if the data is malformed.
-  [[nodiscard]] bool load(WireReader& reader);
+  [[nodiscard]] bool load(WireReader& reader, std::uint32_t snapshot_version);
 
  private:
   struct Tombstone {

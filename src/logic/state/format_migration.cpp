@@ -1,0 +1,66 @@
+#include "logic/state/format_migration.h"
+
+#include "logic/tick_entry.h"
+
+namespace twinrender {
+namespace {
+
+// Version 2 has no incarnations, site owners or rules versions. Each record below decodes into the current one and
+// leaves the newer fields at their defaults.
+
+struct Version2Input {
+  InputCommand command;
+
+  static void visit_fields(Version2Input& self, WireReader& visit) {
+    Varint sequence;
+    Varint unconfirmed_count;
+    visit(self.command.session_id, sequence, unconfirmed_count, self.command.payload);
+    self.command.sequence = sequence.value;
+    self.command.confirmed_sequence = sequence.value - unconfirmed_count.value;
+  }
+};
+
+template <typename Current, auto... members>
+struct Version2Record {
+  Current command;
+
+  static void visit_fields(Version2Record& self, WireReader& visit) { visit(self.command.*members...); }
+};
+
+using Version2Command = std::variant<
+    Version2Input,
+    Version2Record<AttachCommand, &AttachCommand::session_id, &AttachCommand::epoch, &AttachCommand::source_epoch,
+                   &AttachCommand::boot_id, &AttachCommand::join_payload, &AttachCommand::request_tick>,
+    Version2Record<DetachCommand, &DetachCommand::session_id, &DetachCommand::epoch>,
+    Version2Record<RenewCommand, &RenewCommand::session_id>,
+    Version2Record<CloseCommand, &CloseCommand::session_id, &CloseCommand::epoch>,
+    Version2Record<RegisterSiteCommand, &RegisterSiteCommand::site>,
+    Version2Record<RemoveSiteCommand, &RemoveSiteCommand::site_id>>;
+
+struct Version2Session : Session {
+  static void visit_fields(Version2Session& self, WireReader& visit) {
+    visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs);
+  }
+};
+
+}  // namespace
+
+std::optional<Bytes> migrate_version_2_entry(ByteView encoding) {
+  WireReader reader(encoding);
+  TickEntry entry;
+  std::uint8_t version = 0;
+  reader(version, entry.tick, entry.clock_epoch, entry.commands, entry.limits);
+  Bytes commands;
+  const bool are_commands_valid = visit_records<Version2Command>(entry.commands, [&](const auto& record, ByteView) {
+    std::visit([&](const auto& alternative) { WireWriter{commands}(Command(alternative.command)); }, record);
+  });
+  entry.commands = commands;
+  return reader.is_valid() && are_commands_valid ? std::optional(encode_message(entry)) : std::nullopt;
+}
+
+std::optional<std::vector<Session>> read_version_2_sessions(WireReader& reader) {
+  const auto sessions = SnapshotTable<Version2Session>::read_records(reader);
+  return sessions ? std::optional(std::vector<Session>(sessions->begin(), sessions->end())) : std::nullopt;
+}
+
+}  // namespace twinrender
