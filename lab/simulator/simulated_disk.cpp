@@ -30,12 +30,12 @@ void SimulatedDisk::submit_operation(DiskQueue queue, std::uint64_t sequence, Di
 }
 
 TimePoint SimulatedDisk::get_deadline() const {
-  return std::min(queues_[0].get_deadline(), queues_[1].get_deadline());
+  return is_blocked_ ? never : std::min(queues_[0].get_deadline(), queues_[1].get_deadline());
 }
 
 std::optional<DiskCompletion> SimulatedDisk::take_completion() {
   const auto queue = std::ranges::min_element(queues_, {}, &Queue::get_deadline);
-  if (queue->get_deadline() > get_time_()) {
+  if (get_deadline() > get_time_()) {
     return std::nullopt;
   }
   PendingOperation pending = std::move(queue->operations.front());

@@ -33,6 +33,8 @@ class SimulatedDisk final : public Disk {
   void set_latency(Duration latency_min, Duration latency_max);
   /// While the disk is full, each write completes with an error.
   void set_full(bool is_full) { is_full_ = is_full; }
+  /// While the disk is blocked, no operation completes.
+  void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
   /// Ends all pending operations without a completion. In each queue, some finish, one is torn and the rest are lost.
   void cut_power();
   /// Inverts one random bit of one random file.
@@ -68,6 +70,7 @@ class SimulatedDisk final : public Disk {
   Duration latency_min_ = 1ms;
   Duration latency_max_ = 4ms;
   bool is_full_ = false;
+  bool is_blocked_ = false;
 };
 
 }  // namespace twinrender

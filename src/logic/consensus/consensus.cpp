@@ -51,13 +51,16 @@ class Consensus::Implementation {
       context.channel.send_message(sender_id, make_copy_reply(context, *copy_request));
     } else if (participant) {
       participant->handle_message(now, sender_id, *message);
-    } else {
+    } else if (!applier.is_halted()) {
       recovery.handle_message(now, sender_id, *message);
     }
   }
 
   /// Ends every call that can change state. Messages leave before the state machine runs, since peers wait for them.
   void finish_call(TimePoint now) {
+    if (applier.is_halted()) {
+      return;
+    }
     if (participant && participant->must_stop()) {
       if (const auto& source = participant->get_copy_source()) {
         recovery.start_copy(now, source->id, source->target);
@@ -134,7 +137,7 @@ void Consensus::handle_disk_completion(TimePoint now, const DiskCompletion& comp
 void Consensus::handle_timeout(TimePoint now) {
   if (implementation_->participant) {
     implementation_->participant->handle_timeout(now);
-  } else {
+  } else if (!implementation_->applier.is_halted()) {
     implementation_->recovery.handle_timeout(now);
   }
   implementation_->finish_call(now);
@@ -142,6 +145,9 @@ void Consensus::handle_timeout(TimePoint now) {
 
 TimePoint Consensus::get_deadline() const {
   const Implementation& node = *implementation_;
+  if (node.applier.is_halted()) {
+    return never;
+  }
   return std::min(node.applier.get_deadline(),
                   node.participant ? node.participant->get_deadline() : node.recovery.get_deadline());
 }
@@ -170,6 +176,11 @@ void Consensus::transfer_leadership(TimePoint now) {
   }
 }
 
+void Consensus::halt(TimePoint /*now*/) {
+  implementation_->applier.halt();
+  implementation_->participant.reset();
+}
+
 ConsensusStatus Consensus::get_status() const {
   const Implementation& node = *implementation_;
   const LogPosition applied_position = node.applier.get_applied_position();
@@ -179,7 +190,12 @@ ConsensusStatus Consensus::get_status() const {
           .is_caught_up = node.participant && applied_position >= node.recovery.get_recovery_position(),
           .applied_index = applied_position.index,
           .last_index = node.context.log.get_last_index(),
-          .malformed_message_count = node.malformed_message_count};
+          .malformed_message_count = node.malformed_message_count,
+          .is_halted = node.applier.is_halted()};
+}
+
+ConsensusDiagnostics Consensus::get_diagnostics(TimePoint /*now*/) const {
+  return {.awaited_voter_ids = get_awaited_voter_ids(), .damaged_files = get_damaged_files()};
 }
 
 std::uint64_t Consensus::get_learner_lag(TimePoint now) const {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "logic/consensus/disk.h"
+#include "logic/consensus/intact_disk_record.h"
 #include "protocol/planted_bugs.h"
 #include "protocol/time.h"
 
@@ -12,6 +14,8 @@ namespace twinrender {
 
 /// Nonzero.
 using NodeId = std::uint64_t;
+/// Random, nonzero and equal on all members. 0 means that it is not known yet.
+using ClusterId = std::uint64_t;
 
 struct Member {
   NodeId id = 0;
@@ -35,7 +39,7 @@ class ReplicatedStateMachine {
   /// Receives each committed entry once, in log order.
   virtual void apply_entry(TimePoint now, ByteView entry) = 0;
   /// Appends the next part of a snapshot, and returns true after the last. Entries are applied between the parts, and
-  /// the snapshot holds the state at its first part. restore_snapshot() abandons it.
+  /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
 };
@@ -50,6 +54,8 @@ struct ConsensusSettings {
   std::uint64_t snapshot_interval_entry_count = 1800;
   std::uint32_t random_seed = 0;
   PlantedBug planted_bug = PlantedBug::none;
+  /// Must outlive the node. If it is null, every start takes the full rejoin gate.
+  IntactDiskRecord* intact_disk_record = nullptr;
 };
 
 struct ConsensusStatus {
@@ -62,10 +68,35 @@ struct ConsensusStatus {
   std::uint64_t applied_index = 0;
   std::uint64_t last_index = 0;
   std::uint64_t malformed_message_count = 0;
+  ClusterId cluster_id = 0;  ///< Never changes once it is nonzero.
+  bool is_halted = false;
+};
+
+/// What let a node through the rejoin gate.
+enum class GatePassage : std::uint8_t {
+  waiting,
+  all_voters,        ///< All other voters replied.
+  new_commit,        ///< A leader committed a new entry without this node.
+  intact_disk,       ///< The disks of this node and of a majority of the voters are provably intact.
+  learner_majority,  ///< A majority replied, which suffices for a learner.
+};
+
+/// What an operator needs to know about a node that does not work normally.
+struct ConsensusDiagnostics {
+  GatePassage gate_passage = GatePassage::waiting;
+  /// The voters whose reply the rejoin gate still needs.
+  std::vector<NodeId> awaited_voter_ids;
+  /// The files that failed their checksum at this start. A torn last write counts.
+  std::vector<std::string> damaged_files;
+  /// The cluster of each peer whose last message came from another cluster than ConsensusStatus::cluster_id.
+  std::map<NodeId, ClusterId> foreign_peers;
+  /// A write to the log has been pending for much longer than this disk usually takes.
+  bool is_disk_blocked = false;
 };
 
 /// One member of the Raft group, without I/O: the log, snapshots, the rejoin gate and membership changes.
-/// Any call may throw DiskError, after which the node must stop. Invalid seed_members throw InputError.
+/// Any call may throw DiskError, after which the node must stop. Invalid seed_members throw InputError, and so
+/// does the constructor or any later call if the data belongs to another node or cluster.
 class Consensus {
  public:
   /// Loads disk, and may call state_machine before it returns. random_seed must differ between starts.
@@ -86,8 +117,12 @@ class Consensus {
   std::optional<std::string> remove_member(TimePoint now, NodeId id);
   /// Passes leadership to another voter, before a planned stop.
   void transfer_leadership(TimePoint now);
+  /// Leaves Raft for good, and calls the state machine no more. The node still serves its log to recovering peers.
+  /// The state machine may call it.
+  void halt(TimePoint now);
 
   [[nodiscard]] ConsensusStatus get_status() const;
+  [[nodiscard]] ConsensusDiagnostics get_diagnostics(TimePoint now) const;
   /// For a leader, returns the most unacknowledged entries of a learner that replies. The slowest quarter of these
   /// learners, rounded up, does not count.
   [[nodiscard]] std::uint64_t get_learner_lag(TimePoint now) const;

@@ -22,7 +22,7 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
     state_machine_.restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value().state);
     applied_position_ = log.get_snapshot_position();
   }
-  for (std::size_t size = 0; applied_position_.index < last_index && size < applied_size_limit;) {
+  for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit;) {
     applied_position_ = log.get_position(applied_position_.index + 1);
     if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
       size += entry.data.size();
@@ -38,7 +38,7 @@ bool EntryApplier::advance_snapshot() {
     partial_snapshot_ = PartialSnapshot{{applied_position_, context_.log.get_membership_at(applied_index)}};
   }
   if (!partial_snapshot_ || std::exchange(partial_snapshot_->last_part_index, applied_index) == applied_index ||
-      !state_machine_.append_snapshot_part(partial_snapshot_->builder.get_output())) {
+      !state_machine_.append_snapshot_part(partial_snapshot_->builder.get_output()) || is_halted_) {
     return false;
   }
   const LogIndex index = partial_snapshot_->description.position.index;

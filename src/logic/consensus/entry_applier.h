@@ -17,6 +17,10 @@ class EntryApplier {
   /// that has passed the snapshot to the store.
   bool advance_snapshot();
 
+  /// Permanent. It takes effect at once, also from inside the state machine.
+  void halt() { is_halted_ = true; }
+  [[nodiscard]] bool is_halted() const { return is_halted_; }
+
   /// Returns when apply_entries() must continue, or never.
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   [[nodiscard]] LogPosition get_applied_position() const { return applied_position_; }
@@ -35,6 +39,7 @@ class EntryApplier {
   LogPosition applied_position_;
   std::optional<PartialSnapshot> partial_snapshot_;
   TimePoint deadline_ = never;
+  bool is_halted_ = false;
 };
 
 }  // namespace twinrender

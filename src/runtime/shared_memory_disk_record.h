@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "logic/consensus/intact_disk_record.h"
+
+namespace twinrender {
+
+/// One small file for each cluster and node, in a directory on tmpfs that only this user can access.
+class SharedMemoryDiskRecord final : public IntactDiskRecord {
+ public:
+  /// Removes the records of data directories that no longer exist. If the private directory under parent_directory is
+  /// unusable, it logs a warning and confirms nothing.
+  explicit SharedMemoryDiskRecord(const std::filesystem::path& data_directory,
+                                  const std::filesystem::path& parent_directory = "/dev/shm");
+  SharedMemoryDiskRecord(const SharedMemoryDiskRecord&) = delete;
+  SharedMemoryDiskRecord& operator=(const SharedMemoryDiskRecord&) = delete;
+  ~SharedMemoryDiskRecord() override;
+
+  [[nodiscard]] bool confirm_state(const DiskState& loaded) override;
+  void store_state(const DiskState& state) override;
+  void erase_state(const DiskState& loaded) override;
+
+ private:
+  void remove_orphaned_records(const std::filesystem::path& record_directory) const;
+
+  /// The boot id and the data directory's path, which follow the DiskState in the file.
+  std::string origin_;
+  int directory_descriptor_ = -1;
+  int file_descriptor_ = -1;
+};
+
+}  // namespace twinrender
