@@ -8,7 +8,6 @@ readonly program=build/release/bin/twinrender
 readonly output_directory=out/demo
 
 scripts/build.sh
-rm -rf "$output_directory"
 "$program" scenario generate rush-hour --players 120 --site-count 4 --duration 25 \
   --output "$output_directory/scenario"
 "$program" run "$output_directory/scenario/scenario.toml" --output "$output_directory" --history \

@@ -14,7 +14,27 @@ struct DeterminismArguments {
   std::size_t rendered_player_count = 4;
   std::filesystem::path output_path;
   std::filesystem::path reference_path;
+  bool is_forced = false;
 };
+
+bool has_checksums(const std::filesystem::path& path, const ChecksumList& checksums) {
+  try {
+    return read_checksums(path) == checksums;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+/// An existing file may be the only record of another build's checksums.
+void write_output(const ChecksumList& checksums, const DeterminismArguments& arguments) {
+  const std::filesystem::path& path = arguments.output_path;
+  if (!arguments.is_forced && is_regular_file(path) && file_size(path) > 0 && !has_checksums(path, checksums)) {
+    throw InputError(fmt::format(
+        "{}: the file does not hold this run's checksums; check it with --compare, or replace it with --force",
+        path.string()));
+  }
+  write_checksums(checksums, path);
+}
 
 /// Returns the exit status.
 int run_determinism_check(const Game& game, const DeterminismArguments& arguments) {
@@ -27,13 +47,16 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
                                 ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
                                 : load_scenario(arguments.scenario_path);
   const DeterminismResult result = check_determinism(game, scenario, arguments.rendered_player_count);
-  if (!arguments.output_path.empty()) {
-    write_checksums(result.checksums, arguments.output_path);
-  }
-  if (const auto divergence = result.divergence ? result.divergence : find_divergence(result.checksums, reference)) {
+  const auto divergence = result.divergence ? result.divergence : find_divergence(result.checksums, reference);
+  if (divergence) {
     fmt::print(
         "{} diverged at tick {} {}\n", divergence->part, divergence->tick,
         result.divergence ? "between two replicas in this process" : "from " + arguments.reference_path.string());
+  }
+  if (!arguments.output_path.empty()) {
+    write_output(result.checksums, arguments);
+  }
+  if (divergence) {
     return 1;
   }
   if (has_reference && reference.size() != result.checksums.size()) {
@@ -65,6 +88,7 @@ void add_determinism_command(CLI::App& app, CommandContext& context) {
   add_number("--rendered-players", arguments->rendered_player_count, "Number of players whose frames are compared")
       ->check(CLI::Range(0, 10'000));
   command->add_option("--output", arguments->output_path, "Write the checksums of every tick to this file");
+  command->add_flag("--force", arguments->is_forced, "Replace an --output file that has other content");
   command->add_option("--compare", arguments->reference_path, "Compare with the --output of another build or machine");
   command->callback([&context, arguments] { context.exit_status = run_determinism_check(context.game, *arguments); });
 }

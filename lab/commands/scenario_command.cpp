@@ -17,6 +17,7 @@ struct GenerateArguments {
   GeneratorOptions options;
   std::string preset_name;
   std::filesystem::path output_directory;
+  bool is_forced = false;
 };
 
 /// Loads the scenario, which checks it, and prints what it contains.
@@ -66,7 +67,8 @@ void run_generate(const CLI::App& command, GenerateArguments& arguments) {
   check_flag("--event-players", preset == Preset::crowd_event);
   check_flag("--cpu-limited", preset == Preset::arrival_burst);
   arguments.options.preset = preset;
-  const std::filesystem::path path = write_generated_scenario(arguments.options, arguments.output_directory);
+  const std::filesystem::path path =
+      write_generated_scenario(arguments.options, arguments.output_directory, arguments.is_forced);
   print_summary(path);
   fmt::print("written to {}\n", path.string());
 }
@@ -92,6 +94,7 @@ void add_generate_command(CLI::App& parent) {
       ->check(CLI::IsMember(std::vector<std::string>(preset_names.begin(), preset_names.end())));
   command->add_option("--output", arguments->output_directory, "Directory for scenario.toml and its tables")
       ->required();
+  command->add_flag("--force", arguments->is_forced, "Also replace files that were edited or not generated");
   command->add_option("--players", options.player_count, "Number of players")->check(make_range(1, player_count_max));
   command->add_option("--seed", options.seed, "Random seed")
       ->check(make_range(0, std::numeric_limits<std::int64_t>::max()))

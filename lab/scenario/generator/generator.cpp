@@ -4,6 +4,7 @@
 
 #include "protocol/errors.h"
 #include "scenario/csv_writer.h"
+#include "scenario/generator/generated_files.h"
 #include "scenario/generator/presets.h"
 #include "scenario/generator/suburbs.h"
 #include "scenario/link_keys.h"
@@ -119,8 +120,8 @@ Scenario generate_scenario(const GeneratorOptions& options) {
   return scenario;
 }
 
-std::filesystem::path write_generated_scenario(const GeneratorOptions& options,
-                                               const std::filesystem::path& directory) {
+std::filesystem::path write_generated_scenario(const GeneratorOptions& options, const std::filesystem::path& directory,
+                                               bool is_forced) {
   const Scenario scenario = generate_scenario(options);
   const std::filesystem::path sites_path = directory / "sites.csv";
   std::error_code error;
@@ -128,15 +129,12 @@ std::filesystem::path write_generated_scenario(const GeneratorOptions& options,
     throw InputError(
         fmt::format("{}: the output would replace this input; choose another --output", sites_path.string()));
   }
-  std::filesystem::create_directories(directory, error);
-  if (error) {
-    throw InputError(fmt::format("{}: cannot create the directory: {}", directory.string(), error.message()));
-  }
-  write_sites(scenario, sites_path);
-  write_players(scenario, directory);
-  std::filesystem::path path = directory / "scenario.toml";
-  write_settings(scenario, path);
-  return path;
+  write_generated_files(directory, is_forced, [&](const std::filesystem::path& staging_directory) {
+    write_sites(scenario, staging_directory / sites_path.filename());
+    write_players(scenario, staging_directory);
+    write_settings(scenario, staging_directory / "scenario.toml");
+  });
+  return directory / "scenario.toml";
 }
 
 }  // namespace twinrender

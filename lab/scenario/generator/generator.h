@@ -42,7 +42,9 @@ struct GeneratorOptions {
 [[nodiscard]] Scenario generate_scenario(const GeneratorOptions& options);
 
 /// Writes scenario.toml and its tables into directory, which it creates if needed. Returns the TOML file's path.
+/// Unless is_forced, throws InputError if that would replace a file that was edited or not generated.
 [[nodiscard]] std::filesystem::path write_generated_scenario(const GeneratorOptions& options,
-                                                             const std::filesystem::path& directory);
+                                                             const std::filesystem::path& directory,
+                                                             bool is_forced = false);
 
 }  // namespace twinrender
