@@ -2,6 +2,7 @@
 
 #include "cli/config_option.h"
 #include "daemon/cluster_admin.h"
+#include "daemon/key_usage.h"
 #include "daemon/keys.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
@@ -11,6 +12,7 @@ namespace twinrender {
 namespace {
 
 constexpr SessionId session_id_max = game_entity_bit - 1;
+constexpr int default_token_lifetime_s = 86'400;
 
 /// Makes every edge reload its keys. Throws AdminError unless each then holds key_id exactly if is_expected.
 void reload_edges(const ClusterConfig& config, std::uint32_t key_id, bool is_expected) {
@@ -38,8 +40,38 @@ void activate_key(const ClusterConfig& config, std::uint32_t key_id, bool is_for
     }
     fmt::print(stderr, "warning: {}\n", error.what());
   }
-  activate_token_key(config.keys_directory, key_id);
+  activate_token_key(config.keys_directory, key_id, std::time(nullptr));
   fmt::print("key {} issues tokens; edges accept the other keys until `twinrender keys retire`\n", key_id);
+}
+
+void retire_key(const ClusterConfig& config, std::uint32_t key_id, int token_lifetime_s, bool is_forced) {
+  if (!is_forced) {
+    const std::int64_t issuing_end_unix_s = load_issuing_end_unix_s(config.keys_directory, key_id);
+    const std::vector<std::string> uses = list_key_uses(key_id, issuing_end_unix_s, token_lifetime_s,
+                                                        ClusterAdmin(config).query_edges(), std::time(nullptr));
+    if (!uses.empty()) {
+      throw InputError(
+          fmt::format("key {} may be in use, so it was not retired:\n  {}\nWithout the key, its players cannot join, "
+                      "hand over or recover. If it is compromised, pass --force.",
+                      key_id, fmt::join(uses, "\n  ")));
+    }
+  }
+  retire_token_key(config.keys_directory, key_id);
+  reload_edges(config, key_id, false);
+  fmt::print("no edge accepts key {}\n", key_id);
+}
+
+void add_retire_command(CLI::App& keys) {
+  CLI::App* retire = keys.add_subcommand("retire", "Remove a token key whose tokens have expired");
+  const CLI::Option* id = retire->add_option("id", "The key's id")->required();
+  const CLI::Option* lifetime = retire->add_option("--token-lifetime", "The longest lifetime of the key's tokens")
+                                    ->type_name("SECONDS")
+                                    ->check(CLI::Range(0, std::numeric_limits<int>::max()).description(""))
+                                    ->default_val(default_token_lifetime_s);
+  const CLI::Option* force = retire->add_flag("--force")->description("Remove a compromised key even if it is in use");
+  set_config_callback(*retire, [=](const ClusterConfig& config) {
+    retire_key(config, id->as<std::uint32_t>(), lifetime->as<int>(), force->as<bool>());
+  });
 }
 
 void print_keys(const ClusterConfig& config) {
@@ -59,7 +91,7 @@ void add_token_command(CLI::App& app) {
   const CLI::Option* lifetime = issue->add_option("--lifetime", "The time until the token expires")
                                     ->type_name("SECONDS")
                                     ->check(CLI::Range(1, std::numeric_limits<int>::max()).description(""))
-                                    ->default_val(86'400);
+                                    ->default_val(default_token_lifetime_s);
   set_config_callback(*issue, [=](const ClusterConfig& config) {
     const SessionId session_id =
         session->empty() ? SystemRandom().draw<SessionId>() % session_id_max + 1 : session->as<SessionId>();
@@ -95,15 +127,7 @@ void add_keys_commands(CLI::App& app, CommandContext& /*context*/) {
     activate_key(config, id->as<std::uint32_t>(), force->as<bool>());
   });
 
-  CLI::App* retire = keys->add_subcommand("retire", "Remove a token key, so that edges refuse its tokens");
-  set_config_callback(*retire,
-                      [id = retire->add_option("id", "The key's id")->required()](const ClusterConfig& config) {
-                        const auto key_id = id->as<std::uint32_t>();
-                        retire_token_key(config.keys_directory, key_id);
-                        reload_edges(config, key_id, false);
-                        fmt::print("no edge accepts key {}\n", key_id);
-                      });
-
+  add_retire_command(*keys);
   add_token_command(app);
 }
 

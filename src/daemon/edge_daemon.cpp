@@ -162,7 +162,8 @@ class EdgeDaemon {
       return EdgeStatus{.site = settings_.site,
                         .statistics = node_.get_statistics(),
                         .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
-                        .token_key_ids = get_token_key_ids()};
+                        .token_key_ids = get_token_key_ids(),
+                        .last_expiring_tokens = node_.get_last_expiring_tokens()};
     });
     status.cpu_seconds = get_cpu_seconds();
     for (const WorkerLoop& worker : workers_) {

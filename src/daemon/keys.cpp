@@ -1,9 +1,12 @@
 #include "daemon/keys.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,23 +26,67 @@ constexpr std::string_view token_keys_name = "token_keys.toml";
 constexpr std::string_view admin_secret_name = "admin_secret";
 constexpr std::string_view authority_name = "authority";
 constexpr std::size_t admin_secret_size_min = 32;
+constexpr std::string_view issuing_end_name = "issuing_end_unix_s";
+
+struct StoredTokenKey : TokenKey {
+  std::int64_t issuing_end_unix_s = 0;  ///< 0 if the key has never issued tokens. Unused for the first key.
+};
+
+/// An open file or directory. Every function throws std::system_error, naming the path.
+class Descriptor {
+ public:
+  Descriptor(fs::path path, int flags, mode_t mode = 0)
+      : path_(std::move(path)), value_(open(path_.c_str(), flags | O_CLOEXEC, mode)) {
+    check_result(value_ >= 0, (flags & O_CREAT) != 0 ? "create" : "open");
+  }
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+  ~Descriptor() { close(value_); }
+
+  [[nodiscard]] struct stat get_metadata() const {
+    struct stat metadata{};
+    check_result(fstat(value_, &metadata) == 0, "read the metadata of");
+    return metadata;
+  }
+  void set_owner_and_mode(const struct stat& metadata) const {
+    check_result(fchown(value_, metadata.st_uid, metadata.st_gid) == 0 && fchmod(value_, metadata.st_mode) == 0,
+                 fmt::format("set uid={}, gid={} and the mode of", metadata.st_uid, metadata.st_gid));
+  }
+  void write_contents(std::string_view contents) const {
+    check_result(write(value_, contents.data(), contents.size()) == std::ssize(contents), "write");
+    sync_to_disk();
+  }
+  /// For a directory, makes its new names durable, which an fsync of the files does not.
+  void sync_to_disk() const { check_result(fsync(value_) == 0, "sync"); }
+  /// Blocks until no other process holds the lock. The destructor releases it.
+  void acquire_lock() const { check_result(flock(value_, LOCK_EX) == 0, "lock"); }
+
+ private:
+  void check_result(bool has_succeeded, std::string_view operation) const {
+    if (!has_succeeded) {
+      throw std::system_error(errno, std::generic_category(), fmt::format("cannot {} {}", operation, path_.string()));
+    }
+  }
+
+  fs::path path_;
+  int value_;
+};
 
 /// Fails if path exists. Only a certificate is readable by other users.
-void create_file(const fs::path& path, std::string_view contents) {
-  const mode_t mode = path.extension() == ".pem" ? 0644 : 0600;
-  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
-  if (descriptor < 0 || write(descriptor, contents.data(), contents.size()) != std::ssize(contents) ||
-      fsync(descriptor) != 0 || close(descriptor) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot create " + path.string());
-  }
+Descriptor create_file(const fs::path& path) {
+  return {path, O_WRONLY | O_CREAT | O_EXCL, path.extension() == ".pem" ? 0644U : 0600U};
 }
 
-/// Makes the directory's new names durable, which an fsync of the files does not.
-void sync_directory(const fs::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0 || fsync(descriptor) != 0 || close(descriptor) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot sync " + path.string());
-  }
+/// Replaces the file, or the target of a symbolic link, atomically. Keeps its owner, group and mode, or fails.
+void replace_file(const fs::path& path, std::string_view contents) {
+  const fs::path target_path = fs::canonical(path);
+  const fs::path temporary_path = fmt::format("{}.{}", target_path.string(), getpid());
+  const Descriptor file = create_file(temporary_path);
+  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  file.set_owner_and_mode(Descriptor(target_path, O_RDONLY).get_metadata());
+  file.write_contents(contents);
+  fs::rename(temporary_path, target_path);
+  Descriptor(target_path.parent_path(), O_RDONLY).sync_to_disk();
 }
 
 std::string format_secret(const SecretKey& secret) {
@@ -52,20 +99,15 @@ TokenKey generate_token_key() {
   return {random.draw<std::uint32_t>(), random.draw<SecretKey>()};
 }
 
-std::string format_token_keys(const std::vector<TokenKey>& keys) {
+std::string format_token_keys(const std::vector<StoredTokenKey>& keys) {
   std::string text = "# The first key issues tokens. Edges accept all keys.\n";
-  for (const TokenKey& key : keys) {
+  for (const StoredTokenKey& key : keys) {
     text += fmt::format("\n[[key]]\nid = {}\nsecret = \"{}\"\n", key.id, format_secret(key.secret));
+    if (&key != &keys.front()) {
+      text += fmt::format("{} = {}\n", issuing_end_name, key.issuing_end_unix_s);
+    }
   }
   return text;
-}
-
-/// An edge that reloads meanwhile reads the old or the new keys.
-void replace_token_keys(const fs::path& keys_directory, const std::vector<TokenKey>& keys) {
-  const fs::path temporary_path = keys_directory / fmt::format("{}.{}", token_keys_name, getpid());
-  create_file(temporary_path, format_token_keys(keys));
-  fs::rename(temporary_path, keys_directory / token_keys_name);
-  sync_directory(keys_directory);
 }
 
 TokenKey read_token_key(TomlReader& reader) {
@@ -78,10 +120,45 @@ TokenKey read_token_key(TomlReader& reader) {
   return key;
 }
 
-std::vector<TokenKey>::iterator get_token_key(std::vector<TokenKey>& keys, std::uint32_t key_id) {
+std::vector<StoredTokenKey> load_stored_keys(const fs::path& keys_directory) {
+  const fs::path path = keys_directory / token_keys_name;
+  std::vector<StoredTokenKey> keys;
+  TomlReader::read_file(path, [&](TomlReader& root) {
+    // A key that is not the first stopped issuing no later than the file's last change.
+    const std::int64_t modification_unix_s = Descriptor(path, O_RDONLY).get_metadata().st_mtime;
+    root.read_tables("key", [&](TomlReader& table) {
+      keys.push_back(
+          {read_token_key(table), table.find_integer(issuing_end_name, 0, UINT32_MAX).value_or(modification_unix_s)});
+    });
+    if (keys.empty()) {
+      root.throw_error("key", "there must be at least one [[key]] table");
+    }
+  });
+  return keys;
+}
+
+/// Concurrent calls run in sequence. An edge that reloads meanwhile reads the old or the new keys.
+void update_token_keys(const fs::path& keys_directory,
+                       const std::function<void(std::vector<StoredTokenKey>&)>& change_keys) {
+  const Descriptor directory(keys_directory, O_RDONLY);
+  directory.acquire_lock();
+  std::vector<StoredTokenKey> keys = load_stored_keys(keys_directory);
+  change_keys(keys);
+  replace_file(keys_directory / token_keys_name, format_token_keys(keys));
+}
+
+std::vector<StoredTokenKey>::iterator get_token_key(std::vector<StoredTokenKey>& keys, std::uint32_t key_id) {
   const auto key = std::ranges::find(keys, key_id, &TokenKey::id);
   if (key == keys.end()) {
     throw InputError(fmt::format("{} has no key with id={}", token_keys_name, key_id));
+  }
+  return key;
+}
+
+std::vector<StoredTokenKey>::iterator get_inactive_token_key(std::vector<StoredTokenKey>& keys, std::uint32_t key_id) {
+  const auto key = get_token_key(keys, key_id);
+  if (key == keys.begin()) {
+    throw InputError(fmt::format("the key with id={} issues tokens; activate another key first", key_id));
   }
   return key;
 }
@@ -90,7 +167,7 @@ std::vector<TokenKey>::iterator get_token_key(std::vector<TokenKey>& keys, std::
 
 void generate_keys(const fs::path& keys_directory) {
   std::map<fs::path, std::string> files{
-      {keys_directory / token_keys_name, format_token_keys({generate_token_key()})},
+      {keys_directory / token_keys_name, format_token_keys({{generate_token_key()}})},
       {keys_directory / admin_secret_name, format_secret(SystemRandom().draw<SecretKey>()) + '\n'}};
   const ClusterCertificates certificates = generate_certificates();
   for (const auto& [role, identity] : {std::pair{authority_name, certificates.authority},
@@ -107,20 +184,14 @@ void generate_keys(const fs::path& keys_directory) {
   }
   fs::create_directories(keys_directory);
   for (const auto& [path, contents] : files) {
-    create_file(path, contents);
+    create_file(path).write_contents(contents);
   }
-  sync_directory(keys_directory);
+  Descriptor(keys_directory, O_RDONLY).sync_to_disk();
 }
 
 std::vector<TokenKey> load_token_keys(const fs::path& keys_directory) {
-  std::vector<TokenKey> keys;
-  TomlReader::read_file(keys_directory / token_keys_name, [&](TomlReader& root) {
-    root.read_tables("key", [&](TomlReader& table) { keys.push_back(read_token_key(table)); });
-    if (keys.empty()) {
-      root.throw_error("key", "there must be at least one [[key]] table");
-    }
-  });
-  return keys;
+  const std::vector<StoredTokenKey> keys = load_stored_keys(keys_directory);
+  return {keys.begin(), keys.end()};
 }
 
 std::string load_admin_secret(const fs::path& keys_directory) {
@@ -145,26 +216,26 @@ TlsFiles get_tls_files(const fs::path& keys_directory, std::string_view role) {
 }
 
 std::uint32_t add_token_key(const fs::path& keys_directory) {
-  std::vector<TokenKey> keys = load_token_keys(keys_directory);
-  keys.push_back(generate_token_key());
-  replace_token_keys(keys_directory, keys);
-  return keys.back().id;
+  const TokenKey key = generate_token_key();
+  update_token_keys(keys_directory, [&](std::vector<StoredTokenKey>& keys) { keys.push_back({key}); });
+  return key.id;
 }
 
-void activate_token_key(const fs::path& keys_directory, std::uint32_t key_id) {
-  std::vector<TokenKey> keys = load_token_keys(keys_directory);
-  std::iter_swap(keys.begin(), get_token_key(keys, key_id));
-  replace_token_keys(keys_directory, keys);
+void activate_token_key(const fs::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s) {
+  update_token_keys(keys_directory, [&](std::vector<StoredTokenKey>& keys) {
+    keys.front().issuing_end_unix_s = now_unix_s;
+    std::iter_swap(keys.begin(), get_token_key(keys, key_id));
+  });
+}
+
+std::int64_t load_issuing_end_unix_s(const fs::path& keys_directory, std::uint32_t key_id) {
+  std::vector<StoredTokenKey> keys = load_stored_keys(keys_directory);
+  return get_inactive_token_key(keys, key_id)->issuing_end_unix_s;
 }
 
 void retire_token_key(const fs::path& keys_directory, std::uint32_t key_id) {
-  std::vector<TokenKey> keys = load_token_keys(keys_directory);
-  const auto key = get_token_key(keys, key_id);
-  if (key == keys.begin()) {
-    throw InputError(fmt::format("the key with id={} issues tokens; activate another key first", key_id));
-  }
-  keys.erase(key);
-  replace_token_keys(keys_directory, keys);
+  update_token_keys(keys_directory,
+                    [&](std::vector<StoredTokenKey>& keys) { keys.erase(get_inactive_token_key(keys, key_id)); });
 }
 
 }  // namespace twinrender

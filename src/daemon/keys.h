@@ -19,11 +19,15 @@ void generate_keys(const std::filesystem::path& keys_directory);
 /// role is logic_role or edge_role.
 [[nodiscard]] TlsFiles get_tls_files(const std::filesystem::path& keys_directory, std::string_view role);
 
-// A rotation has three steps, so that no edge ever sees a valid token whose key it lacks.
+// A rotation has three steps, so that no edge ever sees a valid token whose key it lacks. Each step replaces
+// token_keys.toml atomically, and keeps its owner, group and mode.
+
 /// Adds a key that edges accept once they reload, and that issues no token yet. Returns its id.
 std::uint32_t add_token_key(const std::filesystem::path& keys_directory);
 /// Makes key_id the issuing key. Call it once every edge has loaded that key.
-void activate_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id);
+void activate_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s);
+/// Returns when a key other than the issuing one stopped issuing tokens, at the latest, or 0 if it never issued any.
+[[nodiscard]] std::int64_t load_issuing_end_unix_s(const std::filesystem::path& keys_directory, std::uint32_t key_id);
 /// Removes a key other than the issuing one. Call it once the key's tokens have expired.
 void retire_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id);
 

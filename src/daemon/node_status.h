@@ -41,6 +41,8 @@ struct EdgeStatus {
   std::uint64_t dropped_datagram_count = 0;  ///< By the UDP sockets, in either direction.
   std::vector<NodeId> connected_feed_node_ids;
   std::vector<std::uint32_t> token_key_ids;
+  /// For each token key, the token that expires last of those that clients have presented.
+  std::vector<SessionToken> last_expiring_tokens;
   /// Oldest first.
   std::vector<ReportedAttempt> recent_attempts;
   /// The completed and cancelled handovers that clients have reported, by bucket.

@@ -139,8 +139,10 @@ TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draini
                        instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count, capacity,
                        rendered_frame_count, predicted_frame_count, retransmitted_frame_count, sent_byte_count,
                        rejected_datagram_count, rate_limited_input_count, admitted_count, refused_count, feed)
+TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cpu_seconds, utilization, statistics, dropped_datagram_count,
-                       connected_feed_node_ids, token_key_ids, recent_attempts, handover_freeze_counts)
+                       connected_feed_node_ids, token_key_ids, last_expiring_tokens, recent_attempts,
+                       handover_freeze_counts)
 
 std::string format_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -37,6 +37,9 @@ class EdgeNode {
   /// While paused, the edge refuses optional handovers and admits joins and recoveries.
   void set_migrations_paused(bool is_paused) { site_admission_.set_migrations_paused(is_paused); }
   void set_token_keys(std::vector<TokenKey> keys) { handshake_server_.set_token_keys(std::move(keys)); }
+  [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const {
+    return handshake_server_.get_last_expiring_tokens();
+  }
 
   [[nodiscard]] EdgeStatistics get_statistics() const;
   /// Returns the load since the last call.

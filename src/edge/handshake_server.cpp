@@ -1,5 +1,6 @@
 #include "edge/handshake_server.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/errors.h"
@@ -21,6 +22,15 @@ HandshakeServer::HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHand
       random_(random),
       cookie_secret_(random.draw<SecretKey>()) {}
 
+void HandshakeServer::record_token(const SessionToken& token) {
+  const auto recorded_token = std::ranges::find(last_expiring_tokens_, token.key_id, &SessionToken::key_id);
+  if (recorded_token == last_expiring_tokens_.end()) {
+    last_expiring_tokens_.push_back(token);
+  } else if (token.expiry_unix_s > recorded_token->expiry_unix_s) {
+    *recorded_token = token;
+  }
+}
+
 bool HandshakeServer::is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
                                       const AddressCookie& cookie) const {
   return cookie.issue_time >= now.time_since_epoch() - cookie_lifetime &&
@@ -34,6 +44,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Byte
   if (!plaintext || plaintext->size() < handshake_plaintext_size) {
     return false;
   }
+  record_token(*token);
   const SessionCredentials credentials{*token, *session_key};
   HandshakeReply reply{.prefix = *decode_message<HandshakePrefix>(*plaintext)};
 

@@ -28,15 +28,19 @@ class HandshakeServer {
   void set_token_keys(std::vector<TokenKey> token_keys) { token_keys_ = std::move(token_keys); }
   void set_wall_clock(std::int64_t now_unix_s) { now_unix_s_ = now_unix_s; }
   [[nodiscard]] const SecretKey& get_cookie_secret() const { return cookie_secret_; }
+  /// Returns, for each token key, the authenticated token that expires last.
+  [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const { return last_expiring_tokens_; }
 
   /// Returns false, and sends nothing, if datagram is malformed or not authentic.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
 
  private:
+  void record_token(const SessionToken& token);
   [[nodiscard]] bool is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
                                      const AddressCookie& cookie) const;
 
   std::vector<TokenKey> token_keys_;
+  std::vector<SessionToken> last_expiring_tokens_;
   AdmissionHandler& handler_;
   DatagramSender& sender_;
   RandomSource& random_;

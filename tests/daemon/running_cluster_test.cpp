@@ -103,7 +103,7 @@ TEST_F(RunningClusterTest, a_new_key_issues_tokens_only_once_every_edge_has_it) 
   run_command({"keys", "rotate"});
   const std::uint32_t second_id = load_token_keys(config.keys_directory).front().id;
   EXPECT_THAT(get_edge_status().token_key_ids, testing::ElementsAre(first_id, second_id));
-  run_command({"keys", "retire", std::to_string(first_id)});
+  run_command({"keys", "retire", std::to_string(first_id), "--token-lifetime", "0"});
   EXPECT_THAT(get_edge_status().token_key_ids, testing::ElementsAre(second_id));
   add_token_key(config.keys_directory);
   std::raise(SIGHUP);

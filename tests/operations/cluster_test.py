@@ -137,6 +137,8 @@ class ClusterTest(ClusterFixture):
         old_load = self.start_load()
         self.wait_for_players("a")
         self.run_command("keys", "rotate")
+        refusal = self.run_command("keys", "retire", old_key_id, "--token-lifetime", 0, expected_statuses=(2,))
+        self.assertIn("site a authenticated session", refusal)
         self.start_load()
         self.wait_for_players("a", 4)
         self.run_command("drain", "a")
@@ -144,7 +146,7 @@ class ClusterTest(ClusterFixture):
 
         old_load.terminate()
         self.wait_for_players("b", 2)
-        self.run_command("keys", "retire", old_key_id)
+        self.run_command("keys", "retire", old_key_id, "--force")
         self.run_command("drain", "a", "--cancel")
         self.run_command("drain", "b")
         self.wait_for_players("a", 2)

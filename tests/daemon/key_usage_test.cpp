@@ -1,0 +1,33 @@
+#include "daemon/key_usage.h"
+
+#include <gmock/gmock.h>
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(KeyUsage, lasts_one_token_lifetime_after_the_key_stopped_issuing) {
+  EXPECT_THAT(list_key_uses(7, 1000, 60, {}, 1059),
+              ElementsAre(HasSubstr("--token-lifetime 60 they expire in up to 1 s")));
+  EXPECT_THAT(list_key_uses(7, 1000, 60, {}, 1060), IsEmpty());
+  EXPECT_THAT(list_key_uses(7, 0, 60, {}, 1), IsEmpty());
+}
+
+TEST(KeyUsage, lasts_until_the_authenticated_tokens_of_that_key_expire) {
+  const EdgeReplies replies{
+      {EdgeStatus{.site = {.id = "north"}, .last_expiring_tokens = {{8, 1, 9000}, {7, 42, 2000}}}}};
+  EXPECT_THAT(list_key_uses(7, 1000, 60, replies, 1999),
+              ElementsAre("site north authenticated session 42, whose token expires in 1 s"));
+  EXPECT_THAT(list_key_uses(7, 1000, 60, replies, 2000), IsEmpty());
+}
+
+TEST(KeyUsage, includes_an_edge_that_does_not_reply) {
+  EXPECT_THAT(list_key_uses(7, 1000, 60, {{.error = "south: timeout"}}, 2000),
+              ElementsAre(HasSubstr("south: timeout")));
+}
+
+}  // namespace
+}  // namespace twinrender
