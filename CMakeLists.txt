@@ -28,6 +28,7 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 twinrender_add_subdirectories(src)
+include(cmake/layering.cmake)
 twinrender_add_subdirectories(lab)
 add_subdirectory(program)
 add_subdirectory(games)

@@ -10,8 +10,11 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 
-# Earlier releases of libraft have the same soname and lack safety fixes. `run --picture` reads the font.
-set(server_dependencies "libraft0 (>= ${raft_VERSION}), fonts-dejavu-core")
+# Earlier releases of libraft have the same soname and lack safety fixes.
+set(server_dependencies "libraft0 (>= ${raft_VERSION})")
+# Only --picture reads the font.
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_SUGGESTS fonts-dejavu-core)
+set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS fonts-dejavu-core)
 
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME twinrender)
 set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The twinrender program with the stand-in game, and systemd units.")

@@ -1,2 +1,2 @@
-twinrender_add_module(loadgen twinrender_client twinrender_scenario twinrender_history twinrender_udp twinrender_pictures
+twinrender_add_module(loadgen twinrender_client twinrender_scenario twinrender_history twinrender_udp twinrender_handover_picture
   nlohmann_json::nlohmann_json absl::strings Threads::Threads)

@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "client/client.h"
-#include "imaging/handover_picture.h"
+#include "picture/handover_picture.h"
 
 namespace twinrender {
 

@@ -7,7 +7,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
 list(REMOVE_ITEM sources ${udp_sources})
 add_library(twinrender_runtime STATIC ${sources})
 set_target_properties(twinrender_runtime PROPERTIES LINKER_LANGUAGE CXX)
-target_link_libraries(twinrender_runtime PUBLIC twinrender_udp OpenSSL::SSL spdlog::spdlog Threads::Threads)
+target_link_libraries(twinrender_runtime PUBLIC twinrender_udp OpenSSL::SSL Threads::Threads)
 # Asio 1.22 detects aligned_alloc only if a standard header precedes its own. Without this, translation units disagree,
 # and one frees with free() what another allocated with operator new.
 target_compile_definitions(twinrender_runtime PUBLIC ASIO_HAS_STD_ALIGNED_ALLOC)

@@ -1,4 +1,3 @@
-// Link twinrender_pictures for this header. It is separate from twinrender_imaging, which every client links.
 #pragma once
 
 #include <filesystem>

@@ -1,11 +1,11 @@
-#include "imaging/handover_picture.h"
+#include "picture/handover_picture.h"
 
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <set>
 
-#include "imaging/font.h"
+#include "picture/font.h"
 
 namespace twinrender {
 namespace {

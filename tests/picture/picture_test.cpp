@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 #include <png.h>
 
-#include "imaging/handover_picture.h"
-#include "test_frames.h"
+#include "imaging/test_frames.h"
+#include "picture/handover_picture.h"
 
 namespace twinrender {
 namespace {

@@ -1,4 +1,4 @@
-#include "imaging/font.h"
+#include "picture/font.h"
 
 #include <bit>
 

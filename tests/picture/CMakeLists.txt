@@ -1,0 +1,1 @@
+twinrender_add_test(picture twinrender_handover_picture PNG::PNG)
