@@ -1,4 +1,4 @@
-twinrender_add_module(program twinrender_cli twinrender_lab_commands)
+twinrender_add_module(program twinrender_cli twinrender_lab_commands twinrender_emulation)
 target_compile_definitions(twinrender_program PRIVATE TWINRENDER_VERSION="${PROJECT_VERSION}")
 
 twinrender_add_shared_library(server $<TARGET_OBJECTS:twinrender_program> $<TARGET_OBJECTS:twinrender_imaging>)

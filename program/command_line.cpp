@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "commands/lab_commands.h"
+#include "emulation/network_emulation.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -22,7 +23,7 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_determinism_command(app, context);
   add_client_settings_command(app, context);
   add_dashboard_command(app, context);
-  add_node_commands(app, context);
+  add_node_commands(app, context, add_network_emulation);
   add_keys_commands(app, context);
   add_status_command(app, context);
   add_operator_commands(app, context);

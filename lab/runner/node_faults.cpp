@@ -1,5 +1,7 @@
 #include "runner/node_faults.h"
 
+#include "emulation/fault_commands.h"
+
 namespace twinrender {
 namespace {
 
@@ -84,7 +86,7 @@ void NodeFaults::apply_active_faults() {
 
 void NodeFaults::apply_admin_state() {
   if (const bool is_isolated = has_action(FaultAction::isolate); is_isolated != applied_state_.is_isolated) {
-    node_.admin.set_isolated(is_isolated);
+    set_node_isolated(node_.admin, is_isolated);
     applied_state_.is_isolated = is_isolated;
   }
   if (const bool is_draining = has_action(FaultAction::drain); is_draining != applied_state_.is_draining) {
@@ -96,7 +98,7 @@ void NodeFaults::apply_admin_state() {
     feed_kbit_per_s = fault->action == FaultAction::throttle_feed ? fault->feed_kbit_per_s : feed_kbit_per_s;
   }
   if (feed_kbit_per_s != applied_state_.feed_kbit_per_s) {
-    node_.admin.throttle_feed(feed_kbit_per_s);
+    throttle_edge_feed(node_.admin, feed_kbit_per_s);
     applied_state_.feed_kbit_per_s = feed_kbit_per_s;
   }
 }

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "runtime/system_random.h"
+#include "world/state_hash.h"
+
 namespace twinrender {
 namespace {
 
@@ -50,11 +53,25 @@ EdgeSettings create_edge_settings(const Scenario& scenario, const ScenarioSite& 
           .defect = site.defect};
 }
 
+/// The hosts of a distributed run create their configurations independently, so they derive the name from their input.
+std::string create_cluster_name(const Scenario& scenario, std::span<const Host> hosts) {
+  if (hosts.size() == 1) {
+    return fmt::format("{:016x}", SystemRandom().draw<std::uint64_t>());
+  }
+  std::string text = fmt::format("{} {}", scenario.name, scenario.seed);
+  for (const Host& host : hosts) {
+    text += fmt::format(" {} {}", host.name, host.address);
+  }
+  return fmt::format("{:016x}", hash_bytes(Bytes(text.begin(), text.end())));
+}
+
 }  // namespace
 
 ClusterConfig create_scenario_cluster(const Scenario& scenario, std::span<const Host> hosts, const Placement& placement,
                                       const ClusterDirectories& directories, std::size_t core_count) {
-  ClusterConfig config{.keys_directory = directories.keys_directory, .is_emulation_enabled = true};
+  ClusterConfig config{.keys_directory = directories.keys_directory,
+                       .name = create_cluster_name(scenario, hosts),
+                       .is_emulation_enabled = true};
   std::size_t port = first_port;
   for (std::size_t logic_index = 0; logic_index < placement.logic_hosts.size(); ++logic_index, port -= 2) {
     LogicConfig node{create_node_config(hosts[placement.logic_hosts[logic_index]], port, port - 1)};

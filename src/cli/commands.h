@@ -9,6 +9,9 @@
 
 namespace twinrender {
 
+struct NodeEnvironment;
+struct NodeHooks;
+
 struct CommandContext {
   const Game& game;
   /// A callback sets it to fail without an exception. InputError exits with 2, and any other exception with 1.
@@ -17,7 +20,8 @@ struct CommandContext {
 
 void add_client_settings_command(CLI::App& app, CommandContext& context);
 void add_dashboard_command(CLI::App& app, CommandContext& context);
-void add_node_commands(CLI::App& app, CommandContext& context);
+/// extension is the NodeExtension of both node programs.
+void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&));
 void add_keys_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
 void add_operator_commands(CLI::App& app, CommandContext& context);

@@ -5,21 +5,21 @@
 
 namespace twinrender {
 
-void add_node_commands(CLI::App& app, CommandContext& context) {
+void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&)) {
   CLI::App* logic = app.add_subcommand("logic", "Run a logic node");
   const CLI::Option* id = logic->add_option("--id", "The id of its [[logic]] table")->required()->type_name("N");
   const CLI::Option* bootstrap =
       logic->add_flag("--bootstrap")
           ->description("Create a new cluster. Never use it for a node that has lost its data");
-  set_config_callback(*logic, [&context, id, bootstrap](const ClusterConfig& config) {
-    run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), context.game);
+  set_config_callback(*logic, [&context, id, bootstrap, extension](const ClusterConfig& config) {
+    run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), context.game, extension);
   });
 
   CLI::App* edge = app.add_subcommand("edge", "Run an edge site");
   const CLI::Option* site =
       edge->add_option("--site", "The site_id of its [[edge]] table")->required()->type_name("ID");
-  set_config_callback(*edge, [&context, site](const ClusterConfig& config) {
-    run_edge_daemon(config, site->as<std::string>(), context.game);
+  set_config_callback(*edge, [&context, site, extension](const ClusterConfig& config) {
+    run_edge_daemon(config, site->as<std::string>(), context.game, extension);
   });
 
   CLI::App* validate = app.add_subcommand("config", "The cluster configuration")

@@ -105,12 +105,4 @@ void AdminClient::reload_keys() const {
   send_command(admin_paths::reload_keys, json::object());
 }
 
-void AdminClient::set_isolated(bool is_isolated) const {
-  send_command(admin_paths::isolate, {{"is_isolated", is_isolated}});
-}
-
-void AdminClient::throttle_feed(double kbit_per_s) const {
-  send_command(admin_paths::throttle_feed, {{"kbit_per_s", kbit_per_s}});
-}
-
 }  // namespace twinrender

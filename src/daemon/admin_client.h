@@ -41,16 +41,12 @@ class AdminClient {
   /// Makes the edge read its token keys again.
   void reload_keys() const;
 
-  // Fault injection, which requires ClusterConfig::is_emulation_enabled.
-  /// Stalls all TCP traffic of a logic node or an edge and drops its UDP traffic, except for the admin API.
-  void set_isolated(bool is_isolated) const;
-  /// Limits the rate at which logic nodes send to this edge. 0 removes the limit.
-  void throttle_feed(double kbit_per_s) const;
+  /// Sends body with POST.
+  void send_command(const char* path, const nlohmann::json& body) const;
 
  private:
   /// Sends GET, or POST if there is a body. Returns the reply's body.
   [[nodiscard]] std::string send_request(const char* path, const std::optional<std::string>& body = {}) const;
-  void send_command(const char* path, const nlohmann::json& body) const;
 
   std::string address_;
   std::string secret_;

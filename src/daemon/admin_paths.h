@@ -14,7 +14,5 @@ inline constexpr const char* start_drain = "/drain/start";
 inline constexpr const char* cancel_drain = "/drain/cancel";
 inline constexpr const char* migrations = "/migrations";
 inline constexpr const char* reload_keys = "/keys/reload";
-inline constexpr const char* isolate = "/faults/isolate";
-inline constexpr const char* throttle_feed = "/faults/throttle-feed";
 
 }  // namespace twinrender::admin_paths

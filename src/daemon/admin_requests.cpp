@@ -47,10 +47,6 @@ double parse_drain_rate(const json& body, double default_sessions_per_s) {
   return rate;
 }
 
-double parse_feed_rate(const json& body) {
-  return body.at("kbit_per_s").get<double>();
-}
-
 bool parse_flag(const json& body, const char* key) {
   return body.at(key).get<bool>();
 }

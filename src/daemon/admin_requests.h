@@ -15,7 +15,6 @@ namespace twinrender {
 [[nodiscard]] NodeId parse_member_id(const nlohmann::json& body);
 [[nodiscard]] std::string parse_site_id(const nlohmann::json& body);
 [[nodiscard]] double parse_drain_rate(const nlohmann::json& body, double default_sessions_per_s);
-[[nodiscard]] double parse_feed_rate(const nlohmann::json& body);
 [[nodiscard]] bool parse_flag(const nlohmann::json& body, const char* key);
 
 }  // namespace twinrender

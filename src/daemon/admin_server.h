@@ -8,14 +8,16 @@
 
 namespace twinrender {
 
+/// By path. Each receives the body of a POST request.
+using AdminCommands = std::map<std::string, std::function<void(const nlohmann::json&)>>;
+
 /// The functions run on the server's threads. They may throw like an HttpHandler.
 struct AdminRoutes {
   /// Also serves as the liveness check: it throws if the event loop does not answer.
   std::function<bool()> is_ready;
   std::function<std::string()> format_metrics;
   std::function<nlohmann::json()> get_status;
-  /// By path. Each receives the body of a POST request.
-  std::map<std::string, std::function<void(const nlohmann::json&)>> commands;
+  AdminCommands commands;
 };
 
 /// Serves a node's admin API.

@@ -1,5 +1,7 @@
 #include "daemon/cluster_admin.h"
 
+#include <fmt/format.h>
+
 #include <atomic>
 #include <thread>
 
@@ -69,9 +71,17 @@ void check_replies(const EdgeReplies& replies) {
 ClusterAdmin::ClusterAdmin(const ClusterConfig& config)
     : config_(config), secret_(load_admin_secret(config.keys_directory)) {}
 
+void ClusterAdmin::check_cluster_name(const NodeConfig& node, const std::string& cluster_name) const {
+  if (cluster_name != config_.name) {
+    throw AdminError(fmt::format("{} belongs to cluster_name={:?}, and the configuration has cluster_name={:?}",
+                                 node.admin_address, cluster_name, config_.name));
+  }
+}
+
 EdgeStatus ClusterAdmin::query_edge(const EdgeConfig& edge, const Command& command) const {
   const AdminClient client(edge.admin_address, secret_);
   EdgeStatus status = client.get_edge_status();
+  check_cluster_name(edge, status.cluster_name);
   if (status.site.id != edge.settings.site.id) {
     throw AdminError(fmt::format("{} belongs to site_id={}, expected {}", edge.admin_address, status.site.id,
                                  edge.settings.site.id));
@@ -85,6 +95,7 @@ EdgeStatus ClusterAdmin::query_edge(const EdgeConfig& edge, const Command& comma
 
 LogicStatus ClusterAdmin::query_logic_node(const LogicConfig& node) const {
   LogicStatus status = AdminClient(node.admin_address, secret_).get_logic_status();
+  check_cluster_name(node, status.cluster_name);
   if (status.id != node.id) {
     throw AdminError(fmt::format("{} belongs to logic node {}, expected {}", node.admin_address, status.id, node.id));
   }

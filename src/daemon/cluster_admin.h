@@ -22,8 +22,8 @@ using EdgeReplies = std::vector<NodeReply<EdgeStatus>>;
 /// Throws AdminError with the error of every edge that failed.
 void check_replies(const EdgeReplies& replies);
 
-/// Operations on a whole cluster, through its nodes' admin APIs. It checks which node answers at an address before it
-/// sends a command, since nodes on different machines may have the same loopback admin_address.
+/// Operations on a whole cluster, through its nodes' admin APIs. It checks which cluster and node answer at an address
+/// before it sends a command, since nodes on different machines may have the same loopback admin_address.
 class ClusterAdmin {
  public:
   using Command = std::function<void(const AdminClient&)>;
@@ -46,6 +46,7 @@ class ClusterAdmin {
                         Duration timeout, const std::string& timeout_cause = "the change has not committed") const;
 
  private:
+  void check_cluster_name(const NodeConfig& node, const std::string& cluster_name) const;
   [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node) const;
 
   const ClusterConfig& config_;

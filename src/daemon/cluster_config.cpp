@@ -7,6 +7,7 @@
 #include "config/toml_reader.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
+#include "runtime/tls/connection.h"
 
 namespace twinrender {
 namespace {
@@ -26,6 +27,10 @@ class ConfigReader {
  public:
   ClusterConfig read_config(TomlReader& reader) {
     config_.keys_directory = reader.get_path("keys_directory");
+    assign_if_present(config_.name, reader.find_string("cluster_name"));
+    if (config_.name.size() > cluster_name_size_max) {
+      reader.throw_error("cluster_name", fmt::format("cluster_name must have at most {} bytes", cluster_name_size_max));
+    }
     assign_if_present(config_.is_emulation_enabled, reader.find_boolean("emulation"));
     assign_if_present(config_.first_tick, reader.find_integer("first_tick", 1, integer_max));
     reader.read_tables("logic", [&](TomlReader& table) { config_.logic_nodes.push_back(read_logic_node(table)); });

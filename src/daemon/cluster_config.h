@@ -50,6 +50,8 @@ struct EdgeConfig : NodeConfig {
 
 struct ClusterConfig {
   std::filesystem::path keys_directory;
+  /// cluster_name, or empty without that key. Nodes and commands refuse a node with another name.
+  std::string name;
   /// Enables backhaul_ms, defect, admission = false and the fault-injection endpoints, which scenario runs need. It is
   /// off because they let an administrator's request cut a node off; turn it on in test clusters only. See
   /// journal/node-event-loops.md.

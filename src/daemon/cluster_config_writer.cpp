@@ -82,6 +82,7 @@ void insert_tables(toml::table& root, std::string_view key, const auto& nodes, c
 void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
   const std::filesystem::path directory = absolute(path).parent_path();
   toml::table root{{"keys_directory", format_path(config.keys_directory, directory)},
+                   {"cluster_name", config.name},
                    {"emulation", config.is_emulation_enabled},
                    {"first_tick", to_integer(config.first_tick)}};
   insert_tables(root, "logic", config.logic_nodes,

@@ -1,13 +1,15 @@
 // The node programs. Each returns after SIGTERM or SIGINT, and throws if it cannot start or continue.
 #pragma once
 
-#include "daemon/cluster_config.h"
+#include "daemon/node_extension.h"
 
 namespace twinrender {
 
 /// should_bootstrap is the operator's statement that the cluster is new.
-void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game);
-void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game);
+void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game,
+                      const NodeExtension& extension = create_empty_hooks);
+void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game,
+                     const NodeExtension& extension = create_empty_hooks);
 
 /// Throws InputError if game lacks the edge's codec or defect.
 void check_game_settings(const EdgeSettings& settings, const Game& game);

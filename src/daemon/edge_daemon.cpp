@@ -5,7 +5,6 @@
 #include "daemon/daemons.h"
 #include "daemon/edge_recorder.h"
 #include "daemon/event_loop_call.h"
-#include "daemon/fault_routes.h"
 #include "daemon/feed_network.h"
 #include "daemon/keys.h"
 #include "daemon/process_resources.h"
@@ -36,11 +35,11 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
   return settings;
 }
 
-std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const LocalNode& local_node) {
+std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& hooks) {
   std::deque<WorkerLoop> workers;
   for (std::unique_ptr<UdpSocket>& socket :
        UdpSocket::open_group(resolve_address(config.get_bind_address()), config.settings.worker_count, config.udp)) {
-    workers.emplace_back(workers.size(), std::move(socket), local_node.is_isolated);
+    workers.emplace_back(workers.size(), std::move(socket), hooks.should_drop_datagram);
   }
   return workers;
 }
@@ -53,15 +52,16 @@ std::vector<DatagramSender*> get_senders(std::deque<WorkerLoop>& workers) {
 
 class EdgeDaemon {
  public:
-  EdgeDaemon(const ClusterConfig& cluster, const EdgeConfig& config, const Game& game)
+  EdgeDaemon(const ClusterConfig& cluster, const EdgeConfig& config, const Game& game, const NodeExtension& extension)
       : cluster_(cluster),
         config_(config),
         settings_(make_settings(cluster, config)),
         recorder_(config.load_log_path),
-        local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.is_emulation_enabled),
+        local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
         log_(json{{"site_id", settings_.site.id}}),
+        hooks_(extension({cluster, &config, local_node_, log_})),
         signals_(local_node_.io_context, SIGTERM, SIGINT, SIGHUP),
-        workers_(open_workers(config, local_node_)),
+        workers_(open_workers(config, hooks_)),
         node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
@@ -160,6 +160,7 @@ class EdgeDaemon {
   EdgeStatus fetch_status() {
     EdgeStatus status = call_on_event_loop(local_node_, [this] {
       return EdgeStatus{.site = settings_.site,
+                        .cluster_name = cluster_.name,
                         .statistics = node_.get_statistics(),
                         .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
                         .token_key_ids = get_token_key_ids(),
@@ -176,7 +177,8 @@ class EdgeDaemon {
   AdminRoutes make_routes() {
     AdminRoutes routes{.is_ready = [this] { return fetch_status().is_ready(); },
                        .format_metrics = [this] { return recorder_.get_metrics().format_metrics(fetch_status()); },
-                       .get_status = [this] { return json(fetch_status()); }};
+                       .get_status = [this] { return json(fetch_status()); },
+                       .commands = hooks_.commands};
     routes.commands[admin_paths::start_drain] = [this](const json& body) {
       const double rate = parse_drain_rate(body, config_.drain_sessions_per_s);
       call_on_event_loop(local_node_, [this, rate] { start_drain(rate); });
@@ -190,13 +192,6 @@ class EdgeDaemon {
       log_.log_event("migrations_changed", {{"is_paused", is_paused}});
     };
     routes.commands[admin_paths::reload_keys] = [this](const json&) { reload_keys(); };
-    routes.commands[admin_paths::throttle_feed] = [this](const json& body) {
-      require_emulation(local_node_);
-      const double rate = parse_feed_rate(body);
-      call_on_event_loop(local_node_, [this, rate] { feed_network_.throttle_feed(rate); });
-      log_.log_event("feed_throttled", {{"kbit_per_s", rate}});
-    };
-    add_isolation_route(routes, local_node_, log_);
     return routes;
   }
 
@@ -207,6 +202,7 @@ class EdgeDaemon {
   EdgeRecorder recorder_;
   LocalNode local_node_;
   EventLog log_;
+  NodeHooks hooks_;
   asio::signal_set signals_;
   std::deque<WorkerLoop> workers_;
   FeedNetwork feed_network_;
@@ -220,10 +216,11 @@ class EdgeDaemon {
 
 }  // namespace
 
-void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game) {
+void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game,
+                     const NodeExtension& extension) {
   const EdgeConfig& config = cluster.get_edge(site_id);
   check_game_settings(config.settings, game);
-  EdgeDaemon(cluster, config, game).run();
+  EdgeDaemon(cluster, config, game, extension).run();
 }
 
 void check_game_settings(const EdgeSettings& settings, const Game& game) {

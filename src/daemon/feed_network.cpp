@@ -6,15 +6,13 @@ using Clock = std::chrono::steady_clock;
 
 void FeedNetwork::connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, LocalNode& local_node,
                                         FeedClient& receiver, EventLog& log) {
-  emulation_.delay = from_seconds(config.backhaul_ms / 1000);
   for (const NodeId node_id : config.feed_node_ids) {
     const ConnectionId index = dialers_.size();
     const std::string& address = cluster.get_logic_node(node_id).address;
     Dialer::Callbacks callbacks{
         .handle_open =
-            [this, &receiver, &log, index, node_id](Connection& connection) {
+            [&receiver, &log, index, node_id](Connection&) {
               log.log_event("feed_node_connected", {{"node_id", node_id}});
-              connection.request_emulation(emulation_);
               receiver.handle_connect(Clock::now(), index);
             },
         .handle_message = [&receiver,
@@ -32,15 +30,6 @@ void FeedNetwork::send_message(ConnectionId connection_id, Bytes message) {
   if (Connection* connection = dialers_.at(connection_id)->find_connection()) {
     // The event loop's next turn is a whole poll interval away.
     connection->send_message_now(std::move(message));
-  }
-}
-
-void FeedNetwork::throttle_feed(double kbit_per_s) {
-  emulation_.feed_kbit_per_s = kbit_per_s;
-  for (const auto& dialer : dialers_) {
-    if (Connection* connection = dialer->find_connection()) {
-      connection->request_emulation(emulation_);
-    }
   }
 }
 

@@ -13,13 +13,10 @@ class FeedNetwork final : public MessageSender {
   void connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, LocalNode& local_node,
                              FeedClient& receiver, EventLog& log);
   void send_message(ConnectionId connection_id, Bytes message) override;
-  /// Also applies to later connections. 0 removes the limit.
-  void throttle_feed(double kbit_per_s);
   [[nodiscard]] std::vector<NodeId> get_connected_node_ids() const;
 
  private:
   std::vector<std::shared_ptr<Dialer>> dialers_;
-  LinkEmulation emulation_;
 };
 
 }  // namespace twinrender

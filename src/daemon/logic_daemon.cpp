@@ -6,7 +6,6 @@
 #include "daemon/admin_requests.h"
 #include "daemon/daemons.h"
 #include "daemon/event_loop_call.h"
-#include "daemon/fault_routes.h"
 #include "daemon/keys.h"
 #include "daemon/logic_network.h"
 #include "daemon/metrics.h"
@@ -59,10 +58,12 @@ void retain_freed_memory() {
 
 class LogicDaemon {
  public:
-  LogicDaemon(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap, const Game& game)
+  LogicDaemon(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap, const Game& game,
+              const NodeExtension& extension)
       : config_(config),
         log_(json{{"node_id", config.id}}),
-        local_node_(get_tls_files(cluster.keys_directory, logic_role), config.id, cluster.is_emulation_enabled),
+        local_node_(get_tls_files(cluster.keys_directory, logic_role), config.id, cluster.name),
+        hooks_(extension({cluster, nullptr, local_node_, log_})),
         signals_(local_node_.io_context, SIGTERM, SIGINT),
         timer_(local_node_.io_context),
         network_(std::make_shared<LogicNetwork>(local_node_, log_)),
@@ -182,6 +183,7 @@ class LogicDaemon {
     auto [status, latencies] = call_on_event_loop(local_node_, [this] {
       const Consensus& consensus = node_.get_consensus();
       return std::pair{LogicStatus{.id = config_.id,
+                                   .cluster_name = local_node_.cluster_name,
                                    .role = std::string(get_role()),
                                    .is_ready = is_ready(),
                                    .consensus = consensus.get_status(),
@@ -207,7 +209,8 @@ class LogicDaemon {
   AdminRoutes make_routes() {
     AdminRoutes routes{.is_ready = [this] { return call_on_event_loop(local_node_, [this] { return is_ready(); }); },
                        .format_metrics = [this] { return metrics_.format_metrics(fetch_status()); },
-                       .get_status = [this] { return json(fetch_status()); }};
+                       .get_status = [this] { return json(fetch_status()); },
+                       .commands = hooks_.commands};
     routes.commands[admin_paths::add_member] = [this](const json& body) {
       const Member member = parse_member(body);
       change_membership([member](Consensus& consensus) { return consensus.add_member(Clock::now(), member); });
@@ -220,13 +223,13 @@ class LogicDaemon {
       const RemoveSiteCommand command{parse_site_id(body)};
       call_on_event_loop(local_node_, [this, command] { node_.submit_command(Clock::now(), command); });
     };
-    add_isolation_route(routes, local_node_, log_);
     return routes;
   }
 
   const LogicConfig& config_;
   EventLog log_;
   LocalNode local_node_;
+  NodeHooks hooks_;
   asio::signal_set signals_;
   asio::steady_timer timer_;
   TimePoint timer_expiry_ = never;
@@ -245,10 +248,11 @@ class LogicDaemon {
 
 }  // namespace
 
-void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game) {
+void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game,
+                      const NodeExtension& extension) {
   raise_descriptor_limit();
   retain_freed_memory();
-  LogicDaemon(cluster, cluster.get_logic_node(id), should_bootstrap, game).run();
+  LogicDaemon(cluster, cluster.get_logic_node(id), should_bootstrap, game, extension).run();
 }
 
 }  // namespace twinrender

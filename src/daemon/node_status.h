@@ -17,6 +17,7 @@ struct CommitLatency {
 
 struct LogicStatus {
   NodeId id = 0;
+  std::string cluster_name;
   std::string role;  ///< "leader", "follower", "learner" or "joining".
   /// The node has caught up and knows a leader.
   bool is_ready = false;
@@ -34,6 +35,7 @@ using FreezeCounts = std::array<std::uint64_t, freeze_bucket_bounds_ms.size() + 
 
 struct EdgeStatus {
   SiteDescriptor site;
+  std::string cluster_name;
   double cpu_seconds = 0;
   /// Of the last load sample.
   double utilization = 0;

@@ -42,7 +42,7 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
   const TimePoint start_time = Clock::now();
   std::size_t event_count = socket_->receive(
       [&](const Address& source, MutableByteView datagram) {
-        if (!is_isolated_) {
+        if (should_pass_datagram()) {
           node.handle_datagram(worker_index_, Clock::now(), source, datagram);
         }
       },
@@ -66,7 +66,7 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
 }
 
 void WorkerLoop::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
-  if (!is_isolated_) {
+  if (should_pass_datagram()) {
     socket_->send_segments(destination, data, segment_size);
   }
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <stop_token>
 
@@ -13,9 +12,11 @@ namespace twinrender {
 /// as several frames. See journal/node-event-loops.md.
 class WorkerLoop final : public DatagramSender {
  public:
-  /// While is_isolated, the worker drops every datagram in both directions.
-  WorkerLoop(std::size_t worker_index, std::unique_ptr<UdpSocket> socket, const std::atomic<bool>& is_isolated)
-      : worker_index_(worker_index), socket_(std::move(socket)), is_isolated_(is_isolated) {}
+  /// should_drop_datagram is that of NodeHooks.
+  WorkerLoop(std::size_t worker_index, std::unique_ptr<UdpSocket> socket, std::function<bool()> should_drop_datagram)
+      : worker_index_(worker_index),
+        socket_(std::move(socket)),
+        should_drop_datagram_(std::move(should_drop_datagram)) {}
 
   /// Worker 0 passes poll_site, which runs between reading the socket and rendering. The other workers pass nothing,
   /// and block on their socket while they are idle.
@@ -27,10 +28,11 @@ class WorkerLoop final : public DatagramSender {
  private:
   /// Returns true if frames are still due.
   bool run_pass(EdgeNode& node, const std::function<void()>& poll_site);
+  [[nodiscard]] bool should_pass_datagram() const { return !should_drop_datagram_ || !should_drop_datagram_(); }
 
   std::size_t worker_index_;
   std::unique_ptr<UdpSocket> socket_;
-  const std::atomic<bool>& is_isolated_;
+  std::function<bool()> should_drop_datagram_;
   /// Of the last datagram or frame.
   TimePoint activity_time_;
 };

@@ -24,7 +24,7 @@ class AdminApiTest : public testing::Test {
             [] { return "metrics"; },
             [this] { return json(status); },
             {{admin_paths::start_drain, [this](const json& body) { drain_rate = body.at("sessions_per_s"); }},
-             {admin_paths::isolate, [](const json&) { throw InputError("not in this cluster"); }}}};
+             {admin_paths::migrations, [](const json&) { throw InputError("not in this cluster"); }}}};
   }
 
   [[nodiscard]] std::string get_address() const { return fmt::format("127.0.0.1:{}", server.get_port()); }
@@ -62,7 +62,8 @@ TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {
 
 TEST_F(AdminApiTest, errors_name_the_cause) {
   const AdminClient client = make_client("secret");
-  EXPECT_THAT([&] { client.set_isolated(true); }, ThrowsMessage<AdminError>(HasSubstr("400: not in this cluster")));
+  EXPECT_THAT([&] { client.set_migrations_paused(true); },
+              ThrowsMessage<AdminError>(HasSubstr("400: not in this cluster")));
   EXPECT_THAT([&] { client.start_drain(std::nan("")); }, ThrowsMessage<AdminError>(HasSubstr("400")));
   EXPECT_THAT([&] { return client.get_logic_status(); }, ThrowsMessage<AdminError>(HasSubstr("another kind of node")));
   EXPECT_THROW(AdminServer(resolve_address(get_address()), "secret", make_routes()), std::system_error);

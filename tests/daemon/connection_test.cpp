@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "daemon/keys.h"
+#include "emulation/emulated_connection.h"
 #include "runtime/tls/dialer.h"
 #include "runtime/tls/listener.h"
 #include "support/temporary_directory.h"
@@ -41,7 +42,7 @@ class ConnectionTest : public testing::Test {
  protected:
   ConnectionTest() {
     generate_keys(directory.get_path());
-    server_node.emplace(get_files(logic_role), server_id, true);
+    server_node.emplace(get_files(logic_role), server_id, "city");
     server_node->idle_timeout = 1h;
     listener.emplace(*server_node, resolve_address("127.0.0.1:0"), server);
   }
@@ -49,7 +50,8 @@ class ConnectionTest : public testing::Test {
   [[nodiscard]] TlsFiles get_files(std::string_view role) const { return get_tls_files(directory.get_path(), role); }
 
   void start_client(const TlsFiles& files, std::uint64_t node_id, std::uint64_t expected_id = server_id) {
-    client_node.emplace(files, node_id, false);
+    client_node.emplace(files, node_id, client_cluster_name);
+    client_network = EmulatedNetwork::attach_node(*client_node);
     client_node->idle_timeout = 1h;
     const Dialer::Callbacks callbacks{[this](Connection& connection) { client.handle_open(connection); },
                                       [this](ByteView message) { client.handle_message(*client.connection, message); },
@@ -83,6 +85,13 @@ class ConnectionTest : public testing::Test {
     run_until([deadline = Clock::now() + duration] { return Clock::now() >= deadline; });
   }
 
+  void send_throttled_message() {
+    client_network->request_emulation({.feed_kbit_per_s = 1});
+    client.connection->send_message({1});
+    run_until([&] { return !server->messages.empty(); });
+    server->connection->send_message(Bytes(100'000));  // 800 s at that rate.
+  }
+
   void expect_rejection(const Recorder& side, const std::string& reason) {
     run_until([&] { return !side.reasons.empty(); });
     EXPECT_THAT(side.reasons, Contains(HasSubstr(reason)));
@@ -95,6 +104,13 @@ class ConnectionTest : public testing::Test {
   std::optional<LocalNode> server_node;
   std::optional<LocalNode> client_node;
   std::optional<Listener> listener;
+  std::string client_cluster_name = "city";
+  std::shared_ptr<EmulatedNetwork> client_network;
+};
+
+class EmulatedConnectionTest : public ConnectionTest {
+ protected:
+  std::shared_ptr<EmulatedNetwork> server_network = EmulatedNetwork::attach_node(*server_node);
 };
 
 TEST_F(ConnectionTest, peers_exchange_a_snapshot_and_small_messages_in_order) {
@@ -143,6 +159,15 @@ TEST_F(ConnectionTest, a_client_rejects_another_node_at_the_address) {
   expect_rejection(client, "node_id=1, expected 3");
 }
 
+TEST_F(ConnectionTest, both_sides_reject_another_cluster_with_the_same_keys) {
+  client_cluster_name = "staging";
+  start_client(get_files(logic_role), 2);
+  expect_rejection(
+      *server, R"((logic node 2) has cluster_name="staging", and this node (logic node 1) has cluster_name="city")");
+  expect_rejection(
+      client, R"((logic node 1) has cluster_name="city", and this node (logic node 2) has cluster_name="staging")");
+}
+
 TEST_F(ConnectionTest, another_protocol_version_is_rejected) {
   server_node->protocol_version = connection_protocol_version + 1;
   start_client(get_files(edge_role), 0);
@@ -166,48 +191,48 @@ TEST_F(ConnectionTest, a_full_send_queue_closes_the_connection) {
   EXPECT_THAT(server->reasons.front(), HasSubstr("send queue is full"));
 }
 
-TEST_F(ConnectionTest, isolation_stalls_both_directions_and_loses_nothing) {
+TEST_F(EmulatedConnectionTest, isolation_stalls_both_directions_and_loses_nothing) {
   connect_edge();
-  server_node->is_isolated = true;
+  server_network->is_isolated = true;
   for (std::uint8_t value = 1; value <= 2; ++value) {
     client.connection->send_message({value});
     server->connection->send_message({value});
     run_for(30ms);
   }
   EXPECT_TRUE(client.messages.empty() && server->messages.empty());
-  server_node->is_isolated = false;
+  server_network->is_isolated = false;
   run_until([&] { return server->messages.size() == 2 && client.messages.size() == 2; });
   EXPECT_THAT(server->messages, ElementsAre(Bytes{1}, Bytes{2}));
   EXPECT_EQ(client.messages, server->messages);
   EXPECT_EQ(client.open_count, 1);
 }
 
-TEST_F(ConnectionTest, a_new_connection_waits_for_the_end_of_an_isolation) {
-  server_node->is_isolated = true;
+TEST_F(EmulatedConnectionTest, a_new_connection_waits_for_the_end_of_an_isolation) {
+  server_network->is_isolated = true;
   start_client(get_files(edge_role), 0);
   run_for(100ms);
   EXPECT_EQ(client.open_count + server->open_count, 0);
-  server_node->is_isolated = false;
+  server_network->is_isolated = false;
   run_until_open();
 }
 
-TEST_F(ConnectionTest, a_silent_peer_times_out_during_and_after_the_handshake) {
-  server_node->is_isolated = true;
+TEST_F(EmulatedConnectionTest, a_silent_peer_times_out_during_and_after_the_handshake) {
+  server_network->is_isolated = true;
   start_client(get_files(edge_role), 0);
   client_node->idle_timeout = 100ms;
   expect_rejection(client, "handshake timeout");
 
   client_node->idle_timeout = 1s;
-  server_node->is_isolated = false;
+  server_network->is_isolated = false;
   run_until_open();
-  server_node->is_isolated = true;
+  server_network->is_isolated = true;
   run_until([&] { return client.connection == nullptr; });
   EXPECT_EQ(client.reasons.back(), "idle timeout");
 }
 
-TEST_F(ConnectionTest, emulated_delay_applies_in_each_direction) {
+TEST_F(EmulatedConnectionTest, emulated_delay_applies_in_each_direction) {
   connect_edge();
-  client.connection->request_emulation({.delay = 50ms});
+  client_network->request_emulation({.delay = 50ms});
   const TimePoint start_time = Clock::now();
   client.connection->send_message({1});
   run_until([&] { return !server->messages.empty(); });
@@ -217,25 +242,19 @@ TEST_F(ConnectionTest, emulated_delay_applies_in_each_direction) {
   EXPECT_GE(Clock::now() - start_time, 100ms);
 }
 
-TEST_F(ConnectionTest, throttling_applies_only_if_the_server_allows_emulation) {
+TEST_F(ConnectionTest, a_server_without_emulation_ignores_the_request) {
   connect_edge();
-  const auto send_throttled = [&] {
-    client.connection->request_emulation({.feed_kbit_per_s = 1});
-    client.connection->send_message({1});
-    run_until([&] { return !server->messages.empty(); });
-    server->messages.clear();
-    server->connection->send_message(Bytes(100'000));  // 800 s at that rate.
-  };
-  server_node->is_emulation_enabled = false;
-  send_throttled();
+  send_throttled_message();
   run_until([&] { return client.messages.size() == 1; });
+}
 
-  server_node->is_emulation_enabled = true;
-  send_throttled();
+TEST_F(EmulatedConnectionTest, throttling_postpones_a_message_until_its_removal) {
+  connect_edge();
+  send_throttled_message();
   run_for(100ms);
-  EXPECT_EQ(client.messages.size(), 1);
-  client.connection->request_emulation({});
-  run_until([&] { return client.messages.size() == 2; });
+  EXPECT_TRUE(client.messages.empty());
+  client_network->request_emulation({});
+  run_until([&] { return client.messages.size() == 1; });
 }
 
 }  // namespace

@@ -10,6 +10,8 @@
 #include "daemon/cluster_admin.h"
 #include "daemon/daemons.h"
 #include "daemon/keys.h"
+#include "emulation/fault_commands.h"
+#include "emulation/network_emulation.h"
 #include "runner/child_process.h"
 #include "support/loopback_nodes.h"
 #include "support/temporary_directory.h"
@@ -34,8 +36,10 @@ class RunningClusterTest : public testing::Test {
     edge.load_log_path = directory.get_path() / "load.csv";
     generate_keys(config.keys_directory);
     add_logic_node(1);
-    nodes.push_back(std::async(std::launch::async, [this, copy = config] { run_logic_daemon(copy, 1, true, *game); }));
-    nodes.push_back(std::async(std::launch::async, [this, copy = config] { run_edge_daemon(copy, "north", *game); }));
+    nodes.push_back(std::async(
+        std::launch::async, [this, copy = config] { run_logic_daemon(copy, 1, true, *game, add_network_emulation); }));
+    nodes.push_back(std::async(
+        std::launch::async, [this, copy = config] { run_edge_daemon(copy, "north", *game, add_network_emulation); }));
     wait_until([&] { return make_client(edge).is_ready(); });
   }
 
@@ -89,8 +93,8 @@ TEST_F(RunningClusterTest, an_operator_drains_pauses_and_removes_a_site) {
   EXPECT_TRUE(get_edge_status().statistics.are_migrations_paused);
   run_command({"site", "remove", "north"});
   EXPECT_TRUE(ClusterAdmin(config).query_leader().sites.empty());
-  EXPECT_THROW(make_client(config.edges[0]).set_isolated(true), AdminError);
-  EXPECT_THROW(make_client(config.edges[0]).throttle_feed(1), AdminError);
+  EXPECT_THROW(set_node_isolated(make_client(config.edges[0]), true), AdminError);
+  EXPECT_THROW(throttle_edge_feed(make_client(config.edges[0]), 1), AdminError);
   wait_until([&] {
     std::ifstream file(config.edges[0].load_log_path);
     return std::count(std::istreambuf_iterator<char>(file), {}, '\n') >= 2;
@@ -116,6 +120,19 @@ TEST_F(RunningClusterTest, a_new_key_issues_tokens_only_once_every_edge_has_it) 
   EXPECT_EQ(load_token_keys(config.keys_directory).front().id, second_id);
 }
 
+TEST_F(RunningClusterTest, commands_do_not_act_on_a_cluster_with_another_name) {
+  config.name = "production";
+  start_cluster(false);
+  ClusterConfig other_config = config;
+  other_config.name = "staging";
+  write_cluster_config(other_config, config_path);
+  EXPECT_THAT(run_command({"status"}, 1), testing::ContainsRegex("production.*staging"));
+  run_command({"drain", "north"}, 1);
+  run_command({"site", "remove", "north", "--timeout", "0.2"}, 1);
+  EXPECT_FALSE(get_edge_status().statistics.is_draining);
+  wait_until([&] { return ClusterAdmin(config).query_leader().sites.size() == 1; });
+}
+
 TEST_F(RunningClusterTest, a_learner_joins_and_leaves) {
   start_cluster(false);
   add_logic_node(2);
@@ -136,9 +153,9 @@ TEST_F(RunningClusterTest, a_learner_joins_and_leaves) {
 TEST_F(RunningClusterTest, an_edge_loses_its_feed_while_either_side_is_isolated) {
   start_cluster(true);
   for (const AdminClient& client : {make_client(config.edges[0]), make_client(config.logic_nodes[0])}) {
-    client.set_isolated(true);
+    set_node_isolated(client, true);
     wait_until([&] { return !get_edge_status().is_ready(); });
-    client.set_isolated(false);
+    set_node_isolated(client, false);
     wait_until([&] { return get_edge_status().is_ready(); });
   }
 }

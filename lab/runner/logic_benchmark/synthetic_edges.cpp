@@ -39,7 +39,7 @@ SyntheticEdges::SyntheticEdges(const ClusterConfig& cluster, const GameProfile& 
     : view_range_cm_(profile.view_range_cm),
       city_(city),
       phase_(phase),
-      local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, false) {}
+      local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name) {}
 
 void SyntheticEdges::add_edge(BootId edge_index, const LogicConfig& feed_node) {
   Edge& edge = edges_.emplace_back(Edge{.index = edge_index});

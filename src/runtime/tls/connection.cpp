@@ -1,12 +1,13 @@
 #include "runtime/tls/connection.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <asio/post.hpp>
 #include <asio/write.hpp>
 #include <sstream>
 
 #include "protocol/wire.h"
+#include "runtime/timer_grid.h"
 #include "runtime/tls/certificates.h"
 
 namespace twinrender {
@@ -18,28 +19,29 @@ constexpr std::size_t hello_size_max = 1024;
 constexpr std::size_t read_size_min = 4U << 10U;
 /// Bounds one read or write, so that a snapshot does not stall the event loop.
 constexpr std::size_t transfer_size_max = 256U << 10U;
-/// Bounds the bytes that wait in each direction of a connection between an edge and a logic node.
-constexpr std::size_t feed_queue_size_max = 64U << 20U;
 constexpr std::size_t peer_queue_size_max = 2 * logic_message_size_max;
-constexpr Duration emulated_delay_max = 10s;
-constexpr Duration isolation_poll_interval = 20ms;
-/// Timers expire on these grids, so that hundreds of connections share their wake-ups.
-constexpr Duration resume_granularity = 200us;
+/// Timers expire on this grid, so that hundreds of connections share their wake-ups.
 constexpr Duration liveness_granularity = 50ms;
 constexpr int liveness_checks_per_timeout = 8;
 
 struct Hello {
   std::uint32_t protocol_version = 0;
   std::uint64_t node_id = 0;
+  std::string cluster_name;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.protocol_version, self.node_id); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.protocol_version, self.node_id, self.cluster_name); }
 };
 
-TimePoint round_up(TimePoint time, Duration granularity) {
-  return time + (granularity - time.time_since_epoch() % granularity) % granularity;
+std::string describe_node(std::uint64_t node_id) {
+  return node_id == 0 ? "an edge" : fmt::format("logic node {}", node_id);
 }
 
 }  // namespace
+
+LocalNode::LocalNode(const TlsFiles& files, std::uint64_t id, std::string name)
+    : tls(files), node_id(id), cluster_name(std::move(name)), create_connection([this](auto... arguments) {
+        return std::make_shared<Connection>(*this, std::move(arguments)...);
+      }) {}
 
 Connection::Connection(LocalNode& node, asio::ip::tcp::socket socket, std::uint64_t expected_node_id,
                        std::shared_ptr<ConnectionHandler> handler)
@@ -49,7 +51,6 @@ Connection::Connection(LocalNode& node, asio::ip::tcp::socket socket, std::uint6
       tls_(node.tls, expected_node_id != 0),
       peer_node_id_(expected_node_id),
       read_buffer_(read_size_min),
-      resume_timer_(node.io_context),
       liveness_timer_(node.io_context),
       receive_time_(Clock::now()),
       send_time_(receive_time_) {}
@@ -61,14 +62,12 @@ void Connection::start() {
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
   std::ignore = socket_.non_blocking(true, ignored);
   schedule_liveness_check();
-  process_input();
+  handle_read({}, 0);
 }
 
 void Connection::send_message(Bytes message) {
   queue_frame(FrameType::message, std::move(message));
-  if (delay_ > Duration{}) {
-    schedule_resume(is_writing_ ? never : send_queue_.get_deadline());
-  } else if (!std::exchange(is_flush_posted_, true)) {
+  if (!std::exchange(is_flush_posted_, true)) {
     asio::post(node_.io_context, [this, self = shared_from_this()] {
       is_flush_posted_ = false;
       flush();
@@ -81,18 +80,12 @@ void Connection::send_message_now(Bytes message) {
   flush();
 }
 
-void Connection::request_emulation(const LinkEmulation& emulation) {
-  queue_frame(FrameType::link_emulation, encode_message(emulation));
-  flush();
-}
-
 void Connection::close(const std::string& reason) {
   if (!socket_.is_open()) {
     return;
   }
   std::error_code ignored;
   std::ignore = socket_.close(ignored);
-  resume_timer_.cancel();
   liveness_timer_.cancel();
   asio::post(node_.io_context, [this, self = shared_from_this(), reason] { handler_->handle_close(*this, reason); });
 }
@@ -102,30 +95,22 @@ std::string Connection::get_peer_address() const {
 }
 
 void Connection::start_read() {
-  socket_.async_read_some(asio::buffer(read_buffer_),
-                          [this, self = shared_from_this()](std::error_code error, std::size_t size) {
-                            if (error && !node_.is_isolated) {
-                              close(error.message());
-                            }
-                            unprocessed_size_ = size;
-                            process_input();
-                          });
+  socket_.async_read_some(
+      asio::buffer(read_buffer_),
+      [this, self = shared_from_this()](std::error_code error, std::size_t size) { handle_read(error, size); });
 }
 
-void Connection::process_input() {
-  if (!socket_.is_open()) {
+void Connection::handle_read(std::error_code read_error, std::size_t size) {
+  if (read_error) {
+    close(read_error.message());
+  }
+  if (is_closed()) {
     return;
   }
-  is_input_stalled_ = node_.is_isolated;
-  if (is_input_stalled_) {
-    schedule_resume(Clock::now() + isolation_poll_interval);
-    return;
-  }
-  const std::size_t size = std::exchange(unprocessed_size_, 0);
   try {
     tls_.decrypt(ByteView(read_buffer_).first(size), received_plaintext_);
     if (tls_.is_established() && !std::exchange(has_sent_hello_, true)) {
-      queue_frame(FrameType::hello, encode_message(Hello{node_.protocol_version, node_.node_id}));
+      queue_frame(FrameType::hello, encode_message(Hello{node_.protocol_version, node_.node_id, node_.cluster_name}));
     }
     if (!has_opened_) {
       flush();
@@ -164,29 +149,26 @@ void Connection::parse_frames() {
 void Connection::handle_frame(const ConnectionFrame& frame) {
   if (!has_opened_) {
     handle_hello(frame);
-  } else if (frame.type == FrameType::link_emulation) {
-    apply_emulation(frame.payload);
-  } else if (frame.type != FrameType::message) {
-    return;
-  } else if (delay_ == Duration{} && delayed_messages_.empty()) {
+  } else if (frame.type == FrameType::message) {
     handler_->handle_message(*this, frame.payload);
-  } else if (delayed_byte_count_ > feed_queue_size_max) {
-    throw ConnectionError(fmt::format("the delayed messages exceed {} bytes", feed_queue_size_max));
-  } else {
-    delayed_byte_count_ += frame_header_size + frame.payload.size();
-    delayed_messages_.push_back({Clock::now() + delay_, Bytes(frame.payload.begin(), frame.payload.end())});
-    schedule_resume(delayed_messages_.front().release_time);
   }
 }
 
 void Connection::handle_hello(const ConnectionFrame& frame) {
+  // The version comes first, since the other fields depend on it.
+  const std::optional<std::uint32_t> version = decode_message<std::uint32_t>(frame.payload);
+  if (frame.type == FrameType::hello && version && *version != node_.protocol_version) {
+    throw ConnectionError(
+        fmt::format("the peer has protocol_version={}, and this node has {}", *version, node_.protocol_version));
+  }
   const std::optional<Hello> hello = decode_message<Hello>(frame.payload);
   if (frame.type != FrameType::hello || !hello) {
     throw ConnectionError("the first frame is not a hello");
   }
-  if (hello->protocol_version != node_.protocol_version) {
-    throw ConnectionError(fmt::format("the peer has protocol_version={}, and this node has {}", hello->protocol_version,
-                                      node_.protocol_version));
+  if (hello->cluster_name != node_.cluster_name) {
+    throw ConnectionError(fmt::format("the peer ({}) has cluster_name={:?}, and this node ({}) has cluster_name={:?}",
+                                      describe_node(hello->node_id), hello->cluster_name, describe_node(node_.node_id),
+                                      node_.cluster_name));
   }
   if (const std::string role = tls_.get_peer_role(); role != (hello->node_id == 0 ? edge_role : logic_role)) {
     throw ConnectionError(fmt::format("a certificate with role={} cannot claim node_id={}", role, hello->node_id));
@@ -199,15 +181,6 @@ void Connection::handle_hello(const ConnectionFrame& frame) {
   handler_->handle_open(*this);
 }
 
-void Connection::apply_emulation(ByteView payload) {
-  const std::optional<LinkEmulation> emulation = decode_message<LinkEmulation>(payload);
-  if (emulation && node_.is_emulation_enabled) {
-    delay_ = std::clamp(emulation->delay, Duration{}, emulated_delay_max);
-    send_queue_.set_rate(emulation->feed_kbit_per_s > 0 ? std::clamp(emulation->feed_kbit_per_s, 1.0, 1e9) : 0);
-    flush();
-  }
-}
-
 void Connection::queue_frame(FrameType type, Bytes payload) {
   const bool is_feed = node_.node_id == 0 || peer_node_id_ == 0;
   if (send_queue_.get_byte_count() > (is_feed ? feed_queue_size_max : peer_queue_size_max)) {
@@ -215,7 +188,7 @@ void Connection::queue_frame(FrameType type, Bytes payload) {
   }
   if (socket_.is_open()) {
     send_time_ = Clock::now();
-    send_queue_.push(send_time_ + delay_, type, std::move(payload));
+    send_queue_.push(type, std::move(payload));
   }
 }
 
@@ -223,13 +196,9 @@ void Connection::flush() {
   if (is_writing_ || !socket_.is_open()) {
     return;
   }
-  const TimePoint now = Clock::now();
-  if (node_.is_isolated) {
-    schedule_resume(now + isolation_poll_interval);
-    return;
-  }
   write_buffer_.clear();
-  send_queue_.pop(now, transfer_size_max, write_buffer_);
+  const std::size_t quota = take_send_quota(std::min(send_queue_.get_byte_count(), transfer_size_max));
+  send_queue_.pop(quota, write_buffer_);
   if (!tls_.encrypt(write_buffer_)) {
     close("TLS encryption failed: " + take_openssl_error());
     return;
@@ -238,8 +207,7 @@ void Connection::flush() {
   // A failed write leaves everything to async_write, which reports the error.
   std::error_code ignored;
   const std::size_t size = write_buffer_.empty() ? 0 : socket_.write_some(asio::buffer(write_buffer_), ignored);
-  if (size == write_buffer_.size() && send_queue_.get_deadline() > now) {
-    schedule_resume(send_queue_.get_deadline());
+  if (size == write_buffer_.size() && quota < transfer_size_max) {
     return;
   }
   is_writing_ = true;
@@ -253,44 +221,9 @@ void Connection::flush() {
                     });
 }
 
-void Connection::schedule_resume(TimePoint time) {
-  if (time >= resume_time_ || !socket_.is_open()) {
-    return;
-  }
-  resume_time_ = time;
-  resume_timer_.expires_at(round_up(time, resume_granularity));
-  resume_timer_.async_wait([this, self = shared_from_this()](std::error_code error) {
-    if (!error) {
-      resume_time_ = never;
-      resume();
-    }
-  });
-}
-
-/// Continues whatever an isolation or the link emulation has held back.
-void Connection::resume() {
-  const TimePoint now = Clock::now();
-  while (!delayed_messages_.empty() && !node_.is_isolated && socket_.is_open()) {
-    const DelayedMessage& delayed = delayed_messages_.front();
-    if (delayed.release_time > now) {
-      schedule_resume(delayed.release_time);
-      break;
-    }
-    handler_->handle_message(*this, delayed.message);
-    delayed_byte_count_ -= frame_header_size + delayed.message.size();
-    delayed_messages_.pop_front();
-  }
-  if (node_.is_isolated) {
-    schedule_resume(now + isolation_poll_interval);
-  } else if (is_input_stalled_) {
-    process_input();
-  }
-  flush();
-}
-
 void Connection::schedule_liveness_check() {
   const Duration interval = node_.idle_timeout / liveness_checks_per_timeout;
-  liveness_timer_.expires_at(round_up(Clock::now() + interval, liveness_granularity));
+  liveness_timer_.expires_at(round_up_time(Clock::now() + interval, liveness_granularity));
   liveness_timer_.async_wait([this, self = shared_from_this(), interval](std::error_code error) {
     const TimePoint now = Clock::now();
     if (error || !socket_.is_open()) {

@@ -22,10 +22,6 @@ Dialer::Dialer(LocalNode& node, std::uint64_t node_id, std::string_view address,
       timer_(node.io_context) {}
 
 void Dialer::start() {
-  if (node_.is_isolated) {
-    schedule_retry("this node is isolated");
-    return;
-  }
   resolver_.async_resolve(address_.host, std::to_string(address_.port), asio::ip::tcp::resolver::numeric_service,
                           [this, self = shared_from_this()](std::error_code error, const auto& endpoints) {
                             if (error || is_stopped_) {
@@ -67,7 +63,7 @@ void Dialer::connect_to(const asio::ip::tcp::resolver::results_type& endpoints) 
       schedule_retry(error == asio::error::operation_aborted ? "connect timeout" : error.message());
       return;
     }
-    const auto connection = std::make_shared<Connection>(node_, std::move(socket_), node_id_, self);
+    const auto connection = node_.create_connection(std::move(socket_), node_id_, self);
     connection_ = connection;
     connection->start();
   });

@@ -34,7 +34,7 @@ void Listener::accept_next() {
       retry_timer_.async_wait([this](std::error_code) { accept_next(); });
       return;
     }
-    std::make_shared<Connection>(node_, std::move(socket), 0, handler_)->start();
+    node_.create_connection(std::move(socket), 0, handler_)->start();
     accept_next();
   });
 }

@@ -58,7 +58,6 @@ bool run_requests_input(ByteView input) {
     return false;
   }
   try_parse_request(parse_drain_rate, *body, 1);
-  try_parse_request(parse_feed_rate, *body);
   try_parse_request(parse_flag, *body, "is_paused");
   const std::optional<Member> member = try_parse_request(parse_member, *body);
   const std::optional<NodeId> id = try_parse_request(parse_member_id, *body);

@@ -4,6 +4,7 @@
 #include <asio/write.hpp>
 
 #include "daemon/keys.h"
+#include "emulation/emulated_connection.h"
 #include "fuzz/fuzz_target.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
@@ -28,7 +29,8 @@ constexpr std::uint64_t dialed_node_id = 2;
 struct ConnectionNodes {
   ConnectionNodes() {
     generate_keys(directory.get_path());
-    logic.emplace(get_tls_files(directory.get_path(), logic_role), 1, true);
+    logic.emplace(get_tls_files(directory.get_path(), logic_role), 1, "");
+    EmulatedNetwork::attach_node(*logic);
     edge_tls.emplace(get_tls_files(directory.get_path(), edge_role));
     logic->idle_timeout = 1h;
   }
@@ -76,9 +78,9 @@ bool run_connection_input(ByteView encoding) {
   asio::local::stream_protocol::socket peer_socket(io_context);
   asio::local::connect_pair(node_socket, peer_socket);
   const auto handler = std::make_shared<EchoHandler>();
-  const auto connection = std::make_shared<Connection>(
-      *nodes.logic, asio::ip::tcp::socket(io_context, asio::ip::tcp::v4(), node_socket.release()),
-      input->is_peer_dialed ? dialed_node_id : 0, handler);
+  const auto connection =
+      nodes.logic->create_connection(asio::ip::tcp::socket(io_context, asio::ip::tcp::v4(), node_socket.release()),
+                                     input->is_peer_dialed ? dialed_node_id : 0, handler);
   connection->start();
   TlsSession tls(input->has_logic_certificate ? nodes.logic->tls : *nodes.edge_tls, !input->is_peer_dialed);
   while (!tls.is_established()) {
@@ -113,10 +115,10 @@ std::vector<Bytes> create_connection_seeds() {
   const Bytes heartbeat = encode_frame(FrameType::heartbeat, true);
   std::vector<Bytes> seeds;
   for (const std::uint64_t node_id : {std::uint64_t{0}, dialed_node_id}) {
-    const Bytes hello = encode_frame(FrameType::hello, connection_protocol_version, node_id);
+    const Bytes hello = encode_frame(FrameType::hello, connection_protocol_version, node_id, std::string());
     for (const LinkEmulation& conditions : std::initializer_list<LinkEmulation>{
              {0s, 1000}, {1ns, Limits::denorm_min()}, {Duration::max(), Limits::max()}, {Duration::min(), -1}}) {
-      const Bytes emulation = encode_frame(FrameType::link_emulation, conditions);
+      const Bytes emulation = encode_frame(FrameType::extension, conditions);
       seeds.push_back(encode_message(
           ConnectionInput{node_id != 0, node_id != 0, {hello, message, emulation, message, heartbeat, message}}));
     }

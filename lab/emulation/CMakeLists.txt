@@ -1,0 +1,1 @@
+twinrender_add_module(emulation twinrender_daemon)
