@@ -12,9 +12,10 @@ namespace {
 using httplib::Request;
 using httplib::Response;
 
-constexpr std::size_t thread_count = 2;
+/// A backup or a restore occupies one for seconds.
+constexpr std::size_t thread_count = 4;
 
-void add_routes(httplib::Server& server, const std::string& secret, const AdminRoutes& routes) {
+void add_routes(httplib::Server& server, const AdminRoutes& routes) {
   server.Get(admin_paths::liveness, [is_ready = routes.is_ready](const Request&, Response& response) {
     is_ready();
     set_reply(response, 200, "live");
@@ -26,21 +27,23 @@ void add_routes(httplib::Server& server, const std::string& secret, const AdminR
   server.Get(admin_paths::metrics, [format_metrics = routes.format_metrics](const Request&, Response& response) {
     response.set_content(format_metrics(), "text/plain; version=0.0.4");
   });
-  server.Get(admin_paths::status,
-             require_secret(secret, [get_status = routes.get_status](const Request&, Response& response) {
-               response.set_content(format_json(get_status()), "application/json");
-             }));
+  server.Get(admin_paths::status, [get_status = routes.get_status](const Request&, Response& response) {
+    response.set_content(format_json(get_status()), "application/json");
+  });
   for (const auto& command : routes.commands) {
-    server.Post(command.first, require_secret(secret, [run = command.second](const Request& request, Response&) {
-                  run(parse_request_body(request.body));
-                }));
+    add_post_route(server, command.first,
+                   [run = command.second](const std::string& body, Response&) { run(parse_request_body(body)); });
   }
 }
 
 }  // namespace
 
 AdminServer::AdminServer(const Address& bind_address, const std::string& secret, const AdminRoutes& routes)
-    : HttpServer("admin_address", bind_address, thread_count,
-                 [&](httplib::Server& server) { add_routes(server, secret, routes); }) {}
+    : HttpServer({"admin_address",
+                  bind_address,
+                  thread_count,
+                  secret,
+                  {admin_paths::liveness, admin_paths::readiness, admin_paths::metrics}},
+                 [&](httplib::Server& server) { add_routes(server, routes); }) {}
 
 }  // namespace twinrender

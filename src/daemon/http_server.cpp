@@ -16,7 +16,6 @@ namespace {
 using httplib::Request;
 using httplib::Response;
 
-constexpr std::size_t body_size_max = 64U << 10U;
 constexpr Duration socket_timeout = 2s;
 
 void handle_exception(const Request& /*request*/, Response& response, std::exception_ptr exception) {
@@ -31,6 +30,15 @@ void handle_exception(const Request& /*request*/, Response& response, std::excep
   }
 }
 
+bool is_authorized(const HttpSettings& settings, const Request& request) {
+  if ((request.method == "GET" || request.method == "HEAD") && settings.public_paths.contains(request.path)) {
+    return true;
+  }
+  const std::string expected = "Bearer " + settings.secret;
+  const std::string actual = request.get_header_value("Authorization");
+  return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+}
+
 }  // namespace
 
 void set_reply(Response& response, int status, const std::string& text) {
@@ -38,38 +46,55 @@ void set_reply(Response& response, int status, const std::string& text) {
   response.set_content(text, "text/plain; charset=utf-8");
 }
 
-HttpHandler require_secret(const std::string& secret, HttpHandler handler) {
-  return [expected = "Bearer " + secret, handler = std::move(handler)](const Request& request, Response& response) {
-    const std::string actual = request.get_header_value("Authorization");
-    if (actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0) {
-      handler(request, response);
+void add_post_route(httplib::Server& server, const std::string& path,
+                    std::function<void(std::string, Response&)> handler, std::size_t size_max) {
+  server.Post(path, [handler = std::move(handler), size_max](const Request& request, Response& response,
+                                                             const httplib::ContentReader& read_content) {
+    std::string body;
+    bool is_too_large = false;
+    const bool is_complete = !request.is_multipart_form_data() && read_content([&](const char* data, std::size_t size) {
+      is_too_large = body.size() + size > size_max;
+      body.append(data, is_too_large ? 0 : size);
+      return !is_too_large;
+    });
+    if (is_too_large) {
+      set_reply(response, 413, fmt::format("the body exceeds {} bytes", size_max));
+    } else if (!is_complete) {
+      set_reply(response, 400, "the body is incomplete or has an unsupported encoding");
     } else {
-      response.set_header("WWW-Authenticate", "Bearer");
-      set_reply(response, 401, "the bearer token is missing or differs from this server's secret");
+      handler(std::move(body), response);
     }
-  };
+  });
 }
 
-HttpServer::HttpServer(std::string_view address_name, const Address& bind_address, std::size_t thread_count,
-                       const std::function<void(httplib::Server&)>& add_routes)
+HttpServer::HttpServer(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
     : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [thread_count] { return new httplib::ThreadPool(thread_count); };
+  server_->new_task_queue = [thread_count = settings.thread_count] { return new httplib::ThreadPool(thread_count); };
   // The library polls an idle keep-alive connection every few milliseconds.
   server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1);
   server_->set_read_timeout(socket_timeout).set_write_timeout(socket_timeout);
-  server_->set_payload_max_length(body_size_max).set_tcp_nodelay(true).set_exception_handler(handle_exception);
+  server_->set_tcp_nodelay(true).set_exception_handler(handle_exception);
+  server_->set_pre_routing_handler([settings](const Request& request, Response& response) {
+    if (is_authorized(settings, request)) {
+      return httplib::Server::HandlerResponse::Unhandled;
+    }
+    response.set_header("WWW-Authenticate", "Bearer");
+    set_reply(response, 401, "the bearer token is missing or differs from this server's secret");
+    return httplib::Server::HandlerResponse::Handled;
+  });
   // The default, SO_REUSEPORT, would let two nodes share one port unnoticed.
   server_->set_socket_options([](int descriptor) {
     const int is_enabled = 1;
     setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
   });
   add_routes(*server_);
+  const Address& bind_address = settings.bind_address;
   const std::string host = format_host(bind_address);
   port_ = bind_address.port == 0 ? server_->bind_to_any_port(host)
                                  : (server_->bind_to_port(host, bind_address.port) ? bind_address.port : -1);
   if (port_ < 0) {
     throw std::system_error(errno, std::generic_category(),
-                            fmt::format("cannot listen on {} {}", address_name, format_address(bind_address)));
+                            fmt::format("cannot listen on {} {}", settings.address_name, format_address(bind_address)));
   }
   thread_ = std::thread([this] {
     // The library stops listening if a signal interrupts accept().

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -9,25 +10,37 @@
 
 namespace httplib {
 class Server;
-struct Request;
 struct Response;
 }  // namespace httplib
 
 namespace twinrender {
 
-/// An InputError or a JSON error becomes status 400, and any other exception status 503.
-using HttpHandler = std::function<void(const httplib::Request&, httplib::Response&)>;
-
 void set_reply(httplib::Response& response, int status, const std::string& text);
-/// Returns a handler that replies with status 401 unless secret is the request's bearer token.
-[[nodiscard]] HttpHandler require_secret(const std::string& secret, HttpHandler handler);
 
-/// Serves HTTP from construction to destruction. Its threads sleep between requests.
+struct HttpSettings {
+  /// The option or key that sets bind_address, for error messages.
+  std::string_view address_name;
+  Address bind_address;  ///< Port 0 selects a free port.
+  std::size_t thread_count = 0;
+  /// Every request except a GET of one of public_paths needs it as its bearer token. Otherwise the server replies with
+  /// status 401 before it reads the body.
+  std::string secret;
+  std::set<std::string> public_paths;
+};
+
+inline constexpr std::size_t request_body_size_max = 64U << 10U;
+
+/// Adds a POST endpoint whose body has at most size_max bytes, in any transfer and content encoding.
+void add_post_route(httplib::Server& server, const std::string& path,
+                    std::function<void(std::string body, httplib::Response&)> handler,
+                    std::size_t size_max = request_body_size_max);
+
+/// Serves HTTP from construction to destruction. Its threads sleep between requests. A handler's InputError or JSON
+/// error becomes status 400, and any other exception status 503.
 class HttpServer {
  public:
-  /// Port 0 selects a free port. Throws std::system_error, with address_name, if it cannot listen on bind_address.
-  HttpServer(std::string_view address_name, const Address& bind_address, std::size_t thread_count,
-             const std::function<void(httplib::Server&)>& add_routes);
+  /// Throws std::system_error if it cannot listen.
+  HttpServer(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes);
   ~HttpServer();
 
   [[nodiscard]] int get_port() const { return port_; }

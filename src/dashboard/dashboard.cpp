@@ -30,7 +30,7 @@ Dashboard::Dashboard(const std::filesystem::path& config_path, const Address& bi
       token_(generate_token()),
       monitor_(config_path),
       player_(has_demo_player ? std::make_unique<DemoPlayer>(game, monitor_) : nullptr),
-      server_("--listen", bind_address, thread_count, std::bind_front(&Dashboard::add_routes, this)) {}
+      server_({"--listen", bind_address, thread_count, token_, {"/"}}, std::bind_front(&Dashboard::add_routes, this)) {}
 
 std::string Dashboard::get_url() const {
   Address address = bind_address_;
@@ -44,20 +44,20 @@ void Dashboard::add_routes(httplib::Server& server) {
       {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
   server.Get("/", [page = build_page("dashboard", {{"has_demo_player", player_ != nullptr}})](
                       const Request&, Response& response) { response.set_content(page, "text/html; charset=utf-8"); });
-  server.Get("/api/cluster", require_secret(token_, [this](const Request&, Response& response) {
-               response.set_content(monitor_.get_snapshot()->view_json, json_type);
-             }));
+  server.Get("/api/cluster", [this](const Request&, Response& response) {
+    response.set_content(monitor_.get_snapshot()->view_json, json_type);
+  });
   if (!player_) {
     return;
   }
-  server.Get("/api/player", require_secret(token_, [this](const Request& request, Response& response) {
-               const Tick known_pair_tick = parse_known_pair_tick(request.get_param_value("known_pair_tick"));
-               response.set_content(format_json(player_->watch_state(known_pair_tick)), json_type);
-             }));
-  server.Post("/api/tap", require_secret(token_, [this](const Request& request, Response& response) {
-                player_->queue_tap(parse_tap_position(request.body));
-                response.set_content("{}", json_type);
-              }));
+  server.Get("/api/player", [this](const Request& request, Response& response) {
+    const Tick known_pair_tick = parse_known_pair_tick(request.get_param_value("known_pair_tick"));
+    response.set_content(format_json(player_->watch_state(known_pair_tick)), json_type);
+  });
+  add_post_route(server, "/api/tap", [this](const std::string& body, Response& response) {
+    player_->queue_tap(parse_tap_position(body));
+    response.set_content("{}", json_type);
+  });
 }
 
 }  // namespace twinrender

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <httplib.h>
+
 #include <atomic>
 
 #include "daemon/admin_client.h"
@@ -51,6 +53,18 @@ TEST_F(AdminApiTest, commands_and_status_require_the_secret) {
   EXPECT_EQ(drain_rate, 0);
   make_client("secret").start_drain(5);
   EXPECT_EQ(drain_rate, 5);
+}
+
+TEST_F(AdminApiTest, the_secret_is_checked_before_the_body_and_the_limit_applies_after_decompression) {
+  httplib::Client client("127.0.0.1", server.get_port());
+  client.set_read_timeout(60s);
+  // The announced body never arrives, so a server that reads it first replies with 400.
+  EXPECT_EQ(client.Post(admin_paths::start_drain, {{"Content-Length", "1000"}}, "", "")->status, 401);
+  client.set_bearer_token_auth("secret");
+  client.set_compress(true);
+  const std::string body = R"({"sessions_per_s": 5})" + std::string(request_body_size_max, ' ');
+  EXPECT_EQ(client.Post(admin_paths::start_drain, body, "application/json")->status, 413);
+  EXPECT_EQ(drain_rate, 0);
 }
 
 TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {
