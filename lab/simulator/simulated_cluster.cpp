@@ -109,7 +109,9 @@ void SimulatedCluster::create_edges() {
                           .render_extra_cost = site.render_extra_cost,
                           .render_serial_cost = site.render_serial_cost,
                           .defect = site.defect,
-                          .planted_bug = options_.planted_bug};
+                          .lease_durations = options_.planted_bug == PlantedBug::no_lease_expiry
+                                                 ? LeaseDurations{24h, 24h}
+                                                 : LeaseDurations{}};
     if (options_.configure_edge) {
       options_.configure_edge(site_index, settings);
     }

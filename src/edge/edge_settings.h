@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/planted_bugs.h"
 #include "protocol/site.h"
 #include "protocol/time.h"
 #include "protocol/token.h"
@@ -10,6 +9,14 @@ namespace twinrender {
 
 inline constexpr std::size_t worker_count_max = 64;
 inline constexpr std::string_view hidden_state_defect = "hidden_state";
+
+/// How long an instance outlives its client's last datagram.
+struct LeaseDurations {
+  /// Covers a radio outage of a few seconds. It does not apply while an OverflowClaim is active.
+  Duration displayed = 6s;
+  /// Short, since the StreamRelease of an instance that is not displayed may be lost.
+  Duration reserved = 1s;
+};
 
 struct EdgeSettings {
   SiteDescriptor site;
@@ -37,7 +44,7 @@ struct EdgeSettings {
   std::uint32_t render_serial_cost = 0;
   /// A RendererSettings::defect, or "hidden_state" to corrupt the replica outside the view. For tests of the gate.
   std::string defect;
-  PlantedBug planted_bug = PlantedBug::none;
+  LeaseDurations lease_durations;
 };
 
 }  // namespace twinrender

@@ -11,7 +11,7 @@ constexpr Duration renewal_interval = 5s;
 
 }  // namespace
 
-void InputForwarder::forward(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context) {
+void InputForwarder::handle_batch(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context) {
   if (!batch.payloads.empty() && !context.view->should_defer_inputs(session_id)) {
     if (const SessionView* session = context.view->find_session(session_id)) {
       forward_inputs(now, *session, batch, context);

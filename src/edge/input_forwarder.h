@@ -11,7 +11,7 @@ class InputForwarder {
  public:
   explicit InputForwarder(TimePoint now) : refill_time_(now), submit_time_(now) {}
 
-  void forward(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context);
+  void handle_batch(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context);
 
  private:
   void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context);

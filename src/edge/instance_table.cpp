@@ -36,11 +36,10 @@ void InstanceTable::remove_superseded(SessionId session_id, StreamEpoch source_e
   }
 }
 
-void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record, AttachCommand attach) {
+void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation, AttachCommand attach) {
   feed_.submit_command(attach);
-  ++worker_instance_counts_[record->identity.worker_index];
   const Key key{attach.session_id, attach.epoch};
-  entries_.emplace(key, Entry{std::move(record), std::move(attach), now, false, now + attach_retry_interval});
+  entries_.emplace(key, Entry{std::move(record), std::move(reservation), std::move(attach), now, false, now + attach_retry_interval});
 }
 
 void InstanceTable::handle_rejection(const AttachRejection& rejection) {
@@ -93,7 +92,6 @@ void InstanceTable::reconcile_entry(TimePoint now, const EdgeView& view, Entry& 
 InstanceTable::Entries::iterator InstanceTable::remove(Entries::iterator entry) {
   InstanceRecord& record = *entry->second.record;
   record.state = InstanceState::ended;
-  --worker_instance_counts_[record.identity.worker_index];
   feed_.submit_command(DetachCommand{entry->first.first, entry->first.second});
   return entries_.erase(entry);
 }

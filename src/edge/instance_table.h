@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "edge/admission/reservation.h"
 #include "edge/edge_view.h"
 #include "edge/instance_record.h"
 #include "edge/replica/feed_client.h"
@@ -18,7 +19,7 @@ struct InstanceCounts {
 /// attach until it commits, ends an instance that the log has ended, and detaches one that only the log still has.
 class InstanceTable {
  public:
-  InstanceTable(FeedClient& feed, std::size_t worker_count) : feed_(feed), worker_instance_counts_(worker_count) {}
+  InstanceTable(FeedClient& feed, std::size_t worker_count) : feed_(feed), reservation_pool_(worker_count) {}
 
   [[nodiscard]] const InstanceRecord* find(SessionId session_id, StreamEpoch epoch) const;
   /// Returns 0 if the session has no instance here.
@@ -27,7 +28,7 @@ class InstanceTable {
   [[nodiscard]] bool has_admitted_since(SessionId session_id, TimePoint time) const;
   /// Removes the session's instances except source_epoch, as the attach record will do in the log.
   void remove_superseded(SessionId session_id, StreamEpoch source_epoch);
-  void insert(TimePoint now, std::shared_ptr<InstanceRecord> record, AttachCommand attach);
+  void insert(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation, AttachCommand attach);
 
   void handle_rejection(const AttachRejection& rejection);
   void reconcile(TimePoint now, const EdgeView& view);
@@ -38,13 +39,14 @@ class InstanceTable {
   void set_departure_count(std::size_t count);
 
   [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
-  [[nodiscard]] std::span<const std::uint32_t> get_worker_instance_counts() const { return worker_instance_counts_; }
+  [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }
   [[nodiscard]] InstanceCounts count_by_role() const;
 
  private:
   using Key = std::pair<SessionId, StreamEpoch>;
   struct Entry {
     std::shared_ptr<InstanceRecord> record;
+    Reservation reservation;
     AttachCommand attach;
     TimePoint admission_time;
     bool is_committed = false;
@@ -57,8 +59,8 @@ class InstanceTable {
   Entries::iterator remove(Entries::iterator entry);
 
   FeedClient& feed_;
+  ReservationPool reservation_pool_;
   Entries entries_;
-  std::vector<std::uint32_t> worker_instance_counts_;
   TimePoint next_orphan_check_time_ = distant_past;
 };
 

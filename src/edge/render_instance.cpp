@@ -7,10 +7,6 @@
 namespace twinrender {
 namespace {
 
-/// A displayed instance outlasts a tunnel of a few seconds, unless other players wait for room. Any other expires
-/// soon, since its release may be lost.
-constexpr Duration displayed_lease = 6s;
-constexpr Duration reserved_lease = 1s;
 /// A twin is granted before the gate can have seen enough matching frames.
 constexpr std::uint64_t ungranted_frame_count = 4;
 /// A twin waits this many ticks for the pose history, then warms up without it.
@@ -103,7 +99,7 @@ bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch) {
     return false;
   }
   confirmed_sequence_ = std::max(confirmed_sequence_, batch.confirmed_sequence);
-  input_forwarder_.forward(now, get_identity().session_id, batch, context_);
+  input_forwarder_.handle_batch(now, get_identity().session_id, batch, context_);
   return true;
 }
 
@@ -155,7 +151,7 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
     prefetch_object(*entity);
   }
   const Scene scene{tick, state->state_tick, pose.pose, &session->avatar, context_.entities};
-  if (frame_count_ == 0 && warm_up(scene)) {
+  if (frame_count_ == 0 && advance_warmup(scene)) {
     return false;
   }
   renderer_->render(scene, context_.pixels);
@@ -167,7 +163,7 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
   return true;
 }
 
-bool RenderInstance::warm_up(const Scene& scene) {
+bool RenderInstance::advance_warmup(const Scene& scene) {
   Scene past{.tick = scene.tick - std::min(scene.tick, pose_history_.size() * pose_history_stride),
              .avatar = scene.avatar};
   for (const ViewPose& pose : std::exchange(pose_history_, {})) {
@@ -221,8 +217,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
 
 bool RenderInstance::check_end(TimePoint now) {
   const Duration lease =
-      record_->is_displayed() && !context_.view->is_headroom_claimed ? displayed_lease : reserved_lease;
-  if (now - receive_time_ > lease && context_.planted_bug != PlantedBug::no_lease_expiry) {
+      record_->is_displayed() && !context_.view->is_headroom_claimed ? context_.lease_durations.displayed : context_.lease_durations.reserved;
+  if (now - receive_time_ > lease) {
     record_->end(AttemptReason::twin_ended);
   }
   if (!record_->has_ended()) {

@@ -36,7 +36,7 @@ class RenderInstance {
   /// Returns false if tick has no frame: the instance has no state for it, or is still warming up.
   bool render_frame(TimePoint now, Tick tick);
   /// Returns true if scene only advanced the renderer's temporal state.
-  bool warm_up(const Scene& scene);
+  bool advance_warmup(const Scene& scene);
   void send_frame(TimePoint now, const FrameHeader& header);
   [[nodiscard]] StreamStatus get_status(TimePoint now) const;
 

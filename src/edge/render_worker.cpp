@@ -21,7 +21,7 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                                      settings.defect == hidden_state_defect ? "" : settings.defect,
                                      settings.render_serial_cost},
                .poll_interval = settings.poll_interval,
-               .planted_bug = settings.planted_bug,
+               .lease_durations = settings.lease_durations,
                .cookie_secret = cookie_secret,
                .sender = sender,
                .exchange = exchange,
@@ -40,8 +40,8 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
   std::ignore = game.create_renderer(context_.renderer_settings);
 }
 
-void RenderWorker::synchronize(TimePoint now) {
-  synchronize_time_ = now;
+void RenderWorker::load_site_updates(TimePoint now) {
+  update_time_ = now;
   context_.view = context_.exchange.get_view();
   for (std::shared_ptr<InstanceRecord>& record : new_records_.take_all()) {
     const Key key{record->identity.session_id, record->identity.epoch};
@@ -89,8 +89,8 @@ void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const
 
 bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header,
                                    MutableByteView datagram) {
-  if (now - synchronize_time_ >= context_.poll_interval / 4) {
-    synchronize(now);
+  if (now - update_time_ >= context_.poll_interval / 4) {
+    load_site_updates(now);
   }
   const auto entry = indexes_.find(Key{header.session_id, header.epoch});
   if (entry == indexes_.end()) {
@@ -120,7 +120,7 @@ void RenderWorker::run_due_frames(TimePoint now, std::size_t frame_count) {
 }
 
 std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
-  synchronize(now);
+  load_site_updates(now);
   if (now >= next_end_check_time_) {
     next_end_check_time_ = now + end_check_interval;
     for (std::size_t index = instances_.size(); index-- > 0;) {

@@ -25,7 +25,8 @@ class RenderWorker {
  private:
   using Key = std::pair<SessionId, StreamEpoch>;
 
-  void synchronize(TimePoint now);
+  /// Takes the latest view and the new instances from the control thread.
+  void load_site_updates(TimePoint now);
   void remove_instance(std::size_t index);
   /// Runs the frame_count earliest elements of due_frames_.
   void run_due_frames(TimePoint now, std::size_t frame_count);
@@ -37,7 +38,7 @@ class RenderWorker {
   std::vector<PendingFrame> pending_frames_;
   absl::flat_hash_map<Key, std::size_t> indexes_;
   std::vector<std::pair<TimePoint, std::size_t>> due_frames_;
-  TimePoint synchronize_time_ = distant_past;
+  TimePoint update_time_ = distant_past;
   TimePoint next_end_check_time_ = distant_past;
 };
 

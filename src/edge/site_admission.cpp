@@ -3,46 +3,21 @@
 namespace twinrender {
 namespace {
 
-/// With the client's jitter of up to 50%, a refused player moves in within about 3.5 s of room appearing.
+/// With the client's jitter of up to 50%, a refused client is admitted within about 3.5 s of capacity freeing up.
 constexpr Duration refusal_retry_delay = 2s;
-/// Each admission costs a renderer, two log records and a snapshot in the feed, so one session's are spaced.
+/// Each admission costs a renderer, two log records and a snapshot in the feed, so each session is rate limited.
 constexpr Duration session_admission_interval = 50ms;
-/// Outlasts a waiting player's longest probe interval.
-constexpr Duration overflow_lifetime = 600ms;
 
 }  // namespace
 
 SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
-  const auto get_spare_count = [&](AttemptKind kind) {
-    return static_cast<std::uint32_t>(std::max(get_limit(now, kind), site_.table.get_size()) - site_.table.get_size());
-  };
   return {.clock = site_.feed.get_clock().read(now),
           .state_tick = site_.view.get_state_tick(),
           .feed_delay = site_.view.feed_delay,
           .unavailability = get_unavailability(now, AttemptKind::recovery),
-          .join_spare_count = get_spare_count(AttemptKind::join),
-          .recovery_spare_count = get_spare_count(AttemptKind::recovery),
+          .join_spare_count = policy_.get_spare_count(now, AttemptKind::join),
+          .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
           .handover_unavailability = get_unavailability(now, AttemptKind::handover)};
-}
-
-void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
-  if (kind == AttemptKind::recovery) {
-    recovery_overflow_end_time_ = now + overflow_lifetime;
-  } else if (kind == AttemptKind::join && control_.get_overflow_limit() > control_.get_limit(kind)) {
-    join_overflow_end_time_ = now + overflow_lifetime;
-  }
-}
-
-std::size_t SiteAdmission::get_limit(TimePoint now, AttemptKind kind) const {
-  return kind == AttemptKind::join && now < join_overflow_end_time_ && now >= recovery_overflow_end_time_
-             ? control_.get_overflow_limit()
-             : control_.get_limit(kind);
-}
-
-bool SiteAdmission::has_room(TimePoint now, const AttachRequest& request) const {
-  // Handovers would take each instance that another handover frees, before a waiting player's next probe.
-  return is_headroom_claimed(now) ? site_.table.get_size() < get_limit(now, request.kind)
-                                  : control_.can_admit(request.kind, request.source_pressure, site_.table.get_size());
 }
 
 std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const SessionCredentials& credentials,
@@ -50,11 +25,14 @@ std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const Sessi
   const SessionId session_id = credentials.token.session_id;
   const InstanceRecord* record = site_.table.find(session_id, request.epoch);
   if (record == nullptr) {
-    if (const std::optional<AttemptReason> reason = find_refusal(now, session_id, request)) {
+    const std::optional<AttemptReason> reason = find_refusal(now, session_id, request);
+    std::optional<Reservation> reservation =
+        reason ? std::nullopt : policy_.try_reserve(now, request.kind, request.source_pressure);
+    if (!reservation) {
       ++refused_count_;
-      return Refusal{*reason, refusal_retry_delay};
+      return Refusal{reason.value_or(AttemptReason::no_capacity), refusal_retry_delay};
     }
-    record = start_instance(now, credentials, address, std::move(request));
+    record = start_instance(now, credentials, address, std::move(request), std::move(*reservation));
   }
   return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce, record->attempt_id};
 }
@@ -86,20 +64,14 @@ std::optional<AttemptReason> SiteAdmission::find_refusal(TimePoint now, SessionI
       site_.table.has_admitted_since(session_id, now - session_admission_interval)) {
     return AttemptReason::stale_request;
   }
-  if (const std::optional<AttemptReason> reason = get_unavailability(now, request.kind)) {
-    return reason;
-  }
-  if (!has_room(now, request)) {
-    return AttemptReason::no_capacity;
-  }
-  return std::nullopt;
+  return get_unavailability(now, request.kind);
 }
 
 const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const SessionCredentials& credentials,
-                                                    const Address& address, AttachRequest request) {
+                                                    const Address& address, AttachRequest request, Reservation reservation) {
   const SessionId session_id = credentials.token.session_id;
   site_.table.remove_superseded(session_id, request.source_epoch);
-  const std::size_t worker_index = control_.choose_worker(site_.table.get_worker_instance_counts());
+  const std::size_t worker_index = reservation.get_worker_index();
   const auto record = std::make_shared<InstanceRecord>();
   record->identity = {session_id, request.epoch, static_cast<std::uint8_t>(worker_index), site_.boot_id};
   site_.random.fill(record->identity.nonce);
@@ -108,7 +80,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->address = address;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
   site_.workers.get_worker(worker_index).add_instance(record);
-  site_.table.insert(now, record,
+  site_.table.insert(now, record, std::move(reservation),
                      {session_id, request.epoch, request.source_epoch, site_.boot_id, std::move(request.join_payload),
                       site_.view.get_state_tick()});
   ++admitted_count_;
@@ -118,12 +90,14 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
 
 void SiteAdmission::regulate_load(Duration interval, WorkTotals work) {
   InstanceTable& table = site_.table;
-  control_.record_work(interval, work.busy_time, work.frame_count, work.tick_count);
-  if (control_.is_overloaded()) {
+  estimator_.record_work(interval, work);
+  policy_.set_capacity(estimator_.get_estimate());
+  const std::size_t excess_count = policy_.get_excess_count();
+  if (excess_count > 0) {
     table.drop_newest_twin();
   }
   if (!drain_rate_) {
-    table.set_departure_count(control_.get_excess_count(table.get_size()));
+    table.set_departure_count(excess_count);
     return;
   }
   departure_credit_ += *drain_rate_ * to_seconds(interval);
@@ -133,13 +107,13 @@ void SiteAdmission::regulate_load(Duration interval, WorkTotals work) {
 }
 
 std::uint8_t SiteAdmission::get_pressure() const {
-  return drain_rate_ ? std::numeric_limits<std::uint8_t>::max() : control_.get_pressure(site_.table.get_size());
+  return drain_rate_ ? shedding_pressure : policy_.get_pressure();
 }
 
 void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
   statistics.is_draining = drain_rate_.has_value();
   statistics.are_migrations_paused = are_migrations_paused_;
-  statistics.capacity = control_.get_capacity();
+  statistics.capacity = policy_.get_limit(AdmissionPriority::recovery);
   statistics.admitted_count = admitted_count_;
   statistics.refused_count = refused_count_;
 }

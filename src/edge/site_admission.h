@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/admission_control.h"
+#include "edge/admission/admission_policy.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
 #include "edge/instance_table.h"
@@ -8,7 +8,8 @@
 
 namespace twinrender {
 
-/// Decides which sessions enter a site and which are asked to leave it. See journal/admission.md.
+/// Validates attach requests, starts the instances that AdmissionPolicy admits, and drains or sheds sessions.
+/// See journal/admission.md.
 class SiteAdmission final : public AdmissionHandler {
  public:
   /// The parts of the site, which outlive this object.
@@ -24,10 +25,11 @@ class SiteAdmission final : public AdmissionHandler {
     RandomSource& random;
   };
 
-  explicit SiteAdmission(const Site& site) : site_(site), control_(site.settings, site.profile) {}
+  explicit SiteAdmission(const Site& site)
+      : site_(site), estimator_(site.settings, site.profile), policy_(site.table.get_reservation_pool(), estimator_.get_estimate()) {}
 
   [[nodiscard]] SiteStatus get_site_status(TimePoint now) const override;
-  void handle_overflow(TimePoint now, AttemptKind kind) override;
+  void handle_overflow(TimePoint now, AttemptKind kind) override { policy_.claim_headroom(now, kind); }
   std::variant<Admission, Refusal> admit(TimePoint now, const SessionCredentials& credentials, const Address& address,
                                          AttachRequest request) override;
 
@@ -40,7 +42,7 @@ class SiteAdmission final : public AdmissionHandler {
   /// See StreamStatus::pressure.
   [[nodiscard]] std::uint8_t get_pressure() const;
   [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {
-    return now < std::max(recovery_overflow_end_time_, join_overflow_end_time_);
+    return policy_.is_headroom_claimed(now);
   }
   void fill_statistics(EdgeStatistics& statistics) const;
   /// Returns the highest instance count since the last call.
@@ -49,23 +51,18 @@ class SiteAdmission final : public AdmissionHandler {
   }
 
  private:
-  /// Returns the instance count at which requests of kind are refused, exchanges aside.
-  [[nodiscard]] std::size_t get_limit(TimePoint now, AttemptKind kind) const;
-  [[nodiscard]] bool has_room(TimePoint now, const AttachRequest& request) const;
   [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind) const;
   [[nodiscard]] std::optional<AttemptReason> find_refusal(TimePoint now, SessionId session_id,
                                                           const AttachRequest& request) const;
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,
-                                       AttachRequest request);
+                                       AttachRequest request, Reservation reservation);
 
   Site site_;
-  AdmissionControl control_;
+  CapacityEstimator estimator_;
+  AdmissionPolicy policy_;
   std::optional<double> drain_rate_;
   double departure_credit_ = 0;
   bool are_migrations_paused_ = false;
-  /// Until these times, players without a picture claim the headroom. Recoveries precede joins, and both handovers.
-  TimePoint recovery_overflow_end_time_ = distant_past;
-  TimePoint join_overflow_end_time_ = distant_past;
 
   std::uint64_t admitted_count_ = 0;
   std::uint64_t refused_count_ = 0;

@@ -84,7 +84,7 @@ struct WorkerContext {
   const Game& game;
   const RendererSettings renderer_settings;
   const Duration poll_interval;
-  const PlantedBug planted_bug;
+  const LeaseDurations lease_durations;
   const SecretKey& cookie_secret;
   DatagramSender& sender;
   WorkerExchange& exchange;

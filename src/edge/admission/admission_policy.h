@@ -1,0 +1,58 @@
+#pragma once
+
+#include <limits>
+
+#include "edge/admission/capacity_estimator.h"
+#include "edge/admission/reservation.h"
+#include "protocol/handover.h"
+
+namespace twinrender {
+
+/// The StreamStatus::pressure of a site that drains or sheds sessions, and therefore admits no handover in return.
+inline constexpr std::uint8_t shedding_pressure = std::numeric_limits<std::uint8_t>::max();
+
+/// In ascending order.
+enum class AdmissionPriority : std::uint8_t {
+  ordinary,       ///< A join or a handover.
+  departure,      ///< A handover from a site that drains or sheds sessions.
+  exchange,       ///< A handover from a site with at least this site's pressure. It frees an instance there.
+  overflow_join,  ///< A join while an OverflowClaim of a join is active.
+  recovery,
+};
+
+/// Grants reservations by priority. Each counts as a full session at once, so a burst of requests between two
+/// measurements cannot overload the site. See journal/admission.md.
+class AdmissionPolicy {
+ public:
+  /// pool outlives this object.
+  AdmissionPolicy(ReservationPool& pool, const CapacityEstimate& capacity) : pool_(pool), capacity_(capacity) {}
+
+  void set_capacity(const CapacityEstimate& capacity) { capacity_ = capacity; }
+  /// See OverflowClaim. While a claim is active, requests of a lower priority count as ordinary.
+  void claim_headroom(TimePoint now, AttemptKind kind);
+  [[nodiscard]] std::optional<Reservation> try_reserve(TimePoint now, AttemptKind kind, std::uint8_t source_pressure);
+
+  /// Returns the reservation count at which requests of priority are refused.
+  [[nodiscard]] std::uint32_t get_limit(AdmissionPriority priority) const;
+  /// Returns how many more requests of kind would get a reservation.
+  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure = 0) const;
+  [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {
+    return now < std::max(recovery_claim_end_time_, join_claim_end_time_);
+  }
+  /// See StreamStatus::pressure.
+  [[nodiscard]] std::uint8_t get_pressure() const;
+  /// Returns how many instances should leave, because their cost has risen since their admission.
+  [[nodiscard]] std::size_t get_excess_count() const;
+
+ private:
+  [[nodiscard]] AdmissionPriority get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure) const;
+  /// Returns the instance count that ordinary requests leave to higher priorities.
+  [[nodiscard]] std::uint32_t get_headroom() const;
+
+  ReservationPool& pool_;
+  CapacityEstimate capacity_;
+  TimePoint recovery_claim_end_time_ = distant_past;
+  TimePoint join_claim_end_time_ = distant_past;
+};
+
+}  // namespace twinrender

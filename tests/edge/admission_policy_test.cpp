@@ -1,0 +1,97 @@
+#include "edge/admission/admission_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+static_assert(std::movable<Reservation> && !std::copyable<Reservation>);
+
+struct TestSite {
+  explicit TestSite(std::uint32_t capacity, bool is_measured = false) : policy(pool, {capacity, capacity, is_measured}) {}
+
+  /// Reserves until the first refusal, and returns the site's reservation count.
+  std::size_t fill_site(AttemptKind kind, std::uint8_t source_pressure = 0) {
+    while (std::optional<Reservation> reservation = policy.try_reserve(now, kind, source_pressure)) {
+      reservations.push_back(std::move(*reservation));
+    }
+    return pool.get_reservation_count();
+  }
+
+  TimePoint now;
+  ReservationPool pool{1};
+  AdmissionPolicy policy;
+  std::vector<Reservation> reservations;
+};
+
+TEST(AdmissionPolicy, reserves_headroom_for_departures_exchanges_and_recoveries) {
+  TestSite site(200);
+  EXPECT_EQ(site.fill_site(AttemptKind::join, shedding_pressure), 192U);
+  EXPECT_EQ(site.fill_site(AttemptKind::handover), 192U);
+  EXPECT_EQ(site.fill_site(AttemptKind::handover, shedding_pressure), 196U);
+  EXPECT_EQ(site.fill_site(AttemptKind::handover, shedding_pressure - 1), 198U);
+  EXPECT_EQ(site.fill_site(AttemptKind::recovery), 200U);
+}
+
+TEST(AdmissionPolicy, gives_overflow_joins_the_headroom_of_max_sessions_but_not_of_a_measured_capacity) {
+  for (const bool is_measured : {false, true}) {
+    TestSite site(200, is_measured);
+    site.policy.claim_headroom(site.now, AttemptKind::join);
+    EXPECT_EQ(site.policy.is_headroom_claimed(site.now), !is_measured);
+    EXPECT_EQ(site.fill_site(AttemptKind::join), is_measured ? 192U : 200U);
+  }
+}
+
+TEST(AdmissionPolicy, closes_a_claimed_headroom_to_lower_priorities_until_the_claim_expires) {
+  TestSite site(200);
+  site.policy.claim_headroom(site.now, AttemptKind::join);
+  EXPECT_EQ(site.fill_site(AttemptKind::handover, shedding_pressure), 192U);
+  site.policy.claim_headroom(site.now, AttemptKind::recovery);
+  EXPECT_EQ(site.fill_site(AttemptKind::join), 192U);
+  EXPECT_EQ(site.policy.get_spare_count(site.now, AttemptKind::recovery), 8U);
+  site.now += 1s;
+  EXPECT_EQ(site.fill_site(AttemptKind::handover, shedding_pressure), 196U);
+}
+
+TEST(AdmissionPolicy, lets_two_full_sites_exchange_players_at_every_size) {
+  for (std::uint32_t capacity = 2; capacity <= 300; ++capacity) {
+    TestSite site(capacity);
+    site.fill_site(AttemptKind::join);
+    EXPECT_GT(site.policy.get_spare_count(site.now, AttemptKind::handover, site.policy.get_pressure()), 0U);
+    EXPECT_EQ(site.policy.get_spare_count(site.now, AttemptKind::handover, 0), 0U);
+    EXPECT_LE(site.fill_site(AttemptKind::handover, shedding_pressure), capacity);
+  }
+}
+
+TEST(AdmissionPolicy, admits_only_recoveries_beyond_the_peak_cost_and_sheds_the_excess) {
+  TestSite site(200);
+  site.policy.set_capacity({.instance_count_max = 200, .peak_cost_instance_count_max = 150, .is_measured = true});
+  EXPECT_EQ(site.fill_site(AttemptKind::join), 150U);
+  EXPECT_EQ(site.policy.get_excess_count(), 0U);
+  EXPECT_EQ(site.fill_site(AttemptKind::recovery), 200U);
+  EXPECT_EQ(site.policy.get_excess_count(), 50U);
+  EXPECT_EQ(site.policy.get_pressure(), shedding_pressure);
+}
+
+TEST(Reservation, returns_its_capacity_exactly_once) {
+  ReservationPool pool(1);
+  {
+    Reservation first = pool.reserve_instance(0);
+    Reservation second = pool.reserve_instance(0);
+    EXPECT_EQ(pool.get_reservation_count(), 2U);
+    first = std::move(second);
+    EXPECT_EQ(pool.get_reservation_count(), 1U);
+  }
+  EXPECT_EQ(pool.get_reservation_count(), 0U);
+}
+
+TEST(Reservation, packs_workers_and_then_balances_them) {
+  ReservationPool pool(2);
+  std::vector<Reservation> reservations;
+  for (const std::size_t expected_index : {0, 0, 1, 1, 0, 1}) {
+    EXPECT_EQ(reservations.emplace_back(pool.reserve_instance(2.5)).get_worker_index(), expected_index);
+  }
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,91 @@
+#include "edge/admission/capacity_estimator.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+constexpr Duration sample_interval = 50ms;
+constexpr std::uint64_t ticks_per_sample = 3;
+
+class CapacityEstimation : public testing::Test {
+ protected:
+  void record_load(Duration duration, std::uint64_t session_count, Duration frame_cost, double idle_load = 0) {
+    const std::uint64_t frame_count = session_count * ticks_per_sample;
+    const auto busy_time = std::chrono::duration_cast<Duration>(frame_cost * frame_count + sample_interval * idle_load);
+    for (auto remaining_count = duration / sample_interval; remaining_count > 0; --remaining_count) {
+      estimator.record_work(sample_interval, {busy_time, frame_count, frame_count});
+    }
+  }
+
+  [[nodiscard]] std::uint32_t get_capacity() const { return estimator.get_estimate().instance_count_max; }
+  [[nodiscard]] std::uint32_t get_peak_limit() const { return estimator.get_estimate().peak_cost_instance_count_max; }
+
+  CapacityEstimator estimator{EdgeSettings{.max_sessions = 5000}, GameProfile{}};
+};
+
+TEST_F(CapacityEstimation, fills_utilization_max_at_the_measured_cost) {
+  record_load(1s, 141, 100us);
+  EXPECT_EQ(get_capacity(), 158U);
+  EXPECT_TRUE(estimator.get_estimate().is_measured);
+  EXPECT_FALSE(estimator.get_estimate().is_saturated);
+
+  record_load(250ms, 141, 120us);
+  EXPECT_EQ(get_capacity(), 131U);
+  EXPECT_TRUE(estimator.get_estimate().is_saturated);
+}
+
+TEST_F(CapacityEstimation, is_limited_by_max_sessions) {
+  estimator = {EdgeSettings{.max_sessions = 100}, GameProfile{}};
+  record_load(1s, 90, 100us);
+  EXPECT_EQ(get_capacity(), 100U);
+  EXPECT_FALSE(estimator.get_estimate().is_measured);
+}
+
+TEST_F(CapacityEstimation, ignores_a_stall_of_two_samples) {
+  record_load(1s, 100, 100us);
+  record_load(100ms, 100, 900us);
+  EXPECT_EQ(get_capacity(), 158U);
+  EXPECT_EQ(get_peak_limit(), 158U);
+}
+
+TEST_F(CapacityEstimation, keeps_the_capacity_through_an_interval_without_frames) {
+  record_load(1s, 100, 100us);
+  estimator.record_work(5s, {.busy_time = 100ms});
+  EXPECT_EQ(get_capacity(), 158U);
+}
+
+TEST_F(CapacityEstimation, does_not_charge_the_idle_load_to_each_session) {
+  record_load(1s, 0, {}, 0.02);
+  record_load(1s, 1, 100us, 0.02);
+  EXPECT_NEAR(get_capacity(), (0.95 - 0.02) / (100e-6 * ticks_per_second), 2);
+}
+
+TEST_F(CapacityEstimation, corrects_an_idle_load_that_includes_the_start_up) {
+  record_load(1s, 0, {}, 0.8);
+  record_load(1s, 1, 100us, 0.02);
+  record_load(1s, 50, 100us, 0.02);
+  EXPECT_NEAR(get_capacity(), (0.95 - 0.02) / (100e-6 * ticks_per_second), 3);
+}
+
+TEST_F(CapacityEstimation, retains_a_peak_for_20_to_40_s) {
+  record_load(1s, 100, 150us);
+  record_load(19s, 100, 100us);
+  EXPECT_EQ(get_capacity(), 158U);
+  EXPECT_EQ(get_peak_limit(), 105U);
+  record_load(22s, 100, 100us);
+  EXPECT_EQ(get_peak_limit(), 158U);
+}
+
+TEST_F(CapacityEstimation, neither_records_nor_enforces_a_peak_at_a_low_load) {
+  record_load(1s, 10, 500us);
+  record_load(1s, 100, 100us);
+  EXPECT_EQ(get_peak_limit(), 158U);
+
+  record_load(1s, 100, 500us);
+  record_load(1s, 100, 100us);
+  EXPECT_EQ(get_peak_limit(), 158U / 2);
+}
+
+}  // namespace
+}  // namespace twinrender
