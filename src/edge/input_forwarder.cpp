@@ -11,11 +11,10 @@ constexpr Duration renewal_interval = 5s;
 
 }  // namespace
 
-void InputForwarder::handle_batch(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context) {
+void InputForwarder::handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context) {
+  const SessionId session_id = session.avatar.id;
   if (!batch.payloads.empty() && !context.view->should_defer_inputs(session_id)) {
-    if (const SessionView* session = context.view->find_session(session_id)) {
-      forward_inputs(now, *session, batch, context);
-    }
+    forward_inputs(now, session, batch, context);
   }
   if (now - submit_time_ >= renewal_interval) {
     context.exchange.commands.push(RenewCommand{session_id});
@@ -45,7 +44,7 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
     }
     const ByteView payload = batch.payloads[index];
     context.exchange.commands.push(InputCommand{session.avatar.id, ++forwarded_sequence_, batch.confirmed_sequence,
-                                                Bytes(payload.begin(), payload.end())});
+                                                Bytes(payload.begin(), payload.end()), session.incarnation_number});
     submit_time_ = now;
   }
 }

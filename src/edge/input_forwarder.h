@@ -11,7 +11,8 @@ class InputForwarder {
  public:
   explicit InputForwarder(TimePoint now) : refill_time_(now), submit_time_(now) {}
 
-  void handle_batch(TimePoint now, SessionId session_id, const InputBatch& batch, WorkerContext& context);
+  /// session is from context.view, and has the instance that received batch.
+  void handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context);
 
  private:
   void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context);

@@ -16,14 +16,19 @@ enum class InstanceState : std::uint8_t {
 struct InstanceRecord {
   /// Constant once the worker has the record.
   StreamIdentity identity;
+  IncarnationId incarnation_id = 0;
   std::uint64_t attempt_id = 0;
   SecretKey session_key{};
   Address address;
 
   std::atomic<InstanceState> state = InstanceState::reserved;
-  std::atomic<AttemptReason> end_reason = AttemptReason::twin_ended;
   std::atomic<StreamRole> role = StreamRole::replacement;
   std::atomic<bool> should_leave = false;
+  /// Set before the instance ends, if its client has closed the session.
+  std::atomic<bool> should_close_session = false;
+  /// Publishes rejection, which the control thread writes at most once.
+  std::atomic<bool> is_rejected = false;
+  StreamEnd rejection;
 
   /// Returns false if the instance has ended. A grant and a drop exclude each other.
   bool try_grant() {
@@ -36,9 +41,15 @@ struct InstanceRecord {
     return state.compare_exchange_strong(expected, InstanceState::ended);
   }
 
-  void end(AttemptReason reason) {
-    end_reason = reason;
-    state = InstanceState::ended;
+  void end() { state = InstanceState::ended; }
+
+  /// Ends the instance with a decision of the log that the client needs. Only the control thread calls it.
+  void reject(const StreamEnd& stream_end) {
+    if (!is_rejected) {
+      rejection = stream_end;
+      is_rejected = true;
+    }
+    end();
   }
 
   [[nodiscard]] bool has_ended() const { return state == InstanceState::ended; }

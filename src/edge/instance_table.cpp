@@ -1,7 +1,6 @@
 #include "edge/instance_table.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace twinrender {
 namespace {
@@ -11,6 +10,9 @@ constexpr Duration orphan_check_interval = 250ms;
 /// A dead source cannot detach itself, so its successor does. The feed does not show the result, hence the repeats.
 constexpr int source_detach_count_max = 3;
 constexpr Duration source_detach_interval = 2s;
+/// The repeats outlast a failover. After them, the session's expiry closes it.
+constexpr Duration close_retry_interval = 250ms;
+constexpr int close_repeat_count_max = 40;
 
 }  // namespace
 
@@ -19,20 +21,28 @@ const InstanceRecord* InstanceTable::find(SessionId session_id, StreamEpoch epoc
   return entry == entries_.end() ? nullptr : entry->second.record.get();
 }
 
-StreamEpoch InstanceTable::get_highest_epoch(SessionId session_id) const {
-  const auto entry = entries_.upper_bound({session_id, std::numeric_limits<StreamEpoch>::max()});
-  return entry != entries_.begin() && std::prev(entry)->first.first == session_id ? std::prev(entry)->first.second : 0;
+SessionInstances InstanceTable::get_session_instances(SessionId session_id, IncarnationId incarnation_id) const {
+  SessionInstances instances;
+  for (auto position = entries_.lower_bound({session_id, 0});
+       position != entries_.end() && position->first.first == session_id; ++position) {
+    const Entry& entry = position->second;
+    instances.latest_admission_time = std::max(instances.latest_admission_time, entry.admission_time);
+    if (entry.attach.incarnation_id == incarnation_id) {
+      instances.highest_epoch = entry.attach.epoch;
+      instances.is_closing |= entry.record->should_close_session;
+    } else {
+      instances.has_other_pending_attach |= !entry.is_committed && !entry.record->is_rejected;
+    }
+  }
+  return instances;
 }
 
-bool InstanceTable::has_admitted_since(SessionId session_id, TimePoint time) const {
-  const auto newest = entries_.find({session_id, get_highest_epoch(session_id)});
-  return newest != entries_.end() && newest->second.admission_time > time;
-}
-
-void InstanceTable::remove_superseded(SessionId session_id, StreamEpoch source_epoch) {
-  for (auto entry = entries_.lower_bound({session_id, 0});
-       entry != entries_.end() && entry->first.first == session_id;) {
-    entry = entry->first.second == source_epoch ? std::next(entry) : remove(entry);
+void InstanceTable::remove_superseded(const AttachCommand& attach) {
+  for (auto entry = entries_.lower_bound({attach.session_id, 0});
+       entry != entries_.end() && entry->first.first == attach.session_id;) {
+    const AttachCommand& other = entry->second.attach;
+    const bool is_superseded = other.incarnation_id == attach.incarnation_id && other.epoch != attach.source_epoch;
+    entry = is_superseded ? remove(entry) : std::next(entry);
   }
 }
 
@@ -43,56 +53,98 @@ void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record
 }
 
 void InstanceTable::handle_rejection(const AttachRejection& rejection) {
-  if (const auto entry = entries_.find({rejection.session_id, rejection.epoch}); entry != entries_.end()) {
-    entry->second.record->end(rejection.is_session_closed ? AttemptReason::session_closed
-                                                          : AttemptReason::stale_request);
+  const auto entry = entries_.find({rejection.session_id, rejection.epoch});
+  if (entry != entries_.end() && entry->second.attach.incarnation_id == rejection.incarnation_id) {
+    entry->second.record->reject({rejection.reason, rejection.resume_hint});
   }
 }
 
 void InstanceTable::reconcile(TimePoint now, const EdgeView& view) {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    if (!entry->second.record->has_ended()) {
-      reconcile_entry(now, view, entry->second);
-    }
-    entry = entry->second.record->has_ended() ? remove(entry) : std::next(entry);
+    entry = reconcile_entry(now, view, entry->second) ? std::next(entry) : remove(entry);
   }
   if (now >= next_orphan_check_time_ && !view.versions.empty()) {
     next_orphan_check_time_ = now + orphan_check_interval;
-    for (const Key& key : view.versions.back()->list_instances()) {
-      if (!entries_.contains(key)) {
-        feed_.submit_command(DetachCommand{key.first, key.second});
-      }
-    }
+    detach_orphans(*view.versions.back());
   }
 }
 
-void InstanceTable::reconcile_entry(TimePoint now, const EdgeView& view, Entry& entry) {
+bool InstanceTable::reconcile_entry(TimePoint now, const EdgeView& view, Entry& entry) {
   const AttachCommand& attach = entry.attach;
+  InstanceRecord& record = *entry.record;
   const SessionView* session = view.find_session(attach.session_id);
-  if (session != nullptr && std::ranges::count(session->epochs, attach.epoch) > 0) {
+  if (session != nullptr && session->has_instance(attach.incarnation_id, attach.epoch)) {
     entry.is_committed = true;
   } else if (entry.is_committed) {
-    entry.record->end(AttemptReason::twin_ended);
-    return;
+    if (session != nullptr && session->incarnation_id != attach.incarnation_id) {
+      record.reject({AttemptReason::session_replaced});
+    }
+    return false;
   }
+  if (record.has_ended()) {
+    return record.should_close_session && !record.is_rejected && repeat_close(now, entry);
+  }
+  repeat_attach(now, entry);
+  return true;
+}
+
+bool InstanceTable::repeat_close(TimePoint now, Entry& entry) {
+  if (entry.reservation) {
+    // The worker has submitted the first close, behind the session's last inputs.
+    entry.reservation.reset();
+    entry.next_submit_time = now + close_retry_interval;
+  }
+  if (now < entry.next_submit_time) {
+    return true;
+  }
+  if (entry.close_repeat_count++ == close_repeat_count_max) {
+    return false;
+  }
+  if (!entry.is_committed) {
+    feed_.submit_command(entry.attach);
+  }
+  feed_.submit_command(CloseCommand{entry.attach.session_id, entry.attach.epoch, entry.attach.incarnation_id});
+  entry.next_submit_time = now + close_retry_interval;
+  return true;
+}
+
+void InstanceTable::repeat_attach(TimePoint now, Entry& entry) {
   if (now < entry.next_submit_time) {
     return;
   }
+  const AttachCommand& attach = entry.attach;
   if (!entry.is_committed) {
     feed_.submit_command(attach);
     entry.next_submit_time = now + attach_retry_interval;
   } else if (attach.source_epoch != 0 && entry.source_detach_count < source_detach_count_max &&
              entry.record->is_displayed()) {
-    feed_.submit_command(DetachCommand{attach.session_id, attach.source_epoch});
+    submit_detach({attach.session_id, attach.source_epoch, attach.incarnation_id});
     ++entry.source_detach_count;
     entry.next_submit_time = now + source_detach_interval;
   }
 }
 
+void InstanceTable::detach_orphans(const WorldVersion& version) {
+  for (const auto& [session_id, epoch] : version.list_instances()) {
+    const IncarnationId incarnation_id = version.find_session(session_id)->incarnation_id;
+    const InstanceRecord* record = find(session_id, epoch);
+    if (record == nullptr || record->incarnation_id != incarnation_id) {
+      submit_detach({session_id, epoch, incarnation_id});
+    }
+  }
+}
+
+void InstanceTable::submit_detach(const DetachCommand& detach) {
+  const InstanceRecord* record = find(detach.session_id, detach.epoch);
+  if (record == nullptr || record->incarnation_id != detach.incarnation_id || !record->should_close_session) {
+    feed_.submit_command(detach);
+  }
+}
+
 InstanceTable::Entries::iterator InstanceTable::remove(Entries::iterator entry) {
-  InstanceRecord& record = *entry->second.record;
-  record.state = InstanceState::ended;
-  feed_.submit_command(DetachCommand{entry->first.first, entry->first.second});
+  const AttachCommand& attach = entry->second.attach;
+  entry->second.record->end();
+  feed_.submit_command(DetachCommand{attach.session_id, attach.epoch, attach.incarnation_id});
   return entries_.erase(entry);
 }
 
@@ -117,7 +169,7 @@ void InstanceTable::request_departures(std::size_t count) {
 
 void InstanceTable::set_departure_count(std::size_t count) {
   for (auto& [key, entry] : entries_) {
-    const bool should_leave = count > 0 && entry.record->is_displayed();
+    const bool should_leave = count > 0 && entry.reservation && entry.record->is_displayed();
     count -= should_leave ? 1 : 0;
     // An unconditional store would invalidate the worker's cache line.
     if (entry.record->should_leave != should_leave) {
@@ -129,6 +181,9 @@ void InstanceTable::set_departure_count(std::size_t count) {
 InstanceCounts InstanceTable::count_by_role() const {
   InstanceCounts counts;
   for (const auto& [key, entry] : entries_) {
+    if (!entry.reservation) {
+      continue;
+    }
     const StreamRole role = entry.record->role;
     counts.twin_count += role < StreamRole::displayed ? 1 : 0;
     counts.incoming_overlap_count += role == StreamRole::twin ? 1 : 0;

@@ -15,19 +15,29 @@ struct InstanceCounts {
   std::uint32_t outgoing_overlap_count = 0;
 };
 
+/// What the table holds of one session, relative to one incarnation.
+struct SessionInstances {
+  /// Of the incarnation's instances, or 0 without one.
+  StreamEpoch highest_epoch = 0;
+  /// Of the instances of all incarnations.
+  TimePoint latest_admission_time = distant_past;
+  /// The incarnation has closed the session, and the log does not show it yet.
+  bool is_closing = false;
+  /// The log has yet to decide on an attach of another incarnation.
+  bool has_other_pending_attach = false;
+};
+
 /// The instances that a site has admitted. It keeps them equal to the site's instances in the log: it repeats each
-/// attach until it commits, ends an instance that the log has ended, and detaches one that only the log still has.
+/// attach and close until it commits, ends an instance that the log has ended, and detaches one that only the log has.
+/// A session has at most one instance per epoch here, since a datagram's header names no incarnation.
 class InstanceTable {
  public:
   InstanceTable(FeedClient& feed, std::size_t worker_count) : feed_(feed), reservation_pool_(worker_count) {}
 
   [[nodiscard]] const InstanceRecord* find(SessionId session_id, StreamEpoch epoch) const;
-  /// Returns 0 if the session has no instance here.
-  [[nodiscard]] StreamEpoch get_highest_epoch(SessionId session_id) const;
-  /// Returns whether the session has an instance here that was admitted after time.
-  [[nodiscard]] bool has_admitted_since(SessionId session_id, TimePoint time) const;
-  /// Removes the session's instances except source_epoch, as the attach record will do in the log.
-  void remove_superseded(SessionId session_id, StreamEpoch source_epoch);
+  [[nodiscard]] SessionInstances get_session_instances(SessionId session_id, IncarnationId incarnation_id) const;
+  /// Removes the instances of attach's incarnation except its source_epoch, as the command will do in the log.
+  void remove_superseded(const AttachCommand& attach);
   void insert(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation, AttachCommand attach);
 
   void handle_rejection(const AttachRejection& rejection);
@@ -38,7 +48,7 @@ class InstanceTable {
   /// Asks exactly count displayed instances to hand over, and withdraws the request from all others.
   void set_departure_count(std::size_t count);
 
-  [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_size() const { return reservation_pool_.get_reservation_count(); }
   [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }
   [[nodiscard]] InstanceCounts count_by_role() const;
 
@@ -46,16 +56,25 @@ class InstanceTable {
   using Key = std::pair<SessionId, StreamEpoch>;
   struct Entry {
     std::shared_ptr<InstanceRecord> record;
-    Reservation reservation;
+    /// Absent once the entry only repeats a close.
+    std::optional<Reservation> reservation;
     AttachCommand attach;
     TimePoint admission_time;
     bool is_committed = false;
     TimePoint next_submit_time;
     int source_detach_count = 0;
+    int close_repeat_count = 0;
   };
   using Entries = absl::btree_map<Key, Entry>;
 
-  void reconcile_entry(TimePoint now, const EdgeView& view, Entry& entry);
+  /// Returns false if entry is to be removed.
+  bool reconcile_entry(TimePoint now, const EdgeView& view, Entry& entry);
+  /// Returns false once the repeats are exhausted.
+  bool repeat_close(TimePoint now, Entry& entry);
+  void repeat_attach(TimePoint now, Entry& entry);
+  void detach_orphans(const WorldVersion& version);
+  /// Submits nothing for an instance whose close is pending, since a close needs a live instance.
+  void submit_detach(const DetachCommand& detach);
   Entries::iterator remove(Entries::iterator entry);
 
   FeedClient& feed_;

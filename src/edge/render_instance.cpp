@@ -15,6 +15,8 @@ constexpr Duration site_update_interval = 500ms;
 /// Each attempt report becomes a log line, so a client may send one per interval after an initial burst.
 constexpr Duration report_interval = 250ms;
 constexpr int report_burst_count = 16;
+/// Only the StreamEnd carries the log's rejection, so each end check repeats it until the client releases the stream.
+constexpr int rejection_message_count_max = 10;
 
 /// Adds with wraparound, since a client's timestamp may hold any value.
 Duration add_wrapping(Duration first, Duration second) {
@@ -31,9 +33,21 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
       input_forwarder_(now),
       receive_time_(now) {}
 
+const SessionView* RenderInstance::find_attached_session(const WorldVersion& version) const {
+  const SessionView* session = version.find_session(get_identity().session_id);
+  return session != nullptr && session->has_instance(record_->incarnation_id, get_identity().epoch) ? session : nullptr;
+}
+
+const SessionView* RenderInstance::find_attached_session() const {
+  const std::vector<WorldVersionPointer>& versions = context_.view->versions;
+  return versions.empty() ? nullptr : find_attached_session(*versions.back());
+}
+
 void RenderInstance::prefetch_record() const {
   prefetch_object(*record_);
-  prefetch_object(*renderer_);
+  if (renderer_) {
+    prefetch_object(*renderer_);
+  }
 }
 
 void RenderInstance::prefetch_frame_state() const {
@@ -42,7 +56,9 @@ void RenderInstance::prefetch_frame_state() const {
       prefetch_object(*session);
     }
   }
-  renderer_->prefetch();
+  if (renderer_) {
+    renderer_->prefetch();
+  }
 }
 
 bool RenderInstance::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
@@ -99,15 +115,19 @@ bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch) {
     return false;
   }
   confirmed_sequence_ = std::max(confirmed_sequence_, batch.confirmed_sequence);
-  input_forwarder_.handle_batch(now, get_identity().session_id, batch, context_);
+  if (const SessionView* session = find_attached_session()) {
+    input_forwarder_.handle_batch(now, *session, batch, context_);
+  }
   return true;
 }
 
 void RenderInstance::handle_release(const StreamRelease& release) {
   if (release.should_close_session && !record_->has_ended()) {
-    context_.exchange.commands.push(CloseCommand{get_identity().session_id, get_identity().epoch});
+    context_.exchange.commands.push(CloseCommand{get_identity().session_id, get_identity().epoch, record_->incarnation_id});
+    record_->should_close_session = true;
   }
-  record_->end(AttemptReason::twin_ended);
+  is_released_ = true;
+  record_->end();
 }
 
 void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
@@ -140,8 +160,8 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
     return false;
   }
   const std::optional<StateAtTick> state = context_.view->find_state(tick);
-  const SessionView* session = state ? state->version->find_session(get_identity().session_id) : nullptr;
-  if (session == nullptr || std::ranges::count(session->epochs, get_identity().epoch) == 0 || !renderer_->is_ready()) {
+  const SessionView* session = state ? find_attached_session(*state->version) : nullptr;
+  if (session == nullptr || !renderer_->is_ready()) {
     return false;
   }
   const PoseSample& pose = schedule_.get_pose();
@@ -204,7 +224,7 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .pressure = view.pressure,
                       .has_pose_history = has_pose_history_,
                       .should_leave = record_->should_leave};
-  const SessionView* session = view.find_session(get_identity().session_id);
+  const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);
     const auto ticks = retained.last(std::min(retained.size(), session->input_sequence - confirmed_sequence_));
@@ -219,13 +239,15 @@ bool RenderInstance::check_end(TimePoint now) {
   const Duration lease =
       record_->is_displayed() && !context_.view->is_headroom_claimed ? context_.lease_durations.displayed : context_.lease_durations.reserved;
   if (now - receive_time_ > lease) {
-    record_->end(AttemptReason::twin_ended);
+    record_->end();
   }
   if (!record_->has_ended()) {
     return false;
   }
-  downlink_.send_message(StreamEnd{record_->end_reason});
-  return true;
+  renderer_.reset();
+  const bool is_rejected = record_->is_rejected;
+  downlink_.send_message(is_rejected ? record_->rejection : StreamEnd{AttemptReason::twin_ended});
+  return !is_rejected || is_released_ || ++end_message_count_ == rejection_message_count_max;
 }
 
 }  // namespace twinrender

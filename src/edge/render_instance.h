@@ -23,12 +23,17 @@ class RenderInstance {
   }
   /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.
   void run_tick(TimePoint now);
-  /// Ends the instance if its lease has expired. Returns true, after telling the client, once it has ended.
+  /// Ends the instance if its lease has expired. Once it has ended, sends a StreamEnd, and returns true unless
+  /// that has to be repeated.
   bool check_end(TimePoint now);
 
   [[nodiscard]] const StreamIdentity& get_identity() const { return record_->identity; }
 
  private:
+  /// Returns the session if version shows this instance as attached, with its incarnation and epoch.
+  [[nodiscard]] const SessionView* find_attached_session(const WorldVersion& version) const;
+  /// The same for the latest version.
+  [[nodiscard]] const SessionView* find_attached_session() const;
   bool handle_update(TimePoint now, const StreamUpdate& update);
   bool handle_inputs(TimePoint now, const InputBatch& batch);
   void handle_release(const StreamRelease& release);
@@ -43,11 +48,13 @@ class RenderInstance {
   Downlink downlink_;
   WorkerContext& context_;
   std::shared_ptr<InstanceRecord> record_;
-  std::unique_ptr<Renderer> renderer_;
+  std::unique_ptr<Renderer> renderer_;  ///< Null after the first StreamEnd, since the reservation is released.
   VisibilityCache visibility_cache_;
   InputForwarder input_forwarder_;
 
   TimePoint receive_time_;
+  int end_message_count_ = 0;
+  bool is_released_ = false;
   /// The client's clock minus the local one, as of the latest update and without the uplink delay.
   Duration echo_offset_{};
   InputSequence confirmed_sequence_ = 0;

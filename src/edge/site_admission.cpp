@@ -24,13 +24,13 @@ std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const Sessi
                                                       const Address& address, AttachRequest request) {
   const SessionId session_id = credentials.token.session_id;
   const InstanceRecord* record = site_.table.find(session_id, request.epoch);
-  if (record == nullptr) {
-    const std::optional<AttemptReason> reason = find_refusal(now, session_id, request);
+  if (record == nullptr || record->incarnation_id != request.incarnation_id) {
+    const std::optional<Refusal> refusal = find_refusal(now, session_id, request);
     std::optional<Reservation> reservation =
-        reason ? std::nullopt : policy_.try_reserve(now, request.kind, request.source_pressure);
+        refusal ? std::nullopt : policy_.try_reserve(now, request.kind, request.source_pressure);
     if (!reservation) {
       ++refused_count_;
-      return Refusal{reason.value_or(AttemptReason::no_capacity), refusal_retry_delay};
+      return refusal.value_or(Refusal{AttemptReason::no_capacity, refusal_retry_delay});
     }
     record = start_instance(now, credentials, address, std::move(request), std::move(*reservation));
   }
@@ -38,7 +38,7 @@ std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const Sessi
 }
 
 std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, AttemptKind kind) const {
-  if (drain_rate_) {
+  if (drain_rate_ || !site_.view.is_site_owner) {
     return AttemptReason::draining;
   }
   if (!site_.lag_monitor.can_render(now)) {
@@ -54,35 +54,64 @@ std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, At
   return std::nullopt;
 }
 
-std::optional<AttemptReason> SiteAdmission::find_refusal(TimePoint now, SessionId session_id,
-                                                         const AttachRequest& request) const {
+std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId session_id, const AttachRequest& request) const {
   if (request.compatibility_id != site_.profile.compatibility_id || request.kind > AttemptKind::join ||
-      (request.join_payload && request.join_payload->size() > input_payload_size_max)) {
-    return AttemptReason::incompatible;
+      (request.join_payload ? request.join_payload->size() > input_payload_size_max
+                            : request.replaced_incarnation_id.has_value())) {
+    return Refusal{AttemptReason::incompatible, refusal_retry_delay};
   }
-  if (request.epoch <= std::max(request.source_epoch, site_.table.get_highest_epoch(session_id)) ||
-      site_.table.has_admitted_since(session_id, now - session_admission_interval)) {
-    return AttemptReason::stale_request;
+  const SessionInstances instances = site_.table.get_session_instances(session_id, request.incarnation_id);
+  if (instances.is_closing) {
+    return Refusal{AttemptReason::session_closed, refusal_retry_delay};
   }
-  return get_unavailability(now, request.kind);
+  if (request.epoch <= std::max(request.source_epoch, instances.highest_epoch)) {
+    return Refusal{AttemptReason::stale_request, refusal_retry_delay};
+  }
+  if (const std::optional<AttemptReason> reason = get_unavailability(now, request.kind)) {
+    return Refusal{*reason, refusal_retry_delay};
+  }
+  if (const std::optional<ResumeHint> hint = find_resume_hint(session_id, request)) {
+    return Refusal{AttemptReason::stale_request, Duration{}, hint};
+  }
+  // One undecided incarnation at a time bounds the instances that a token can hold here.
+  if (instances.latest_admission_time > now - session_admission_interval || instances.has_other_pending_attach ||
+      site_.table.find(session_id, request.epoch) != nullptr) {
+    return Refusal{AttemptReason::stale_request, session_admission_interval};
+  }
+  return std::nullopt;
+}
+
+std::optional<ResumeHint> SiteAdmission::find_resume_hint(SessionId session_id, const AttachRequest& request) const {
+  const SessionView* session = site_.view.find_session(session_id);
+  if (!request.join_payload || session == nullptr || session->incarnation_id == request.incarnation_id) {
+    return std::nullopt;
+  }
+  ResumeHint hint{session->incarnation_id,
+                  site_.table.get_session_instances(session_id, session->incarnation_id).highest_epoch};
+  for (const StreamEpoch epoch : session->epochs) {
+    hint.highest_epoch = std::max(hint.highest_epoch, epoch);
+  }
+  const bool can_replace = request.replaced_incarnation_id == hint.incarnation_id && request.epoch > hint.highest_epoch;
+  return can_replace ? std::nullopt : std::optional(hint);
 }
 
 const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const SessionCredentials& credentials,
                                                     const Address& address, AttachRequest request, Reservation reservation) {
   const SessionId session_id = credentials.token.session_id;
-  site_.table.remove_superseded(session_id, request.source_epoch);
+  AttachCommand attach{session_id, request.epoch, request.source_epoch, site_.boot_id, std::move(request.join_payload),
+                       site_.view.get_state_tick(), request.incarnation_id, request.replaced_incarnation_id};
+  site_.table.remove_superseded(attach);
   const std::size_t worker_index = reservation.get_worker_index();
   const auto record = std::make_shared<InstanceRecord>();
   record->identity = {session_id, request.epoch, static_cast<std::uint8_t>(worker_index), site_.boot_id};
   site_.random.fill(record->identity.nonce);
+  record->incarnation_id = request.incarnation_id;
   record->attempt_id = request.attempt_id;
   record->session_key = credentials.session_key;
   record->address = address;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
   site_.workers.get_worker(worker_index).add_instance(record);
-  site_.table.insert(now, record, std::move(reservation),
-                     {session_id, request.epoch, request.source_epoch, site_.boot_id, std::move(request.join_payload),
-                      site_.view.get_state_tick()});
+  site_.table.insert(now, record, std::move(reservation), std::move(attach));
   ++admitted_count_;
   peak_instance_count_ = std::max(peak_instance_count_, site_.table.get_size());
   return record.get();

@@ -52,8 +52,10 @@ class SiteAdmission final : public AdmissionHandler {
 
  private:
   [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind) const;
-  [[nodiscard]] std::optional<AttemptReason> find_refusal(TimePoint now, SessionId session_id,
-                                                          const AttachRequest& request) const;
+  /// Checks everything but the capacity.
+  [[nodiscard]] std::optional<Refusal> find_refusal(TimePoint now, SessionId session_id, const AttachRequest& request) const;
+  /// Returns a hint if request is a join that the replica shows to conflict with another incarnation.
+  [[nodiscard]] std::optional<ResumeHint> find_resume_hint(SessionId session_id, const AttachRequest& request) const;
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,
                                        AttachRequest request, Reservation reservation);
 
