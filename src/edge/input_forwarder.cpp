@@ -11,7 +11,8 @@ constexpr Duration renewal_interval = 5s;
 
 }  // namespace
 
-void InputForwarder::handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context) {
+void InputForwarder::handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch,
+                                  WorkerContext& context) {
   const SessionId session_id = session.avatar.id;
   if (!batch.payloads.empty() && !context.view->should_defer_inputs(session_id)) {
     forward_inputs(now, session, batch, context);

@@ -46,10 +46,12 @@ void InstanceTable::remove_superseded(const AttachCommand& attach) {
   }
 }
 
-void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation, AttachCommand attach) {
+void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation,
+                           AttachCommand attach) {
   feed_.submit_command(attach);
   const Key key{attach.session_id, attach.epoch};
-  entries_.emplace(key, Entry{std::move(record), std::move(reservation), std::move(attach), now, false, now + attach_retry_interval});
+  entries_.emplace(key, Entry{std::move(record), std::move(reservation), std::move(attach), now, false,
+                              now + attach_retry_interval});
 }
 
 void InstanceTable::handle_rejection(const AttachRejection& rejection) {

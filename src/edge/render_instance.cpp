@@ -123,7 +123,8 @@ bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch) {
 
 void RenderInstance::handle_release(const StreamRelease& release) {
   if (release.should_close_session && !record_->has_ended()) {
-    context_.exchange.commands.push(CloseCommand{get_identity().session_id, get_identity().epoch, record_->incarnation_id});
+    context_.exchange.commands.push(
+        CloseCommand{get_identity().session_id, get_identity().epoch, record_->incarnation_id});
     record_->should_close_session = true;
   }
   is_released_ = true;
@@ -236,8 +237,9 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
 }
 
 bool RenderInstance::check_end(TimePoint now) {
-  const Duration lease =
-      record_->is_displayed() && !context_.view->is_headroom_claimed ? context_.lease_durations.displayed : context_.lease_durations.reserved;
+  const Duration lease = record_->is_displayed() && !context_.view->is_headroom_claimed
+                             ? context_.lease_durations.displayed
+                             : context_.lease_durations.reserved;
   if (now - receive_time_ > lease) {
     record_->end();
   }

@@ -54,7 +54,8 @@ std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, At
   return std::nullopt;
 }
 
-std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId session_id, const AttachRequest& request) const {
+std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId session_id,
+                                                   const AttachRequest& request) const {
   if (request.compatibility_id != site_.profile.compatibility_id || request.kind > AttemptKind::join ||
       (request.join_payload ? request.join_payload->size() > input_payload_size_max
                             : request.replaced_incarnation_id.has_value())) {
@@ -96,10 +97,17 @@ std::optional<ResumeHint> SiteAdmission::find_resume_hint(SessionId session_id, 
 }
 
 const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const SessionCredentials& credentials,
-                                                    const Address& address, AttachRequest request, Reservation reservation) {
+                                                    const Address& address, AttachRequest request,
+                                                    Reservation reservation) {
   const SessionId session_id = credentials.token.session_id;
-  AttachCommand attach{session_id, request.epoch, request.source_epoch, site_.boot_id, std::move(request.join_payload),
-                       site_.view.get_state_tick(), request.incarnation_id, request.replaced_incarnation_id};
+  AttachCommand attach{session_id,
+                       request.epoch,
+                       request.source_epoch,
+                       site_.boot_id,
+                       std::move(request.join_payload),
+                       site_.view.get_state_tick(),
+                       request.incarnation_id,
+                       request.replaced_incarnation_id};
   site_.table.remove_superseded(attach);
   const std::size_t worker_index = reservation.get_worker_index();
   const auto record = std::make_shared<InstanceRecord>();

@@ -26,7 +26,9 @@ class SiteAdmission final : public AdmissionHandler {
   };
 
   explicit SiteAdmission(const Site& site)
-      : site_(site), estimator_(site.settings, site.profile), policy_(site.table.get_reservation_pool(), estimator_.get_estimate()) {}
+      : site_(site),
+        estimator_(site.settings, site.profile),
+        policy_(site.table.get_reservation_pool(), estimator_.get_estimate()) {}
 
   [[nodiscard]] SiteStatus get_site_status(TimePoint now) const override;
   void handle_overflow(TimePoint now, AttemptKind kind) override { policy_.claim_headroom(now, kind); }
@@ -41,9 +43,7 @@ class SiteAdmission final : public AdmissionHandler {
 
   /// See StreamStatus::pressure.
   [[nodiscard]] std::uint8_t get_pressure() const;
-  [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {
-    return policy_.is_headroom_claimed(now);
-  }
+  [[nodiscard]] bool is_headroom_claimed(TimePoint now) const { return policy_.is_headroom_claimed(now); }
   void fill_statistics(EdgeStatistics& statistics) const;
   /// Returns the highest instance count since the last call.
   [[nodiscard]] std::size_t take_peak_instance_count() {
@@ -53,7 +53,8 @@ class SiteAdmission final : public AdmissionHandler {
  private:
   [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind) const;
   /// Checks everything but the capacity.
-  [[nodiscard]] std::optional<Refusal> find_refusal(TimePoint now, SessionId session_id, const AttachRequest& request) const;
+  [[nodiscard]] std::optional<Refusal> find_refusal(TimePoint now, SessionId session_id,
+                                                    const AttachRequest& request) const;
   /// Returns a hint if request is a join that the replica shows to conflict with another incarnation.
   [[nodiscard]] std::optional<ResumeHint> find_resume_hint(SessionId session_id, const AttachRequest& request) const;
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,

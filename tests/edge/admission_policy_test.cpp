@@ -8,7 +8,8 @@ namespace {
 static_assert(std::movable<Reservation> && !std::copyable<Reservation>);
 
 struct TestSite {
-  explicit TestSite(std::uint32_t capacity, bool is_measured = false) : policy(pool, {capacity, capacity, is_measured}) {}
+  explicit TestSite(std::uint32_t capacity, bool is_measured = false)
+      : policy(pool, {capacity, capacity, is_measured}) {}
 
   /// Reserves until the first refusal, and returns the site's reservation count.
   std::size_t fill_site(AttemptKind kind, std::uint8_t source_pressure = 0) {

@@ -21,8 +21,8 @@ class Incarnations : public SecurityFixture {
     cluster.run_for(100ms);
   }
 
-  AttachRequest create_join(IncarnationId incarnation_id, StreamEpoch epoch, std::optional<IncarnationId> replaced_id = {},
-                            std::size_t edge_index = 0) {
+  AttachRequest create_join(IncarnationId incarnation_id, StreamEpoch epoch,
+                            std::optional<IncarnationId> replaced_id = {}, std::size_t edge_index = 0) {
     AttachRequest request = create_attach(credentials, epoch, 0, edge_index);
     request.incarnation_id = incarnation_id;
     request.replaced_incarnation_id = replaced_id;
@@ -62,7 +62,8 @@ class Incarnations : public SecurityFixture {
 
   template <typename Alternative>
   [[nodiscard]] std::size_t count_submitted() const {
-    return std::ranges::count_if(submitted_commands, [](const Command& command) { return std::holds_alternative<Alternative>(command); });
+    return std::ranges::count_if(submitted_commands,
+                                 [](const Command& command) { return std::holds_alternative<Alternative>(command); });
   }
 
   /// Loses every command of type Alternative on its way to the log.

@@ -76,8 +76,9 @@ std::uint8_t AdmissionPolicy::get_pressure() const {
     return 0;
   }
   const std::size_t used_headroom = count - limit;
-  return static_cast<std::uint8_t>(
-      used_headroom > get_headroom() ? shedding_pressure : 1 + used_headroom * (shedding_pressure - 2) / get_headroom());
+  return static_cast<std::uint8_t>(used_headroom > get_headroom()
+                                       ? shedding_pressure
+                                       : 1 + used_headroom * (shedding_pressure - 2) / get_headroom());
 }
 
 std::size_t AdmissionPolicy::get_excess_count() const {

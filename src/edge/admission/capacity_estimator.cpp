@@ -73,8 +73,7 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
   const std::uint32_t instance_count_max = get_instance_count_max(cost_s);
   return {.instance_count_max = instance_count_max,
           .peak_cost_instance_count_max = get_instance_count_max(peak_cost_s),
-          .is_measured = instance_count_max < max_sessions_,
-          .is_saturated = load_.get_minimum() > load_max_,
+          .is_measured = instance_count_max<max_sessions_, .is_saturated = load_.get_minimum()> load_max_,
           .low_load_instance_count = low_load_share / (cost_s * ticks_per_second)};
 }
 
