@@ -146,10 +146,19 @@ function createAttemptRow(attempt) {
     formatNumber(attempt.matched_frame_count > 0 ? attempt.window_ssim_min : null, "", 3), attempt.session_id];
 }
 
+function drawConditions() {
+  const createRows = (kind, nodes) => nodes.flatMap((node) => (node.conditions ?? []).map((condition) => [
+    `${kind}:${node.id}`, createBadge(condition.code, condition.is_failure ? "failure" : "warning"), condition.message]));
+  const rows = [...createRows("logic", cluster.logic_nodes), ...createRows("edge", cluster.sites)];
+  getElement("conditions-card").hidden = rows.length === 0;
+  drawTable(getElement("conditions"), ["Node", "Condition", "Details"], rows);
+}
+
 function drawCluster() {
   getElement("content").hidden = false;
   getElement("update-time").textContent = `Updated ${new Date(1000 * cluster.unix_s).toLocaleTimeString("en-GB")}`;
   drawClusterTiles();
+  drawConditions();
   drawSites();
   drawClusterCharts();
   drawTable(getElement("logic"), ["Node", "State", "Role", "Term", "Tick", "Edges", "Commit p99"],

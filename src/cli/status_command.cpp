@@ -74,6 +74,29 @@ void print_replies(const Row& header, const auto& nodes, const auto& replies) {
   print_table(rows);
 }
 
+/// The second column repeats the node's state, so that it means the same in every table.
+void append_condition_rows(std::string_view kind, const auto& replies, std::vector<Row>& rows) {
+  for (const auto& [status, error] : replies) {
+    if (status) {
+      const Row node_row = make_status_row(*status);
+      for (const NodeCondition& condition : status->conditions) {
+        rows.push_back(
+            make_row(fmt::format("{}:{}", kind, node_row[0]), node_row[1], condition.code, condition.message));
+      }
+    }
+  }
+}
+
+void print_conditions(const LogicReplies& logic_nodes, const EdgeReplies& edges) {
+  std::vector<Row> rows{{"NODE", "STATE", "CONDITION", "DETAILS"}};
+  append_condition_rows("logic", logic_nodes, rows);
+  append_condition_rows("edge", edges, rows);
+  if (rows.size() > 1) {
+    fmt::print("\n");
+    print_table(rows);
+  }
+}
+
 json convert_replies(const auto& nodes, const auto& replies) {
   json array = json::array();
   for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -85,7 +108,7 @@ json convert_replies(const auto& nodes, const auto& replies) {
   return array;
 }
 
-/// Returns whether every node answered.
+/// Returns whether every node answered without a failure condition.
 bool print_status(const ClusterConfig& config, bool is_json) {
   const ClusterAdmin admin(config);
   std::future<LogicReplies> pending = std::async(std::launch::async, [&] { return admin.query_logic_nodes(); });
@@ -100,15 +123,16 @@ bool print_status(const ClusterConfig& config, bool is_json) {
     fmt::print("\n");
     print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS"}, config.edges,
                   edges);
+    print_conditions(logic_nodes, edges);
   }
-  const auto is_reachable = [](const auto& reply) { return reply.status.has_value(); };
-  return std::ranges::all_of(logic_nodes, is_reachable) && std::ranges::all_of(edges, is_reachable);
+  const auto is_healthy = [](const auto& reply) { return reply.status && !has_failure(reply.status->conditions); };
+  return std::ranges::all_of(logic_nodes, is_healthy) && std::ranges::all_of(edges, is_healthy);
 }
 
 }  // namespace
 
 void add_status_command(CLI::App& app, CommandContext& context) {
-  CLI::App* status = app.add_subcommand("status", "Show every node. Exits with 1 if one is unreachable");
+  CLI::App* status = app.add_subcommand("status", "Show every node. Exits with 1 if one is unreachable or has failed");
   const CLI::Option* is_json = status->add_flag("--json")->description("Print every statistic as JSON");
   set_config_callback(*status, [&context, is_json](const ClusterConfig& config) {
     context.exit_status = print_status(config, is_json->as<bool>()) ? 0 : 1;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "daemon/keys.h"
+#include "daemon/node_conditions.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -34,10 +35,25 @@ std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& 
   return replies;
 }
 
+/// Nodes that do not know their cluster yet do not count.
+bool is_majority_cluster(const LogicReplies& replies, ClusterId cluster_id) {
+  int balance = 0;
+  for (const auto& [status, error] : replies) {
+    if (status && status->consensus.cluster_id == cluster_id) {
+      ++balance;
+    } else if (status && status->consensus.cluster_id != 0) {
+      --balance;
+    }
+  }
+  return balance > 0;
+}
+
 std::string describe_missing_leader(const LogicReplies& replies) {
   std::string text = "no reachable logic node is the leader";
   for (const auto& [status, error] : replies) {
-    text += "\n  " + (status ? fmt::format("node {} has role={}", status->id, status->role) : error);
+    text += "\n  " + (status ? fmt::format("node {} has role={} and cluster_id={}", status->id, status->role,
+                                           format_cluster_id(status->consensus.cluster_id))
+                             : error);
   }
   return text;
 }
@@ -47,7 +63,8 @@ std::string describe_missing_leader(const LogicReplies& replies) {
 std::optional<LogicStatus> find_leader(const LogicReplies& replies) {
   std::optional<LogicStatus> leader;
   for (const auto& [status, error] : replies) {
-    if (status && status->consensus.is_ready_leader && (!leader || status->consensus.term > leader->consensus.term)) {
+    if (status && status->consensus.is_ready_leader && is_majority_cluster(replies, status->consensus.cluster_id) &&
+        (!leader || status->consensus.term > leader->consensus.term)) {
       leader = status;
     }
   }

@@ -17,7 +17,8 @@ struct NodeReply {
 using LogicReplies = std::vector<NodeReply<LogicStatus>>;
 using EdgeReplies = std::vector<NodeReply<EdgeStatus>>;
 
-/// A deposed leader may not know it yet, so the highest term counts.
+/// A deposed leader may not know it yet, so the highest term counts. A leader whose cluster_id differs from that of
+/// most replies does not count.
 [[nodiscard]] std::optional<LogicStatus> find_leader(const LogicReplies& replies);
 /// Throws AdminError with the error of every edge that failed.
 void check_replies(const EdgeReplies& replies);

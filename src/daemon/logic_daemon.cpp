@@ -9,10 +9,12 @@
 #include "daemon/keys.h"
 #include "daemon/logic_network.h"
 #include "daemon/metrics.h"
+#include "daemon/node_conditions.h"
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
 #include "runtime/file_disk.h"
+#include "runtime/shared_memory_disk_record.h"
 #include "runtime/system_random.h"
 #include "runtime/tls/listener.h"
 
@@ -27,12 +29,14 @@ constexpr Duration leadership_transfer_timeout = 1s;
 /// One minute of entries.
 constexpr std::size_t commit_latency_count_max = 3600;
 
-LogicSettings make_settings(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap) {
+LogicSettings make_settings(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap,
+                            IntactDiskRecord& disk_record) {
   LogicSettings settings;
   settings.first_tick = cluster.first_tick;
   settings.consensus.node_id = config.id;
   settings.consensus.should_bootstrap = should_bootstrap;
   settings.consensus.snapshot_interval_entry_count = config.snapshot_interval_entry_count;
+  settings.consensus.intact_disk_record = &disk_record;
   settings.consensus.random_seed = SystemRandom().draw<std::uint32_t>();
   for (const LogicConfig& node : cluster.logic_nodes) {
     settings.consensus.seed_members.push_back(node.get_member());
@@ -74,7 +78,9 @@ class LogicDaemon {
                   node_.handle_disk_completion(Clock::now(), completion);
                 });
               }),
-        node_(Clock::now(), make_settings(cluster, config, should_bootstrap), game, disk_, *network_, *network_),
+        disk_record_(config.data_directory),
+        node_(Clock::now(), make_settings(cluster, config, should_bootstrap, disk_record_), game, disk_, *network_,
+              *network_),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
     network_->set_receiver(node_);
   }
@@ -127,19 +133,22 @@ class LogicDaemon {
         commit_latencies_.pop_front();
       }
     }
-    const ConsensusStatus status = consensus.get_status();
-    if (const std::tuple state{get_role(), status.leader_id, is_ready()}; state != logged_state_) {
+    LogicStatus status = get_status();
+    const NodeId leader_id = status.consensus.leader_id;
+    if (const std::tuple state{get_role(), leader_id, status.is_ready}; state != logged_state_) {
       logged_state_ = state;
-      log_.log_event(
-          "state_changed",
-          {{"role", get_role()}, {"leader_id", status.leader_id}, {"term", status.term}, {"is_ready", is_ready()}});
+      log_.log_event("state_changed", {{"role", status.role},
+                                       {"leader_id", leader_id},
+                                       {"term", status.consensus.term},
+                                       {"is_ready", status.is_ready}});
     }
+    log_condition_changes(std::move(status.conditions), logged_conditions_, log_);
     if (consensus.get_members() != logged_members_) {
       logged_members_ = consensus.get_members();
       log_.log_event("members_changed", {{"members", logged_members_}});
     }
     // The node stays until it knows its successor, since the election may need its vote.
-    if (stop_deadline_ && (now >= *stop_deadline_ || (status.leader_id != 0 && status.leader_id != config_.id))) {
+    if (stop_deadline_ && (now >= *stop_deadline_ || (leader_id != 0 && leader_id != config_.id))) {
       local_node_.io_context.stop();
     }
   }
@@ -160,9 +169,20 @@ class LogicDaemon {
     });
   }
 
-  bool is_ready() {
-    const ConsensusStatus status = node_.get_consensus().get_status();
-    return status.is_caught_up && status.leader_id != 0;
+  /// Omits the fields that are expensive to fill.
+  LogicStatus get_status() {
+    const Consensus& consensus = node_.get_consensus();
+    LogicStatus status{.id = config_.id,
+                       .cluster_name = local_node_.cluster_name,
+                       .role = std::string(get_role()),
+                       .consensus = consensus.get_status(),
+                       .diagnostics = consensus.get_diagnostics(Clock::now()),
+                       .statistics = node_.get_statistics(),
+                       .members = consensus.get_members()};
+    status.conditions = list_conditions(status);
+    status.is_ready =
+        status.consensus.is_caught_up && status.consensus.leader_id != 0 && !has_failure(status.conditions);
+    return status;
   }
 
   std::string_view get_role() {
@@ -181,16 +201,9 @@ class LogicDaemon {
 
   LogicStatus fetch_status() {
     auto [status, latencies] = call_on_event_loop(local_node_, [this] {
-      const Consensus& consensus = node_.get_consensus();
-      return std::pair{LogicStatus{.id = config_.id,
-                                   .cluster_name = local_node_.cluster_name,
-                                   .role = std::string(get_role()),
-                                   .is_ready = is_ready(),
-                                   .consensus = consensus.get_status(),
-                                   .statistics = node_.get_statistics(),
-                                   .members = consensus.get_members(),
-                                   .sites = node_.get_sites()},
-                       std::vector(commit_latencies_.begin(), commit_latencies_.end())};
+      LogicStatus result = get_status();
+      result.sites = node_.get_sites();
+      return std::pair{std::move(result), std::vector(commit_latencies_.begin(), commit_latencies_.end())};
     });
     status.cpu_seconds = get_cpu_seconds();
     status.commit_latency = summarize_latencies(std::move(latencies));
@@ -207,10 +220,11 @@ class LogicDaemon {
   }
 
   AdminRoutes make_routes() {
-    AdminRoutes routes{.is_ready = [this] { return call_on_event_loop(local_node_, [this] { return is_ready(); }); },
-                       .format_metrics = [this] { return metrics_.format_metrics(fetch_status()); },
-                       .get_status = [this] { return json(fetch_status()); },
-                       .commands = hooks_.commands};
+    AdminRoutes routes{
+        .is_ready = [this] { return call_on_event_loop(local_node_, [this] { return get_status().is_ready; }); },
+        .format_metrics = [this] { return metrics_.format_metrics(fetch_status()); },
+        .get_status = [this] { return json(fetch_status()); },
+        .commands = hooks_.commands};
     routes.commands[admin_paths::add_member] = [this](const json& body) {
       const Member member = parse_member(body);
       change_membership([member](Consensus& consensus) { return consensus.add_member(Clock::now(), member); });
@@ -238,11 +252,13 @@ class LogicDaemon {
   std::shared_ptr<LogicNetwork> network_;
   Listener listener_;
   FileDisk disk_;
+  SharedMemoryDiskRecord disk_record_;
   LogicNode node_;
   LogicMetrics metrics_;
   std::deque<Duration> commit_latencies_;
   std::tuple<std::string_view, NodeId, bool> logged_state_;
   std::vector<Member> logged_members_;
+  NodeConditions logged_conditions_;
   AdminServer admin_server_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "daemon/node_conditions.h"
+
 namespace twinrender {
 namespace {
 
@@ -41,8 +43,20 @@ struct Sample {
   const char* help;
 };
 
-std::string serialize_metrics(const prometheus::Registry& registry, std::initializer_list<Sample> samples) {
+prometheus::MetricFamily collect_conditions(const auto& status) {
+  prometheus::MetricFamily family{prefix + std::string("condition"),
+                                  "Whether the node has the condition with this code.", prometheus::MetricType::Gauge};
+  for (const auto& type : get_condition_types(status)) {
+    const auto count = std::ranges::count(status.conditions, type.code, &NodeCondition::code);
+    family.metric.push_back({.label = {{"code", type.code}}, .gauge = {static_cast<double>(count)}});
+  }
+  return family;
+}
+
+std::string serialize_metrics(const prometheus::Registry& registry, const auto& status,
+                              std::initializer_list<Sample> samples) {
   std::vector<prometheus::MetricFamily> families = registry.Collect();
+  families.push_back(collect_conditions(status));
   for (const Sample& sample : samples) {
     const auto type = sample.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
     families.push_back(
@@ -66,11 +80,12 @@ void LogicMetrics::record_commit_latency(Duration latency) {
 std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
   const LogicStatistics& statistics = status.statistics;
   return serialize_metrics(
-      registry_,
+      registry_, status,
       {{"ready", status.is_ready, "Whether the node is ready."},
        {"cpu_seconds_total", status.cpu_seconds, "User and system CPU time."},
        {"logic_leader", status.consensus.is_ready_leader, "Whether this node leads."},
        {"logic_term", status.consensus.term, "The Raft term."},
+       {"logic_awaited_voters", status.diagnostics.awaited_voter_ids.size(), "Voters that the rejoin gate waits for."},
        {"logic_members", status.members.size(), "Voters and learners."},
        {"logic_applied_tick", statistics.applied_tick, "The last applied tick."},
        {"logic_sessions", statistics.session_count, "Open sessions."},
@@ -139,7 +154,7 @@ FreezeCounts EdgeMetrics::get_handover_freeze_counts() const {
 std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
   const EdgeStatistics& statistics = status.statistics;
   return serialize_metrics(
-      registry_,
+      registry_, status,
       {{"ready", status.is_ready(), "Whether the node is ready."},
        {"cpu_seconds_total", status.cpu_seconds, "User and system CPU time."},
        {"edge_draining", statistics.is_draining, "Whether the edge drains."},

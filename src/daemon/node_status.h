@@ -1,6 +1,8 @@
 // What a node's admin API reports.
 #pragma once
 
+#include <algorithm>
+
 #include "edge/edge_node.h"
 #include "logic/logic_node.h"
 
@@ -15,14 +17,32 @@ struct CommitLatency {
   Duration max{};
 };
 
+/// See node_conditions.h.
+struct NodeCondition {
+  std::string code;
+  std::string message;
+  /// The node cannot serve while it lasts.
+  bool is_failure = false;
+
+  bool operator==(const NodeCondition&) const = default;
+};
+
+using NodeConditions = std::vector<NodeCondition>;
+
+[[nodiscard]] inline bool has_failure(const NodeConditions& conditions) {
+  return std::ranges::any_of(conditions, &NodeCondition::is_failure);
+}
+
 struct LogicStatus {
   NodeId id = 0;
   std::string cluster_name;
   std::string role;  ///< "leader", "follower", "learner" or "joining".
-  /// The node has caught up and knows a leader.
+  /// The node has caught up, knows a leader and has no failure condition.
   bool is_ready = false;
   double cpu_seconds = 0;
+  NodeConditions conditions;
   ConsensusStatus consensus;
+  ConsensusDiagnostics diagnostics;
   LogicStatistics statistics;
   CommitLatency commit_latency;
   std::vector<Member> members;
@@ -39,6 +59,7 @@ struct EdgeStatus {
   double cpu_seconds = 0;
   /// Of the last load sample.
   double utilization = 0;
+  NodeConditions conditions;
   EdgeStatistics statistics;
   std::uint64_t dropped_datagram_count = 0;  ///< By the UDP sockets, in either direction.
   std::vector<NodeId> connected_feed_node_ids;

@@ -11,6 +11,7 @@ void to_json(nlohmann::json& json, const LogicStatus& status);
 void from_json(const nlohmann::json& json, LogicStatus& status);
 void to_json(nlohmann::json& json, const EdgeStatus& status);
 void from_json(const nlohmann::json& json, EdgeStatus& status);
+void to_json(nlohmann::json& json, const NodeCondition& condition);
 void to_json(nlohmann::json& json, const Member& member);
 void from_json(const nlohmann::json& json, Member& member);
 void to_json(nlohmann::json& json, const ReportedAttempt& attempt);

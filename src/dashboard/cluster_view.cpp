@@ -24,6 +24,7 @@ json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& repl
   }
   const EdgeStatistics& statistics = reply.status->statistics;
   result.update({{"state", reply.status->get_state_name()},
+                 {"conditions", reply.status->conditions},
                  {"instance_count", statistics.instance_count},
                  {"twin_count", statistics.twin_count},
                  {"capacity", statistics.capacity},
