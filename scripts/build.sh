@@ -6,4 +6,4 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
 install_dependencies scripts/packages.txt
 configure_build OFF
-build_target twinrender
+build_targets twinrender

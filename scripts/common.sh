@@ -77,7 +77,7 @@ configure_build() {
   cmake --preset release --log-level=WARNING "-DTWINRENDER_BUILD_TESTS=$1"
 }
 
-# Builds the target $1 with one compiler process per core.
-build_target() {
-  cmake --build build/release --parallel "$(nproc)" --target "$1"
+# Builds the targets in the arguments with one compiler process per core.
+build_targets() {
+  cmake --build build/release --parallel "$(nproc)" --target "$@"
 }

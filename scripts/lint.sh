@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages and runs the formatter's check and every linter.
-# clang-tidy takes about 40 CPU-seconds per file. The arguments limit it to the paths that match one of these regular
-# expressions, for example: scripts/lint.sh src/edge/ tests/edge/
+# The arguments limit clang-tidy to the paths that match one of these regular expressions, for example:
+# scripts/lint.sh src/edge/ tests/edge/. The option --analyzer adds the static analyzer.
 
 # shellcheck source=scripts/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
@@ -18,6 +18,13 @@ configure_build ON
 echo "clang-format"
 list_files '.*\.(c|cpp|h)' | xargs --null clang-format-19 --dry-run --Werror
 
+echo "layering"
+# cmake/layering.cmake checks the targets' include directories, which these paths would bypass.
+if grep --recursive --line-number --extended-regexp '^#include ["<](/|.*\.\./)' src include; then
+  echo "error: src/ and include/ must name each header relative to an include directory" >&2
+  exit 1
+fi
+
 echo "shellcheck"
 list_files '.*\.sh' | xargs --null shellcheck --external-sources .ci/run
 
@@ -26,7 +33,4 @@ list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m flake8 
 list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m mypy --strict
 
 echo "clang-tidy"
-# The compilation database has warning options that only GCC knows, and Clang reports a deprecation inside
-# libstdc++ 12's std::stable_sort. The build still fails on a deprecation in this project's code.
-run-clang-tidy-19 -p build/release -j "$(nproc)" -quiet \
-  -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-deprecated-declarations "$@"
+scripts/clang_tidy.py build/release "$@"

@@ -1,0 +1,36 @@
+"""cmake/layering.cmake refuses a target of src/ that depends on lab/."""
+
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+CHECK_PATH = Path(__file__).resolve().parents[2] / "cmake/layering.cmake"
+
+
+class LayeringTest(unittest.TestCase):
+    def configure_project(self, product_command: str) -> subprocess.CompletedProcess[str]:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (directory / "src").mkdir()
+        (directory / "src/CMakeLists.txt").write_text(
+            f"add_library(twinrender_edge INTERFACE)\nadd_library(twinrender_world INTERFACE)\n{product_command}\n")
+        (directory / "CMakeLists.txt").write_text(
+            "cmake_minimum_required(VERSION 3.25)\nproject(layers NONE)\nadd_subdirectory(src)\n"
+            f'include("{CHECK_PATH}")\nadd_library(twinrender_runner INTERFACE)\n')
+        return subprocess.run(["cmake", "-G", "Ninja", "-S", directory, "-B", directory / "build"],
+                              capture_output=True, text=True)
+
+    def test_a_product_library_is_accepted(self) -> None:
+        result = self.configure_project("target_link_libraries(twinrender_edge INTERFACE twinrender_world)")
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_a_lab_library_or_include_directory_is_refused(self) -> None:
+        for command in ("target_link_libraries(twinrender_edge INTERFACE twinrender_runner)",
+                        "target_include_directories(twinrender_edge INTERFACE ${PROJECT_SOURCE_DIR}/lab)"):
+            result = self.configure_project(command)
+            self.assertNotEqual(result.returncode, 0)
+            self.assertIn("of twinrender_edge has", result.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
