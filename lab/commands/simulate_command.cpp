@@ -14,13 +14,7 @@ namespace {
 
 constexpr std::size_t seed_count_max = 1'000'000;
 
-const std::map<std::string, PlantedBug> planted_bugs{
-    {"no_input_deduplication", PlantedBug::no_input_deduplication},
-    {"acknowledge_before_commit", PlantedBug::acknowledge_before_commit},
-    {"no_rejoin_gate", PlantedBug::no_rejoin_gate},
-    {"no_epoch_check", PlantedBug::no_epoch_check},
-    {"switch_to_older_tick", PlantedBug::switch_to_older_tick},
-    {"no_lease_expiry", PlantedBug::no_lease_expiry}};
+const std::map<std::string, PlantedBug> planted_bugs(planted_bug_names.begin(), planted_bug_names.end());
 
 struct SimulateArguments {
   std::optional<std::uint64_t> seed;
@@ -82,8 +76,8 @@ void check_no_table_exists(const std::filesystem::path& history_directory) {
   prefixes.insert(prefixes.end(), player_table_prefixes.begin(), player_table_prefixes.end());
   for (const std::string_view prefix : prefixes) {
     if (const auto paths = list_files(history_directory, prefix, ".csv"); !paths.empty()) {
-      throw InputError(
-          fmt::format("{} exists; pass another directory to --history, or --force to replace it", paths.front().string()));
+      throw InputError(fmt::format("{} exists; pass another directory to --history, or --force to replace it",
+                                   paths.front().string()));
     }
   }
 }
@@ -144,7 +138,7 @@ void add_simulate_command(CLI::App& app, CommandContext& context) {
       ->excludes(scenario);
   command->add_option("--jobs", arguments->job_count, "Number of threads (default: one per core)")
       ->check(CLI::Range(1, 1024));
-  command->add_option("--plant", arguments->bug_name, "Disable one safety mechanism, to see the simulator detect it")
+  command->add_option("--plant", arguments->bug_name, "Plant one bug, to see the simulator detect it")
       ->check(CLI::IsMember(planted_bugs));
   command->add_flag("--verbose", arguments->is_verbose, "Print every fault, election, attempt and gap");
   command->callback([arguments, &context] {

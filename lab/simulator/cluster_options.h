@@ -5,7 +5,7 @@
 #include "edge/edge_settings.h"
 #include "loadgen/simulated_player.h"
 #include "logic/logic_node.h"
-#include "protocol/planted_bugs.h"
+#include "simulator/planted_bugs.h"
 
 namespace twinrender {
 
@@ -27,6 +27,8 @@ struct ClusterOptions {
   HistorySink* history = nullptr;
   /// Receives one line for each fault, election, attempt and gap.
   std::ostream* log_stream = nullptr;
+  /// Bounds the calls of SimulatedCluster::restart_player().
+  std::size_t player_restart_count_max = 0;
 };
 
 }  // namespace twinrender

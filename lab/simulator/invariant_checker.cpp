@@ -17,25 +17,24 @@ void InvariantChecker::check_state(std::string_view node_name, Tick tick, std::u
   const std::uint64_t expected_hash = state_hashes_.try_emplace(tick, state_hash).first->second;
   check_invariant(state_hash == expected_hash, "{} has state_hash={:x} at tick={}, but another node had {:x}",
                   node_name, state_hash, tick, expected_hash);
+  if (tick <= newest_tick_) {
+    return;
+  }
   for (std::size_t player_index = 0; player_index < players_.size(); ++player_index) {
     if (const Session* session = sessions.find(get_session_id(player_index))) {
-      check_inputs(node_name, tick, *session);
-      if (tick > newest_tick_) {
-        check_instances(tick, *session);
-      }
+      check_instances(tick, *session);
     }
   }
-  newest_tick_ = std::max(newest_tick_, tick);
+  newest_tick_ = tick;
 }
 
-void InvariantChecker::check_inputs(std::string_view node_name, Tick tick, const Session& session) const {
-  const std::vector<Tick>& ticks = players_.at(session.id - 1).acknowledged_ticks;
-  const auto expected_sequence = static_cast<InputSequence>(std::ranges::upper_bound(ticks, tick) - ticks.begin());
-  // Beyond the last acknowledgement, the node may have applied inputs whose tick the client does not know yet.
-  check_invariant(session.inputs.input_sequence == expected_sequence ||
-                      (expected_sequence == ticks.size() && session.inputs.input_sequence > expected_sequence),
-                  "{} has input_sequence={} for session_id={} at tick={}, but the acknowledgements imply {}", node_name,
-                  session.inputs.input_sequence, session.id, tick, expected_sequence);
+void InvariantChecker::record_restore(Tick restored_tick) {
+  state_hashes_.erase(state_hashes_.upper_bound(restored_tick), state_hashes_.end());
+  newest_tick_ = restored_tick;
+  for (Player& player : players_) {
+    player.live_epochs.clear();
+    player.highest_epoch = 0;
+  }
 }
 
 void InvariantChecker::check_instances(Tick tick, const Session& session) {
@@ -59,14 +58,6 @@ void InvariantChecker::check_instances(Tick tick, const Session& session) {
     player.highest_epoch = std::max(player.highest_epoch, epoch);
   }
   player.live_epochs = epochs;
-}
-
-void InvariantChecker::record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick tick,
-                                              std::int64_t /*ack_us*/) {
-  // HistoryChecker reports an acknowledgement that is repeated or out of order.
-  if (std::vector<Tick>& ticks = players_[player_index].acknowledged_ticks; sequence == ticks.size() + 1) {
-    ticks.push_back(tick);
-  }
 }
 
 void InvariantChecker::record_frame(std::size_t player_index, const FrameRecord& frame) {

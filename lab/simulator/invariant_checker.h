@@ -11,7 +11,6 @@ namespace twinrender {
 
 /// Checks what only an observer of all nodes can see, and throws InvariantError at the first violation:
 /// - logic nodes have equal state hashes at equal ticks, and so do a session's twins;
-/// - every logic node applies each acknowledged input at the acknowledged tick;
 /// - the log holds at most two instances of a session, and never revives an ended one.
 class InvariantChecker final : public HistorySink {
  public:
@@ -22,6 +21,8 @@ class InvariantChecker final : public HistorySink {
 
   /// Checks the state of the logic node named node_name after it has applied tick.
   void check_state(std::string_view node_name, Tick tick, std::uint64_t state_hash, const SessionTable& sessions);
+  /// Discards what it knows about the ticks after restored_tick.
+  void record_restore(Tick restored_tick);
   /// Returns the player's finished attempts. A completed one appears 1 s after its switch.
   [[nodiscard]] const std::vector<HandoverRecord>& get_attempts(std::size_t player_index) const {
     return players_.at(player_index).attempts;
@@ -29,8 +30,8 @@ class InvariantChecker final : public HistorySink {
 
   void record_input(std::size_t /*player_index*/, InputSequence /*sequence*/, InputKind /*kind*/, ByteView /*payload*/,
                     std::int64_t /*created_us*/) override {}
-  void record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick tick,
-                              std::int64_t ack_us) override;
+  void record_acknowledgement(std::size_t /*player_index*/, InputSequence /*sequence*/, Tick /*tick*/,
+                              std::int64_t /*ack_us*/) override {}
   void record_frame(std::size_t player_index, const FrameRecord& frame) override;
   void record_handover(std::size_t player_index, const HandoverRecord& handover) override;
   void record_join_refusal(std::size_t player_index, std::int64_t time_us) override;
@@ -38,7 +39,6 @@ class InvariantChecker final : public HistorySink {
 
  private:
   struct Player {
-    std::vector<Tick> acknowledged_ticks;
     std::vector<HandoverRecord> attempts;
     std::optional<std::int64_t> last_display_us;
     /// As of the last tick at which the log held the session.
@@ -47,7 +47,6 @@ class InvariantChecker final : public HistorySink {
     StreamEpoch highest_epoch = 0;
   };
 
-  void check_inputs(std::string_view node_name, Tick tick, const Session& session) const;
   void check_instances(Tick tick, const Session& session);
 
   const Scenario& scenario_;

@@ -3,13 +3,24 @@
 #include <bit>
 
 namespace twinrender {
+namespace {
+
+bool is_serving(SimulatedLogicNode& node) {
+  return node.is_responsive() && node.get_disk_contents() != DiskContents::foreign && !node.get_divergence_tick();
+}
+
+}  // namespace
 
 OutageMonitor::OutageMonitor(SimulationContext& context, const LogicNodeList& logic_nodes, std::size_t voter_count,
                              const EdgeList& edges)
-    : context_(context), voters_(logic_nodes.data(), voter_count), edges_(edges), failure_indexes_(edges.size()) {}
+    : context_(context),
+      logic_nodes_(logic_nodes),
+      voter_sets_{(1U << voter_count) - 1},
+      edges_(edges),
+      failure_indexes_(edges.size()) {}
 
 void OutageMonitor::take_sample(Duration time) {
-  const bool is_quorum_present = has_quorum();
+  const bool is_quorum_present = std::ranges::all_of(voter_sets_, std::bind_front(&OutageMonitor::has_quorum, this));
   if (std::exchange(had_quorum_, is_quorum_present) != is_quorum_present) {
     context_.trace.log("the outage {}", std::string_view(is_quorum_present ? "ends" : "starts"));
     if (!is_quorum_present) {
@@ -19,8 +30,8 @@ void OutageMonitor::take_sample(Duration time) {
   if (!is_quorum_present) {
     QuorumLoss& loss = quorum_losses_.back();
     loss.end_time = time;
-    loss.includes_restart |=
-        std::ranges::any_of(voters_, [](const auto& voter) { return !voter->get_status().is_caught_up; });
+    loss.includes_restart |= std::ranges::any_of(
+        logic_nodes_, [this](const auto& node) { return is_voter(*node) && !node->get_status().is_caught_up; });
   }
 
   const std::int64_t time_us = time / 1us;
@@ -37,24 +48,29 @@ void OutageMonitor::take_sample(Duration time) {
   }
 }
 
-bool OutageMonitor::has_quorum() const {
-  // Bit sets of voters.
-  const unsigned all_voters = (1U << voters_.size()) - 1;
-  absl::InlinedVector<unsigned, 8> partners(voters_.size());
-  for (std::size_t index = 0; index < voters_.size(); ++index) {
-    SimulatedLogicNode& voter = *voters_[index];
-    for (std::size_t other = 0; other < voters_.size(); ++other) {
-      const bool has_contact = voters_[other]->is_responsive() &&
-                               context_.network.can_exchange(voter.get_endpoint(), voters_[other]->get_endpoint());
-      partners[index] |= has_contact ? 1U << other : 0;
+bool OutageMonitor::is_voter(const SimulatedLogicNode& node) const {
+  return std::ranges::any_of(voter_sets_, [&](VoterSet voters) { return (voters >> (node.get_id() - 1) & 1U) != 0; });
+}
+
+bool OutageMonitor::has_quorum(VoterSet voters) const {
+  absl::InlinedVector<VoterSet, 16> partners(logic_nodes_.size());
+  for (std::size_t index = 0; index < logic_nodes_.size(); ++index) {
+    SimulatedLogicNode& node = *logic_nodes_[index];
+    bool reaches_all_voters = true;
+    for (const auto& other : logic_nodes_) {
+      if (is_serving(*other) && context_.network.can_exchange(node.get_endpoint(), other->get_endpoint())) {
+        partners[index] |= 1U << (other->get_id() - 1);
+      } else if (is_voter(*other)) {
+        reaches_all_voters = false;
+      }
     }
-    if (voter.is_disk_stalled() || (partners[index] != all_voters && !voter.get_status().is_caught_up)) {
+    if (!node.can_write() || (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
       partners[index] = 0;
     }
   }
-  for (unsigned group = all_voters; group > 0; --group) {
-    bool is_quorum = std::cmp_greater(2 * std::popcount(group), voters_.size());
-    for (std::size_t index = 0; is_quorum && index < voters_.size(); ++index) {
+  for (VoterSet group = voters; group > 0; group = (group - 1) & voters) {
+    bool is_quorum = 2 * std::popcount(group) > std::popcount(voters);
+    for (std::size_t index = 0; is_quorum && index < logic_nodes_.size(); ++index) {
       is_quorum = (group >> index & 1U) == 0 || (partners[index] & group) == group;
     }
     if (is_quorum) {
@@ -69,7 +85,9 @@ bool OutageMonitor::has_failed(const SimulatedEdge& edge) const {
     return context_.network.can_exchange(edge.get_endpoint(), other);
   };
   return !edge.is_responsive() || edge.is_feed_throttled() || !can_exchange_with(ServerNetwork::radio_endpoint) ||
-         std::ranges::none_of(voters_, can_exchange_with, &SimulatedLogicNode::get_endpoint);
+         std::ranges::none_of(logic_nodes_, [&](const auto& node) {
+           return is_voter(*node) && can_exchange_with(node->get_endpoint());
+         });
 }
 
 }  // namespace twinrender

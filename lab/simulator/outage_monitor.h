@@ -9,8 +9,8 @@ namespace twinrender {
 /// Derives from the injected faults when the logic tier has no quorum and when an edge has failed.
 ///
 /// A quorum is a majority of usable voters that can all exchange messages. A voter is usable if it runs, is not paused,
-/// has no stalled disk and, since its last start, has either caught up or can reach every other voter, as the rejoin
-/// gate requires. Whether the quorum elects a leader or commits anything is irrelevant.
+/// can write and holds this cluster's world. After a power loss or a loss of data it must also have caught up, or
+/// reach every other voter, as the rejoin gate requires. Whether the quorum elects a leader is irrelevant.
 class OutageMonitor {
  public:
   struct QuorumLoss {
@@ -20,9 +20,18 @@ class OutageMonitor {
     bool includes_restart = false;
   };
 
+  /// Has bit N - 1 set for the node with id N.
+  using VoterSet = unsigned;
+
   /// The first voter_count of logic_nodes are the voters.
   OutageMonitor(SimulationContext& context, const LogicNodeList& logic_nodes, std::size_t voter_count,
                 const EdgeList& edges);
+
+  /// During a change of membership, each set that may be in effect needs a quorum.
+  void set_voter_sets(std::vector<VoterSet> voter_sets) { voter_sets_ = std::move(voter_sets); }
+  [[nodiscard]] const std::vector<VoterSet>& get_voter_sets() const { return voter_sets_; }
+  /// As of the last sample.
+  [[nodiscard]] bool is_quorum_present() const { return had_quorum_; }
 
   /// A recorded interval spans only the samples that saw it, so it is never longer than the true one.
   void take_sample(Duration time);
@@ -30,11 +39,13 @@ class OutageMonitor {
   [[nodiscard]] const std::vector<FaultRecord>& get_edge_failures() const { return edge_failures_; }
 
  private:
-  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool has_quorum(VoterSet voters) const;
+  [[nodiscard]] bool is_voter(const SimulatedLogicNode& node) const;
   [[nodiscard]] bool has_failed(const SimulatedEdge& edge) const;
 
   SimulationContext& context_;
-  std::span<const std::unique_ptr<SimulatedLogicNode>> voters_;
+  const LogicNodeList& logic_nodes_;
+  std::vector<VoterSet> voter_sets_;
   const EdgeList& edges_;
   bool had_quorum_ = true;
   std::vector<QuorumLoss> quorum_losses_;

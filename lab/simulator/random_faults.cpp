@@ -2,8 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "logic/consensus/membership.h"
 #include "protocol/datagram.h"
 #include "protocol/time.h"
+#include "simulator/foreign_disk.h"
 #include "simulator/random_scenario.h"
 
 namespace twinrender {
@@ -13,6 +15,8 @@ constexpr Duration last_start_time = fault_end_time - 1s;
 constexpr Duration disk_copy_interval = 2s;
 /// Until a site's connections are open again and its feed is current.
 constexpr Duration site_recovery_time = 1s;
+/// Including retired ones.
+constexpr std::size_t logic_node_count_max = 14;
 constexpr std::array process_faults{FaultAction::kill, FaultAction::pause, FaultAction::isolate};
 
 }  // namespace
@@ -21,13 +25,9 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
     : cluster_(cluster),
       random_(random),
       healthy_times_(cluster.get_sites().size()),
-      disk_copies_(cluster.get_logic_nodes().size()) {
+      duplicate_end_times_(cluster.get_sites().size()) {
   for (Duration time{}; time < fault_end_time; time += disk_copy_interval) {
-    cluster_.schedule_at(time, [this] {
-      for (const auto& node : cluster_.get_logic_nodes()) {
-        disk_copies_[node->get_id() - 1].push_back(node->get_disk().get_files());
-      }
-    });
+    cluster_.schedule_at(time, [this] { copy_disks(); });
   }
   // A kind that is listed twice is twice as likely.
   std::vector kinds{&RandomFaults::fail_logic_node,
@@ -50,7 +50,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
   // Each seed uses a few kinds only, so that many seeds have no outage that would excuse a long gap.
   std::ranges::shuffle(kinds, random_);
   kinds.resize(1 + random_() % 8);
-  for (std::size_t count = 3 + random_() % 12; count > 0; --count) {
+  for (std::size_t count = 3 + random_() % (random_fault_count_max - 2); count > 0; --count) {
     const auto kind = draw_element(kinds);
     cluster_.schedule_at(draw_time(0s, last_start_time), [this, kind] { (this->*kind)(); });
   }
@@ -58,8 +58,28 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
 
 void RandomFaults::fail_logic_node() {
   const FaultAction action = random_.draw_bernoulli(0.1) ? FaultAction::restart : draw_element(process_faults);
-  const FaultEnd end = start_logic_fault(cluster_, draw_logic_node(), action);
+  SimulatedLogicNode& node = draw_logic_node();
+  if (action == FaultAction::kill) {
+    crash_logic_node(node);
+  }
+  const FaultEnd end = start_logic_fault(cluster_, node, action);
   schedule_end(draw_duration(), end);
+}
+
+void RandomFaults::crash_logic_node(SimulatedLogicNode& node) {
+  if (random_.draw_bernoulli(0.5)) {
+    node.cut_power();
+  } else {
+    node.crash();
+  }
+}
+
+void RandomFaults::copy_disks() {
+  for (const auto& node : cluster_.get_logic_nodes()) {
+    if (node->get_disk_contents() != DiskContents::foreign && node->get_disk_contents() != DiskContents::corrupt) {
+      disk_copies_[node->get_id()].push_back(node->get_disk().get_files());
+    }
+  }
 }
 
 void RandomFaults::partition_logic_nodes() {
@@ -86,43 +106,146 @@ void RandomFaults::fail_disk() {
     cluster_.get_context().trace.log("{} has a slow disk", node.get_name());
     node.get_disk().set_latency(5ms, 50ms);
   } else if (kind == 2) {
-    node.get_disk().set_full(true);
+    cluster_.get_context().trace.log("{} has a full disk", node.get_name());
+    node.set_disk_full(true);
   } else {
     try_lose_data(node);
   }
   schedule_end(draw_duration(), [this, &node] {
     cluster_.get_context().trace.log("{} has a healthy disk", node.get_name());
     node.set_disk_stalled(false);
-    node.get_disk().set_full(false);
+    node.set_disk_full(false);
     node.start();
   });
 }
 
+bool RandomFaults::try_reserve_data_loss(SimulatedLogicNode& node) {
+  const std::size_t weight = has_voter(cluster_.get_members(), node.get_id()) ? 1 : 0;
+  if (data_loss_count_ + weight > cluster_.get_scenario().logic_voters / 2 ||
+      node.get_disk_contents() == DiskContents::foreign) {
+    return false;
+  }
+  crash_logic_node(node);
+  data_loss_count_ += weight;
+  cluster_.schedule_when([&node] { return node.get_status().is_caught_up || node.is_retired(); },
+                         [this, weight] { data_loss_count_ -= weight; });
+  return true;
+}
+
 void RandomFaults::try_lose_data(SimulatedLogicNode& node) {
-  const std::size_t voter_count = cluster_.get_scenario().logic_voters;
-  const std::size_t weight = node.get_id() <= voter_count ? 1 : 0;
-  if (data_loss_count_ + weight > voter_count / 2) {
+  if (!try_reserve_data_loss(node)) {
     return;
   }
-  node.crash();
   const std::uint64_t kind = random_() % 4;
+  const std::vector<SimulatedDisk::Files>& copies = disk_copies_[node.get_id()];
   if (kind == 0) {
     cluster_.get_context().trace.log("{} has a corrupt disk", node.get_name());
-    node.get_disk().corrupt_random_bit();
+    node.corrupt_disk();
+  } else if (kind == 1 || copies.empty()) {
+    std::ignore = start_logic_fault(cluster_, node, FaultAction::restart_empty_disk);
   } else {
-    std::ignore =
-        start_logic_fault(cluster_, node, kind == 1 ? FaultAction::restart_empty_disk : FaultAction::restart_old_disk,
-                          draw_element(disk_copies_[node.get_id() - 1]));
+    std::ignore = start_logic_fault(cluster_, node, FaultAction::restart_old_disk, draw_element(copies));
   }
-  data_loss_count_ += weight;
-  cluster_.schedule_when([&node] { return node.get_status().is_caught_up; },
-                         [this, weight] { data_loss_count_ -= weight; });
+}
+
+void RandomFaults::mount_foreign_disk() {
+  SimulatedLogicNode& node = draw_logic_node();
+  if (!try_reserve_data_loss(node)) {
+    return;
+  }
+  cluster_.get_context().trace.log("{} has a foreign disk", node.get_name());
+  const ForeignLog log = random_.draw_bernoulli(0.5) ? ForeignLog::shorter : ForeignLog::longer;
+  node.replace_disk(get_foreign_disk(cluster_.get_scenario().logic_voters, node.get_id() - 1, log),
+                    DiskContents::foreign);
+  node.start();
+  schedule_end(draw_duration(), [this, &node] {
+    if (node.get_disk_contents() == DiskContents::foreign) {
+      start_logic_fault(cluster_, node, FaultAction::restart_empty_disk)();
+    }
+  });
+}
+
+void RandomFaults::block_leader_disk() {
+  if (SimulatedLogicNode* leader = cluster_.find_leader()) {
+    leader->set_disk_blocked(true);
+    schedule_end(draw_duration(), [leader] { leader->set_disk_blocked(false); });
+  }
+}
+
+/// The link stays slow, so the final check that every voter catches up also proves that the copy finishes.
+void RandomFaults::slow_down_snapshot_link() {
+  SimulatedLogicNode& node = draw_logic_node();
+  node.set_snapshot_chunk_time(draw_time(70ms, 300ms));
+  cluster_.get_context().trace.log("{} has snapshot_chunk_time_ms={}", node.get_name(),
+                                   node.get_snapshot_chunk_time() / 1ms);
+  const bool is_empty = try_reserve_data_loss(node);
+  const FaultEnd end =
+      start_logic_fault(cluster_, node, is_empty ? FaultAction::restart_empty_disk : FaultAction::kill);
+  schedule_end(draw_duration(), end);
+}
+
+void RandomFaults::diverge_replica() {
+  SimulatedLogicNode& node = draw_logic_node();
+  if (is_replica_diverging_ || !node.is_running()) {
+    return;
+  }
+  is_replica_diverging_ = true;
+  node.diverge_at_next_input();
+  const auto has_stopped = [&node, crash_count = node.get_crash_count()] {
+    return node.get_crash_count() > crash_count || node.get_status().is_halted;
+  };
+  const auto restart_node = [this, &node] {
+    is_replica_diverging_ = false;
+    if (node.get_status().is_halted) {
+      node.crash();
+      node.start();
+    }
+  };
+  start_procedure(cluster_,
+                  {has_stopped, create_delay_step(cluster_, draw_duration()), create_action_step(restart_node)});
+}
+
+void RandomFaults::try_start_procedure(Procedure procedure) {
+  if (!std::exchange(is_procedure_running_, true)) {
+    procedure.push_back(create_action_step([this] { is_procedure_running_ = false; }));
+    start_procedure(cluster_, std::move(procedure));
+  }
+}
+
+void RandomFaults::replace_voters() {
+  std::vector<Member> voters = get_voters(cluster_.get_members());
+  std::ranges::shuffle(voters, random_);
+  voters.resize(random_.draw_bernoulli(0.5) ? voters.size() : 1);
+  Procedure procedure;
+  for (const Member& voter : voters) {
+    append_steps(procedure, replace_voter(cluster_, *cluster_.get_logic_nodes()[voter.id - 1]));
+  }
+  if (cluster_.get_logic_nodes().size() + voters.size() <= logic_node_count_max) {
+    try_start_procedure(std::move(procedure));
+  }
+}
+
+void RandomFaults::restore_cold_copy() {
+  const auto copy = std::make_shared<TierCopy>();
+  const auto has_all_data = [this] {
+    return data_loss_count_ == 0 && std::ranges::none_of(cluster_.get_logic_nodes(), [](const auto& node) {
+             return !node->is_retired() && (node->get_disk_contents() == DiskContents::foreign ||
+                                            node->get_disk_contents() == DiskContents::corrupt);
+           });
+  };
+  const auto restore_copy = [this, copy] {
+    restore_disks(cluster_, *copy, draw_time(50ms, 1s));
+    // One disk of the abandoned history would fork the restored one.
+    disk_copies_.clear();
+  };
+  try_start_procedure({has_all_data, create_action_step([this, copy] { *copy = take_cold_copy(cluster_); }),
+                       create_delay_step(cluster_, draw_duration()), create_action_step(restore_copy)});
 }
 
 void RandomFaults::restart_logic_tier() {
   const Duration duration = draw_duration();
   for (const auto& node : cluster_.get_logic_nodes()) {
-    node->crash();
+    crash_logic_node(*node);
     schedule_end(draw_time(0s, duration), [&node] { node->start(); });
   }
   for (std::uint64_t count = random_() % 3; count > 0; --count) {
@@ -141,7 +264,9 @@ void RandomFaults::restart_logic_tier_behind_minority() {
 
 void RandomFaults::remove_learner() {
   if (cluster_.get_scenario().logic_learners > 0) {
-    const SimulatedLogicNode& learner = *cluster_.get_logic_nodes().back();
+    const Scenario& scenario = cluster_.get_scenario();
+    const SimulatedLogicNode& learner =
+        *cluster_.get_logic_nodes()[scenario.logic_voters + scenario.logic_learners - 1];
     const Member member{learner.get_id(), learner.get_name(), false};
     request_membership(cluster_, member, false);
     schedule_end(draw_duration(), [this, member] { request_membership(cluster_, member, true); });
@@ -201,17 +326,31 @@ bool RandomFaults::try_reserve_site(const SimulatedEdge& edge, Duration duration
   const Duration now = cluster_.get_time();
   Duration* healthy_time = nullptr;
   bool has_alternative = false;
+  bool has_duplicate = false;
   for (std::size_t site_index = 0; site_index < healthy_times_.size(); ++site_index) {
     if (cluster_.get_sites()[site_index].get() == &edge) {
       healthy_time = &healthy_times_[site_index];
+      has_duplicate = now < duplicate_end_times_[site_index];
     } else if (healthy_times_[site_index] <= now && has_room_for_all(cluster_.get_scenario(), site_index)) {
       has_alternative = true;
     }
   }
-  if (has_alternative) {
-    *healthy_time = std::max(*healthy_time, now + duration + site_recovery_time);
+  if (!has_alternative || has_duplicate) {
+    return false;
   }
-  return has_alternative;
+  *healthy_time = std::max(*healthy_time, now + duration + site_recovery_time);
+  return true;
+}
+
+void RandomFaults::duplicate_site() {
+  const std::size_t site_index = random_() % healthy_times_.size();
+  const Duration now = cluster_.get_time();
+  if (now >= healthy_times_[site_index] && now >= duplicate_end_times_[site_index]) {
+    const Duration duration = draw_duration();
+    duplicate_end_times_[site_index] = now + duration + site_recovery_time;
+    SimulatedEdge& duplicate = cluster_.start_duplicate_edge(*cluster_.get_sites()[site_index]);
+    schedule_end(duration, [&duplicate] { duplicate.retire(); });
+  }
 }
 
 void RandomFaults::fail_site(SimulatedEdge& edge) {
@@ -280,12 +419,35 @@ void RandomFaults::step_wall_clock() {
   edge.step_wall_clock(draw_time(-1h, 1h));
 }
 
-void RandomFaults::disturb_player() {
+SimulatedDevice& RandomFaults::draw_player() {
   const auto& players = cluster_.get_players();
   const auto in_handover = std::ranges::find_if(players, [](const auto& candidate) {
     return !candidate->has_left() && !candidate->get_status().destination_site_id.empty();
   });
-  SimulatedDevice& player = in_handover != players.end() ? **in_handover : *draw_element(players);
+  return in_handover != players.end() ? **in_handover : *draw_element(players);
+}
+
+void RandomFaults::restart_player() {
+  const auto& players = cluster_.get_players();
+  const SessionId session_id = (random_.draw_bernoulli(0.3) ? *players.back() : draw_player()).get_session_id();
+  SimulatedDevice& player =
+      **std::ranges::find(players.rbegin(), players.rend(), session_id, &SimulatedDevice::get_session_id);
+  const Scenario& scenario = cluster_.get_scenario();
+  const std::vector<Waypoint>& route = scenario.players[player.get_player_index()].waypoints;
+  // A visitor's process closes the session when it leaves, and an ended session needs new credentials.
+  if (to_seconds(cluster_.get_time()) < route.front().time_s || route.back().time_s < scenario.duration_s ||
+      cluster_.get_end_reason(player)) {
+    return;
+  }
+  // Two processes that both still join may do so in either order.
+  if (player.get_status().serving_site_id.empty() || random_.draw_bernoulli(0.6)) {
+    player.stop_without_release();
+  }
+  cluster_.restart_player(player);
+}
+
+void RandomFaults::disturb_player() {
+  SimulatedDevice& player = draw_player();
   if (player.has_left() || player.get_status().serving_site_id.empty()) {
     return;
   }
@@ -322,13 +484,15 @@ void RandomFaults::replay_datagrams() {
 
 SimulatedLogicNode& RandomFaults::draw_logic_node() {
   SimulatedLogicNode* leader = cluster_.find_leader();
-  return leader != nullptr && random_.draw_bernoulli(0.5) ? *leader : *draw_element(cluster_.get_logic_nodes());
+  return leader != nullptr && random_.draw_bernoulli(0.5)
+             ? *leader
+             : *cluster_.get_logic_nodes()[draw_element(cluster_.get_members()).id - 1];
 }
 
 Duration RandomFaults::draw_duration() {
   // Log-uniform, from less than a tick to more than the longest lease.
   const Duration duration = from_seconds(std::exp(random_.draw_uniform(std::log(0.015), std::log(10))));
-  return std::min(duration, fault_end_time - cluster_.get_time());
+  return std::clamp(fault_end_time - cluster_.get_time(), Duration{}, duration);
 }
 
 Duration RandomFaults::draw_time(Duration low, Duration high) {

@@ -1,17 +1,25 @@
 #pragma once
 
+#include "simulator/procedures.h"
 #include "simulator/scenario_faults.h"
 
 namespace twinrender {
 
+/// For ClusterOptions::player_restart_count_max.
+inline constexpr std::size_t random_fault_count_max = 14;
+
 /// Injects overlapping random faults into a cluster that plays generate_random_scenario(), and ends them all by
 /// fault_end_time. It stays within the limits under which the promises hold:
 /// - fewer than half of the voters have lost data and not caught up yet;
-/// - one site with room for all players is healthy.
+/// - one site with room for all players is healthy;
+/// - a site is healthy while it has a duplicate;
+/// - the operator runs one procedure at a time. It may end after fault_end_time.
 class RandomFaults {
  public:
-  /// The object must live until fault_end_time.
+  /// The object must live as long as the cluster runs.
   RandomFaults(SimulatedCluster& cluster, const SeededRandom& random);
+
+  [[nodiscard]] bool is_procedure_running() const { return is_procedure_running_; }
 
  private:
   // Each starts one fault, or does nothing if that would exceed a limit.
@@ -29,6 +37,23 @@ class RandomFaults {
   void step_wall_clock();
   void disturb_player();
   void replay_datagrams();
+  void restart_player();
+  void mount_foreign_disk();
+  void duplicate_site();
+  void block_leader_disk();
+  void slow_down_snapshot_link();
+  void diverge_replica();
+  void replace_voters();
+  void restore_cold_copy();
+
+  void copy_disks();
+  /// Kills the process of node or cuts its power.
+  void crash_logic_node(SimulatedLogicNode& node);
+  /// Does nothing while another procedure runs.
+  void try_start_procedure(Procedure procedure);
+  /// Returns false if the limit forbids that node loses its data. Otherwise it counts as lost until it has caught up.
+  [[nodiscard]] bool try_reserve_data_loss(SimulatedLogicNode& node);
+  [[nodiscard]] SimulatedDevice& draw_player();
 
   /// Calls fail with the source or the destination of the next attempt that is in phase.
   void wait_for_phase(HandoverPhase phase, bool is_source, std::function<void(SimulatedEdge&)> fail);
@@ -53,9 +78,12 @@ class RandomFaults {
   SeededRandom random_;
   /// By site index, when the site's last fault has ended and its feed has reconnected.
   std::vector<Duration> healthy_times_;
-  /// By logic node index.
-  std::vector<std::vector<SimulatedDisk::Files>> disk_copies_;
+  /// By site index, when the site's last duplicate has stopped and its messages have arrived.
+  std::vector<Duration> duplicate_end_times_;
+  std::map<NodeId, std::vector<SimulatedDisk::Files>> disk_copies_;
   std::size_t data_loss_count_ = 0;
+  bool is_procedure_running_ = false;
+  bool is_replica_diverging_ = false;
 };
 
 }  // namespace twinrender

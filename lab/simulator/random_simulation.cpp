@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
 #include "simulator/random_faults.h"
@@ -12,8 +13,9 @@
 namespace twinrender {
 namespace {
 
-/// A player who leaves later than this is owed every acknowledgement, whatever the last outage was.
-constexpr Duration earliest_leave_time = fault_end_time + 6100ms;
+/// A player who leaves this long after the faults is owed every acknowledgement, whatever the last outage was.
+constexpr Duration leave_delay = 6100ms;
+constexpr Duration procedure_timeout = 15s;
 /// The site selector's longest backoff is 96 s.
 constexpr Duration handover_timeout = 120s;
 /// The longest lease of an edge is 6 s.
@@ -34,7 +36,7 @@ bool has_completed_handover(const SimulatedCluster& cluster, const SimulatedDevi
 
 /// Each player leaves once it has completed a handover. Returns the name of one that has not, or nothing.
 std::optional<std::string> wait_for_handovers(SimulatedCluster& cluster) {
-  cluster.advance_time(earliest_leave_time - cluster.get_time());
+  cluster.advance_time(leave_delay);
   std::optional<std::string> waiting_player;
   for (const Duration deadline = fault_end_time + handover_timeout; cluster.get_time() < deadline;) {
     waiting_player.reset();
@@ -69,7 +71,8 @@ void check_release(SimulatedCluster& cluster) {
   check_invariant(cluster.run_until([&] { return cluster.is_idle(); }, session_timeout),
                   "progress: the log holds an instance after all players have left");
   const Tick tick = cluster.find_leader()->get_node().get_statistics().applied_tick;
-  for (const auto& node : std::span(cluster.get_logic_nodes()).first(cluster.get_scenario().logic_voters)) {
+  for (const Member& voter : get_voters(cluster.get_members())) {
+    const auto& node = cluster.get_logic_nodes()[voter.id - 1];
     const auto is_current = [&] {
       return node->get_status().is_caught_up && node->get_node().get_statistics().applied_tick >= tick;
     };
@@ -95,7 +98,8 @@ ClusterOptions draw_options(const SimulationSettings& settings, SeededRandom& ra
           .snapshot_interval_entry_count = 20 + random() % 600,
           .entry_size_limit_min =
               random.draw_bernoulli(0.3) ? small_entry_size_limit : LogicSettings{}.entry_size_limit_min,
-          .log_stream = settings.log_stream};
+          .log_stream = settings.log_stream,
+          .player_restart_count_max = random_fault_count_max};
 }
 
 }  // namespace
@@ -108,6 +112,9 @@ SimulationResult run_random_simulation(const SimulationSettings& settings) {
   try {
     cluster.emplace(std::move(scenario), get_tiny_game(), draw_options(settings, random));
     RandomFaults faults(*cluster, SeededRandom(settings.seed, static_cast<std::uint64_t>(RandomStream::faults)));
+    cluster->advance_time(fault_end_time);
+    check_invariant(cluster->run_until([&] { return !faults.is_procedure_running(); }, procedure_timeout),
+                    "progress: an operator's procedure has not finished since the faults ended");
     const std::optional<std::string> waiting_player = wait_for_handovers(*cluster);
     const Evaluation evaluation = cluster->evaluate_run();
     add_figures(evaluation, result);

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/planted_bugs.h"
+#include "simulator/planted_bugs.h"
 
 namespace twinrender {
 

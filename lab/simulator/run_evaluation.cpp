@@ -55,6 +55,7 @@ Evaluation evaluate_simulated_run(Scenario scenario, Duration end_time,
                                   std::span<const std::unique_ptr<SimulatedDevice>> devices,
                                   const OutageMonitor& outages, HistorySummary summary,
                                   std::span<const SiteLoadRecord> site_loads) {
+  scenario.players.resize(devices.size());
   // A player's clock may run ahead of the scenario's.
   double end_s = to_seconds(end_time);
   for (std::size_t player_index = 0; player_index < devices.size(); ++player_index) {

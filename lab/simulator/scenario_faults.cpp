@@ -106,10 +106,9 @@ class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, 
     for (const FaultEnd& end : ends_) {
       end();
     }
-    cluster_.schedule_when(std::bind_front(&ScenarioFault::is_record_complete, shared_from_this()),
-                           [self = shared_from_this()] {
-                             self->records_[self->fault_index_].end_us = self->cluster_.get_time() / 1us;
-                           });
+    cluster_.schedule_when(
+        std::bind_front(&ScenarioFault::is_record_complete, shared_from_this()),
+        [self = shared_from_this()] { self->records_[self->fault_index_].end_us = self->cluster_.get_time() / 1us; });
   }
 
   bool is_record_complete() {
@@ -161,7 +160,7 @@ FaultEnd start_logic_fault(SimulatedCluster& cluster, SimulatedLogicNode& node, 
   FaultEnd end = start_server_fault(node, action);
   if (action == FaultAction::restart_empty_disk || action == FaultAction::restart_old_disk) {
     cluster.get_context().trace.log("{}: {}", node.get_name(), get_enum_name(fault_action_names, action));
-    node.get_disk().restore_files(action == FaultAction::restart_old_disk ? old_files : SimulatedDisk::Files{});
+    node.replace_disk(action == FaultAction::restart_old_disk ? old_files : SimulatedDisk::Files{});
   }
   return end;
 }

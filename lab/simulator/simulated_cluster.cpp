@@ -17,7 +17,10 @@ constexpr std::int64_t token_lifetime_s = 86'400;
 /// An edge's preferred feed node and its standbys.
 constexpr std::size_t feed_node_count_max = 5;
 
-enum class AddressKind : std::uint8_t { site = 1, player };
+/// For added voters and duplicate edges.
+constexpr std::size_t spare_endpoint_count = 32;
+
+enum class AddressKind : std::uint8_t { site = 1, player, duplicate_site };
 
 Address create_address(AddressKind kind, std::size_t index) {
   return {std::bit_cast<decltype(Address::ip)>(std::array<std::uint64_t, 2>{static_cast<std::uint64_t>(kind), index}),
@@ -37,23 +40,51 @@ std::size_t get_index(const std::vector<Item>& items, std::string_view id) {
   return item - items.begin();
 }
 
+Member create_member(NodeId id, bool is_voter) {
+  return {id, fmt::format("logic:{}", id), is_voter};
+}
+
+OutageMonitor::VoterSet get_voter_set(const std::vector<Member>& members) {
+  OutageMonitor::VoterSet voters = 0;
+  for (const Member& member : members) {
+    voters |= member.is_voter ? 1U << (member.id - 1) : 0;
+  }
+  return voters;
+}
+
+/// The checkers need the number of players in advance. restart_player() fills these in.
+Scenario add_spare_players(Scenario scenario, std::size_t spare_count) {
+  scenario.players.resize(scenario.players.size() + spare_count);
+  return scenario;
+}
+
+ScenarioPlayer get_remaining_route(ScenarioPlayer player, double time_s) {
+  const Waypoint first{time_s, player.get_position(time_s)};
+  std::erase_if(player.waypoints, [&](const Waypoint& waypoint) { return waypoint.time_s <= time_s; });
+  player.waypoints.insert(player.waypoints.begin(), first);
+  return player;
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(Scenario scenario, const Game& game, ClusterOptions options)
-    : scenario_(std::move(scenario)),
+    : scenario_(add_spare_players(std::move(scenario), options.player_restart_count_max)),
       options_(std::move(options)),
-      context_(game, scenario_.seed, 1 + scenario_.logic_voters + scenario_.logic_learners + scenario_.sites.size(),
+      context_(game, scenario_.seed,
+               1 + scenario_.logic_voters + scenario_.logic_learners + scenario_.sites.size() + spare_endpoint_count,
                options_.log_stream),
       token_key_{1, context_.random.draw<SecretKey>()},
       history_checker_(scenario_),
       invariant_checker_(scenario_, context_.trace),
-      checkers_(history_checker_, invariant_checker_) {
+      session_checker_(context_.ledger),
+      cluster_checkers_(invariant_checker_, session_checker_),
+      checkers_(history_checker_, cluster_checkers_) {
+  context_.planted_bug = options_.planted_bug;
   create_logic_nodes();
   create_edges();
   repeat_action(supervision_interval, [this] {
-    for (const auto& edge : edges_) {
-      std::ranges::for_each(edge->get_feed_links(), &FeedLink::supervise);
-    }
+    std::ranges::for_each(edges_, &SimulatedEdge::supervise_feed_links);
+    std::ranges::for_each(duplicate_edges_, &SimulatedEdge::supervise_feed_links);
   });
   const auto is_ready = [this] {
     return std::ranges::all_of(logic_nodes_, [](const auto& node) { return node->get_status().is_caught_up; }) &&
@@ -76,63 +107,114 @@ NodeClock SimulatedCluster::draw_clock() {
   return {offset, drift_ppm};
 }
 
+EndpointIndex SimulatedCluster::allocate_endpoint() {
+  check_invariant(last_endpoint_ + 1 < context_.network.get_endpoint_count(), "spare_endpoint_count={} is exceeded",
+                  spare_endpoint_count);
+  return ++last_endpoint_;
+}
+
 void SimulatedCluster::create_logic_nodes() {
-  LogicSettings settings{.consensus = {.snapshot_interval_entry_count = options_.snapshot_interval_entry_count,
-                                       .planted_bug = options_.planted_bug},
-                         .first_tick = options_.first_tick,
-                         .is_feed_skip_enabled = options_.is_feed_skip_enabled,
-                         .entry_size_limit_min = options_.entry_size_limit_min};
   for (NodeId id = 1; id <= scenario_.logic_voters + scenario_.logic_learners; ++id) {
-    settings.consensus.seed_members.push_back({id, fmt::format("logic:{}", id), id <= scenario_.logic_voters});
+    members_.push_back(create_member(id, id <= scenario_.logic_voters));
   }
-  for (const Member& member : settings.consensus.seed_members) {
-    settings.consensus.node_id = member.id;
-    logic_nodes_.push_back(
-        std::make_unique<SimulatedLogicNode>(context_, draw_clock(), member.id, settings, logic_nodes_,
-                                             std::bind_front(&SimulatedCluster::check_logic_state, this)));
+  for (const Member& member : members_) {
+    add_logic_node(member.id, true);
   }
   std::ranges::for_each(logic_nodes_, &SimulatedLogicNode::start);
 }
 
+void SimulatedCluster::add_logic_node(NodeId id, bool should_bootstrap) {
+  LogicSettings settings{.consensus = {.node_id = id,
+                                       .seed_members = members_,
+                                       .should_bootstrap = should_bootstrap,
+                                       .snapshot_interval_entry_count = options_.snapshot_interval_entry_count},
+                         .first_tick = options_.first_tick,
+                         .is_feed_skip_enabled = options_.is_feed_skip_enabled,
+                         .entry_size_limit_min = options_.entry_size_limit_min};
+  plant_bug(options_.planted_bug, settings);
+  const NodeClock clock = draw_clock();
+  logic_nodes_.push_back(
+      std::make_unique<SimulatedLogicNode>(context_, clock, allocate_endpoint(), settings, logic_nodes_,
+                                           std::bind_front(&SimulatedCluster::check_logic_state, this)));
+}
+
+Member SimulatedCluster::add_voter_node() {
+  const OutageMonitor::VoterSet old_voters = get_voter_set(members_);
+  members_.push_back(create_member(logic_nodes_.size() + 1, true));
+  outage_monitor_->set_voter_sets({old_voters, get_voter_set(members_)});
+  add_logic_node(members_.back().id, false);
+  distribute_members();
+  logic_nodes_.back()->start();
+  return members_.back();
+}
+
+void SimulatedCluster::announce_removal(NodeId id) {
+  context_.trace.log("logic:{} is to be removed", id);
+  const OutageMonitor::VoterSet voters = get_voter_set(members_);
+  outage_monitor_->set_voter_sets({voters, voters & ~(1U << (id - 1))});
+}
+
+void SimulatedCluster::retire_logic_node(NodeId id) {
+  std::erase_if(members_, [&](const Member& member) { return member.id == id; });
+  outage_monitor_->set_voter_sets({get_voter_set(members_)});
+  distribute_members();
+  logic_nodes_.at(id - 1)->retire();
+}
+
+void SimulatedCluster::distribute_members() {
+  for (const auto& node : logic_nodes_) {
+    node->set_seed_members(members_);
+  }
+}
+
 void SimulatedCluster::create_edges() {
   for (std::size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
-    const ScenarioSite& site = scenario_.sites[site_index];
-    const Address address = create_address(AddressKind::site, site_index);
-    EdgeSettings settings{.site = {site.id, site.position, address},
-                          .max_sessions = site.max_sessions,
-                          .worker_count = site.worker_count.value_or(1),
-                          .poll_interval = scenario_.edge_poll_interval,
-                          .is_admission_enabled = scenario_.is_admission_enabled,
-                          .token_keys = {token_key_},
-                          .feed_node_count = std::min(logic_nodes_.size(), feed_node_count_max),
-                          .codec_name = scenario_.codec_name,
-                          .render_extra_cost = site.render_extra_cost,
-                          .render_serial_cost = site.render_serial_cost,
-                          .defect = site.defect,
-                          .lease_durations = options_.planted_bug == PlantedBug::no_lease_expiry
-                                                 ? LeaseDurations{24h, 24h}
-                                                 : LeaseDurations{}};
-    if (options_.configure_edge) {
-      options_.configure_edge(site_index, settings);
-    }
-    const auto route_datagram = [this, site_index, address](const Address& destination, ByteView datagram) {
-      const std::optional<std::size_t> player_index = find_index(AddressKind::player, destination);
-      if (player_index && devices_.at(*player_index)->get_address() == destination &&
-          can_pass({LinkDirection::downlink, *player_index, site_index, datagram})) {
-        devices_[*player_index]->receive_datagram(address, datagram);
-      }
-    };
-    const Duration frame_cost = 1us * (context_.game.get_profile().expected_frame_cost_us + settings.render_extra_cost +
-                                       settings.render_serial_cost);
-    SimulatedEdge& edge = *edges_.emplace_back(std::make_unique<SimulatedEdge>(
-        context_, draw_clock(), 1 + logic_nodes_.size() + site_index, settings, frame_cost, route_datagram));
-    // The first site prefers the last node, so that a learner always feeds a site.
-    for (std::size_t feed_index = 0; feed_index < settings.feed_node_count; ++feed_index) {
-      edge.add_feed_link(*logic_nodes_.rbegin()[static_cast<int>((site_index + feed_index) % logic_nodes_.size())],
-                         from_seconds(site.backhaul_ms / 1000));
-    }
-    edge.start();
+    edges_.push_back(start_edge(site_index, create_address(AddressKind::site, site_index)));
   }
+}
+
+SimulatedEdge& SimulatedCluster::start_duplicate_edge(const SimulatedEdge& edge) {
+  context_.trace.log("{} gets a duplicate", edge.get_name());
+  const Address address = create_address(AddressKind::duplicate_site, duplicate_edges_.size());
+  return *duplicate_edges_.emplace_back(start_edge(get_index(scenario_.sites, edge.get_site().id), address));
+}
+
+std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_index, const Address& address) {
+  const ScenarioSite& site = scenario_.sites[site_index];
+  EdgeSettings settings{.site = {site.id, site.position, address},
+                        .max_sessions = site.max_sessions,
+                        .worker_count = site.worker_count.value_or(1),
+                        .poll_interval = scenario_.edge_poll_interval,
+                        .is_admission_enabled = scenario_.is_admission_enabled,
+                        .token_keys = {token_key_},
+                        .feed_node_count = std::min(logic_nodes_.size(), feed_node_count_max),
+                        .codec_name = scenario_.codec_name,
+                        .render_extra_cost = site.render_extra_cost,
+                        .render_serial_cost = site.render_serial_cost,
+                        .defect = site.defect};
+  plant_bug(options_.planted_bug, settings);
+  if (options_.configure_edge) {
+    options_.configure_edge(site_index, settings);
+  }
+  const auto route_datagram = [this, site_index, address](const Address& destination, ByteView datagram) {
+    const std::optional<std::size_t> player_index = find_index(AddressKind::player, destination);
+    if (player_index && devices_.at(*player_index)->get_address() == destination &&
+        can_pass({LinkDirection::downlink, *player_index, site_index, datagram})) {
+      devices_[*player_index]->receive_datagram(address, datagram);
+    }
+  };
+  const Duration frame_cost = 1us * (context_.game.get_profile().expected_frame_cost_us + settings.render_extra_cost +
+                                     settings.render_serial_cost);
+  const NodeClock clock = draw_clock();
+  auto edge =
+      std::make_unique<SimulatedEdge>(context_, clock, allocate_endpoint(), settings, frame_cost, route_datagram);
+  // The first site prefers the last node, so that a learner always feeds a site.
+  for (std::size_t feed_index = 0; feed_index < settings.feed_node_count; ++feed_index) {
+    edge->add_feed_link(*logic_nodes_.rbegin()[static_cast<int>((site_index + feed_index) % logic_nodes_.size())],
+                        from_seconds(site.backhaul_ms / 1000));
+  }
+  edge->start();
+  return edge;
 }
 
 void SimulatedCluster::create_players() {
@@ -140,26 +222,61 @@ void SimulatedCluster::create_players() {
   std::ranges::transform(edges_, std::back_inserter(*sites), &SimulatedEdge::get_site);
   HistorySink& history =
       options_.history != nullptr ? checkers_and_observer_.emplace(checkers_, *options_.history) : checkers_;
-  player_context_.emplace(scenario_, context_.game, sites, history);
-  for (std::size_t player_index = 0; player_index < scenario_.players.size(); ++player_index) {
-    PlayerOptions player_options{
-        .credentials = issue_credentials(token_key_, InvariantChecker::get_session_id(player_index),
-                                         NodeClock::start_unix_s + token_lifetime_s),
-        .planted_bug = options_.planted_bug};
-    if (options_.configure_player) {
-      options_.configure_player(player_index, player_options);
-    }
-    const auto route_datagram = [this, player_index](const Address& destination, ByteView datagram) {
-      const std::size_t site_index = find_index(AddressKind::site, destination).value();
-      if (can_pass({LinkDirection::uplink, player_index, site_index, datagram})) {
-        edges_[site_index]->receive_datagram(devices_[player_index]->get_address(), datagram);
-      }
-    };
-    devices_.push_back(std::make_unique<SimulatedDevice>(
-        context_, draw_clock(), *player_context_, player_index, std::move(player_options),
-        create_address(AddressKind::player, player_index), route_datagram));
-    devices_.back()->start();
+  const bool repeats_ticks = options_.planted_bug == PlantedBug::switch_to_older_tick;
+  player_context_.emplace(scenario_, context_.game, sites, repeats_ticks ? planted_sink_.emplace(history) : history);
+  while (devices_.size() + options_.player_restart_count_max < scenario_.players.size()) {
+    start_device(issue_credentials(token_key_, InvariantChecker::get_session_id(devices_.size()),
+                                   NodeClock::start_unix_s + token_lifetime_s));
   }
+}
+
+void SimulatedCluster::start_device(const SessionCredentials& credentials) {
+  const std::size_t player_index = devices_.size();
+  PlayerOptions player_options{.credentials = credentials};
+  if (options_.configure_player) {
+    options_.configure_player(player_index, player_options);
+  }
+  const NodeClock clock = draw_clock();
+  player_options.start_time = clock.read(context_.scheduler.get_time()) - get_time();
+  const auto route_datagram = [this, player_index](const Address& destination, ByteView datagram) {
+    const std::size_t site_index = find_index(AddressKind::site, destination).value();
+    if (can_pass({LinkDirection::uplink, player_index, site_index, datagram})) {
+      edges_[site_index]->receive_datagram(devices_[player_index]->get_address(), datagram);
+    }
+  };
+  session_checker_.add_process(scenario_.players[player_index].id, player_options.credentials.token.session_id);
+  devices_.push_back(
+      std::make_unique<SimulatedDevice>(context_, clock, *player_context_, player_index, std::move(player_options),
+                                        create_address(AddressKind::player, player_index), route_datagram));
+  devices_.back()->start();
+}
+
+void SimulatedCluster::handle_client_event(std::size_t player_index, const ClientEvent& event) {
+  if (std::holds_alternative<SessionExpired>(event)) {
+    context_.trace.log("{} ends with reason={}", scenario_.players[player_index].id,
+                       get_name(AttemptReason::session_closed));
+    if (session_checker_.record_session_end(player_index, AttemptReason::session_closed)) {
+      context_.scheduler.schedule_after({}, [this, player_index] { devices_[player_index]->leave(); });
+    }
+  }
+}
+
+SimulatedDevice& SimulatedCluster::restart_player(const SimulatedDevice& player) {
+  check_invariant(devices_.size() < scenario_.players.size(), "player_restart_count_max={} is reached",
+                  options_.player_restart_count_max);
+  ScenarioPlayer& route = scenario_.players[devices_.size()];
+  route = get_remaining_route(scenario_.players[player.get_player_index()], to_seconds(get_time()));
+  route.id = fmt::format("{}.{}", route.id,
+                         std::ranges::count(devices_, player.get_session_id(), &SimulatedDevice::get_session_id) + 1);
+  start_device(player.get_credentials());
+  return *devices_.back();
+}
+
+void SimulatedCluster::record_restore(Tick restored_tick) {
+  context_.trace.log("the logic tier is restored from tick={} to tick={}", applied_tick_, restored_tick);
+  ++context_.restore_count;
+  invariant_checker_.record_restore(restored_tick);
+  session_checker_.record_restore(restored_tick, std::exchange(applied_tick_, restored_tick));
 }
 
 bool SimulatedCluster::can_pass(const RadioDatagram& datagram) {
@@ -172,6 +289,15 @@ bool SimulatedCluster::can_pass(const RadioDatagram& datagram) {
 }
 
 void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
+  if (node.get_divergence_tick() || node.get_disk_contents() == DiskContents::foreign) {
+    return;
+  }
+  applied_tick_ = std::max(applied_tick_, tick);
+  for (const auto& duplicate : duplicate_edges_) {
+    check_invariant(
+        std::ranges::count(node.get_node().get_sites(), duplicate->get_site().address, &SiteDescriptor::address) == 0,
+        "{} has the address of a duplicate of {} in its directory", node.get_name(), duplicate->get_name());
+  }
   if (tick % options_.state_check_interval == 0) {
     invariant_checker_.check_state(node.get_name(), tick, node.get_node().compute_state_hash(),
                                    node.get_node().get_sessions());
@@ -289,6 +415,7 @@ Evaluation SimulatedCluster::evaluate_run() {
   check_invariant(run_until([&] { return std::ranges::all_of(devices_, &SimulatedDevice::has_left); }, 1h),
                   "a player has not left");
   sample_site_loads();
+  session_checker_.check_sessions();
   return evaluate_simulated_run(scenario_, end_time, devices_, *outage_monitor_, history_checker_.finish(),
                                 site_loads_);
 }

@@ -6,6 +6,7 @@
 #include "simulator/cluster_options.h"
 #include "simulator/invariant_checker.h"
 #include "simulator/outage_monitor.h"
+#include "simulator/session_checker.h"
 #include "simulator/simulated_device.h"
 
 namespace twinrender {
@@ -53,13 +54,36 @@ class SimulatedCluster {
   [[nodiscard]] SimulatedDevice& get_player(std::string_view player_id);
   [[nodiscard]] const EdgeList& get_sites() const { return edges_; }
   [[nodiscard]] const std::vector<std::unique_ptr<SimulatedDevice>>& get_players() const { return devices_; }
-  /// The voters come first.
+  /// The first voters come first. The list includes retired nodes.
   [[nodiscard]] const LogicNodeList& get_logic_nodes() const { return logic_nodes_; }
   /// Returns the responsive, ready leader of the highest term, or null.
   [[nodiscard]] SimulatedLogicNode* find_leader() const;
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] SimulationContext& get_context() { return context_; }
   void set_datagram_filter(DatagramFilter filter) { datagram_filter_ = std::move(filter); }
+
+  /// Starts another process with the credentials and the remaining route of player, and leaves player as it is. The new
+  /// process is a player of its own, named ID.N. Requires ClusterOptions::player_restart_count_max.
+  SimulatedDevice& restart_player(const SimulatedDevice& player);
+  /// Returns why the player's session ended, if it was replaced or rolled back. The player has then left.
+  [[nodiscard]] std::optional<AttemptReason> get_end_reason(const SimulatedDevice& player) const {
+    return session_checker_.get_end_reason(player.get_player_index());
+  }
+  /// Starts a second edge with the site id of edge, at another address. From then on, a directory that names that
+  /// address is a violation.
+  SimulatedEdge& start_duplicate_edge(const SimulatedEdge& edge);
+
+  /// Returns the members in the operator's configuration file.
+  [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
+  /// The operator's side of a change of voters. replace_voter() calls them in this order.
+  [[nodiscard]] Member add_voter_node();
+  void announce_removal(NodeId id);
+  void retire_logic_node(NodeId id);
+
+  /// Returns the newest tick that any logic node has applied.
+  [[nodiscard]] Tick get_applied_tick() const { return applied_tick_; }
+  /// Tells the checkers that the logic tier, which is stopped, continues from the state at restored_tick.
+  void record_restore(Tick restored_tick);
 
   [[nodiscard]] const PlayerCounters& get_player_counters() const { return player_context_->counters; }
   /// Returns the player's finished attempts. A completed one appears 1 s after its switch.
@@ -77,8 +101,14 @@ class SimulatedCluster {
  private:
   [[nodiscard]] NodeClock draw_clock();
   void create_logic_nodes();
+  void add_logic_node(NodeId id, bool should_bootstrap);
+  void distribute_members();
   void create_edges();
+  [[nodiscard]] std::unique_ptr<SimulatedEdge> start_edge(std::size_t site_index, const Address& address);
+  [[nodiscard]] EndpointIndex allocate_endpoint();
   void create_players();
+  void start_device(const SessionCredentials& credentials);
+  void handle_client_event(std::size_t player_index, const ClientEvent& event);
   void repeat_action(Duration interval, Scheduler::Action action);
   void check_logic_state(SimulatedLogicNode& node, Tick tick);
   void sample_site_loads();
@@ -89,13 +119,20 @@ class SimulatedCluster {
   SimulationContext context_;
   TokenKey token_key_;
   Duration start_time_{};
+  Tick applied_tick_ = 0;
   HistoryChecker history_checker_;
   InvariantChecker invariant_checker_;
+  SessionChecker session_checker_;
+  HistoryTee cluster_checkers_;
   HistoryTee checkers_;
+  std::optional<TickRepeatingSink> planted_sink_;
   std::optional<HistoryTee> checkers_and_observer_;
   std::optional<PlayerContext> player_context_;
+  EndpointIndex last_endpoint_ = ServerNetwork::radio_endpoint;
+  std::vector<Member> members_;
   LogicNodeList logic_nodes_;
   EdgeList edges_;
+  EdgeList duplicate_edges_;
   std::vector<std::unique_ptr<SimulatedDevice>> devices_;
   std::optional<OutageMonitor> outage_monitor_;
   std::vector<SiteLoadRecord> site_loads_;

@@ -3,24 +3,17 @@
 #include "protocol/time.h"
 
 namespace twinrender {
-namespace {
-
-PlayerOptions set_start_time(PlayerOptions options, TimePoint start_time) {
-  options.start_time = start_time;
-  return options;
-}
-
-}  // namespace
 
 SimulatedDevice::SimulatedDevice(SimulationContext& context, NodeClock clock, PlayerContext& player_context,
                                  std::size_t player_index, PlayerOptions options, const Address& address,
                                  DatagramHandler datagram_handler)
     : SimulatedProcess(context, player_context.scenario.players[player_index].id, clock),
-      start_time_(read_clock()),
-      session_id_(options.credentials.token.session_id),
+      start_time_(options.start_time),
+      player_index_(player_index),
+      credentials_(options.credentials),
       address_(address),
       datagram_handler_(std::move(datagram_handler)),
-      player_(player_context, player_index, set_start_time(std::move(options), start_time_), *this) {}
+      player_(player_context, player_index, std::move(options), *this) {}
 
 ClientStatus SimulatedDevice::get_status() {
   const Client* client = player_.get_client();

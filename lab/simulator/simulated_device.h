@@ -5,7 +5,7 @@
 
 namespace twinrender {
 
-/// Hosts one SimulatedPlayer, on a clock and at an address of its own. Scenario time 0 is the time of construction.
+/// Hosts one SimulatedPlayer, on a clock and at an address of its own.
 class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
  public:
   /// Receives each datagram that has passed the uplink.
@@ -20,6 +20,7 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
     auto operator<=>(const Outage&) const = default;
   };
 
+  /// options.start_time is scenario time 0 on clock.
   SimulatedDevice(SimulationContext& context, NodeClock clock, PlayerContext& player_context, std::size_t player_index,
                   PlayerOptions options, const Address& address, DatagramHandler datagram_handler);
 
@@ -27,7 +28,9 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   [[nodiscard]] ClientStatus get_status();
   /// Requires that the player has joined. Change the client only from inside execute().
   [[nodiscard]] Client& get_client() { return *player_.get_client(); }
-  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  [[nodiscard]] SessionId get_session_id() const { return credentials_.token.session_id; }
+  [[nodiscard]] std::size_t get_player_index() const { return player_index_; }
+  [[nodiscard]] const SessionCredentials& get_credentials() const { return credentials_; }
   [[nodiscard]] bool has_left() const { return player_.is_finished(); }
 
   [[nodiscard]] const Address& get_address() const { return address_; }
@@ -61,7 +64,8 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
 
   TimePoint start_time_;
   TimePoint radio_return_time_ = distant_past;
-  SessionId session_id_;
+  std::size_t player_index_;
+  SessionCredentials credentials_;
   Address address_;
   DatagramHandler datagram_handler_;
   SimulatedPlayer player_;

@@ -18,6 +18,8 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   /// Adds the next feed node. Call it settings.feed_node_count times before the first start.
   void add_feed_link(SimulatedLogicNode& logic_node, Duration delay);
   [[nodiscard]] std::deque<FeedLink>& get_feed_links() { return feed_links_; }
+  /// Call it every few milliseconds.
+  void supervise_feed_links() { std::ranges::for_each(feed_links_, &FeedLink::supervise); }
   /// Limits the rate at which each logic node sends to this edge. 0 removes the limit.
   void throttle_feed(double kbit_per_s);
   [[nodiscard]] bool is_feed_throttled() const { return is_feed_throttled_; }

@@ -1,9 +1,12 @@
 #include "simulator/simulated_logic_node.h"
 
+#include "protocol/errors.h"
+
 namespace twinrender {
 namespace {
 
-constexpr Duration peer_delay = 200us;
+/// A diverged node must halt within this many entries.
+constexpr std::uint64_t diverged_entry_count_max = 5 * ticks_per_second;
 
 }  // namespace
 
@@ -13,8 +16,27 @@ SimulatedLogicNode::SimulatedLogicNode(SimulationContext& context, NodeClock clo
       settings_(std::move(settings)),
       peers_(peers),
       observer_(std::move(observer)),
-      disk_([this] { return read_clock(); }, context.random()) {
+      disk_([this] { return read_clock(); }, context.random()),
+      disk_record_(context.planted_bug == PlantedBug::old_disk_skips_gate),
+      peer_links_(context, *this),
+      installed_game_(&context.game) {
+  settings_.consensus.intact_disk_record = &disk_record_;
   set_disk_stalled(false);
+}
+
+void SimulatedLogicNode::crash_on_expected_error(const auto& action) {
+  const auto stop_process = [this](const std::exception& error, bool is_expected) {
+    check_invariant(is_expected, "{} stopped without a cause: {}", get_name(), error.what());
+    get_context().trace.log("{}: {}", get_name(), std::string_view(error.what()));
+    crash();
+  };
+  try {
+    action();
+  } catch (const DiskError& error) {
+    stop_process(error, is_disk_full_ || disk_contents_ == DiskContents::corrupt);
+  } catch (const InputError& error) {
+    stop_process(error, disk_contents_ == DiskContents::foreign);
+  }
 }
 
 ConsensusStatus SimulatedLogicNode::get_status() {
@@ -30,26 +52,68 @@ void SimulatedLogicNode::set_disk_stalled(bool is_stalled) {
   }
 }
 
+void SimulatedLogicNode::set_disk_blocked(bool is_blocked) {
+  get_context().trace.log("{}: is_disk_blocked={}", get_name(), is_blocked);
+  is_disk_blocked_ = is_blocked;
+  disk_.set_blocked(is_blocked);
+  // The completions that have become due need a timer.
+  execute([] {});
+}
+
+void SimulatedLogicNode::set_disk_full(bool is_full) {
+  is_disk_full_ = is_full;
+  disk_.set_full(is_full);
+}
+
+void SimulatedLogicNode::cut_power() {
+  crash();
+  get_context().trace.log("{} has lost power", get_name());
+  disk_record_.reboot_machine();
+  disk_contents_ = disk_contents_ == DiskContents::intact ? DiskContents::unproven : disk_contents_;
+}
+
+void SimulatedLogicNode::replace_disk(SimulatedDisk::Files files, DiskContents contents) {
+  crash();
+  disk_.restore_files(std::move(files));
+  disk_contents_ = contents;
+}
+
+void SimulatedLogicNode::corrupt_disk() {
+  crash();
+  disk_.corrupt_random_bit();
+  disk_contents_ = DiskContents::corrupt;
+}
+
+void SimulatedLogicNode::diverge_at_next_input() {
+  get_context().trace.log("{} diverges at the next input", get_name());
+  game_.value().diverge_at_next_input();
+}
+
 void SimulatedLogicNode::handle_start() {
   LogicSettings settings = settings_;
-  settings.consensus.should_bootstrap = get_crash_count() == 0;
+  settings_.consensus.should_bootstrap = false;
   settings.consensus.random_seed = get_context().random.draw<std::uint32_t>();
   PeerSender& peer_sender = *this;
   MessageSender& edge_sender = *this;
-  crash_on_disk_error([&] {
-    node_ = std::make_unique<LogicNode>(read_clock(), settings, get_context().game, disk_, peer_sender, edge_sender);
+  game_.emplace(*installed_game_, get_context().ledger);
+  has_stored_log_ = false;
+  crash_on_expected_error([&] {
+    node_ = std::make_unique<LogicNode>(read_clock(), settings, *game_, disk_, peer_sender, edge_sender);
+    has_stored_log_ = get_status().last_index > 0;
   });
 }
 
 void SimulatedLogicNode::handle_crash() {
   node_.reset();
+  game_.reset();
+  // A killed process can leave a partial write too.
   disk_.cut_power();
   connections_.clear();
   observed_status_ = {};
 }
 
 void SimulatedLogicNode::handle_timer() {
-  crash_on_disk_error([this] {
+  crash_on_expected_error([this] {
     const TimePoint now = read_clock();
     while (const std::optional<DiskCompletion> completion = disk_.take_completion()) {
       node_->handle_disk_completion(now, *completion);
@@ -58,15 +122,6 @@ void SimulatedLogicNode::handle_timer() {
       node_->handle_timeout(now);
     }
   });
-}
-
-void SimulatedLogicNode::crash_on_disk_error(const std::function<void()>& action) {
-  try {
-    action();
-  } catch (const DiskError& error) {
-    get_context().trace.log("{}: {}", get_name(), std::string_view(error.what()));
-    crash();
-  }
 }
 
 void SimulatedLogicNode::finish_event() {
@@ -80,30 +135,36 @@ void SimulatedLogicNode::finish_event() {
     get_context().trace.log("{}: term={} is_ready_leader={} is_caught_up={} applied_index={}", get_name(), status.term,
                             status.is_ready_leader, status.is_caught_up, status.applied_index);
   }
+  if (status.is_caught_up) {
+    check_invariant(disk_contents_ != DiskContents::foreign, "{} serves on the data of another cluster", get_name());
+    disk_contents_ = DiskContents::intact;
+  }
+  check_divergence(status, previous);
   if (status.applied_index != previous.applied_index) {
     observer_(*this, node_->get_statistics().applied_tick);
   }
 }
 
+void SimulatedLogicNode::check_divergence(const ConsensusStatus& status, const ConsensusStatus& previous) {
+  if (status.is_halted && !previous.is_halted) {
+    get_context().trace.log("{} halts", get_name());
+  }
+  if (!get_divergence_tick()) {
+    check_invariant(!status.is_halted, "{} has halted, but has not diverged", get_name());
+    agreed_index_ = status.applied_index;
+  }
+  check_invariant(status.is_halted || previous.applied_index <= agreed_index_ + diverged_entry_count_max,
+                  "{} has applied more than {} entries since it diverged", get_name(), diverged_entry_count_max);
+}
+
 void SimulatedLogicNode::send_to_peer(const Member& peer, Bytes message) {
-  SimulationContext& context = get_context();
-  SimulatedLogicNode& destination = *peers_.at(peer.id - 1);
-  context.trace.record_message(message);
-  if (!context.network.can_send(get_endpoint(), destination.get_endpoint()) || context.network.draw_loss()) {
-    return;
-  }
-  const auto transmit = [&](Bytes copy) {
-    context.scheduler.schedule_after(peer_delay + context.network.draw_jitter(), [&destination, sender_id = get_id(),
-                                                                                  data = std::move(copy)]() mutable {
-      destination.execute([&destination, sender_id, received = std::move(data)] {
-        destination.node_->handle_peer_message(destination.read_clock(), sender_id, received);
-      });
-    });
-  };
-  if (context.network.draw_duplicate()) {
-    transmit(message);
-  }
-  transmit(std::move(message));
+  peer_links_.send_message(*peers_.at(peer.id - 1), std::move(message));
+}
+
+void SimulatedLogicNode::handle_peer_message(NodeId sender_id, Bytes message) {
+  execute([this, sender_id, data = std::move(message)] {
+    crash_on_expected_error([&] { node_->handle_peer_message(read_clock(), sender_id, data); });
+  });
 }
 
 ConnectionId SimulatedLogicNode::accept_connection(FeedLink& link) {
@@ -119,7 +180,11 @@ void SimulatedLogicNode::send_message(ConnectionId connection_id, Bytes message)
 
 void SimulatedLogicNode::handle_edge_message(ConnectionId connection_id, Bytes message) {
   execute([this, connection_id, data = std::move(message)] {
-    node_->handle_edge_message(read_clock(), connection_id, data);
+    if (get_context().planted_bug == PlantedBug::no_input_deduplication) {
+      node_->handle_edge_message(read_clock(), connection_id, renumber_applied_inputs(data, node_->get_sessions()));
+    } else {
+      node_->handle_edge_message(read_clock(), connection_id, data);
+    }
   });
 }
 

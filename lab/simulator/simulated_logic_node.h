@@ -4,7 +4,10 @@
 
 #include "logic/logic_node.h"
 #include "simulator/feed_link.h"
+#include "simulator/observed_game.h"
+#include "simulator/peer_links.h"
 #include "simulator/simulated_disk.h"
+#include "simulator/simulated_intact_disk_record.h"
 #include "simulator/simulated_server.h"
 
 namespace twinrender {
@@ -13,13 +16,22 @@ class SimulatedLogicNode;
 /// The node with id N is at index N - 1.
 using LogicNodeList = std::vector<std::unique_ptr<SimulatedLogicNode>>;
 
-/// Hosts a LogicNode. A crash is a power loss for its disk, and a DiskError is a crash.
+/// What a node's data directory holds, as far as the injected faults tell.
+enum class DiskContents : std::uint8_t {
+  unproven,  ///< The node's own data, but the node has not caught up since a power loss or a replacement.
+  intact,    ///< The node has caught up, and only its process has stopped since.
+  corrupt,
+  foreign,  ///< The data of another cluster.
+};
+
+/// Hosts a LogicNode. crash() ends only the process. An error with which the node stops is a crash if a fault of the
+/// disk explains it, and propagates otherwise.
 class SimulatedLogicNode final : public SimulatedServer, private PeerSender, private MessageSender {
  public:
   /// Receives the node after each event that changed its applied tick.
   using TickObserver = std::function<void(SimulatedLogicNode&, Tick)>;
 
-  /// Only the first start bootstraps.
+  /// settings.consensus.should_bootstrap applies only to the first start.
   SimulatedLogicNode(SimulationContext& context, NodeClock clock, EndpointIndex endpoint, LogicSettings settings,
                      const LogicNodeList& peers, TickObserver observer);
 
@@ -29,9 +41,40 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   /// Returns a default status unless is_running().
   [[nodiscard]] ConsensusStatus get_status();
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
-  /// Makes every write take longer than an election timeout, so that the node cannot be part of a quorum.
+  [[nodiscard]] const std::vector<Member>& get_seed_members() const { return settings_.consensus.seed_members; }
+  /// These take effect at the next start.
+  void set_seed_members(std::vector<Member> members) { settings_.consensus.seed_members = std::move(members); }
+  void install_game(const Game& game) { installed_game_ = &game; }
+
+  /// Crashes the machine, which loses the IntactDiskRecord.
+  void cut_power();
+  /// These crash the process first, and leave the IntactDiskRecord as it is.
+  void replace_disk(SimulatedDisk::Files files, DiskContents contents = DiskContents::unproven);
+  void corrupt_disk();
+  [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
+  /// Returns whether the node found a log at its last start.
+  [[nodiscard]] bool has_stored_log() const { return has_stored_log_; }
+  /// Makes every write take longer than an election timeout.
   void set_disk_stalled(bool is_stalled);
+  /// No write completes while the disk is blocked.
+  void set_disk_blocked(bool is_blocked);
+  void set_disk_full(bool is_full);
   [[nodiscard]] bool is_disk_stalled() const { return is_disk_stalled_; }
+  /// A node with a stalled or blocked disk cannot be part of a quorum.
+  [[nodiscard]] bool can_write() const { return !is_disk_stalled_ && !is_disk_blocked_; }
+
+  /// Each snapshot chunk occupies the link to this node for chunk_time, and later messages wait behind it.
+  void set_snapshot_chunk_time(Duration chunk_time) { snapshot_chunk_time_ = chunk_time; }
+  [[nodiscard]] Duration get_snapshot_chunk_time() const { return snapshot_chunk_time_; }
+
+  /// See ObservedGame. The divergence ends with the process, unless a snapshot holds it.
+  void diverge_at_next_input();
+  [[nodiscard]] std::optional<Tick> get_divergence_tick() const {
+    return game_ ? game_->get_divergence_tick() : std::nullopt;
+  }
+
+  // For PeerLinks.
+  void handle_peer_message(NodeId sender_id, Bytes message);
 
   // For FeedLink.
   [[nodiscard]] ConnectionId accept_connection(FeedLink& link);
@@ -45,17 +88,28 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   void finish_event() override;
   void send_to_peer(const Member& peer, Bytes message) override;
   void send_message(ConnectionId connection_id, Bytes message) override;
-  void crash_on_disk_error(const std::function<void()>& action);
+  void check_divergence(const ConsensusStatus& status, const ConsensusStatus& previous);
+  void crash_on_expected_error(const auto& action);
 
   LogicSettings settings_;
   const LogicNodeList& peers_;
   TickObserver observer_;
   SimulatedDisk disk_;
+  SimulatedIntactDiskRecord disk_record_;
+  DiskContents disk_contents_ = DiskContents::unproven;
+  bool has_stored_log_ = false;
   bool is_disk_stalled_ = false;
+  bool is_disk_blocked_ = false;
+  bool is_disk_full_ = false;
+  PeerLinks peer_links_;
+  Duration snapshot_chunk_time_{};
+  const Game* installed_game_;
+  std::optional<ObservedGame> game_;
   std::map<ConnectionId, FeedLink*> connections_;
   ConnectionId last_connection_id_ = 0;
   std::unique_ptr<LogicNode> node_;
   ConsensusStatus observed_status_;
+  std::uint64_t agreed_index_ = 0;  ///< The last applied index before a divergence.
 };
 
 }  // namespace twinrender

@@ -5,7 +5,7 @@
 namespace twinrender {
 
 void SimulatedProcess::start() {
-  if (!std::exchange(is_running_, true)) {
+  if (!is_retired_ && !std::exchange(is_running_, true)) {
     context_.trace.log("{} starts", name_);
     execute([this] { handle_start(); });
   }
@@ -21,6 +21,11 @@ void SimulatedProcess::crash() {
   timer_time_.reset();
   deferred_actions_.clear();
   handle_crash();
+}
+
+void SimulatedProcess::retire() {
+  is_retired_ = true;
+  crash();
 }
 
 void SimulatedProcess::pause() {

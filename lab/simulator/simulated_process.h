@@ -22,8 +22,11 @@ class SimulatedProcess {
   void crash();
   void pause();
   void resume();
+  /// Crashes the process for good: start() no longer has an effect.
+  void retire();
 
   [[nodiscard]] bool is_running() const { return is_running_; }
+  [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool is_responsive() const { return is_running_ && !is_paused_; }
   /// Distinguishes the successive runs of this process.
@@ -61,6 +64,7 @@ class SimulatedProcess {
   NodeClock clock_;
   bool is_running_ = false;
   bool is_paused_ = false;
+  bool is_retired_ = false;
   std::uint64_t crash_count_ = 0;
   std::optional<Duration> timer_time_;
   std::vector<Scheduler::Action> deferred_actions_;

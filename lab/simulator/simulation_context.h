@@ -1,5 +1,7 @@
 #pragma once
 
+#include "simulator/input_ledger.h"
+#include "simulator/planted_bugs.h"
 #include "simulator/server_network.h"
 #include "simulator/trace.h"
 #include "twinrender/game.h"
@@ -20,6 +22,10 @@ struct SimulationContext {
   Scheduler scheduler;
   ServerNetwork network;
   Trace trace;
+  InputLedger ledger;
+  /// A restore stops the whole logic tier, so no peer message outlasts it.
+  std::size_t restore_count = 0;
+  PlantedBug planted_bug = PlantedBug::none;
 };
 
 }  // namespace twinrender

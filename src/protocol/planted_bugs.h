@@ -8,6 +8,7 @@ enum class PlantedBug {
   no_input_deduplication,
   acknowledge_before_commit,
   no_rejoin_gate,
+  old_disk_skips_gate,
   no_epoch_check,
   switch_to_older_tick,
   no_lease_expiry,

@@ -7,12 +7,10 @@ namespace {
 class InvariantCheckerTest : public testing::Test {
  protected:
   /// Checks a state with one session. Without epochs, the session is closed.
-  void check_state(Tick tick, std::initializer_list<StreamEpoch> epochs, InputSequence input_sequence = 0,
-                   std::uint64_t state_hash = 0) {
+  void check_state(Tick tick, std::initializer_list<StreamEpoch> epochs, std::uint64_t state_hash = 0) {
     SessionTable sessions;
     if (!std::empty(epochs)) {
       Session& session = sessions.open(1);
-      session.inputs.input_sequence = input_sequence;
       for (const StreamEpoch epoch : epochs) {
         session.instances.push_back({epoch, 1});
       }
@@ -27,19 +25,10 @@ class InvariantCheckerTest : public testing::Test {
 };
 
 TEST_F(InvariantCheckerTest, rejects_unequal_state_hashes_at_one_tick) {
-  check_state(1, {1}, 0, 7);
-  check_state(2, {1}, 0, 8);
-  check_state(1, {1}, 0, 7);
-  EXPECT_THROW(check_state(2, {1}, 0, 7), InvariantError);
-}
-
-TEST_F(InvariantCheckerTest, rejects_a_lost_or_early_acknowledged_input) {
-  checker.record_acknowledgement(0, 1, 5, 0);
-  check_state(4, {1}, 0);
-  check_state(5, {1}, 1);
-  check_state(6, {1}, 2);
-  EXPECT_THROW(check_state(7, {1}, 0), InvariantError);
-  EXPECT_THROW(check_state(3, {1}, 1), InvariantError);
+  check_state(1, {1}, 7);
+  check_state(2, {1}, 8);
+  check_state(1, {1}, 7);
+  EXPECT_THROW(check_state(2, {1}, 7), InvariantError);
 }
 
 TEST_F(InvariantCheckerTest, rejects_a_third_instance) {

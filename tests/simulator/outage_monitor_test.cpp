@@ -40,9 +40,9 @@ TEST_F(OutageMonitorTest, outage_lasts_exactly_while_a_majority_is_unusable) {
   EXPECT_FALSE(losses[0].includes_restart);
 }
 
-TEST_F(OutageMonitorTest, restarted_voter_counts_only_once_it_can_reach_all_others) {
+TEST_F(OutageMonitorTest, voter_counts_after_a_power_loss_only_once_it_can_reach_all_others) {
   get_voter(0).crash();
-  get_voter(1).crash();
+  get_voter(1).cut_power();
   get_voter(1).start();
   run_for_one_second();
   get_voter(0).start();
@@ -52,6 +52,18 @@ TEST_F(OutageMonitorTest, restarted_voter_counts_only_once_it_can_reach_all_othe
   EXPECT_GE(losses[0].end_time, 990ms);
   EXPECT_LE(losses[0].end_time, 1s);
   EXPECT_TRUE(losses[0].includes_restart);
+}
+
+TEST_F(OutageMonitorTest, voter_with_an_intact_disk_counts_from_its_restart) {
+  get_voter(0).crash();
+  get_voter(1).crash();
+  get_voter(1).start();
+  EXPECT_TRUE(run_for_one_second().empty());
+}
+
+TEST_F(OutageMonitorTest, blocked_leader_disk_is_no_outage) {
+  cluster.find_leader()->set_disk_blocked(true);
+  EXPECT_TRUE(run_for_one_second().empty());
 }
 
 }  // namespace

@@ -25,11 +25,11 @@ TEST_P(RandomSeeds, keep_every_promise) {
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
                          testing::Combine(testing::Values(3, 5), testing::Range<std::uint64_t>(0, 4)));
 
-class PlantedBugs : public testing::TestWithParam<PlantedBug> {};
+class PlantedBugs : public testing::TestWithParam<std::pair<std::string_view, PlantedBug>> {};
 
 TEST_P(PlantedBugs, are_detected) {
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
-    if (!run_random_simulation({.seed = seed, .planted_bug = GetParam()}).failure.empty()) {
+    if (!run_random_simulation({.seed = seed, .planted_bug = GetParam().second}).failure.empty()) {
       EXPECT_EQ(run_random_simulation({.seed = seed}).failure, "") << "seed=" << seed << " also fails without the bug";
       return;
     }
@@ -37,10 +37,8 @@ TEST_P(PlantedBugs, are_detected) {
   FAIL() << "no seed detected the bug";
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBugs,
-                         testing::Values(PlantedBug::no_input_deduplication, PlantedBug::acknowledge_before_commit,
-                                         PlantedBug::no_rejoin_gate, PlantedBug::no_epoch_check,
-                                         PlantedBug::switch_to_older_tick, PlantedBug::no_lease_expiry));
+INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBugs, testing::ValuesIn(planted_bug_names),
+                         [](const auto& test) { return std::string(test.param.first); });
 
 TEST(RandomSimulation, trace_depends_only_on_the_seed) {
   const std::vector<SimulationResult> results = run_random_simulations({.seed = 1}, 4, 2);

@@ -1,0 +1,35 @@
+// An operator's procedures, as docs/operations.md describes them. Each waits for as long as faults hold it up.
+#pragma once
+
+#include "simulator/simulated_cluster.h"
+
+namespace twinrender {
+
+/// A step is called every millisecond until it returns true.
+using Step = std::function<bool()>;
+using Procedure = std::vector<Step>;
+
+/// Runs the steps of procedure in order, while the cluster's time advances.
+void start_procedure(SimulatedCluster& cluster, Procedure procedure);
+/// Advances the cluster's time until procedure has finished. Returns false if it has not after timeout.
+[[nodiscard]] bool run_procedure(SimulatedCluster& cluster, Procedure procedure, Duration timeout = 30s);
+
+[[nodiscard]] Step create_action_step(std::function<void()> action);
+[[nodiscard]] Step create_delay_step(SimulatedCluster& cluster, Duration delay);
+void append_steps(Procedure& procedure, Procedure steps);
+
+/// Adds a voter with a new id and an empty disk, then removes old_voter and switches it off.
+[[nodiscard]] Procedure replace_voter(SimulatedCluster& cluster, SimulatedLogicNode& old_voter);
+
+/// The disks of all logic nodes, by node id, and a tick that they hold.
+struct TierCopy {
+  std::map<NodeId, SimulatedDisk::Files> disks;
+  Tick tick = 0;
+};
+
+/// Stops the logic tier, copies every disk and starts the tier again.
+[[nodiscard]] TierCopy take_cold_copy(SimulatedCluster& cluster);
+/// Stops the logic tier and replaces every disk. The nodes start after downtime.
+void restore_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration downtime);
+
+}  // namespace twinrender
