@@ -85,7 +85,8 @@ std::size_t AdmissionPolicy::get_excess_count() const {
   const std::size_t count = pool_.get_reservation_count();
   const bool has_excess = count > capacity_.peak_cost_instance_count_max + get_headroom() ||
                           (count > capacity_.instance_count_max && capacity_.is_saturated);
-  return has_excess ? count - get_limit(AdmissionPriority::ordinary) : 0;
+  // Shedding down to the ordinary limit would admit the same sessions again after each peak.
+  return has_excess ? count - std::min(capacity_.instance_count_max, capacity_.peak_cost_instance_count_max) : 0;
 }
 
 }  // namespace twinrender
