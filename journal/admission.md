@@ -129,6 +129,40 @@ found that, and the claim now carries the site's address cookie.
 
 Wrong guess: that a street of six sites would reproduce row 4. It needs a grid, where each site has many neighbours.
 
+## An estimator, a priority table and a reservation
+
+The changes above left two classes with 17 tuned numbers: 12 named constants, and 5 literals (two median windows, the
+peak window, and two shares of the headroom). `CapacityEstimator`, `AdmissionPolicy` and `SiteAdmission` have 7: the median
+window, the peak window, the low-load share, the headroom, the claim's lifetime, the retry delay and the rate limit of
+one session. The priority table also halves the remaining headroom from row to row, which gives the earlier limits.
+
+| Removed | Replaced by |
+| --- | --- |
+| The averages' time constant, their prior, the outlier ratio and its window of 20 | The median of 5 samples that the peak already used, starting at the expected cost |
+| The cap of 4% on the idle load | The median of idle intervals, bounded by every later load |
+| The threshold of 98% for dropping twins | The test for excess sessions |
+| Three separate halves: where a peak counts, how far it binds, and how full a worker is packed | One low-load share |
+
+The existing tests did not separate the candidates, so they were compared on a noisy cost: 70 players, a site with a mean
+of 278 µs per frame beside an empty one, 44 s, the mean of 4 seeds. Each cell has the handovers and the missed refreshes.
+
+| Estimator | ±25% per 50 ms | ±25% per second | Both | 1.6 times in every fourth sample |
+| --- | --- | --- | --- | --- |
+| Before | 5.5, 0 | 10.5, 0.047% | 6.5, 0.007% | 0, 0 |
+| Median only | 17.2, 0 | 18.2, 0.037% | 13.2, 0 | 1.0, 0 |
+| Saturated only if all 5 samples are | 11.8, 0 | 18.2, 0.040% | 12.2, 0.006% | 1.0, 0 |
+| That, and shed only down to the capacity (chosen) | 5.2, 0 | 10.5, 0.047% | 8.2, 0.007% | 0, 0 |
+| Row 3, and a 1 s average of the median | 5.5, 0 | 10.0, 0.047% | 6.5, 0.007% | 0, 0 |
+
+The mean session counts of the first and the chosen row differ by at most 0.1. The first guess for the extra handovers,
+a noisy saturation test, explained only a part. The rest: a capacity that follows a peak at once put the target of the
+shedding one headroom below the peak's limit, and those sessions came back after the peak. The slow average had hidden
+that. The chosen row costs 1.7 more handovers in one column, and saves a constant. It has not been measured on real
+processes. A stall of 80 ms on a quiet site no longer changes the capacity (791, against 788 to 752).
+
+Another resource, such as a CPU quota or egress bandwidth, is one more term of the minimum in
+`CapacityEstimator::get_instance_count_max`. The policy sees only instance counts.
+
 ## Wrong guesses
 
 - Queueing at 91% was expected to cost refreshes. It costs none in virtual time, because the clients' phases spread the

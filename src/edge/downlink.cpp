@@ -18,7 +18,7 @@ Downlink::Downlink(const InstanceRecord& record, WorkerContext& context)
       record_(record),
       address_(record.address) {}
 
-std::optional<ByteView> Downlink::open(TimePoint now, const Address& source, MutableByteView datagram) {
+std::optional<ByteView> Downlink::open_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
   const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
   if (!opened) {
     return std::nullopt;
@@ -40,7 +40,7 @@ void Downlink::validate_path(TimePoint now, const Address& address, std::size_t 
     seal_message(PathChallenge{validation_->challenge});
     if (context_.datagrams.size() <= received_size) {
       validation_->send_time = now;
-      flush(address, context_.datagrams.size());
+      send_datagrams(address, context_.datagrams.size());
     }
     context_.datagrams.clear();
   }
@@ -60,12 +60,12 @@ void Downlink::set_loss_protection(std::size_t parity_count, bool may_request_re
 
 void Downlink::send_message(const DownlinkMessage& message) {
   seal_message(message);
-  flush(address_, context_.datagrams.size());
+  send_datagrams(address_, context_.datagrams.size());
 }
 
 void Downlink::send_encoded_message(ByteView plaintext) {
   cipher_.seal(plaintext, context_.datagrams);
-  flush(address_, context_.datagrams.size());
+  send_datagrams(address_, context_.datagrams.size());
 }
 
 void Downlink::send_frame(Tick tick, MutableByteView buffer, std::size_t payload_size) {
@@ -115,7 +115,7 @@ void Downlink::send_shards(FrameShard header, ByteView padded_payload, std::size
                       : parity.subspan((index - first_parity_index) * layout.shard_size, layout.shard_size);
     seal_message(header);
   }
-  flush(address_, context_.plaintext.size() + stream_overhead_size);
+  send_datagrams(address_, context_.plaintext.size() + stream_overhead_size);
 }
 
 void Downlink::seal_message(const DownlinkMessage& message) {
@@ -124,7 +124,7 @@ void Downlink::seal_message(const DownlinkMessage& message) {
   cipher_.seal(context_.plaintext, context_.datagrams);
 }
 
-void Downlink::flush(const Address& address, std::size_t segment_size) {
+void Downlink::send_datagrams(const Address& address, std::size_t segment_size) {
   context_.sender.send_segments(address, context_.datagrams, segment_size);
   context_.counters.sent_bytes.add(context_.datagrams.size());
   context_.datagrams.clear();

@@ -11,7 +11,7 @@ class Downlink {
   Downlink(const InstanceRecord& record, WorkerContext& context);
 
   /// Authenticates and decrypts datagram. If it came from a new address, it starts to validate that address.
-  [[nodiscard]] std::optional<ByteView> open(TimePoint now, const Address& source, MutableByteView datagram);
+  [[nodiscard]] std::optional<ByteView> open_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   void handle_challenge(const PathChallenge& challenge);
   void set_loss_protection(std::size_t parity_count, bool may_request_resend);
 
@@ -37,7 +37,7 @@ class Downlink {
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
   void send_shards(FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index);
   void seal_message(const DownlinkMessage& message);
-  void flush(const Address& address, std::size_t segment_size);
+  void send_datagrams(const Address& address, std::size_t segment_size);
 
   StreamCipher cipher_;
   WorkerContext& context_;

@@ -59,7 +59,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Byte
     }
     if (request->attach && is_cookie_valid(now, source, token->session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
-      reply.attach = {epoch, handler_.admit(now, credentials, source, std::move(*request->attach))};
+      reply.attach = {epoch, handler_.decide_attach(now, credentials, source, std::move(*request->attach))};
     }
     reply.status = handler_.get_site_status(now);
     const Duration issue_time = now.time_since_epoch();

@@ -15,8 +15,8 @@ class AdmissionHandler {
   /// See OverflowClaim. The client has proved its address.
   virtual void handle_overflow(TimePoint now, AttemptKind kind) = 0;
   /// The client has proved that it holds credentials and receives at address.
-  virtual std::variant<Admission, Refusal> admit(TimePoint now, const SessionCredentials& credentials,
-                                                 const Address& address, AttachRequest request) = 0;
+  virtual std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
+                                                         const Address& address, AttachRequest request) = 0;
 };
 
 /// Authenticates handshake requests, validates their addresses and answers them. It keeps no state per client.

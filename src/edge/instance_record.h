@@ -41,15 +41,15 @@ struct InstanceRecord {
     return state.compare_exchange_strong(expected, InstanceState::ended);
   }
 
-  void end() { state = InstanceState::ended; }
+  void mark_ended() { state = InstanceState::ended; }
 
   /// Ends the instance with a decision of the log that the client needs. Only the control thread calls it.
-  void reject(const StreamEnd& stream_end) {
+  void mark_rejected(const StreamEnd& stream_end) {
     if (!is_rejected) {
       rejection = stream_end;
       is_rejected = true;
     }
-    end();
+    mark_ended();
   }
 
   [[nodiscard]] bool has_ended() const { return state == InstanceState::ended; }

@@ -42,12 +42,12 @@ void InstanceTable::remove_superseded(const AttachCommand& attach) {
        entry != entries_.end() && entry->first.first == attach.session_id;) {
     const AttachCommand& other = entry->second.attach;
     const bool is_superseded = other.incarnation_id == attach.incarnation_id && other.epoch != attach.source_epoch;
-    entry = is_superseded ? remove(entry) : std::next(entry);
+    entry = is_superseded ? remove_entry(entry) : std::next(entry);
   }
 }
 
-void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation,
-                           AttachCommand attach) {
+void InstanceTable::insert_instance(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation,
+                                    AttachCommand attach) {
   feed_.submit_command(attach);
   const Key key{attach.session_id, attach.epoch};
   entries_.emplace(key, Entry{std::move(record), std::move(reservation), std::move(attach), now, false,
@@ -57,13 +57,13 @@ void InstanceTable::insert(TimePoint now, std::shared_ptr<InstanceRecord> record
 void InstanceTable::handle_rejection(const AttachRejection& rejection) {
   const auto entry = entries_.find({rejection.session_id, rejection.epoch});
   if (entry != entries_.end() && entry->second.attach.incarnation_id == rejection.incarnation_id) {
-    entry->second.record->reject({rejection.reason, rejection.resume_hint});
+    entry->second.record->mark_rejected({rejection.reason, rejection.resume_hint});
   }
 }
 
 void InstanceTable::reconcile(TimePoint now, const EdgeView& view) {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    entry = reconcile_entry(now, view, entry->second) ? std::next(entry) : remove(entry);
+    entry = reconcile_entry(now, view, entry->second) ? std::next(entry) : remove_entry(entry);
   }
   if (now >= next_orphan_check_time_ && !view.versions.empty()) {
     next_orphan_check_time_ = now + orphan_check_interval;
@@ -79,7 +79,7 @@ bool InstanceTable::reconcile_entry(TimePoint now, const EdgeView& view, Entry& 
     entry.is_committed = true;
   } else if (entry.is_committed) {
     if (session != nullptr && session->incarnation_id != attach.incarnation_id) {
-      record.reject({AttemptReason::session_replaced});
+      record.mark_rejected({AttemptReason::session_replaced});
     }
     return false;
   }
@@ -143,9 +143,9 @@ void InstanceTable::submit_detach(const DetachCommand& detach) {
   }
 }
 
-InstanceTable::Entries::iterator InstanceTable::remove(Entries::iterator entry) {
+InstanceTable::Entries::iterator InstanceTable::remove_entry(Entries::iterator entry) {
   const AttachCommand& attach = entry->second.attach;
-  entry->second.record->end();
+  entry->second.record->mark_ended();
   feed_.submit_command(DetachCommand{attach.session_id, attach.epoch, attach.incarnation_id});
   return entries_.erase(entry);
 }

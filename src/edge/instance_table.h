@@ -38,7 +38,8 @@ class InstanceTable {
   [[nodiscard]] SessionInstances get_session_instances(SessionId session_id, IncarnationId incarnation_id) const;
   /// Removes the instances of attach's incarnation except its source_epoch, as the command will do in the log.
   void remove_superseded(const AttachCommand& attach);
-  void insert(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation, AttachCommand attach);
+  void insert_instance(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation,
+                       AttachCommand attach);
 
   void handle_rejection(const AttachRejection& rejection);
   void reconcile(TimePoint now, const EdgeView& view);
@@ -75,7 +76,7 @@ class InstanceTable {
   void detach_orphans(const WorldVersion& version);
   /// Submits nothing for an instance whose close is pending, since a close needs a live instance.
   void submit_detach(const DetachCommand& detach);
-  Entries::iterator remove(Entries::iterator entry);
+  Entries::iterator remove_entry(Entries::iterator entry);
 
   FeedClient& feed_;
   ReservationPool reservation_pool_;

@@ -62,7 +62,7 @@ void RenderInstance::prefetch_frame_state() const {
 }
 
 bool RenderInstance::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
-  const std::optional<ByteView> plaintext = downlink_.open(now, source, datagram);
+  const std::optional<ByteView> plaintext = downlink_.open_datagram(now, source, datagram);
   std::optional<UplinkMessage> message = plaintext ? decode_message<UplinkMessage>(*plaintext) : std::nullopt;
   if (!message) {
     return false;
@@ -128,7 +128,7 @@ void RenderInstance::handle_release(const StreamRelease& release) {
     record_->should_close_session = true;
   }
   is_released_ = true;
-  record_->end();
+  record_->mark_ended();
 }
 
 void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
@@ -241,7 +241,7 @@ bool RenderInstance::check_end(TimePoint now) {
                              ? context_.lease_durations.displayed
                              : context_.lease_durations.reserved;
   if (now - receive_time_ > lease) {
-    record_->end();
+    record_->mark_ended();
   }
   if (!record_->has_ended()) {
     return false;

@@ -20,8 +20,8 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
           .handover_unavailability = get_unavailability(now, AttemptKind::handover)};
 }
 
-std::variant<Admission, Refusal> SiteAdmission::admit(TimePoint now, const SessionCredentials& credentials,
-                                                      const Address& address, AttachRequest request) {
+std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,
+                                                              const Address& address, AttachRequest request) {
   const SessionId session_id = credentials.token.session_id;
   const InstanceRecord* record = site_.table.find(session_id, request.epoch);
   if (record == nullptr || record->incarnation_id != request.incarnation_id) {
@@ -119,7 +119,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->address = address;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
   site_.workers.get_worker(worker_index).add_instance(record);
-  site_.table.insert(now, record, std::move(reservation), std::move(attach));
+  site_.table.insert_instance(now, record, std::move(reservation), std::move(attach));
   ++admitted_count_;
   peak_instance_count_ = std::max(peak_instance_count_, site_.table.get_size());
   return record.get();

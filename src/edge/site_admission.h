@@ -32,8 +32,8 @@ class SiteAdmission final : public AdmissionHandler {
 
   [[nodiscard]] SiteStatus get_site_status(TimePoint now) const override;
   void handle_overflow(TimePoint now, AttemptKind kind) override { policy_.claim_headroom(now, kind); }
-  std::variant<Admission, Refusal> admit(TimePoint now, const SessionCredentials& credentials, const Address& address,
-                                         AttachRequest request) override;
+  std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
+                                                 const Address& address, AttachRequest request) override;
 
   /// Measures the capacity from the work of interval, and sheds what exceeds it: twins first, then served sessions.
   void regulate_load(Duration interval, WorkTotals work);
