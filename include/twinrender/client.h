@@ -98,7 +98,10 @@ typedef enum twinrender_event_type {
   TWINRENDER_EVENT_HANDOVER_FINISHED = 3,
   TWINRENDER_EVENT_RECOVERY_FINISHED = 4,
   TWINRENDER_EVENT_JOIN_REFUSED = 5,     ///< reason. No site admits the player, and the client keeps trying.
-  TWINRENDER_EVENT_SESSION_EXPIRED = 6,  ///< Connect a new handle with new credentials.
+  /// reason. The handle has ended. After "session_closed", a new one needs new credentials. "session_replaced": another
+  /// handle has resumed the session. "session_rolled_back": a restore has lost acknowledged inputs, and a new handle
+  /// with the same credentials resumes the session from the restored state.
+  TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
 } twinrender_event_type;
 
@@ -127,6 +130,7 @@ const char* twinrender_describe_result(int result);
 size_t twinrender_get_frame_size(twinrender_frame_format format);
 
 /// Sets *client to a new handle, or to null on an error. It joins after the first twinrender_client_set_position().
+/// If another handle holds the session, such as one of a crashed process, this one resumes it and ends the other.
 twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client);
 /// Ends the session and joins the network thread, which first sends the release. client may be null.
 void twinrender_client_destroy(twinrender_client* client);

@@ -1,16 +1,10 @@
 #include "client/client.h"
 
-#include "client/frame_requester.h"
-#include "client/presenter.h"
+#include "client/presentation/presenter.h"
+#include "client/transport/frame_requester.h"
 #include "protocol/prefetch.h"
 
 namespace twinrender {
-namespace {
-
-/// The timer's period while no stream sets it.
-constexpr Duration idle_interval = 10ms;
-
-}  // namespace
 
 class Client::Implementation {
  public:
@@ -25,33 +19,17 @@ class Client::Implementation {
     if (header->type == DatagramType::handshake_reply) {
       // An admission needs its first update at once.
       deadline = now;
-      return controller.handle_handshake(now, datagram);
+      return attempts.handle_handshake(now, datagram);
     }
-    if (header->type != DatagramType::downlink) {
-      return false;
-    }
-    if (streams.serving && streams.serving->get_epoch() == header->epoch) {
-      return streams.serving->handle_datagram(now, datagram);
-    }
-    Stream* twin = streams.get_twin();
-    if (twin == nullptr || twin->get_epoch() != header->epoch) {
-      // A released instance's last datagrams are still in flight.
-      return controller.has_requested(header->epoch);
-    }
-    const bool is_valid = twin->handle_datagram(now, datagram);
-    if (is_valid) {
-      controller.handle_twin_datagram(now);
-    }
-    return is_valid;
+    return header->type == DatagramType::downlink && attempts.handle_stream_datagram(now, header->epoch, datagram);
   }
 
   ClientContext context;
-  StreamSet streams;
   TimePoint deadline = never;
   std::uint64_t rejected_datagram_count = 0;
-  HandoverController controller{context, streams};
-  Presenter presenter{context, streams, controller};
-  FrameRequester requester{context, streams};
+  AttemptStateMachine attempts{context};
+  Presenter presenter{context, attempts};
+  FrameRequester requester{context, attempts};
 };
 
 Client::Client(ClientSettings settings, FrameCodec& codec, DatagramSender& sender, RandomSource& random)
@@ -60,7 +38,7 @@ Client::Client(ClientSettings settings, FrameCodec& codec, DatagramSender& sende
 Client::~Client() = default;
 
 InputResult Client::send_input(TimePoint /*now*/, ByteView payload) {
-  if (implementation_->controller.is_closed()) {
+  if (implementation_->attempts.is_closed()) {
     return {InputStatus::session_closed};
   }
   if (payload.size() > input_payload_size_max) {
@@ -100,14 +78,14 @@ bool Client::set_credentials(const SessionCredentials& credentials) {
 
 void Client::prefetch_state() const {
   prefetch_object(*implementation_);
-  if (Stream* stream = implementation_->streams.serving.get()) {
+  if (Stream* stream = implementation_->attempts.get_source()) {
     prefetch_object(*stream);
     stream->get_frames().prefetch_slots();
   }
 }
 
 void Client::handle_datagram(TimePoint now, MutableByteView datagram) {
-  if (!implementation_->controller.is_closed() && !implementation_->handle_datagram(now, datagram)) {
+  if (!implementation_->attempts.is_closed() && !implementation_->handle_datagram(now, datagram)) {
     ++implementation_->rejected_datagram_count;
   }
 }
@@ -117,22 +95,24 @@ void Client::handle_timeout(TimePoint now) {
   if (now < get_deadline()) {
     return;
   }
-  client.controller.supervise(now);
-  const bool has_stream = client.streams.serving || client.streams.get_twin() != nullptr;
-  client.deadline = has_stream && client.context.timeline.is_started()
-                        ? std::clamp(client.requester.send_requests(now), now + 1ns, now + 2 * tick_period)
-                        : now + idle_interval;
+  client.attempts.advance_state(now);
+  const bool has_stream = client.attempts.get_source() != nullptr || client.attempts.get_twin() != nullptr;
+  const TimePoint request_time = has_stream && client.context.timeline.is_started() && !client.attempts.is_closed()
+                                     ? client.requester.send_requests(now)
+                                     : now + retransmission_interval;
+  client.deadline =
+      std::clamp(std::min(request_time, client.attempts.get_deadline(now)), now + 1ns, now + 2 * tick_period);
 }
 
 TimePoint Client::get_deadline() const {
-  return implementation_->controller.is_closed() ? never : implementation_->deadline;
+  return implementation_->attempts.is_closed() ? never : implementation_->deadline;
 }
 
 std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display_time, MutableByteView pixels) {
-  if (implementation_->controller.is_closed()) {
+  if (implementation_->attempts.is_closed()) {
     return std::nullopt;
   }
-  return implementation_->presenter.present(now, display_time, pixels);
+  return implementation_->presenter.present_frame(now, display_time, pixels);
 }
 
 std::optional<ClientEvent> Client::poll_event() {
@@ -140,25 +120,19 @@ std::optional<ClientEvent> Client::poll_event() {
 }
 
 void Client::close(TimePoint now) {
-  implementation_->controller.close(now);
+  implementation_->attempts.close_session(now);
 }
 
 ClientStatus Client::get_status() const {
-  const StreamSet& streams = implementation_->streams;
-  ClientStatus status{.phase = streams.settling ? HandoverPhase::switched : HandoverPhase::idle,
+  const AttemptStateMachine& attempts = implementation_->attempts;
+  ClientStatus status{.phase = attempts.get_phase(),
+                      .destination_site_id = attempts.get_destination_site_id(),
                       .pending_input_count = implementation_->context.inputs.get_pending_count(),
                       .rejected_datagram_count = implementation_->rejected_datagram_count,
                       .lost_datagram_count = implementation_->context.link.get_lost_datagram_count(),
                       .drift_correction_count = implementation_->context.timeline.get_correction_count()};
-  if (streams.serving) {
-    status.serving_site_id = streams.serving->get_site().id;
-  }
-  if (streams.attempt) {
-    const Stream* twin = streams.get_twin();
-    status.destination_site_id = streams.attempt->destination.site.id;
-    status.phase = twin == nullptr           ? HandoverPhase::requested
-                   : twin->get_first_frame() ? HandoverPhase::matching
-                                             : HandoverPhase::warming;
+  if (const Stream* source = attempts.get_source()) {
+    status.serving_site_id = source->get_site().id;
   }
   return status;
 }

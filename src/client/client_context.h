@@ -1,9 +1,10 @@
 #pragma once
 
 #include "client/client_settings.h"
-#include "client/input_queue.h"
-#include "client/link_estimator.h"
-#include "client/presentation_timeline.h"
+#include "client/presentation/presentation_timeline.h"
+#include "client/transport/input_queue.h"
+#include "client/transport/link_estimator.h"
+#include "protocol/incarnation.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -18,7 +19,8 @@ struct ClientContext {
         random(random_source),
         timeline(settings.refresh_interval),
         link(settings.tuning),
-        selector(settings.tuning.selection_policy, settings.sites, random.draw<std::uint64_t>()) {}
+        selector(settings.tuning.selection_policy, settings.sites, random.draw<std::uint64_t>()),
+        incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
 
   ClientSettings settings;
   FrameCodec& codec;
@@ -29,9 +31,12 @@ struct ClientContext {
   InputQueue inputs;
   EventQueue events;
   SiteSelector selector;
-  /// An instance has shown that the session is open, so no later request may open it again.
+  IncarnationId incarnation_id;
+  /// An instance has shown that the session is open under incarnation_id, so no later request may open or resume it.
   bool is_session_open = false;
   std::uint32_t last_handshake_tag = 0;
+  /// The latest tick whose pose FrameRequester has sent.
+  Tick requested_tick = 0;
 
   /// Scratch buffers, so that a datagram allocates nothing.
   Bytes plaintext;

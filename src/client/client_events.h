@@ -27,8 +27,12 @@ struct JoinRefused {
   AttemptReason reason{};
 };
 
-/// The logic tier has ended the session. A new session needs new credentials.
-struct SessionExpired {};
+/// The client has ended and sends nothing more.
+struct SessionExpired {
+  /// session_closed: the session is over, and a new one needs new credentials. session_replaced: another client has
+  /// resumed it. session_rolled_back: a restore has lost acknowledged inputs, and a new client may resume it.
+  AttemptReason reason = AttemptReason::session_closed;
+};
 
 struct SitesChanged {
   std::shared_ptr<const SiteList> sites;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/selection/site_selector.h"
+#include "client/sites/site_selector.h"
 #include "imaging/similarity.h"
 #include "protocol/handover.h"
 #include "protocol/planted_bugs.h"

@@ -114,8 +114,8 @@ void DemoSession::record_overlap(const OverlapSnapshot& snapshot) {
 
 void DemoSession::handle_events() {
   while (const std::optional<ClientEvent> event = client_.poll_event()) {
-    if (std::holds_alternative<SessionExpired>(*event)) {
-      throw std::runtime_error("the session has expired");
+    if (const auto* expiry = std::get_if<SessionExpired>(&*event)) {
+      throw std::runtime_error(fmt::format("the session has expired with reason={}", get_name(expiry->reason)));
     }
     const auto* acknowledgement = std::get_if<InputAcknowledged>(&*event);
     if (acknowledgement != nullptr && state_.tap && state_.tap->sequence == acknowledgement->sequence) {

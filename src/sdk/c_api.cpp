@@ -80,7 +80,10 @@ twinrender_event convert_event(const ClientEvent& client_event) {
                           event.type = TWINRENDER_EVENT_JOIN_REFUSED;
                           copy_text(get_name(refusal.reason), event.reason);
                         },
-                        [&](SessionExpired) { event.type = TWINRENDER_EVENT_SESSION_EXPIRED; },
+                        [&](const SessionExpired& expiry) {
+                          event.type = TWINRENDER_EVENT_SESSION_EXPIRED;
+                          copy_text(get_name(expiry.reason), event.reason);
+                        },
                         [&](const SitesChanged&) { event.type = TWINRENDER_EVENT_SITES_CHANGED; }},
              client_event);
   return event;
@@ -110,7 +113,7 @@ const char* twinrender_describe_result(int result) {
     case TWINRENDER_ERROR_QUEUE_FULL:
       return "too many inputs are unacknowledged; send this one again later";
     case TWINRENDER_ERROR_SESSION_CLOSED:
-      return "the session has ended; connect with new credentials";
+      return "the handle has ended for the reason in TWINRENDER_EVENT_SESSION_EXPIRED; connect a new one";
     case TWINRENDER_ERROR_SYSTEM:
       return "the system refused memory, a socket or a thread; destroy the handle";
     case TWINRENDER_ERROR_INTERNAL:

@@ -1,7 +1,8 @@
-#include "client/input_queue.h"
+#include "client/transport/input_queue.h"
 
 #include <gtest/gtest.h>
 
+#include "protocol/input_digest.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -43,6 +44,28 @@ TEST(InputQueue, reports_each_acknowledgement_once_and_again_for_another_tick) {
   EXPECT_EQ(acknowledge(queue, 1, {10, 11, 12, 13}), (Reported{{3, 12}}));
   EXPECT_EQ(acknowledge(queue, 2, {15}), (Reported{{2, 15}}));
   EXPECT_EQ(queue.get_pending_count(), 0U);
+}
+
+TEST(InputQueue, detects_a_state_that_contradicts_the_acknowledgements) {
+  const Bytes payload{1};
+  InputQueue queue;
+  for (int count = 0; count < 3; ++count) {
+    queue.push(payload);
+  }
+  acknowledge(queue, 1, {10, 12});
+  const std::uint32_t first_digest = update_input_digest(0, 1, 10, payload);
+  const std::uint32_t second_digest = update_input_digest(first_digest, 2, 12, payload);
+  const std::uint32_t reapplied_digest = update_input_digest(first_digest, 2, 50, payload);
+  const StreamStatus status{.first_acknowledged_sequence = 3, .acknowledged_ticks = {51}};
+  const auto is_rolled_back = [&](Tick state_tick, InputSequence sequence, std::uint32_t digest) {
+    return queue.is_rolled_back({.state_tick = state_tick, .input_sequence = sequence, .input_digest = digest}, status);
+  };
+  EXPECT_FALSE(is_rolled_back(11, 1, first_digest));
+  EXPECT_TRUE(is_rolled_back(12, 1, first_digest));
+  EXPECT_FALSE(is_rolled_back(50, 2, second_digest));
+  EXPECT_TRUE(is_rolled_back(50, 2, reapplied_digest));
+  EXPECT_FALSE(is_rolled_back(51, 3, update_input_digest(second_digest, 3, 51, payload)));
+  EXPECT_TRUE(is_rolled_back(51, 3, update_input_digest(reapplied_digest, 3, 51, payload)));
 }
 
 }  // namespace

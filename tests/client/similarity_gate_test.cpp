@@ -1,4 +1,4 @@
-#include "client/similarity_gate.h"
+#include "client/presentation/similarity_gate.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/site_directory.h"
+#include "client/sites/site_directory.h"
 
 #include <gmock/gmock.h>
 

@@ -75,7 +75,9 @@ class CApiClusterTest : public testing::Test {
 
   void TearDown() override {
     client.reset();
-    std::raise(SIGTERM);
+    if (!nodes.empty()) {
+      std::raise(SIGTERM);
+    }
     for (std::future<void>& node : nodes) {
       node.get();
     }
@@ -90,6 +92,10 @@ class CApiClusterTest : public testing::Test {
           std::launch::async, [this, &edge, index] { run_edge_daemon(config, edge.settings.site.id, games[index]); }));
       wait_until([&] { return AdminClient(edge.admin_address, load_admin_secret(config.keys_directory)).is_ready(); });
     }
+    connect_client(site_index);
+  }
+
+  void connect_client(std::size_t site_index) {
     const EdgeConfig& edge = config.edges[site_index];
     const auto& [id, position, unused_address] = edge.settings.site;
     const twinrender_site site{id.c_str(), position.latitude, position.longitude, edge.address.c_str()};
@@ -138,6 +144,57 @@ class CApiClusterTest : public testing::Test {
     });
   }
 
+  /// Sends input_count taps, and expects each to be applied once, after the state that was displayed before it.
+  void expect_taps_applied(std::uint64_t input_count) {
+    play_until([&] { return frame.tick > 0; });
+    EXPECT_EQ(frame.input_sequence, 0);
+    const std::uint64_t state_tick = frame.state_tick;
+    const std::uint8_t tap = 1;
+    for (std::uint64_t count = 0; count < input_count; ++count) {
+      ASSERT_EQ(twinrender_client_send_input(client.get(), &tap, 1, nullptr), TWINRENDER_OK);
+    }
+    const auto is_acknowledgement = [](const twinrender_event& event) {
+      return event.type == TWINRENDER_EVENT_INPUT_ACKNOWLEDGED;
+    };
+    play_until([&] {
+      return frame.input_sequence >= input_count &&
+             std::cmp_greater_equal(std::ranges::count_if(events, is_acknowledgement), input_count);
+    });
+    EXPECT_EQ(frame.input_sequence, input_count);
+    std::uint64_t sequence = 0;
+    for (const twinrender_event& event : events) {
+      if (is_acknowledgement(event)) {
+        EXPECT_EQ(event.input_sequence, ++sequence);
+        EXPECT_GT(event.tick, state_tick);
+      }
+    }
+  }
+
+  /// Connects a second handle with the same credentials, while the first has released nothing, as after a crash.
+  void expect_resumption(std::uint64_t first_input_count) {
+    start_session(0);
+    expect_taps_applied(first_input_count);
+    ClientHandle first_client = std::move(client);
+    connect_client(0);
+    events.clear();
+    frame = {};
+    expect_taps_applied(1);
+
+    twinrender_event event{};
+    wait_until([&] {
+      while (event.type != TWINRENDER_EVENT_SESSION_EXPIRED &&
+             twinrender_client_poll_event(first_client.get(), &event) == TWINRENDER_OK) {
+      }
+      return event.type == TWINRENDER_EVENT_SESSION_EXPIRED;
+    });
+    EXPECT_STREQ(event.reason, "session_replaced");
+    // Destroying the replaced handle must not close the session.
+    first_client.reset();
+    const std::uint8_t tap = 1;
+    ASSERT_EQ(twinrender_client_send_input(client.get(), &tap, 1, nullptr), TWINRENDER_OK);
+    play_until([&] { return frame.input_sequence == 2; });
+  }
+
   void change_east_protocol_version() {
     config.edges[1].bind_address = make_node_config(7012).address;
     relay.emplace(config.edges[1], credentials);
@@ -156,12 +213,26 @@ class CApiClusterTest : public testing::Test {
   std::vector<twinrender_event> events;
 };
 
-TEST_F(CApiClusterTest, hands_over_between_ipv4_and_ipv6_and_shows_pose_and_input) {
+TEST_F(CApiClusterTest, a_restart_with_the_same_token_resumes_the_session) {
+  expect_resumption(1);
+}
+
+TEST_F(CApiClusterTest, a_restart_after_many_inputs_numbers_its_own_from_one) {
+  expect_resumption(100);
+}
+
+TEST_F(CApiClusterTest, hands_over_between_ipv4_and_ipv6) {
   try {
     config.edges[1].address = format_address(UdpSocket(resolve_address("[::1]:0")).get_local_address());
   } catch (const std::system_error& error) {
-    std::puts(fmt::format("both sites use IPv4: {}", error.what()).c_str());
+    GTEST_SKIP() << "the host has no IPv6 loopback: " << error.what();
   }
+  start_session(0);
+  play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
+  EXPECT_GT(rendered_frame_counts[1], 0);
+}
+
+TEST_F(CApiClusterTest, hands_over_and_shows_pose_and_input) {
   start_session(0);
   play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
   EXPECT_GT(rendered_frame_counts[0], 0);

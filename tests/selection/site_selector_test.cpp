@@ -1,4 +1,4 @@
-#include "client/selection/site_selector.h"
+#include "client/sites/site_selector.h"
 
 #include <gmock/gmock.h>
 

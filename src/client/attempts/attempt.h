@@ -1,0 +1,37 @@
+#pragma once
+
+#include "client/presentation/similarity_gate.h"
+#include "client/sites/probe_scheduler.h"
+#include "client/transport/stream.h"
+
+namespace twinrender {
+
+/// One request for a render instance, from the attach request until the switch or the failure.
+struct Attempt {
+  /// source is null for a join.
+  Attempt(TimePoint now, const ClientContext& context, AttemptKind kind, StreamEpoch stream_epoch, const Stream* source,
+          Candidate candidate);
+
+  /// requested_tick is the last tick that the source has rendered beside the twin, or 0 without an overlap.
+  [[nodiscard]] AttemptSummary summarize(TimePoint end_time, AttemptOutcome outcome, Tick requested_tick) const;
+  [[nodiscard]] AttemptOutcome get_failure_outcome() const {
+    return twin ? AttemptOutcome::cancelled : AttemptOutcome::refused;
+  }
+
+  Candidate destination;
+  AttachRequest request;
+  TimePoint start_time;
+  AttemptSummary summary;
+  TwinComparison comparison;
+  /// Set at admission.
+  std::unique_ptr<Stream> twin;
+};
+
+/// A completed attempt whose freeze and flicker are still being measured.
+struct SettlingSwitch {
+  TimePoint start_time;
+  TimePoint deadline;
+  AttemptSummary summary;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,494 @@
+#include "client/attempts/attempt_state_machine.h"
+
+#include "client/attempts/site_feedback.h"
+#include "client/transport/handshake.h"
+#include "protocol/overloaded.h"
+
+namespace twinrender {
+namespace {
+
+using namespace attempt_state;
+
+constexpr Duration selection_interval = 100ms;
+/// The timeout of a state that waits for one step. It outlasts a leader failover, during which no attach commits, and
+/// lets a fourth site succeed within 2 s.
+constexpr Duration step_timeout = 450ms;
+constexpr Duration matching_timeout = get_tick_duration(180);
+/// Parity and resends repair up to about this share of lost datagrams.
+constexpr float loss_share_excess_max = 0.12F;
+/// Outlasts the effect of one loss burst.
+constexpr Duration lossy_twin_timeout = 1s;
+/// The window of an attempt's freeze, before its request and after its switch. See docs/definitions.md.
+constexpr Duration freeze_window_lead = 500ms;
+constexpr Duration settling_time = 1s;
+
+}  // namespace
+
+bool AttemptStateMachine::handle_handshake(TimePoint now, ByteView datagram) {
+  const std::optional<HandshakeReply> reply = open_handshake_reply(context_, datagram);
+  if (!reply) {
+    return false;
+  }
+  const Candidate* candidate = search_ ? search_->handle_reply(now, *reply) : nullptr;
+  if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
+    candidate = probing->scheduler.handle_reply(now, *reply);
+  }
+  if (candidate != nullptr) {
+    record_probe_result(now, reply->status, candidate->round_trip);
+  }
+  if (std::holds_alternative<Requesting>(state_) && attempt_->destination.tag == reply->prefix.tag) {
+    attempt_->destination.status = reply->status;
+    if (reply->attach && reply->attach->epoch == attempt_->request.epoch) {
+      handle_attach_reply(now, *reply->attach);
+    }
+  }
+  advance_state(now);
+  return true;
+}
+
+void AttemptStateMachine::record_probe_result(TimePoint now, const SiteStatus& status, Duration round_trip) {
+  if (source_) {
+    // An overstated path delay sets the clock ahead for seconds, and one probe's round trip may include queueing.
+    round_trip = std::min(round_trip, source_->get_round_trip());
+    detector_.record_witness(now, status.state_tick);
+  }
+  context_.timeline.add_clock_reading(now, status.clock, round_trip / 2);
+}
+
+bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stream_epoch, MutableByteView datagram) {
+  Stream* stream = source_ && source_->get_stream_epoch() == stream_epoch ? source_.get() : get_twin();
+  if (stream == nullptr || stream->get_stream_epoch() != stream_epoch) {
+    // A released instance's last datagrams are still in flight.
+    return stream_epoch != 0 && stream_epoch <= highest_stream_epoch_;
+  }
+  if (!stream->handle_datagram(now, datagram)) {
+    return false;
+  }
+  const std::optional<StreamEnd> end = stream->get_end();
+  if (end && (try_resume(now, end->resume_hint) || try_expire(now, end->reason))) {
+    return true;
+  }
+  if (stream != source_.get()) {
+    detector_.record_witness(now, stream->get_status().state_tick);
+  }
+  return true;
+}
+
+void AttemptStateMachine::advance_state(TimePoint now) {
+  if (is_closed()) {
+    return;
+  }
+  if (settling_ && now >= settling_->deadline) {
+    finish_settling();
+  }
+  assess_source(now);
+  if (attempt_ && attempt_->summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy) {
+    fail_attempt(now, AttemptReason::source_returned);
+  }
+  if ((std::holds_alternative<Probing>(state_) || std::holds_alternative<Preparing>(state_)) &&
+      health_ != SourceHealth::healthy) {
+    state_ = Idle{};
+  }
+  update_search(now);
+  // A new state may be able to advance at once. The loop ends, since no new attempt fails at once.
+  for (std::size_t index = std::variant_npos; std::exchange(index, state_.index()) != state_.index();) {
+    std::visit([&](auto& state) { advance(now, state); }, state_);
+  }
+}
+
+TimePoint AttemptStateMachine::get_deadline(TimePoint now) const {
+  const TimePoint state_deadline =
+      std::visit(Overloaded{[](const Closed&) { return never; },
+                            // Site selection is not urgent, so it needs no wakeup of its own.
+                            [](const Idle&) { return never; }, [](const auto& state) { return state.deadline; }},
+                 state_);
+  return std::min(state_deadline, detector_.get_deadline() > now ? detector_.get_deadline() : never);
+}
+
+void AttemptStateMachine::assess_source(TimePoint now) {
+  if (!source_) {
+    return;
+  }
+  source_->record_next_tick(now, context_.requested_tick + 1);
+  const StreamStatus& status = source_->get_status();
+  health_ = detector_.assess_health(now,
+                                    {.activity_time = source_->get_activity_time(),
+                                     .state_tick = status.state_tick,
+                                     .feed_delay = status.feed_delay,
+                                     .round_trip = source_->get_round_trip(),
+                                     .has_ended = source_->get_end().has_value()},
+                                    context_.timeline.get_current_tick(source_->get_receive_time()));
+  if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
+    context_.timeline.require_delay(now,
+                                    context_.link.get_required_delay(status.feed_delay, source_->get_round_trip()));
+    is_near_boundary_ =
+        context_.settings.tuning.handover_extra_lead > Duration{} && context_.selector.is_near_boundary(now);
+  }
+}
+
+void AttemptStateMachine::update_search(TimePoint now) {
+  if (health_ == SourceHealth::healthy || !context_.selector.has_position()) {
+    search_.reset();
+    return;
+  }
+  if (!search_) {
+    search_ = source_ ? std::make_unique<SiteSearch>(now, context_, AttemptKind::recovery, source_->get_round_trip())
+                      : std::make_unique<SiteSearch>(now, context_, AttemptKind::join, Duration{});
+  }
+  search_->send_probes(now);
+}
+
+void AttemptStateMachine::advance(TimePoint now, Idle& state) {
+  if (search_ && has_source_failed()) {
+    start_replacement(now);
+    return;
+  }
+  if (health_ != SourceHealth::healthy || settling_ || now < state.deadline) {
+    return;
+  }
+  state.deadline = now + selection_interval;
+  const bool must_leave = source_->get_status().should_leave || source_->has_slow_feed();
+  if (!must_leave && !context_.link.can_carry_twin()) {
+    return;
+  }
+  if (std::optional<SiteDescriptor> site = context_.selector.propose_handover(now, must_leave)) {
+    ProbeScheduler scheduler(source_->get_round_trip());
+    scheduler.set_sites({std::move(*site)}, context_.last_handshake_tag);
+    state_ = Probing{now + step_timeout, std::move(scheduler)};
+  }
+}
+
+void AttemptStateMachine::advance(TimePoint now, Probing& state) {
+  const Candidate& destination = state.scheduler.get_candidate(0);
+  const std::optional<SiteStatus>& status = destination.status;
+  if (!status && now < state.deadline) {
+    state.scheduler.send_probes(now, 1, [&](const Candidate& site) { send_handshake(now, context_, site, {}); });
+    return;
+  }
+  // Preparing for a full and slower site would repeat refreshes, only for the request to be refused.
+  const auto is_full_and_slower = [&] {
+    return status->join_spare_count == 0 && source_->get_status().pressure == 0 &&
+           context_.timeline.get_delay() < get_required_delay(destination);
+  };
+  if (!status || status->unavailability || status->handover_unavailability || is_full_and_slower()) {
+    context_.selector.record_refusal(now, destination.site.id, failure_penalty);
+    state_ = Idle{now + selection_interval};
+  } else {
+    state_ = Preparing{now + step_timeout, destination};
+  }
+}
+
+void AttemptStateMachine::advance(TimePoint now, Preparing& state) {
+  // The similarity gate compares equal state ticks, so the presentation delay must suit both sites.
+  const Duration source_delay =
+      context_.link.get_required_delay(source_->get_status().feed_delay, source_->get_round_trip());
+  context_.timeline.require_delay(now, std::max(source_delay, get_required_delay(state.destination)));
+  if (context_.timeline.is_steady(now) || now >= state.deadline) {
+    context_.selector.record_round_trip(state.destination.site.id, state.destination.round_trip);
+    start_attempt(now, AttemptKind::handover, state.destination);
+  }
+}
+
+void AttemptStateMachine::advance(TimePoint now, Requesting& state) {
+  state.deadline = attempt_->start_time + get_response_timeout();
+  if (now >= state.deadline) {
+    fail_attempt(now, AttemptReason::no_reply);
+  } else if (now >= state.retransmission_time) {
+    state.retransmission_time = now + retransmission_interval;
+    send_attach_request(now);
+  }
+}
+
+void AttemptStateMachine::advance(TimePoint now, Resuming& state) {
+  if (now >= state.deadline) {
+    start_attempt(now, AttemptKind::join, state.destination);
+  }
+}
+
+void AttemptStateMachine::advance(TimePoint now, Matching& state) {
+  if (const std::optional<AttemptReason> reason = find_twin_failure(now)) {
+    fail_attempt(now, *reason);
+  } else if (is_replacing_source()) {
+    enter_twin_state(now);
+  } else if (source_->is_congested() && get_twin()->is_congested()) {
+    fail_attempt(now, AttemptReason::link_congested);
+  } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
+    fail_attempt(now, AttemptReason::twin_lossy);
+  } else if (now >= state.deadline) {
+    fail_attempt(now, attempt_->comparison.gate.get_last_scores() ? AttemptReason::similarity_below_threshold
+                                                                  : AttemptReason::twin_late);
+  }
+}
+
+void AttemptStateMachine::advance(TimePoint now, Replacing& state) {
+  if (const std::optional<AttemptReason> reason = find_twin_failure(now)) {
+    fail_attempt(now, *reason);
+  } else if (!is_replacing_source()) {
+    enter_twin_state(now);
+  } else if (now >= state.deadline) {
+    fail_attempt(now, AttemptReason::twin_late);
+  }
+}
+
+void AttemptStateMachine::start_replacement(TimePoint now) {
+  const AttemptKind kind = search_->get_kind();
+  const std::uint32_t demand_count =
+      source_ && !source_->get_end() ? std::max(1U, source_->get_status().site_instance_count) : 1;
+  const bool is_lagging = health_ == SourceHealth::lagging;
+  if (const Candidate* candidate =
+          search_->choose_site(now, demand_count, is_lagging ? detector_.get_required_state_tick() : 0)) {
+    // A lagging source still delivers frames and may catch up, so a longer delay now would be a needless gap.
+    if (!is_lagging) {
+      context_.timeline.require_delay(now, get_required_delay(*candidate));
+    }
+    start_attempt(now, kind, *candidate);
+  } else if (kind == AttemptKind::join && now >= next_join_refusal_time_) {
+    if (const std::optional<AttemptReason> reason = search_->find_refusal(now)) {
+      next_join_refusal_time_ = now + status_lifetime;
+      context_.events.push(JoinRefused{*reason});
+    }
+  }
+}
+
+void AttemptStateMachine::start_attempt(TimePoint now, AttemptKind kind, Candidate destination) {
+  attempt_ =
+      std::make_unique<Attempt>(now, context_, kind, ++highest_stream_epoch_, source_.get(), std::move(destination));
+  if (!context_.is_session_open) {
+    attempt_->request.replaced_incarnation_id = replaced_incarnation_id_;
+  }
+  const auto freeze =
+      std::ranges::find_if(recent_freezes_, [&](const auto& entry) { return now - entry.first <= freeze_window_lead; });
+  attempt_->summary.freeze = freeze != recent_freezes_.end() ? freeze->second : Duration{};
+  state_ = Requesting{now + get_response_timeout(), now + attempt_->destination.round_trip + retransmission_interval};
+  send_attach_request(now);
+}
+
+void AttemptStateMachine::send_attach_request(TimePoint now) {
+  const Candidate& destination = attempt_->destination;
+  attempt_->request.cookie = destination.status->cookie;
+  const bool may_claim = attempt_->summary.kind != AttemptKind::handover && search_;
+  send_handshake(
+      now, context_, destination,
+      {.attach = attempt_->request, .overflow = may_claim ? search_->get_overflow_claim(destination) : std::nullopt});
+}
+
+void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& reply) {
+  if (const auto* refusal = std::get_if<Refusal>(&reply.decision)) {
+    handle_refusal(now, *refusal);
+    return;
+  }
+  const auto& admission = std::get<Admission>(reply.decision);
+  if (admission.attempt_id != attempt_->request.attempt_id) {
+    fail_attempt(now, AttemptReason::stale_request, selection_interval);
+    return;
+  }
+  const StreamIdentity identity{context_.settings.credentials.token.session_id, reply.epoch, admission.worker_index,
+                                admission.boot_id, admission.nonce};
+  attempt_->twin =
+      std::make_unique<Stream>(now, context_, attempt_->destination.site, identity, attempt_->destination.round_trip);
+  attempt_->summary.admitted_after = now - attempt_->start_time;
+  if (attempt_->summary.kind == AttemptKind::handover &&
+      context_.settings.tuning.strategy == HandoverStrategy::reconnect) {
+    source_->send_repeatedly(StreamRelease{});
+  }
+  enter_twin_state(now);
+}
+
+void AttemptStateMachine::handle_refusal(TimePoint now, const Refusal& refusal) {
+  if (try_resume(now, refusal.resume_hint) || try_expire(now, refusal.reason)) {
+    return;
+  }
+  if (!source_ && refusal.reason == AttemptReason::stale_request && refusal.retry_delay < reply_timeout) {
+    // The site spaces a session's admissions, and decides one incarnation at a time.
+    enter_resuming(now + refusal.retry_delay);
+  } else {
+    fail_attempt(now, refusal.reason, std::clamp(refusal.retry_delay, selection_interval, penalty_max));
+  }
+}
+
+bool AttemptStateMachine::try_resume(TimePoint now, const std::optional<ResumeHint>& hint) {
+  if (!hint || context_.is_session_open) {
+    return false;
+  }
+  replaced_incarnation_id_ = hint->incarnation_id;
+  highest_stream_epoch_ = std::max(highest_stream_epoch_, hint->highest_epoch);
+  enter_resuming(now);
+  return true;
+}
+
+void AttemptStateMachine::enter_resuming(TimePoint resume_time) {
+  const std::unique_ptr<Attempt> attempt = std::move(attempt_);
+  if (attempt->twin) {
+    attempt->twin->send_repeatedly(StreamRelease{});
+  }
+  state_ = Resuming{resume_time, attempt->destination};
+}
+
+void AttemptStateMachine::enter_twin_state(TimePoint now) {
+  if (is_replacing_source()) {
+    state_ = Replacing{now + step_timeout + attempt_->destination.round_trip};
+  } else {
+    state_ = Matching{attempt_->start_time + matching_timeout};
+  }
+}
+
+bool AttemptStateMachine::is_replacing_source() const {
+  return attempt_ && (attempt_->summary.kind != AttemptKind::handover || has_source_failed() ||
+                      context_.settings.tuning.strategy == HandoverStrategy::reconnect);
+}
+
+std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint now) const {
+  const Stream& twin = *attempt_->twin;
+  if (const std::optional<StreamEnd>& end = twin.get_end()) {
+    return end->reason;
+  }
+  if (attempt_->comparison.gate.get_divergent_tick()) {
+    return AttemptReason::state_mismatch;
+  }
+  if (now - twin.get_activity_time() > get_response_timeout()) {
+    return AttemptReason::twin_silent;
+  }
+  return std::nullopt;
+}
+
+Duration AttemptStateMachine::get_response_timeout() const {
+  return (health_ == SourceHealth::healthy ? step_timeout : reply_timeout) + attempt_->destination.round_trip;
+}
+
+bool AttemptStateMachine::is_twin_lossy() const {
+  return source_ && get_twin()->get_loss_share() > source_->get_loss_share() + loss_share_excess_max;
+}
+
+Duration AttemptStateMachine::get_required_delay(const Candidate& destination) const {
+  return context_.link.get_required_delay(destination.status->feed_delay, destination.round_trip);
+}
+
+AttemptSummary AttemptStateMachine::summarize_attempt(TimePoint end_time, AttemptOutcome outcome) const {
+  return attempt_->summarize(end_time, outcome, is_replacing_source() ? 0 : context_.requested_tick);
+}
+
+void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay) {
+  AttemptSummary summary = summarize_attempt(now, attempt_->get_failure_outcome());
+  summary.reason = reason;
+  const std::unique_ptr<Attempt> attempt = std::move(attempt_);
+  state_ = Idle{now + selection_interval};
+  if (attempt->twin) {
+    attempt->twin->send_repeatedly(StreamRelease{});
+  }
+  publish_summary(attempt->start_time, summary);
+  record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
+  if (search_ && refusal_delay && summary.kind != AttemptKind::handover) {
+    search_->record_refusal(now, summary.destination_site_id, {reason, *refusal_delay});
+  }
+}
+
+void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, bool has_passed_gate) {
+  if (settling_) {
+    finish_settling();
+  }
+  AttemptSummary summary = summarize_attempt(std::max(now, display_time), AttemptOutcome::completed);
+  const std::unique_ptr<Attempt> attempt = std::move(attempt_);
+  summary.switched_after = display_time - attempt->start_time;
+  const bool is_comparison =
+      summary.kind == AttemptKind::handover && context_.settings.tuning.strategy != HandoverStrategy::gated;
+  if (!source_) {
+    summary.reason = AttemptReason::first_instance;
+  } else if (!has_passed_gate && !is_comparison) {
+    summary.kind = AttemptKind::recovery;
+    summary.reason = health_ == SourceHealth::silent ? AttemptReason::source_silent : AttemptReason::source_lagging;
+  }
+  if (source_) {
+    source_->send_repeatedly(StreamRelease{});
+  }
+  record_completed_attempt(now, context_.selector, source_.get(), is_comparison ? SourceHealth::healthy : health_,
+                           *attempt->twin);
+  source_ = std::move(attempt->twin);
+  settling_ = std::make_unique<SettlingSwitch>(
+      SettlingSwitch{attempt->start_time, display_time + settling_time, std::move(summary)});
+  state_ = Idle{};
+  search_.reset();
+  detector_ = {};
+  health_ = SourceHealth::healthy;
+}
+
+void AttemptStateMachine::record_freeze(TimePoint now, Duration freeze) {
+  std::erase_if(recent_freezes_,
+                [&](const auto& entry) { return entry.second <= freeze || now - entry.first > freeze_window_lead; });
+  recent_freezes_.emplace_back(now, freeze);
+  if (attempt_) {
+    attempt_->summary.freeze = std::max(attempt_->summary.freeze, freeze);
+  }
+  if (settling_) {
+    settling_->summary.freeze = std::max(settling_->summary.freeze, freeze);
+  }
+}
+
+void AttemptStateMachine::record_flicker(float flicker) {
+  if (settling_) {
+    settling_->summary.flicker = flicker;
+  }
+}
+
+void AttemptStateMachine::finish_settling() {
+  const std::unique_ptr<SettlingSwitch> settling = std::move(settling_);
+  publish_summary(settling->start_time, settling->summary);
+}
+
+void AttemptStateMachine::publish_summary(TimePoint start_time, const AttemptSummary& summary) {
+  context_.events.push(AttemptFinished{start_time, summary});
+  if (source_) {
+    source_->send_repeatedly(summary);
+  }
+}
+
+void AttemptStateMachine::close_session(TimePoint now) {
+  if (!is_closed()) {
+    enter_closed(now, AttemptReason::session_closed, {.should_close_session = true});
+  }
+}
+
+bool AttemptStateMachine::try_expire(TimePoint now, AttemptReason reason) {
+  if (reason != AttemptReason::session_closed && reason != AttemptReason::session_replaced &&
+      reason != AttemptReason::session_rolled_back) {
+    return false;
+  }
+  enter_closed(now, reason, {});
+  context_.events.push(SessionExpired{reason});
+  return true;
+}
+
+void AttemptStateMachine::enter_closed(TimePoint now, AttemptReason reason, const StreamRelease& release) {
+  if (settling_) {
+    finish_settling();
+  }
+  if (attempt_) {
+    AttemptSummary summary = summarize_attempt(
+        now, release.should_close_session ? AttemptOutcome::abandoned : attempt_->get_failure_outcome());
+    summary.reason = reason;
+    publish_summary(attempt_->start_time, summary);
+  }
+  for (Stream* stream : get_streams()) {
+    if (stream != nullptr) {
+      stream->send_repeatedly(release);
+    }
+  }
+  attempt_.reset();
+  search_.reset();
+  state_ = Closed{};
+}
+
+HandoverPhase AttemptStateMachine::get_phase() const {
+  if (!attempt_) {
+    return settling_ ? HandoverPhase::switched : HandoverPhase::idle;
+  }
+  if (!attempt_->twin) {
+    return HandoverPhase::requested;
+  }
+  return attempt_->twin->get_first_frame() ? HandoverPhase::matching : HandoverPhase::warming;
+}
+
+std::string_view AttemptStateMachine::get_destination_site_id() const {
+  return attempt_ ? std::string_view(attempt_->destination.site.id) : std::string_view{};
+}
+
+}  // namespace twinrender

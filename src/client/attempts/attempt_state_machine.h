@@ -1,0 +1,115 @@
+#pragma once
+
+#include "client/attempts/attempt.h"
+#include "client/attempts/attempt_state.h"
+#include "client/attempts/failure_detector.h"
+#include "client/client.h"
+#include "client/sites/site_search.h"
+
+namespace twinrender {
+
+/// Owns the session's streams and runs its attempts: the join, handovers, and recoveries from a failed source.
+/// Every attempt takes a new stream epoch and only one runs at a time, so the client switches only to its highest.
+/// attempt_state.h has the states.
+class AttemptStateMachine {
+ public:
+  explicit AttemptStateMachine(ClientContext& context) : context_(context) {}
+
+  /// These two return false if datagram is malformed or not authentic.
+  bool handle_handshake(TimePoint now, ByteView datagram);
+  bool handle_stream_datagram(TimePoint now, StreamEpoch stream_epoch, MutableByteView datagram);
+  /// Call it at least once per tick, and at get_deadline().
+  void advance_state(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline(TimePoint now) const;
+  /// Ends the session and reports every unfinished attempt. It has no effect once is_closed().
+  void close_session(TimePoint now);
+
+  /// Makes the twin the source, with its first frame displayed at display_time. Requires a twin.
+  void switch_to_twin(TimePoint now, TimePoint display_time, bool has_passed_gate);
+  /// Records that the displayed image has been frozen for freeze.
+  void record_freeze(TimePoint now, Duration freeze);
+  /// Records the flicker of the latest switch so far.
+  void record_flicker(float flicker);
+
+  /// These three return null if there is none.
+  [[nodiscard]] Stream* get_source() const { return source_.get(); }
+  [[nodiscard]] Stream* get_twin() const { return attempt_ ? attempt_->twin.get() : nullptr; }
+  [[nodiscard]] TwinComparison* get_comparison() const { return attempt_ ? &attempt_->comparison : nullptr; }
+  [[nodiscard]] std::array<Stream*, 2> get_streams() const { return {get_source(), get_twin()}; }
+
+  [[nodiscard]] bool is_closed() const { return std::holds_alternative<attempt_state::Closed>(state_); }
+  /// True if an attempt runs whose first frame is displayed without the similarity gate.
+  [[nodiscard]] bool is_replacing_source() const;
+  /// True from an attach request until the attempt's failure, or until its switch has settled.
+  [[nodiscard]] bool is_in_attempt() const { return attempt_ || settling_; }
+  [[nodiscard]] bool is_settling_join() const { return settling_ && settling_->summary.kind == AttemptKind::join; }
+  /// True while the twin's path loses far more than the source's. Its frames can match by chance, and a switch would
+  /// then miss refreshes. Requires a twin.
+  [[nodiscard]] bool is_twin_lossy() const;
+  /// Maintained only with ClientTuning::handover_extra_lead.
+  [[nodiscard]] bool is_near_boundary() const { return is_near_boundary_; }
+  [[nodiscard]] HandoverPhase get_phase() const;
+  /// Empty without an attempt.
+  [[nodiscard]] std::string_view get_destination_site_id() const;
+
+ private:
+  void assess_source(TimePoint now);
+  /// Keeps a search running exactly while the source is not healthy.
+  void update_search(TimePoint now);
+  [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
+  void record_probe_result(TimePoint now, const SiteStatus& status, Duration round_trip);
+
+  // Each of these may replace state_, which ends the lifetime of its argument.
+  void advance(TimePoint now, attempt_state::Idle& state);
+  void advance(TimePoint now, attempt_state::Probing& state);
+  void advance(TimePoint now, attempt_state::Preparing& state);
+  void advance(TimePoint now, attempt_state::Requesting& state);
+  void advance(TimePoint now, attempt_state::Resuming& state);
+  void advance(TimePoint now, attempt_state::Matching& state);
+  void advance(TimePoint now, attempt_state::Replacing& state);
+  void advance(TimePoint /*now*/, attempt_state::Closed& /*state*/) {}
+
+  void start_replacement(TimePoint now);
+  void start_attempt(TimePoint now, AttemptKind kind, Candidate destination);
+  void send_attach_request(TimePoint now);
+  void handle_attach_reply(TimePoint now, const AttachReply& reply);
+  void handle_refusal(TimePoint now, const Refusal& refusal);
+  /// Enters Resuming if hint is set and this client may replace another incarnation.
+  [[nodiscard]] bool try_resume(TimePoint now, const std::optional<ResumeHint>& hint);
+  /// Ends the attempt without a report, since its repetition at resume_time continues the same join.
+  void enter_resuming(TimePoint resume_time);
+  /// Enters Matching or Replacing.
+  void enter_twin_state(TimePoint now);
+  /// Returns why the twin can never be displayed, in either state.
+  [[nodiscard]] std::optional<AttemptReason> find_twin_failure(TimePoint now) const;
+  /// Returns how long the destination may take to send its next datagram.
+  [[nodiscard]] Duration get_response_timeout() const;
+  [[nodiscard]] Duration get_required_delay(const Candidate& destination) const;
+  [[nodiscard]] AttemptSummary summarize_attempt(TimePoint end_time, AttemptOutcome outcome) const;
+  /// refusal_delay is set if the destination has refused.
+  void fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay = std::nullopt);
+  /// Reports every unfinished attempt, releases the streams and enters Closed.
+  void enter_closed(TimePoint now, AttemptReason reason, const StreamRelease& release);
+  /// Ends the client if reason applies to the whole session.
+  [[nodiscard]] bool try_expire(TimePoint now, AttemptReason reason);
+  void finish_settling();
+  void publish_summary(TimePoint start_time, const AttemptSummary& summary);
+
+  ClientContext& context_;
+  attempt_state::State state_;
+  std::unique_ptr<Stream> source_;
+  /// Set in Requesting, Matching and Replacing.
+  std::unique_ptr<Attempt> attempt_;
+  std::unique_ptr<SettlingSwitch> settling_;
+  std::unique_ptr<SiteSearch> search_;
+  FailureDetector detector_;
+  SourceHealth health_ = SourceHealth::silent;
+  StreamEpoch highest_stream_epoch_ = 0;
+  std::optional<IncarnationId> replaced_incarnation_id_;
+  TimePoint next_join_refusal_time_ = distant_past;
+  /// The freezes that may precede the next attempt within its window, by end time, with decreasing lengths.
+  std::vector<std::pair<TimePoint, Duration>> recent_freezes_;
+  bool is_near_boundary_ = false;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/handover.h"
+
+namespace twinrender {
+
+enum class SourceHealth : std::uint8_t {
+  healthy,
+  suspect,  ///< Silent or stale. The radio or the logic tier may be the cause, so other sites are probed.
+  silent,   ///< Failed: silent while a witness is heard.
+  lagging,  ///< Failed: its state trails a witness's.
+};
+
+/// The latest measurements of the serving stream.
+struct SourceSample {
+  /// The last time at which the stream delivered a datagram, or had no requested frame to deliver.
+  TimePoint activity_time;
+  Tick state_tick = 0;
+  Duration feed_delay{};
+  Duration round_trip{};
+  bool has_ended = false;
+};
+
+/// Declares the source failed once a witness has been ahead of it for one timeout. A witness is a twin or a probed
+/// site, so an outage of the radio or the logic tier, which stops all of them, fails no source.
+/// See journal/client-structure.md.
+class FailureDetector {
+ public:
+  /// Outlasts two lost frames and their jitter.
+  static constexpr Duration base_timeout = 45ms;
+
+  void record_witness(TimePoint now, Tick state_tick);
+  /// current_tick is the tick that the leader was sealing when source.state_tick was last received.
+  SourceHealth assess_health(TimePoint now, const SourceSample& source, Tick current_tick);
+
+  /// Returns the time at which assess_health() changes its result unless a datagram arrives.
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+  /// Returns the state tick that the replacement of a lagging source must have reached, or 0.
+  [[nodiscard]] Tick get_required_state_tick() const { return lead_ ? lead_->required_state_tick : 0; }
+
+ private:
+  /// A witness's state that the source has not reached.
+  struct Lead {
+    Tick witness_state_tick = 0;
+    Tick required_state_tick = 0;
+    TimePoint deadline;
+  };
+
+  SourceHealth assess_silence(TimePoint now, const SourceSample& source);
+  SourceHealth assess_lag(TimePoint now, const SourceSample& source, Tick current_tick);
+
+  TimePoint deadline_ = never;
+  /// When the current silence became suspect, and when a witness was first heard since then.
+  TimePoint silence_suspicion_time_ = never;
+  std::optional<TimePoint> witness_time_;
+  Tick witness_state_tick_ = 0;
+  std::optional<Lead> lead_;
+  Tick source_state_tick_ = 0;
+  TimePoint progress_time_;  ///< When the source's state last advanced or was current.
+};
+
+}  // namespace twinrender

@@ -1,0 +1,126 @@
+#include "client/presentation/presentation_timeline.h"
+
+#include <cmath>
+
+namespace twinrender {
+namespace {
+
+/// Exceeds the difference between two sites' clock estimates, so that a switch causes no correction.
+constexpr Duration drift_tolerance = 7ms;
+/// Prediction hides a deferred correction of this size.
+constexpr Duration deferred_error_max = 100ms;
+/// A display time may precede a due time by this much, through rounding and jitter.
+constexpr Duration display_time_tolerance = 1ms;
+constexpr Duration latch_time_max = 50ms;
+constexpr Duration delay_max = 200ms;
+/// Keeps a small rise of the required delay from repeating another tick.
+constexpr Duration delay_headroom = 3ms;
+constexpr double rate_tolerance = 0.005;
+
+std::int64_t divide_down(Duration dividend, Duration divisor) {
+  return dividend / divisor - (dividend % divisor < Duration{} ? 1 : 0);
+}
+
+}  // namespace
+
+void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReading& reading, Duration path_delay) {
+  if (!is_valid_reading(reading)) {
+    return;
+  }
+  clock_.add_reading(now, reading, path_delay);
+  if (clock_.get_epoch() == clock_epoch_) {
+    return;
+  }
+  clock_epoch_ = clock_.get_epoch();
+  anchor_tick_ = get_current_tick(now);
+  anchor_due_time_ = clock_.get_seal_time(anchor_tick_) + get_target_delay() + latch_time_;
+  if (last_display_time_ && is_phase_locked()) {
+    anchor_due_time_ = *last_display_time_ -
+                       refresh_interval_ * divide_down(*last_display_time_ - anchor_due_time_, refresh_interval_);
+  }
+  ++id_;
+}
+
+void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction) {
+  last_display_time_ = display_time;
+  latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, latch_time_max));
+  latch_time_ = latch_times_.get_value();
+  if (!is_started()) {
+    return;
+  }
+  const Tick tick = get_due_tick(display_time);
+  anchor_due_time_ = get_due_time(tick);
+  anchor_tick_ = tick;
+  if (is_phase_locked()) {
+    lock_phase(display_time);
+  }
+  correct_delay(display_time, should_defer_correction ? deferred_error_max : Duration{});
+}
+
+void PresentationTimeline::lock_phase(TimePoint display_time) {
+  const Duration offset = display_time - anchor_due_time_;
+  anchor_due_time_ += offset - refresh_interval_ * divide_down(offset + refresh_interval_ / 2, refresh_interval_);
+}
+
+Duration PresentationTimeline::get_delay() const {
+  return anchor_due_time_ - latch_time_ - clock_.get_seal_time(anchor_tick_);
+}
+
+Duration PresentationTimeline::get_target_delay() const {
+  return std::max(required_delay_ + delay_headroom, default_delay);
+}
+
+// A repeated tick is a missed refresh, so it waits until the frames are about to need prediction.
+Duration PresentationTimeline::get_delay_min() const {
+  return std::max(required_delay_, default_delay - tick_period);
+}
+
+void PresentationTimeline::correct_delay(TimePoint display_time, Duration tolerance) {
+  const Duration delay = get_delay();
+  const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
+  const bool is_too_short = delay < get_delay_min() - tolerance;
+  if (is_too_short || delay > get_target_delay() + phase_range + drift_tolerance + tolerance) {
+    const Duration error = delay - (is_too_short ? get_delay_min() + delay_headroom : get_target_delay());
+    anchor_due_time_ -= is_phase_locked() ? refresh_interval_ * divide_down(error, refresh_interval_) : error;
+    correction_end_time_ = std::max(display_time, anchor_due_time_) + refresh_interval_;
+    ++id_;
+    ++correction_count_;
+  }
+}
+
+void PresentationTimeline::require_delay(TimePoint now, Duration required_delay) {
+  required_delays_.add_sample(now, std::min(required_delay, delay_max));
+  required_delay_ = required_delays_.get_value();
+}
+
+bool PresentationTimeline::is_steady(TimePoint now) const {
+  return now > correction_end_time_ && get_delay() >= get_delay_min();
+}
+
+Tick PresentationTimeline::get_tick_step_max() const {
+  return is_phase_locked() ? 1 : static_cast<Tick>(count_ticks(refresh_interval_)) + 1;
+}
+
+bool PresentationTimeline::is_phase_locked() const {
+  const double refreshes_per_tick = std::chrono::duration<double>(tick_period) / refresh_interval_;
+  return std::abs(std::round(refreshes_per_tick) / refreshes_per_tick - 1) < rate_tolerance;
+}
+
+TimePoint PresentationTimeline::get_due_time(Tick tick) const {
+  return anchor_due_time_ + get_tick_duration(static_cast<std::int64_t>(tick - anchor_tick_));
+}
+
+Tick PresentationTimeline::get_tick_at(TimePoint time) const {
+  return static_cast<Tick>(
+      std::max<std::int64_t>(0, static_cast<std::int64_t>(anchor_tick_) + count_ticks(time - anchor_due_time_)));
+}
+
+Tick PresentationTimeline::get_due_tick(TimePoint display_time) const {
+  return get_tick_at(display_time + display_time_tolerance);
+}
+
+Tick PresentationTimeline::get_current_tick(TimePoint now) const {
+  return static_cast<Tick>(std::max<std::int64_t>(0, count_ticks(clock_.read(now).tick_time)));
+}
+
+}  // namespace twinrender

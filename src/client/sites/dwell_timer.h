@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/sites/position_filter.h"
+
+namespace twinrender {
+
+/// Holds a player on its new site for 30 s, unless it has moved farther than the position noise can explain.
+/// With precise positions it therefore holds almost nobody.
+class DwellTimer {
+ public:
+  /// Call it after each sample.
+  void update(TimePoint now, const PositionFilter& filter) {
+    const PlanePosition position = filter.get_position();
+    if (!filter.is_settled()) {
+      anchor_position_ = position;
+    } else if (get_distance_m(position, anchor_position_) > get_radius_m(filter)) {
+      // An estimate that jumps is no evidence of travel.
+      const bool is_continuous = get_distance_m(position, previous_position_) < get_radius_m(filter) / 2;
+      travel_time_ = is_continuous ? now : travel_time_;
+      anchor_position_ = position;
+    }
+    previous_position_ = position;
+  }
+
+  void start(TimePoint now, const PositionFilter& filter) {
+    start_time_ = now;
+    start_position_ = filter.get_position();
+  }
+
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+
+  [[nodiscard]] bool is_holding(TimePoint now, const PositionFilter& filter) const {
+    const bool is_riding = now - travel_time_ < dwell_time && filter.get_speed() > riding_speed_min;
+    return now - start_time_ < dwell_time && !is_riding &&
+           get_distance_m(filter.get_position(), start_position_) < get_radius_m(filter);
+  }
+
+ private:
+  static constexpr Duration dwell_time = 30s;
+  static constexpr double radius_deviation_count = 7;
+  static constexpr double riding_speed_min = 0.5;  ///< In m/s.
+
+  static double get_radius_m(const PositionFilter& filter) { return radius_deviation_count * filter.get_noise_m(); }
+
+  TimePoint start_time_ = distant_past;
+  PlanePosition start_position_;
+  /// The anchor moves to the player whenever the player leaves the radius around it. travel_time_ is the last time.
+  PlanePosition anchor_position_;
+  TimePoint travel_time_ = distant_past;
+  PlanePosition previous_position_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,93 @@
+#include "client/sites/probe_scheduler.h"
+
+#include <utility>
+
+#include "client/attempts/failure_detector.h"
+
+namespace twinrender {
+
+void ProbeScheduler::set_sites(SiteList sites, std::uint32_t& last_tag) {
+  std::vector<Entry> entries;
+  entries.reserve(sites.size());
+  for (SiteDescriptor& site : sites) {
+    const auto known = std::ranges::find_if(entries_, [&](const Entry& entry) { return entry.candidate.site == site; });
+    entries.push_back(known != entries_.end() ? *known : Entry{{.site = std::move(site), .tag = ++last_tag}});
+  }
+  entries_ = std::move(entries);
+}
+
+void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const SendFunction& send) {
+  std::vector<std::pair<Duration, Entry*>> overdue_entries;
+  for (std::size_t rank = 0; rank < std::min(site_count, entries_.size()); ++rank) {
+    Entry& entry = entries_[rank];
+    if (entry.candidate.has_fresh_status(now)) {
+      continue;
+    }
+    if (!entry.first_probe_time) {
+      entry.first_probe_time = now;
+      entry.retransmission_time = now + expected_round_trip_ + retransmission_interval;
+      send(entry.candidate);
+    } else if (now >= entry.retransmission_time) {
+      const Duration wait_time = now - entry.retransmission_time + retransmission_interval;
+      overdue_entries.emplace_back(wait_time / (rank + 1), &entry);
+    }
+  }
+  std::ranges::stable_sort(overdue_entries, std::greater{}, &std::pair<Duration, Entry*>::first);
+  for (const auto& [priority, entry] : overdue_entries) {
+    if (!try_take_token(now)) {
+      break;
+    }
+    entry->retransmission_time = now + retransmission_interval;
+    send(entry->candidate);
+  }
+}
+
+bool ProbeScheduler::try_take_token(TimePoint now) {
+  const TimePoint empty_time = std::max(bucket_empty_time_, now - token_count_max * tick_period) + tick_period;
+  if (empty_time > now) {
+    return false;
+  }
+  bucket_empty_time_ = empty_time;
+  return true;
+}
+
+const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeReply& reply) {
+  const auto entry =
+      std::ranges::find(entries_, reply.prefix.tag, [](const Entry& other) { return other.candidate.tag; });
+  const TimePoint probe_time(reply.prefix.send_time);
+  if (entry == entries_.end() || probe_time > now || probe_time <= entry->answered_probe_time) {
+    return nullptr;
+  }
+  if (now - std::exchange(reply_time_, now) >= status_lifetime) {
+    link_return_time_ = now;
+  }
+  Candidate& candidate = entry->candidate;
+  const Duration round_trip = now - probe_time;
+  // A slow reply may have waited at a paused site, so the round trip is measured again.
+  if (!candidate.status && round_trip > expected_round_trip_ + FailureDetector::base_timeout &&
+      probe_time < entry->slow_reply_time.value_or(never)) {
+    entry->slow_reply_time = entry->slow_reply_time.value_or(now);
+    return nullptr;
+  }
+  candidate.round_trip = candidate.status ? std::min(candidate.round_trip, round_trip) : round_trip;
+  candidate.status = reply.status;
+  candidate.status_time = now;
+  entry->answered_probe_time = probe_time;
+  entry->first_probe_time.reset();
+  return &candidate;
+}
+
+void ProbeScheduler::expire_statuses() {
+  for (Entry& entry : entries_) {
+    entry.candidate.status_time = distant_past;
+  }
+}
+
+bool ProbeScheduler::is_reply_pending(TimePoint now, std::size_t rank, Duration timeout) const {
+  const Entry& entry = entries_[rank];
+  const TimePoint start_time =
+      std::max({entry.first_probe_time.value_or(now), entry.slow_reply_time.value_or(distant_past), link_return_time_});
+  return !entry.candidate.has_fresh_status(now) && now - start_time < timeout;
+}
+
+}  // namespace twinrender

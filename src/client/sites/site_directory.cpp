@@ -1,0 +1,27 @@
+#include "client/sites/site_directory.h"
+
+#include <algorithm>
+
+namespace twinrender {
+
+std::shared_ptr<const SiteList> merge_site_update(const SiteList& sites, const SiteUpdate& update) {
+  const Projection projection(update.center);
+  const auto is_covered = [&](const SiteDescriptor& site) {
+    return get_distance_m(projection.project(site.position), {}) < update.radius_m;
+  };
+  const auto is_removed = [&](const SiteDescriptor& site) {
+    return is_covered(site) && std::ranges::find(update.sites, site) == update.sites.end();
+  };
+  const auto is_added = [&](const SiteDescriptor& site) { return std::ranges::find(sites, site) == sites.end(); };
+  if (update.sites.empty() ||
+      (std::ranges::none_of(sites, is_removed) && std::ranges::none_of(update.sites, is_added))) {
+    return nullptr;
+  }
+  auto merged = std::make_shared<SiteList>(update.sites);
+  std::ranges::copy_if(sites, std::back_inserter(*merged), [&](const SiteDescriptor& site) {
+    return !is_covered(site) && std::ranges::find(update.sites, site.id, &SiteDescriptor::id) == update.sites.end();
+  });
+  return merged;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "client/sites/attempt_limiter.h"
+#include "client/sites/dwell_timer.h"
+#include "client/sites/nearby_sites.h"
+#include "client/sites/position_filter.h"
+#include "client/sites/site_history.h"
+
+namespace twinrender {
+
+enum class SelectionPolicy : std::uint8_t {
+  /// Compares sites along the player's extrapolated trajectory.
+  predictive,
+  /// Compares sites at the filtered position alone. It makes about 2% fewer handovers, and half as many are overdue
+  /// after abrupt reversals. It is off because riders switch 1.2 s later and stay on farther sites. Turn it on where
+  /// players often reverse at speed. See journal/site-selection.md.
+  hysteresis,
+  /// Takes the site nearest to the latest sample. It reacts soonest, but ping-pongs on every boundary, so it is for
+  /// comparisons only. See journal/site-selection.md.
+  undamped,
+};
+inline constexpr std::array<std::string_view, 3> selection_policy_names{"predictive", "hysteresis", "undamped"};
+
+/// Decides when a player should change site, and to which, from noisy positions and the results of earlier attempts.
+/// It identifies sites by id, and returns copies, so the site list may change between calls.
+class SiteSelector {
+ public:
+  SiteSelector(SelectionPolicy policy, std::shared_ptr<const SiteList> sites, std::uint64_t random_seed);
+
+  void set_sites(std::shared_ptr<const SiteList> sites);
+  /// Positions arrive about twice a second, with noise and outliers.
+  void add_position(TimePoint now, GeoPosition position);
+
+  [[nodiscard]] bool has_position() const { return projection_.has_value(); }
+
+  /// Records a completed join, handover or recovery.
+  void record_switch(TimePoint now, const std::string& site_id);
+  /// Records a probe's result. A site whose delay its distance does not explain ranks lower.
+  void record_round_trip(const std::string& site_id, Duration round_trip);
+  /// The site is not proposed again before retry_delay, plus jitter, has passed.
+  void record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay);
+  /// Records a failed handover, which penalizes the site and counts toward the limit on attempts.
+  void record_failure(TimePoint now, const std::string& site_id, Duration penalty_min = failure_penalty);
+  /// See SitePenalty. The site is not proposed before its penalty, plus jitter, has passed.
+  void add_penalty(TimePoint now, const std::string& site_id, Duration penalty_min) {
+    history_.add_penalty(now, site_id, penalty_min);
+  }
+  [[nodiscard]] TimePoint get_penalty_end_time(const std::string& site_id) const;
+  [[nodiscard]] AttemptLimiter& get_limiter() { return limiter_; }
+
+  /// Returns the destination if a handover should start now. The client calls it every 100 ms while no attempt runs.
+  /// With must_leave, the serving site drains or has a slow feed, and any other site is better.
+  [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, bool must_leave);
+  /// Returns up to count_max sites, best first and regardless of penalties, for a join or a recovery. It is empty
+  /// before the first position.
+  [[nodiscard]] SiteList rank_sites(std::size_t count_max) const;
+  /// True if the two nearest sites are about equally far away.
+  [[nodiscard]] bool is_near_boundary(TimePoint now) const;
+
+ private:
+  /// Where the player is expected at the switch and some seconds later.
+  struct Trajectory {
+    PlanePosition at_switch;
+    PlanePosition at_horizon;
+  };
+
+  [[nodiscard]] Trajectory predict_trajectory(TimePoint now) const;
+  [[nodiscard]] PlanePosition get_position() const;
+  [[nodiscard]] std::optional<PlanePosition> find_site_position(const std::string& site_id) const;
+  [[nodiscard]] bool is_damped(TimePoint now, const SiteRecord* record) const;
+  [[nodiscard]] double get_delay_penalty_m(const SiteRecord* record) const;
+  void update_site_positions();
+
+  SelectionPolicy policy_;
+  std::shared_ptr<const SiteList> sites_;
+  std::optional<Projection> projection_;  ///< Around the first position.
+  PositionFilter filter_;
+  NearbySiteCache nearby_sites_;
+  SiteHistory history_;
+  AttemptLimiter limiter_;
+  DwellTimer dwell_timer_;
+
+  std::optional<std::string> serving_site_id_;
+  std::optional<PlanePosition> serving_site_position_;  ///< Absent if the site is not in sites_.
+};
+
+}  // namespace twinrender

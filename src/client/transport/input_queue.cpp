@@ -1,0 +1,69 @@
+#include "client/transport/input_queue.h"
+
+#include "protocol/input_digest.h"
+
+namespace twinrender {
+namespace {
+
+/// Leaves space for the fixed fields of a StreamUpdate.
+constexpr std::size_t input_bytes_per_update_max = stream_plaintext_size_max - 100;
+constexpr std::size_t length_prefix_size_max = 2;
+
+}  // namespace
+
+std::optional<InputSequence> InputQueue::push(ByteView payload) {
+  if (pending_.size() >= pending_input_count_max) {
+    return std::nullopt;
+  }
+  pending_.emplace_back(payload.begin(), payload.end());
+  return acknowledged_sequence_ + pending_.size();
+}
+
+void InputQueue::fill_batch(InputBatch& batch) const {
+  batch.confirmed_sequence = acknowledged_sequence_;
+  std::size_t size = 0;
+  for (const Bytes& payload : pending_) {
+    size += payload.size() + length_prefix_size_max;
+    if (size > input_bytes_per_update_max || batch.payloads.size() == inputs_per_update_max) {
+      break;
+    }
+    batch.payloads.emplace_back(payload);
+  }
+}
+
+void InputQueue::handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events) {
+  InputSequence sequence = status.first_acknowledged_sequence;
+  for (const Tick tick : status.acknowledged_ticks) {
+    Tick& recent_tick = recent_ticks_[sequence % recent_ticks_.size()];
+    if (sequence == acknowledged_sequence_ + 1 && !pending_.empty()) {
+      acknowledged_digest_ = update_input_digest(acknowledged_digest_, sequence, tick, pending_.front());
+      acknowledged_tick_ = tick;
+      pending_.pop_front();
+      acknowledged_sequence_ = sequence;
+      recent_tick = tick;
+      events.push(InputAcknowledged{sequence, tick, now});
+    } else if (acknowledged_sequence_ - sequence < recent_ticks_.size() && std::exchange(recent_tick, tick) != tick) {
+      events.push(InputAcknowledged{sequence, tick, now});
+    }
+    ++sequence;
+  }
+}
+
+bool InputQueue::is_rolled_back(const FrameHeader& header, const StreamStatus& status) const {
+  if (header.state_tick < acknowledged_tick_) {
+    return false;
+  }
+  InputSequence sequence = acknowledged_sequence_;
+  std::uint32_t digest = acknowledged_digest_;
+  for (auto payload = pending_.begin(); sequence < header.input_sequence; ++payload) {
+    const InputSequence index = ++sequence - status.first_acknowledged_sequence;
+    if (payload == pending_.end() || index >= status.acknowledged_ticks.size()) {
+      // Without the input's tick the digest is unknown, and a later frame decides.
+      return false;
+    }
+    digest = update_input_digest(digest, sequence, status.acknowledged_ticks[index], *payload);
+  }
+  return sequence != header.input_sequence || digest != header.input_digest;
+}
+
+}  // namespace twinrender

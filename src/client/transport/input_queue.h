@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+
+#include "client/client_events.h"
+#include "protocol/stream_messages.h"
+
+namespace twinrender {
+
+/// Holds each input until the logic tier has acknowledged it.
+class InputQueue {
+ public:
+  /// Returns nothing if pending_input_count_max inputs are pending.
+  std::optional<InputSequence> push(ByteView payload);
+  /// Sets the confirmed sequence of batch and as many pending inputs as fit. They point into the queue.
+  void fill_batch(InputBatch& batch) const;
+  void handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events);
+  /// True if the state of a frame, which came with status, contradicts the acknowledgements so far.
+  [[nodiscard]] bool is_rolled_back(const FrameHeader& header, const StreamStatus& status) const;
+
+  [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
+
+ private:
+  std::deque<Bytes> pending_;
+  InputSequence acknowledged_sequence_ = 0;
+  /// The tick of that input, and the session's input digest after it.
+  Tick acknowledged_tick_ = 0;
+  std::uint32_t acknowledged_digest_ = 0;
+  /// The ticks of the last inputs, indexed by sequence modulo size, to notice an edge that names another tick.
+  std::array<Tick, acknowledgements_per_status_max> recent_ticks_{};
+};
+
+}  // namespace twinrender

@@ -1,0 +1,129 @@
+#include "client/transport/stream.h"
+
+#include "client/sites/site_directory.h"
+#include "protocol/overloaded.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+constexpr int repeat_count = 3;
+constexpr Duration congested_queueing_delay = 20ms;
+constexpr std::uint32_t congested_round_trip_count = 6;
+/// A longer round trip comes from a suspended application or a paused edge.
+constexpr Duration round_trip_max = 500ms;
+/// A larger change of the least round trip is a new path, which the estimate follows at once.
+constexpr Duration path_change_min = 8ms;
+constexpr Duration path_change_time_max = 200ms;
+
+}  // namespace
+
+Stream::Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const StreamIdentity& identity,
+               Duration round_trip)
+    : cipher_(context.settings.credentials.session_key, identity, DatagramType::uplink,
+              context.settings.first_packet_number),
+      context_(context),
+      frames_(std::min(frame_prefix_size_max + context.codec.get_encoded_size_max(),
+                       data_shard_count_max * shard_size_max)),
+      receive_time_(now),
+      stream_epoch_(identity.epoch),
+      site_(std::move(site)) {
+  round_trip_.add_sample(now, round_trip);
+}
+
+bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
+  const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
+  const auto message = opened ? decode_message<DownlinkMessage>(opened->plaintext) : std::nullopt;
+  if (!message) {
+    return false;
+  }
+  receive_time_ = now;
+  losses_.record_packet(opened->packet_number);
+  std::visit(Overloaded{
+                 [&](const FrameShard& shard) { handle_shard(now, shard); },
+                 [&](const StreamStatus& status) { handle_status(now, status); },
+                 [&](const SiteUpdate& update) { handle_site_update(update); },
+                 [&](const PathChallenge& challenge) { send_message(challenge); },
+                 [&](const StreamEnd& end) { end_ = end; },
+             },
+             *message);
+  return true;
+}
+
+void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
+  context_.link.record_shard(now, stream_epoch_, shard);
+  const std::optional<StreamStatus> status = frames_.add_shard(now, shard);
+  if (!status) {
+    return;
+  }
+  if (context_.inputs.is_rolled_back(frames_.find_frame(shard.tick, shard.tick)->header, *status)) {
+    end_ = {AttemptReason::session_rolled_back};
+    return;
+  }
+  first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
+  newest_tick_ = std::max(newest_tick_, shard.tick);
+  context_.is_session_open = true;
+  handle_status(now, *status);
+}
+
+void Stream::handle_status(TimePoint now, const StreamStatus& status) {
+  context_.is_session_open = context_.is_session_open || !status.acknowledged_ticks.empty();
+  context_.inputs.handle_acknowledgements(now, status, context_.events);
+  if (status.state_tick >= status_.state_tick) {
+    status_ = status;
+  }
+  const Duration client_time = now.time_since_epoch();
+  if (status.echoed_time <= client_time && status.echoed_time >= client_time - round_trip_max) {
+    handle_round_trip(now, client_time - status.echoed_time, status.clock);
+  }
+}
+
+void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock) {
+  if (round_trip < get_round_trip() - path_change_min) {
+    path_change_time_ = now;
+  }
+  recent_round_trip_.add_sample(now, round_trip);
+  if (recent_round_trip_.get_value() > get_round_trip() + path_change_min) {
+    round_trip_.reset();
+  }
+  round_trip_.add_sample(now, recent_round_trip_.get_value());
+  const Duration queueing_delay = round_trip - get_round_trip();
+  queued_round_trip_count_ = queueing_delay > congested_queueing_delay ? queued_round_trip_count_ + 1 : 0;
+  // A standing queue or a longer path is not jitter, and the least round trip follows it.
+  if (!is_congested()) {
+    context_.link.record_queueing_delay(queueing_delay);
+  }
+  // Right after a path has shortened, a round trip consists of the old uplink and the new downlink. Half of it would
+  // overstate the downlink, and the clock keeps its earliest estimate for seconds.
+  const Duration path_delay = now - path_change_time_ < path_change_time_max ? Duration{} : get_round_trip() / 2;
+  context_.timeline.add_clock_reading(now, clock, path_delay);
+}
+
+void Stream::handle_site_update(const SiteUpdate& update) {
+  site_update_checksum_ = update.checksum;
+  if (std::shared_ptr<const SiteList> sites = merge_site_update(*context_.settings.sites, update)) {
+    context_.settings.sites = sites;
+    context_.selector.set_sites(std::move(sites));
+    context_.events.push(SitesChanged{context_.settings.sites});
+  }
+}
+
+void Stream::send_message(const UplinkMessage& message) {
+  context_.plaintext.clear();
+  WireWriter{context_.plaintext}(message);
+  context_.datagram.clear();
+  cipher_.seal(context_.plaintext, context_.datagram);
+  context_.sender.send_datagram(site_.address, context_.datagram);
+}
+
+void Stream::send_repeatedly(const UplinkMessage& message) {
+  for (int repeat = 0; repeat < repeat_count; ++repeat) {
+    send_message(message);
+  }
+}
+
+bool Stream::is_congested() const {
+  return queued_round_trip_count_ >= congested_round_trip_count;
+}
+
+}  // namespace twinrender

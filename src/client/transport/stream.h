@@ -1,0 +1,77 @@
+#pragma once
+
+#include "client/client_context.h"
+#include "client/transport/frame_buffer.h"
+#include "client/transport/loss_counter.h"
+
+namespace twinrender {
+
+struct FirstFrame {
+  Tick tick = 0;
+  TimePoint receive_time;
+};
+
+/// The client's connection to one render instance.
+class Stream {
+ public:
+  Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const StreamIdentity& identity,
+         Duration round_trip);
+
+  /// Returns false if datagram is malformed, forged or replayed.
+  bool handle_datagram(TimePoint now, MutableByteView datagram);
+  void send_message(const UplinkMessage& message);
+  /// Sends a message that is not acknowledged several times, against loss.
+  void send_repeatedly(const UplinkMessage& message);
+  /// Call it at least once per tick. After the presentation delay has risen, the instance is ahead and has nothing to
+  /// send, which is no silence.
+  void record_next_tick(TimePoint now, Tick next_tick) { ahead_time_ = newest_tick_ >= next_tick ? now : ahead_time_; }
+  /// See LossCounter. Call it once per tick.
+  [[nodiscard]] std::uint64_t take_loss_count() { return losses_.take_loss_count(); }
+  [[nodiscard]] float get_loss_share() const { return losses_.get_loss_share(); }
+
+  [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
+  [[nodiscard]] StreamEpoch get_stream_epoch() const { return stream_epoch_; }
+  [[nodiscard]] FrameBuffer& get_frames() { return frames_; }
+  /// Returns the latest status. Its state_tick is 0 before the first.
+  [[nodiscard]] const StreamStatus& get_status() const { return status_; }
+  [[nodiscard]] const std::optional<StreamEnd>& get_end() const { return end_; }
+  /// Returns the last time at which the stream delivered a datagram or was ahead of the requests.
+  [[nodiscard]] TimePoint get_activity_time() const { return std::max(receive_time_, ahead_time_); }
+  /// Returns the time of the last datagram, or of the admission.
+  [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
+  [[nodiscard]] bool has_slow_feed() const { return status_.feed_delay > slow_feed_delay; }
+  [[nodiscard]] std::optional<FirstFrame> get_first_frame() const { return first_frame_; }
+  /// Returns the highest tick of a complete frame, or 0.
+  [[nodiscard]] Tick get_newest_tick() const { return newest_tick_; }
+  [[nodiscard]] std::uint32_t get_site_update_checksum() const { return site_update_checksum_; }
+  /// Returns the path's least round trip.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_value(); }
+  /// True if the last several round trips have all waited in a queue.
+  [[nodiscard]] bool is_congested() const;
+
+ private:
+  void handle_shard(TimePoint now, const FrameShard& shard);
+  void handle_status(TimePoint now, const StreamStatus& status);
+  void handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock);
+  void handle_site_update(const SiteUpdate& update);
+
+  StreamCipher cipher_;
+  ClientContext& context_;
+  FrameBuffer frames_;
+  LossCounter losses_;
+  StreamStatus status_;
+  TimePoint receive_time_;
+  TimePoint ahead_time_ = distant_past;
+  std::optional<FirstFrame> first_frame_;
+  WindowedMinimum<Duration> round_trip_{1s};
+  WindowedMinimum<Duration> recent_round_trip_{120ms};
+  Tick newest_tick_ = 0;
+  TimePoint path_change_time_ = distant_past;
+  std::uint32_t queued_round_trip_count_ = 0;
+  StreamEpoch stream_epoch_;
+  std::uint32_t site_update_checksum_ = 0;
+  std::optional<StreamEnd> end_;
+  SiteDescriptor site_;
+};
+
+}  // namespace twinrender

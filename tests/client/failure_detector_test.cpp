@@ -1,0 +1,100 @@
+#include "client/attempts/failure_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+constexpr Duration round_trip = 10ms;
+
+class FailureDetectorTest : public testing::Test {
+ protected:
+  [[nodiscard]] Tick get_current_tick() const { return static_cast<Tick>(count_ticks(now.time_since_epoch())); }
+  SourceHealth assess_health() { return detector.assess_health(now, source, get_current_tick()); }
+
+  /// Calls update_source every millisecond for duration. Returns the time until the source has failed, if it has.
+  std::optional<Duration> run_until_failure(Duration duration, const std::function<void()>& update_source) {
+    for (const TimePoint start_time = now; now < start_time + duration; now += 1ms) {
+      update_source();
+      if (assess_health() > SourceHealth::suspect) {
+        return now - start_time;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void deliver_status() { source.activity_time = now; }
+  void deliver_state(Duration lag) {
+    deliver_status();
+    source.state_tick = static_cast<Tick>(count_ticks(now.time_since_epoch() - lag));
+  }
+  void record_current_witness() { detector.record_witness(now, get_current_tick()); }
+
+  TimePoint now{100s};
+  FailureDetector detector;
+  SourceSample source{.activity_time = now, .state_tick = get_current_tick(), .round_trip = round_trip};
+};
+
+TEST_F(FailureDetectorTest, silence_without_a_witness_is_only_suspect) {
+  EXPECT_EQ(assess_health(), SourceHealth::healthy);
+  EXPECT_EQ(detector.get_deadline(), now + FailureDetector::base_timeout);
+  record_current_witness();
+  EXPECT_EQ(run_until_failure(10s, [] {}), std::nullopt);
+  EXPECT_EQ(assess_health(), SourceHealth::suspect);
+}
+
+TEST_F(FailureDetectorTest, silence_fails_one_timeout_and_round_trip_after_a_witness) {
+  ASSERT_EQ(run_until_failure(1s, [] {}), std::nullopt);
+  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), FailureDetector::base_timeout + round_trip);
+  EXPECT_EQ(assess_health(), SourceHealth::silent);
+}
+
+TEST_F(FailureDetectorTest, a_datagram_of_the_source_discards_the_witness) {
+  ASSERT_EQ(run_until_failure(80ms, [&] { record_current_witness(); }), std::nullopt);
+  deliver_state({});
+  EXPECT_EQ(run_until_failure(1s, [] {}), std::nullopt);
+}
+
+TEST_F(FailureDetectorTest, an_ended_stream_fails_without_a_witness) {
+  source.has_ended = true;
+  EXPECT_EQ(assess_health(), SourceHealth::silent);
+}
+
+TEST_F(FailureDetectorTest, a_stalled_feed_fails_before_its_prediction_ends) {
+  const Tick stalled_tick = source.state_tick;
+  const std::optional<Duration> time = run_until_failure(1s, [&] {
+    deliver_status();
+    record_current_witness();
+  });
+  ASSERT_TRUE(time);
+  EXPECT_LT(*time, get_tick_duration(prediction_tick_count_max) - 100ms);
+  EXPECT_EQ(assess_health(), SourceHealth::lagging);
+  EXPECT_GT(detector.get_required_state_tick(), stalled_tick);
+}
+
+TEST_F(FailureDetectorTest, a_logic_outage_allows_the_source_a_late_reconnect) {
+  const auto deliver_stale_states = [&] {
+    deliver_status();
+    detector.record_witness(now, source.state_tick);
+  };
+  ASSERT_EQ(run_until_failure(3s, deliver_stale_states), std::nullopt);
+  record_current_witness();
+  EXPECT_EQ(run_until_failure(900ms, deliver_stale_states), std::nullopt);
+  EXPECT_NE(run_until_failure(200ms, deliver_stale_states), std::nullopt);
+}
+
+TEST_F(FailureDetectorTest, a_slow_feed_fails_only_if_it_trails_far_behind_the_witness) {
+  const auto run_with_lag = [&](Duration lag) {
+    source.feed_delay = lag;
+    return run_until_failure(5s, [&] {
+      deliver_state(lag);
+      record_current_witness();
+    });
+  };
+  EXPECT_EQ(run_with_lag(slow_feed_delay + 10ms), std::nullopt);
+  EXPECT_EQ(assess_health(), SourceHealth::healthy);
+  EXPECT_NE(run_with_lag(250ms), std::nullopt);
+}
+
+}  // namespace
+}  // namespace twinrender
