@@ -28,7 +28,9 @@ class IncarnationTest : public testing::Test, public LogicScript {
  protected:
   IncarnationTest() { apply_commands({make_resume(first_id, 1, {}), make_input(0, 1), make_input(0, 2)}); }
 
-  AttachRejection get_rejection(const AttachCommand& command) { return apply_commands({command}).rejections.at(0).value; }
+  AttachRejection get_rejection(const AttachCommand& command) {
+    return apply_commands({command}).rejections.at(0).value;
+  }
   [[nodiscard]] const Session& get_session() const { return *find_session(session_id); }
   [[nodiscard]] std::uint32_t get_tap_count() const { return state.get_entities().find_entity(session_id)->kind; }
 };

@@ -62,7 +62,7 @@ void LogicState::prefetch_inputs(const InputPreview& inputs) const {
 void LogicState::apply_input(const InputCommand& command, ByteView payload) {
   Session* session = sessions_.find(command.session_id);
   if (session == nullptr || session->incarnation_number != command.incarnation_number ||
- command.sequence != session->inputs.input_sequence + 1) {
+      command.sequence != session->inputs.input_sequence + 1) {
     return;
   }
   const auto unconfirmed_count = static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence);
