@@ -98,7 +98,7 @@ void run_logic_tick(benchmark::State& state) {
       std::ignore = visit_commands(
           commands, [&](const InputPreview& inputs) { sequencer.prefetch_sessions(inputs.session_ids); },
           [&](const Command& command, ByteView encoding) { sequencer.add_command(command, encoding); });
-      add_average(state, "entry_bytes", sequencer.seal_entry({}, city.logic.get_tick() + 1, 1).size());
+      add_average(state, "entry_bytes", sequencer.seal_entry({}, {.tick = city.logic.get_tick() + 1}).size());
     });
     const TickEvents* events = nullptr;
     measure_stage(state, "apply_us", [&] { events = &city.apply_commands(commands); });

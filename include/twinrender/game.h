@@ -77,6 +77,15 @@ class GameLogic {
   virtual void handle_timer(World& world, EntityId id) const = 0;
   /// The service removes the avatar afterwards.
   virtual void close_session(World& world, SessionId session_id) const = 0;
+
+  /// At least 1. Raise it with every change that can alter a result, and keep the earlier rules in
+  /// get_previous_rules(). The log records the version under which each entry is applied.
+  [[nodiscard]] virtual std::uint32_t get_rules_version() const { return 1; }
+  /// Returns the rules with the next lower version that this build still contains, or null.
+  [[nodiscard]] virtual const GameLogic* get_previous_rules() const { return nullptr; }
+  /// Converts the state of get_previous_rules(), at the start of the tick in which these rules activate and when an
+  /// older backup is restored. entity_ids holds every entity, in ascending order.
+  virtual void migrate_state(World& /*world*/, std::span<const EntityId> /*entity_ids*/) const {}
 };
 
 /// The input of one frame. It depends only on logical state and pose, so it is equal on both twins.

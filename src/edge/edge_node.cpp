@@ -9,7 +9,6 @@ namespace {
 /// Covers the longest presentation delay of a client.
 constexpr std::size_t retained_version_count = 16;
 constexpr Duration maintenance_interval = 50ms;
-constexpr Duration registration_interval = 100ms;
 /// A longer report is a pause of the process, not work.
 constexpr Duration busy_time_max = 100ms;
 
@@ -20,8 +19,9 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
     : settings_(std::move(settings)),
       boot_id_(random.draw<BootId>() | 1U),
       feed_({boot_id_, settings_.feed_node_count, settings_.preferred_feed_index,
-             settings_.defect == hidden_state_defect, settings_.poll_interval},
+             settings_.defect == hidden_state_defect, settings_.poll_interval, settings_.feed_node_ids},
             game.get_profile(), feed_sender),
+      registrar_(feed_, settings_.site, boot_id_),
       lag_monitor_(feed_, view_),
       table_(feed_, settings_.worker_count),
       site_admission_({settings_, game.get_profile(), boot_id_, feed_, view_, lag_monitor_, table_, workers_, random}),
@@ -65,8 +65,11 @@ bool EdgeNode::apply_feed_output(FeedOutput output) {
   for (const AttachRejection& rejection : output.rejections) {
     table_.handle_rejection(rejection);
   }
+  if (output.site_lease) {
+    registrar_.handle_lease(*output.site_lease, output.site_lease_tick);
+    view_.is_site_owner = !registrar_.is_displaced();
+  }
   if (output.sites) {
-    is_registered_ = is_registered_ || std::ranges::count(*output.sites, settings_.site) > 0;
     view_.site_update = std::make_shared<EncodedSiteUpdate>(encode_site_update(settings_.site.position, *output.sites));
   }
   return !output.versions.empty();
@@ -76,10 +79,7 @@ void EdgeNode::run_maintenance(TimePoint now) {
   site_admission_.regulate_load(now - std::exchange(maintenance_time_, now), workers_.measure_work(measured_work_));
   lag_monitor_.sample_lag(now);
   table_.reconcile(now, view_);
-  if (!is_registered_ && now >= next_registration_time_) {
-    feed_.submit_command(RegisterSiteCommand{settings_.site});
-    next_registration_time_ = now + registration_interval;
-  }
+  registrar_.renew_lease(now, view_.get_state_tick());
 }
 
 void EdgeNode::handle_datagram(std::size_t worker_index, TimePoint now, const Address& source,
@@ -110,7 +110,7 @@ EdgeStatistics EdgeNode::get_statistics() const {
   const Duration feed_lag = lag_monitor_.get_lag(maintenance_time_);
   EdgeStatistics statistics{.state_tick = view_.get_state_tick(),
                             .feed_lag = feed_lag == Duration::max() ? Duration{} : std::max(feed_lag, Duration{}),
-                            .is_ready = is_registered_ && lag_monitor_.can_render(maintenance_time_),
+                            .is_ready = registrar_.is_listed() && lag_monitor_.can_render(maintenance_time_),
                             .instance_count = static_cast<std::uint32_t>(table_.get_size()),
                             .twin_count = counts.twin_count,
                             .incoming_overlap_count = counts.incoming_overlap_count,
@@ -121,7 +121,8 @@ EdgeStatistics EdgeNode::get_statistics() const {
                             .sent_byte_count = workers_.sum_counters(&WorkerCounters::sent_bytes),
                             .rejected_datagram_count = workers_.sum_counters(&WorkerCounters::rejected_datagrams),
                             .rate_limited_input_count = workers_.sum_counters(&WorkerCounters::rate_limited_inputs),
-                            .feed = feed_.get_statistics()};
+                            .feed = feed_.get_statistics(),
+                            .site_registration = registrar_.get_registration()};
   site_admission_.fill_statistics(statistics);
   return statistics;
 }

@@ -41,6 +41,7 @@ class EdgeNode {
     return handshake_server_.get_last_expiring_tokens();
   }
 
+  [[nodiscard]] const SiteRegistration& get_site_registration() const { return registrar_.get_registration(); }
   [[nodiscard]] EdgeStatistics get_statistics() const;
   /// Returns the load since the last call.
   [[nodiscard]] SiteLoadSample take_load_sample(TimePoint now);
@@ -55,6 +56,7 @@ class EdgeNode {
   EdgeSettings settings_;
   BootId boot_id_;
   FeedClient feed_;
+  SiteRegistrar registrar_;
   EdgeView view_;
   FeedLagMonitor lag_monitor_;
   WorkerExchange exchange_;
@@ -64,9 +66,6 @@ class EdgeNode {
   HandshakeServer handshake_server_;
 
   TimePoint maintenance_time_;
-  /// Stays true after an operator removes the site, so that a running edge does not add itself again.
-  bool is_registered_ = false;
-  TimePoint next_registration_time_ = distant_past;
   WorkTotals measured_work_;
   TimePoint load_sample_time_;
   WorkTotals sampled_work_;

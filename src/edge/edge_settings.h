@@ -38,6 +38,8 @@ struct EdgeSettings {
   std::vector<TokenKey> token_keys;
   std::size_t feed_node_count = 0;
   std::size_t preferred_feed_index = 0;
+  /// See FeedClientSettings.
+  std::vector<std::uint64_t> feed_node_ids;
   std::string codec_name;
   /// For load tests. See RendererSettings::extra_cost and RendererSettings::serial_cost.
   std::uint32_t render_extra_cost = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/replica/feed_client.h"
+#include "edge/site_registrar.h"
 #include "protocol/handover.h"
 
 namespace twinrender {
@@ -25,6 +25,7 @@ struct EdgeStatistics {
   std::uint64_t admitted_count = 0;
   std::uint64_t refused_count = 0;
   FeedStatistics feed;
+  SiteRegistration site_registration;
 };
 
 struct SiteLoadSample {

@@ -22,20 +22,28 @@ class LogicClock {
     }
   }
 
-  /// Makes this clock the reference of term. It continues the estimate if that agrees with the last committed entry,
-  /// and otherwise starts a new epoch at restart_tick.
-  void start_leading(TimePoint now, std::uint64_t term, const TickClockReading& last_entry, Tick restart_tick) {
+  /// Makes this clock the reference. It continues the estimate if that agrees with the last committed entry,
+  /// and otherwise starts leader_epoch at restart_tick.
+  void start_leading(TimePoint now, std::uint64_t leader_epoch, const TickClockReading& last_entry, Tick restart_tick) {
     const TickClockReading own = clock_.read(now);
     if (own.epoch == 0 || own.epoch < last_entry.epoch || own.tick_time + estimate_lag_max < last_entry.tick_time) {
-      set_reading(now, {term, get_tick_duration(static_cast<std::int64_t>(restart_tick))});
+      set_reading(now, {leader_epoch, get_tick_duration(static_cast<std::int64_t>(restart_tick))});
     }
   }
 
-  /// For the leader of term. A peer may follow a higher epoch from a leader that committed nothing, and would ignore
+  /// For the leader. A peer may follow a higher epoch from a leader that committed nothing, and would ignore
   /// this clock unless it takes a higher epoch still.
-  void supersede_epoch(TimePoint now, std::uint64_t term, std::uint64_t peer_epoch) {
-    if (peer_epoch > clock_.get_epoch() && peer_epoch < term) {
-      set_reading(now, {term, clock_.read(now).tick_time});
+  void supersede_epoch(TimePoint now, std::uint64_t leader_epoch, std::uint64_t peer_epoch) {
+    if (peer_epoch > clock_.get_epoch() && peer_epoch < leader_epoch) {
+      set_reading(now, {leader_epoch, clock_.read(now).tick_time});
+    }
+  }
+
+  /// For the leader. A clock below epoch_min continues under leader_epoch, at tick_min or later.
+  void enforce_floor(TimePoint now, std::uint64_t leader_epoch, std::uint64_t epoch_min, Tick tick_min) {
+    const Duration time_min = get_tick_duration(static_cast<std::int64_t>(tick_min));
+    if (const TickClockReading own = clock_.read(now); own.epoch < epoch_min) {
+      set_reading(now, {leader_epoch, std::max(own.tick_time, time_min)});
     }
   }
 

@@ -5,8 +5,9 @@
 #include "logic/load_controller.h"
 #include "logic/logic_clock.h"
 #include "logic/peer_envelope.h"
+#include "logic/replica.h"
 #include "logic/sequencer.h"
-#include "logic/state/format_migration.h"
+#include "logic/verification/replica_reports.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
@@ -32,9 +33,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       : settings_(settings),
         peers_(peers),
         now_(now),
-        state_(game.get_profile(), game.get_logic(), settings.epoch_order),
+        replica_(game, settings.epoch_order),
         feed_(state_, clock_.get_clock(), edges, settings.is_feed_skip_enabled),
-        applied_limits_{.entry_size = initial_size_limit_factor * settings.entry_size_limit_min},
         consensus_(now, settings.consensus, disk, *this, *this) {
     advance();
   }
@@ -43,32 +43,43 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   friend class LogicNode;
 
   void apply_entry(TimePoint now, ByteView encoding) override {
-    const std::optional<Bytes> migrated =
-        !encoding.empty() && encoding.front() == 2 ? migrate_version_2_entry(encoding) : std::nullopt;
-    const std::optional<TickEntry> entry = decode_message<TickEntry>(migrated ? ByteView(*migrated) : encoding);
-    check_invariant(entry && entry->version == tick_entry_version,
-                    "the entry after tick={} is malformed or its version is not {}", state_.get_tick(),
-                    tick_entry_version);
-    applied_limits_ = entry->limits;
-    feed_.send_tick(now, state_.apply_entry(*entry));
-    const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(entry->tick) : std::nullopt;
+    const TickEvents* events = replica_.apply_entry(encoding);
+    if (events == nullptr) {
+      return;
+    }
+    feed_.send_tick(now, *events);
+    const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
       commit_latencies_.push_back(now - *seal_time);
     }
   }
 
-  bool append_snapshot_part(Bytes& output) override { return state_.append_snapshot_part(output); }
+  bool append_snapshot_part(Bytes& output) override { return replica_.append_snapshot_part(output); }
 
   void restore_snapshot(ByteView snapshot) override {
     feed_.suspend_subscriptions();
-    state_.restore_snapshot(snapshot);
+    replica_.restore_snapshot(snapshot);
   }
+
+  [[nodiscard]] LoadLimits get_applied_limits() const {
+    return replica_.get_limits().value_or(
+        LoadLimits{.entry_size = initial_size_limit_factor * settings_.entry_size_limit_min});
+  }
+
+  [[nodiscard]] ReplicaReport get_report() const {
+    return replica_.get_halt() ? ReplicaReport{}
+                               : ReplicaReport{state_.get_rules_version_max(), replica_.get_latest_checkpoint()};
+  }
+
+  /// Returns the epoch that this node's clock takes when it is set during leader_term_.
+  [[nodiscard]] std::uint64_t get_leader_epoch() const { return leader_term_ + state_.get_clock_floor().epoch_offset; }
 
   void send_to_peer(const Member& peer, Bytes message) override { send(peer, EnvelopeKind::consensus, message); }
 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
-    peers_.send_to_peer(peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body}));
+    peers_.send_to_peer(
+        peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body, cluster_id_, get_report()}));
   }
 
   void handle_peer_message(NodeId sender_id, ByteView encoding) {
@@ -78,14 +89,21 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       return;
     }
     const NodeId leader_id = consensus_.get_status().leader_id;
-    if (sequencer_) {
-      clock_.supersede_epoch(now_, leader_term_, message->clock.epoch);
-    } else {
-      clock_.add_reading(now_, message->clock, sender_id == leader_id);
+    const bool is_same_cluster = message->cluster_id == cluster_id_;
+    if (is_same_cluster) {
+      reports_.add_report(now_, sender_id, message->report);
+      if (sender_id == leader_id) {
+        replica_.compare_with_leader(message->report.checkpoint);
+      }
+      if (sequencer_) {
+        clock_.supersede_epoch(now_, get_leader_epoch(), message->clock.epoch);
+      } else {
+        clock_.add_reading(now_, message->clock, sender_id == leader_id);
+      }
     }
     if (message->kind == EnvelopeKind::consensus) {
       consensus_.handle_message(now_, sender_id, message->body);
-    } else if (leader_id == settings_.consensus.node_id) {
+    } else if (is_same_cluster && leader_id == settings_.consensus.node_id) {
       // Any other node drops them: forwarding them again could form a loop.
       accept_commands(message->body);
     }
@@ -93,21 +111,22 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void handle_edge_message(ConnectionId connection_id, ByteView encoding) {
     const std::optional<FeedRequest> request = decode_message<FeedRequest>(encoding);
-    if (request && feed_.handle_request(now_, connection_id, *request)) {
-      accept_commands(request->commands);
-    } else {
+    if (!request || !feed_.handle_request(now_, connection_id, *request)) {
       ++statistics_.malformed_message_count;
+    } else if (feed_.is_edge_accepted(*request)) {
+      accept_commands(request->commands, request->boot_id);
     }
   }
 
-  void accept_commands(ByteView commands) {
+  /// edge_boot_id is absent for the commands of a peer or an operator.
+  void accept_commands(ByteView commands, std::optional<BootId> edge_boot_id = std::nullopt) {
     const auto prefetch = [&](const InputPreview& inputs) {
       if (sequencer_) {
         sequencer_->prefetch_sessions(inputs.session_ids);
       }
     };
     const bool is_complete = visit_commands(commands, prefetch, [&](const Command& command, ByteView encoding) {
-      if (!is_valid_command(command)) {
+      if (!is_valid_command(command) || (edge_boot_id && !is_permitted_for_edge(command, *edge_boot_id))) {
         ++statistics_.malformed_message_count;
       } else if (!(sequencer_ ? sequencer_->add_command(command, encoding) : try_queue_command(command, encoding))) {
         ++statistics_.dropped_command_count;
@@ -120,7 +139,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (std::holds_alternative<InputCommand>(command)) {
       if (queued_commands_.empty() && now_ >= input_quota_time_) {
         input_quota_time_ = now_ + tick_period;
-        input_quota_ = forwarded_entry_count_max * applied_limits_.entry_size;
+        input_quota_ = forwarded_entry_count_max * get_applied_limits().entry_size;
       }
       if (input_quota_ == 0) {
         return false;
@@ -139,14 +158,26 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   /// Follows the consensus state and runs what is due. Every event ends with it.
   void advance() {
+    if (replica_.get_halt() && !std::exchange(has_halted_consensus_, true)) {
+      consensus_.halt(now_);
+    }
     const ConsensusStatus status = consensus_.get_status();
+    cluster_id_ = status.cluster_id;
     if (sequencer_ && (status.term != leader_term_ || status.leader_id != settings_.consensus.node_id)) {
       sequencer_.reset();
     }
     if (!sequencer_ && status.is_ready_leader) {
       start_leading(status.term);
     }
-    feed_.set_enabled(now_, status.is_caught_up);
+    feed_.set_cluster_id(cluster_id_);
+    feed_.set_members(consensus_.get_members());
+    feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());
+    if (const std::optional<Command> command = restore_sender_.take_command()) {
+      accept_commands(encode_message(*command));
+    }
+    if (const ClockFloor& floor = state_.get_clock_floor(); sequencer_) {
+      clock_.enforce_floor(now_, get_leader_epoch(), floor.epoch_offset, floor.tick + prediction_tick_count_max + 1);
+    }
     if (now_ >= get_seal_deadline()) {
       seal_entry();
     }
@@ -163,9 +194,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const Tick restart_tick =
         last_sealed_tick_ == 0 ? settings_.first_tick : last_sealed_tick_ + prediction_tick_count_max + 1;
     const Duration last_tick_time = get_tick_duration(static_cast<std::int64_t>(last_sealed_tick_));
-    clock_.start_leading(now_, term, {state_.get_clock_epoch(), last_tick_time}, restart_tick);
+    clock_.start_leading(now_, get_leader_epoch(), {state_.get_clock_epoch(), last_tick_time}, restart_tick);
+    sealed_rules_version_ = state_.get_rules_version();
     sequencer_.emplace(state_);
-    load_controller_.emplace(settings_.entry_size_limit_min, applied_limits_);
+    load_controller_.emplace(settings_.entry_size_limit_min, get_applied_limits());
     sequencer_->set_limits(load_controller_->get_limits());
     accept_commands(std::exchange(queued_commands_, {}));
   }
@@ -180,8 +212,19 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     sequencer_->set_limits(load_controller_->get_limits());
     const TickClockReading reading = clock_.get_clock().read(now_);
     last_sealed_tick_ = count_ticks(reading.tick_time);
-    if (sequencer_->get_in_flight_entry_count() < in_flight_entry_count_max &&
-        !consensus_.submit_entry(now_, sequencer_->seal_entry(now_, last_sealed_tick_, reading.epoch))) {
+    if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
+      return;
+    }
+    const NodeId own_id = settings_.consensus.node_id;
+    const std::vector<Member>& members = consensus_.get_members();
+    reports_.add_report(now_, own_id, get_report());
+    replica_.compare_with_leader(replica_.get_latest_checkpoint());
+    sealed_rules_version_ = reports_.choose_rules_version(now_, members, sealed_rules_version_);
+    const TickEntry header{.tick = last_sealed_tick_,
+                           .clock_epoch = reading.epoch,
+                           .rules_version = sealed_rules_version_,
+                           .checkpoint = reports_.take_checkpoint(members, own_id)};
+    if (!consensus_.submit_entry(now_, sequencer_->seal_entry(now_, header))) {
       sequencer_->discard_last_entry();
     }
   }
@@ -209,17 +252,22 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   LogicSettings settings_;
   PeerSender& peers_;
   TimePoint now_;
-  LogicState state_;
+  Replica replica_;
+  const LogicState& state_ = replica_.get_state();
+  bool has_halted_consensus_ = false;
+  ClusterId cluster_id_ = 0;
+  ReplicaReports reports_;
+  RestoreSender restore_sender_{state_};
   LogicClock clock_;
   FeedServer feed_;
   LogicStatistics statistics_;
-  LoadLimits applied_limits_;
 
   /// Present from the time at which this node is the ready leader of leader_term_ until it stops leading.
   std::optional<Sequencer> sequencer_;
   std::optional<LoadController> load_controller_;
   std::uint64_t leader_term_ = 0;
   Tick last_sealed_tick_ = 0;
+  RulesVersion sealed_rules_version_ = 0;
   std::vector<Duration> commit_latencies_;
 
   Bytes queued_commands_;
@@ -272,6 +320,54 @@ void LogicNode::submit_command(TimePoint now, const Command& command) {
   implementation_->process_event(now, [&] { implementation_->accept_commands(encode_message(command)); });
 }
 
+void LogicNode::request_backup() {
+  implementation_->replica_.request_backup();
+}
+
+std::optional<Backup> LogicNode::take_backup() {
+  std::optional<Backup> backup = implementation_->replica_.take_backup();
+  if (backup) {
+    backup->cluster_id = implementation_->cluster_id_;
+  }
+  return backup;
+}
+
+std::optional<std::string> LogicNode::start_restore(std::uint64_t restore_id, const Backup& backup, Bytes backup_file) {
+  Implementation& node = *implementation_;
+  if (!node.consensus_.get_status().is_caught_up || node.replica_.get_halt()) {
+    return fmt::format("node {} is not ready", node.settings_.consensus.node_id);
+  }
+  if (get_restore_progress().phase == RestorePhase::running) {
+    return fmt::format("node {} is restoring another backup", node.settings_.consensus.node_id);
+  }
+  std::optional<std::string> refusal = node.state_.find_restore_refusal(backup);
+  if (!refusal) {
+    node.restore_sender_.start(restore_id, backup.tick, std::move(backup_file));
+  }
+  return refusal;
+}
+
+RestoreProgress LogicNode::get_restore_progress() const {
+  return implementation_->restore_sender_.get_progress();
+}
+
+ReplicaStatus LogicNode::get_replica_status() const {
+  const Implementation& node = *implementation_;
+  ReplicaStatus status{.rules_version = node.state_.get_rules_version(),
+                       .rules_version_max = node.state_.get_rules_version_max(),
+                       .verified_checkpoint = node.replica_.get_verified(),
+                       .halt = node.replica_.get_halt(),
+                       .is_disputed = node.replica_.is_disputed(),
+                       .restore_count = node.state_.get_restore_buffer().restore_count,
+                       .last_restore_id = node.state_.get_restore_buffer().last_restore_id,
+                       .last_restore_tick = node.state_.get_restore_buffer().last_restore_tick};
+  if (node.sequencer_) {
+    status.rules_awaited_member_ids =
+        node.reports_.list_awaited_members(node.now_, node.consensus_.get_members(), status.rules_version);
+  }
+  return status;
+}
+
 Consensus& LogicNode::get_consensus() {
   return implementation_->consensus_;
 }
@@ -299,8 +395,8 @@ LogicStatistics LogicNode::get_statistics() const {
           .feed_byte_count = feed.byte_count,
           .feed_snapshot_count = feed.snapshot_count,
           .peer_byte_count = implementation_->statistics_.peer_byte_count,
-          .entry_size_limit = implementation_->applied_limits_.entry_size,
-          .deferred_share = implementation_->applied_limits_.deferred_share / deferred_share_scale};
+          .entry_size_limit = implementation_->get_applied_limits().entry_size,
+          .deferred_share = implementation_->get_applied_limits().deferred_share / deferred_share_scale};
 }
 
 std::vector<Duration> LogicNode::take_commit_latencies() {

@@ -1,13 +1,13 @@
 #pragma once
 
+#include "logic/backup/restore_sender.h"
 #include "logic/consensus/consensus.h"
+#include "logic/replica_status.h"
 #include "protocol/commands.h"
 #include "protocol/environment.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
-
-class SessionTable;
 
 struct LogicSettings {
   ConsensusSettings consensus;
@@ -58,6 +58,18 @@ class LogicNode {
 
   /// Submits an operator's command. It may be lost, like an edge's.
   void submit_command(TimePoint now, const Command& command);
+  /// Starts a backup of the state after the next entry. take_backup() returns it once the log has verified that state,
+  /// which takes up to about 5 s.
+  void request_backup();
+  [[nodiscard]] std::optional<Backup> take_backup();
+  /// Starts to replace the world by backup through the log. backup_file is its encoding, and restore_id is random.
+  /// Returns the reason if that is not possible. The caller decides whether another cluster's backup is acceptable.
+  [[nodiscard]] std::optional<std::string> start_restore(std::uint64_t restore_id, const Backup& backup,
+                                                         Bytes backup_file);
+  [[nodiscard]] RestoreProgress get_restore_progress() const;
+
+  /// A halted node serves no edge and takes no part in Raft. It still answers its peers' rejoin gates.
+  [[nodiscard]] ReplicaStatus get_replica_status() const;
   [[nodiscard]] Consensus& get_consensus();
   [[nodiscard]] const SiteList& get_sites() const;
   [[nodiscard]] const SessionTable& get_sessions() const;

@@ -1,18 +1,32 @@
 #pragma once
 
-#include "protocol/tick_clock.h"
+#include "logic/consensus/consensus.h"
+#include "logic/tick_entry.h"
 
 namespace twinrender {
 
 enum class EnvelopeKind : std::uint8_t { consensus, commands };
+
+/// What a node tells its peers about its replica.
+struct ReplicaReport {
+  RulesVersion rules_version_max = 0;
+  Checkpoint checkpoint;  ///< The latest that the node has computed. Its tick is 0 before the first.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.rules_version_max, self.checkpoint); }
+};
 
 /// Every message between logic nodes.
 struct PeerEnvelope {
   TickClockReading clock;
   EnvelopeKind kind = EnvelopeKind::consensus;
   ByteView body;  ///< A message of Consensus, or Command records.
+  /// A node of another cluster reads only a message of Consensus, which refuses it.
+  ClusterId cluster_id = 0;
+  ReplicaReport report;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.clock, self.kind, self.body); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.clock, self.kind, self.body, self.cluster_id, self.report);
+  }
 };
 
 }  // namespace twinrender

@@ -64,9 +64,9 @@ bool Sequencer::try_record_attach(const AttachCommand& command) {
   return true;
 }
 
-Bytes Sequencer::seal_entry(TimePoint now, Tick tick, std::uint64_t clock_epoch) {
+Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   EntryRecord& entry = sealed_entries_.emplace_back(
-      EntryRecord{.tick = tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
+      EntryRecord{.tick = header.tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
   const std::size_t size_limit = limits_.entry_size;
   const std::size_t remaining_size = size_limit - std::min(size_limit, other_records_.size());
   const std::size_t input_size = dequeue_inputs(std::max(remaining_size, size_limit / input_share_divisor), entry);
@@ -75,8 +75,9 @@ Bytes Sequencer::seal_entry(TimePoint now, Tick tick, std::uint64_t clock_epoch)
   input_records_.erase(input_records_.begin(), input_records_.begin() + input_size);
   Bytes encoding;
   encoding.reserve(sizeof(TickEntry) + other_records_.size());
-  WireWriter{encoding}(
-      TickEntry{.tick = tick, .clock_epoch = clock_epoch, .commands = other_records_, .limits = limits_});
+  header.commands = other_records_;
+  header.limits = limits_;
+  WireWriter{encoding}(header);
   other_records_.clear();
   return encoding;
 }

@@ -19,8 +19,9 @@ class Sequencer {
   void set_limits(const LoadLimits& limits) { limits_ = limits; }
   /// Takes a valid command and its encoding. Returns false if too many commands are queued.
   bool add_command(const Command& command, ByteView encoding);
-  /// Moves queued commands into an entry and returns its encoding. It is in flight until one of the two calls below.
-  [[nodiscard]] Bytes seal_entry(TimePoint now, Tick tick, std::uint64_t clock_epoch);
+  /// Completes header with the queued commands and the limits, and returns its encoding. The entry is in flight until
+  /// one of the two calls below.
+  [[nodiscard]] Bytes seal_entry(TimePoint now, TickEntry header);
   /// Reports that the last sealed entry was not appended, so that its commands and the queued ones are accepted again.
   void discard_last_entry();
   /// Reports that the entry of tick has been applied. Returns the time of its sealing, if it was in flight.

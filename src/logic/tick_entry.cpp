@@ -24,9 +24,19 @@ bool is_valid_command(const Command& command) {
                                  std::abs(site.position.latitude) <= 90 && std::abs(site.position.longitude) <= 180;
                         },
                         [](const RemoveSiteCommand& removal) { return removal.site_id.size() <= site_id_size_max; },
+                        [](const AdvanceClockCommand& advance) {
+                          return advance.tick < tick_max / 2 && advance.clock_epoch < tick_max;
+                        },
                         [](const auto&) { return true; },
                     },
                     command);
+}
+
+bool is_permitted_for_edge(const Command& command, BootId boot_id) {
+  if (const auto* registration = std::get_if<RegisterSiteCommand>(&command)) {
+    return boot_id != 0 && registration->boot_id == boot_id;
+  }
+  return !std::holds_alternative<RemoveSiteCommand>(command) && !std::holds_alternative<RestorePartCommand>(command);
 }
 
 }  // namespace twinrender

@@ -19,6 +19,18 @@ struct LoadLimits {
   static void visit_fields(auto& self, auto& visit) { visit(self.entry_size, self.deferred_share); }
 };
 
+/// GameLogic::get_rules_version().
+using RulesVersion = std::uint32_t;
+
+/// The hash of the state after the entry of tick.
+struct Checkpoint {
+  Tick tick = 0;
+  std::uint64_t state_hash = 0;
+
+  bool operator==(const Checkpoint&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.tick, self.state_hash); }
+};
+
 /// The commands of one tick. The ticks since the preceding entry are empty.
 struct TickEntry {
   std::uint8_t version = tick_entry_version;
@@ -26,9 +38,13 @@ struct TickEntry {
   std::uint64_t clock_epoch = 0;  ///< Of the clock on which the leader sealed the entry.
   ByteView commands;              ///< Command records that passed is_valid_command().
   LoadLimits limits;
+  /// A higher version than the preceding entry's migrates the state first.
+  RulesVersion rules_version = 1;
+  /// Of an earlier entry. A replica that computed another hash halts.
+  std::optional<Checkpoint> checkpoint;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.version, self.tick, self.clock_epoch, self.commands, self.limits);
+    visit(self.version, self.tick, self.clock_epoch, self.commands, self.limits, self.rules_version, self.checkpoint);
   }
 };
 
@@ -70,5 +86,7 @@ struct InputPreview {
 
 /// Checks the limits that do not depend on state.
 [[nodiscard]] bool is_valid_command(const Command& command);
+/// Returns false for an operator's command, and for a registration in the name of another edge than boot_id.
+[[nodiscard]] bool is_permitted_for_edge(const Command& command, BootId boot_id);
 
 }  // namespace twinrender

@@ -95,27 +95,60 @@ struct CloseCommand {
   static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch, self.incarnation_id); }
 };
 
-/// Adds a site to the directory, or replaces the site with the same id.
+/// Adds or replaces a site in the directory and renews boot_id's lease on its id, unless another edge holds the lease.
 struct RegisterSiteCommand {
   SiteDescriptor site;
+  BootId boot_id = 0;     ///< 0 takes no lease.
+  Tick request_tick = 0;  ///< The edge's state tick, which proves that it ran at that tick.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.site); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.site, self.boot_id, self.request_tick); }
 };
 
+/// Only from an operator. The site stays removed for as long as its edge keeps running.
 struct RemoveSiteCommand {
   std::string site_id;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.site_id); }
 };
 
+/// Names a committed tick and a clock epoch that an edge has seen. If the log has not passed both, it has been restored
+/// from an older copy, and the leader continues beyond them.
+struct AdvanceClockCommand {
+  std::uint64_t clock_epoch = 0;
+  Tick tick = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.clock_epoch, self.tick); }
+};
+
+/// Only from an operator. Appends data to the backup that is being restored. The last part replaces the world.
+struct RestorePartCommand {
+  std::uint64_t restore_id = 0;
+  /// The number of earlier restores, so that a delayed part cannot restore again.
+  std::uint64_t restore_count = 0;
+  std::uint64_t offset = 0;
+  bool is_last = false;
+  Bytes data;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.restore_id, self.restore_count, self.offset, self.is_last, self.data);
+  }
+};
+
 using Command = std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand,
-                             RegisterSiteCommand, RemoveSiteCommand>;
+                             RegisterSiteCommand, RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand>;
+
+/// The result of a committed RegisterSiteCommand: the last registration that took effect.
+struct SiteLease {
+  RegisterSiteCommand owner;
+  bool is_removed = false;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.owner, self.is_removed); }
+};
 
 /// The result of a committed AttachCommand that started no instance and whose epoch is not live.
 struct AttachRejection {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
-  bool is_session_closed = false;
   IncarnationId incarnation_id = 0;  ///< Of the command.
   /// session_closed, session_replaced if another incarnation holds the session, or stale_request.
   AttemptReason reason = AttemptReason::stale_request;
@@ -123,7 +156,7 @@ struct AttachRejection {
   std::optional<ResumeHint> resume_hint;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.session_id, self.epoch, self.is_session_closed, self.incarnation_id, self.reason, self.resume_hint);
+    visit(self.session_id, self.epoch, self.incarnation_id, self.reason, self.resume_hint);
   }
 };
 

@@ -29,10 +29,12 @@ struct FeedRequest {
   std::uint64_t received_update_count = 0;
   std::optional<Duration> ping_time;
   ByteView commands;  ///< Command records.
+  /// The ClusterId that the edge belongs to, or 0 while it asks for it.
+  std::uint64_t cluster_id = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
-          self.ping_time, self.commands);
+          self.ping_time, self.commands, self.cluster_id);
   }
 };
 
@@ -40,8 +42,21 @@ struct FeedPong {
   Duration ping_time{};
   TickClockReading clock;
   Tick applied_tick = 0;
+  /// The request's cluster_id if the node serves that cluster's edges, and otherwise the node's own.
+  std::uint64_t cluster_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.ping_time, self.clock, self.applied_tick); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.ping_time, self.clock, self.applied_tick, self.cluster_id);
+  }
+};
+
+/// A member of the logic tier.
+struct FeedNode {
+  std::uint64_t id = 0;
+  std::string address;
+
+  bool operator==(const FeedNode&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.id, self.address); }
 };
 
 /// The effect of a session's inputs so far. The logic tier and the edges compute it alike.
@@ -115,10 +130,15 @@ struct FeedUpdate {
   std::vector<AttachRejection> rejections;
   std::vector<SiteChange> site_changes;
   DeferredShare deferred_share = 0;
+  /// Present if the entry held a registration of this edge.
+  std::optional<SiteLease> site_lease;
+  /// The committed membership in a snapshot and after a change. Otherwise empty.
+  std::vector<FeedNode> members;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
-          self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share);
+          self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
+          self.site_lease, self.members);
   }
 };
 

@@ -70,7 +70,7 @@ TEST_F(IncarnationTest, queued_inputs_of_the_replaced_process_do_not_hide_those_
   apply_commands({make_resume(second_id, 2, first_id)});
   add_command(make_input(1, 1));
   add_command(make_input(0, 4));
-  const Bytes entry = sequencer.seal_entry({}, state.get_tick() + 1, 1);
+  const Bytes entry = sequencer.seal_entry({}, {.tick = state.get_tick() + 1});
   state.apply_entry(*decode_message<TickEntry>(entry));
   EXPECT_EQ(get_session().inputs.input_sequence, 1U);
   EXPECT_EQ(get_tap_count(), 3U);

@@ -18,10 +18,12 @@ class LogicStateTest : public testing::Test, public LogicScript {
 
   [[nodiscard]] const InstanceList& get_instances() const { return find_session(session_id)->instances; }
 
-  /// Returns AttachRejection::is_session_closed, or nothing if the command was not rejected.
+  /// Returns whether the reason is session_closed, or nothing if the command was not rejected.
   std::optional<bool> apply_attach(const AttachCommand& command) {
     const TickEvents& events = apply_commands({command});
-    return events.rejections.empty() ? std::nullopt : std::optional(events.rejections[0].value.is_session_closed);
+    return events.rejections.empty()
+               ? std::nullopt
+               : std::optional(events.rejections[0].value.reason == AttemptReason::session_closed);
   }
 };
 

@@ -18,7 +18,7 @@ class SequencerTest : public testing::Test, public LogicScript {
     for (const Command& command : commands) {
       add_command(command);
     }
-    const Bytes entry = sequencer.seal_entry({}, ++sealed_tick, 1);
+    const Bytes entry = sequencer.seal_entry({}, {.tick = ++sealed_tick});
     const ByteView records = decode_message<TickEntry>(entry)->commands;
     return {records.begin(), records.end()};
   }

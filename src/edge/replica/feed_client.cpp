@@ -23,6 +23,8 @@ constexpr Duration return_delay_min = 5s;
 /// A pong is as old as the ping interval, so a healthy standby's applied tick trails by up to this many ticks.
 constexpr Tick standby_lag_max = count_ticks(standby_ping_interval) + 5;
 
+constexpr Duration history_report_interval = 100ms;
+
 constexpr std::size_t command_queue_size_max = 1U << 20U;
 /// Commands leave at the last poll that gives the feed node this long to forward them to the leader before a seal.
 constexpr Duration command_forwarding_time = 3ms;
@@ -34,7 +36,9 @@ FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& pr
       view_range_cm_(profile.view_range_cm),
       sender_(sender),
       empty_world_(profile, settings.should_corrupt_hidden_state),
-      connections_(settings.feed_node_count) {
+      connections_(settings.feed_node_count + (settings.feed_node_ids.empty() ? 0 : spare_feed_node_count)),
+      cluster_choice_(settings.feed_node_count),
+      spare_nodes_(settings.feed_node_ids, settings.boot_id) {
   check_invariant(settings.preferred_feed_index < settings.feed_node_count,
                   "preferred_feed_index={} must be below feed_node_count={}", settings.preferred_feed_index,
                   settings.feed_node_count);
@@ -43,7 +47,8 @@ FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& pr
 void FeedClient::handle_connect(TimePoint now, ConnectionId connection_id) {
   handle_disconnect(now, connection_id);
   connections_.at(connection_id).emplace(now);
-  if (!active_id_ && !candidate_id_ && connection_id == settings_.preferred_feed_index) {
+  if (cluster_choice_.get_cluster_id() && !active_id_ && !candidate_id_ &&
+      connection_id == settings_.preferred_feed_index) {
     start_candidate(now, connection_id);
   }
   send_requests(now);
@@ -75,7 +80,21 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
     }
   } else if (const auto* update = std::get_if<FeedUpdate>(&*response)) {
     handle_update(now, connection_id, *update);
-  } else if (connection->handle_pong(now, std::get<FeedPong>(*response))) {
+  } else {
+    handle_pong(now, connection_id, std::get<FeedPong>(*response));
+  }
+}
+
+void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong) {
+  const bool was_chosen = cluster_choice_.get_cluster_id().has_value();
+  if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id)) {
+    return;
+  }
+  const ConnectionId preferred_id = settings_.preferred_feed_index;
+  if (!was_chosen && connections_[preferred_id] && !cluster_choice_.list_foreign_nodes().contains(preferred_id)) {
+    start_candidate(now, preferred_id);
+  }
+  if (connections_[connection_id]->handle_pong(now, pong)) {
     timing_.update_clock(now, connections_);
   } else {
     ++statistics_.malformed_message_count;
@@ -94,6 +113,15 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     ++statistics_.snapshot_count;
   } else if (active_id_ == connection_id) {
     timing_.record_arrival(now, update.tick);
+  }
+  if (active_id_ == connection_id || candidate_id_ == connection_id) {
+    if (!update.members.empty()) {
+      spare_nodes_.set_members(update.members);
+    }
+    if (update.site_lease) {
+      output_.site_lease = update.site_lease;
+      output_.site_lease_tick = update.tick;
+    }
   }
   output_.rejections.insert(output_.rejections.end(), update.rejections.begin(), update.rejections.end());
   publish_states(now);
@@ -156,9 +184,33 @@ void FeedClient::submit_command(const Command& command) {
 
 void FeedClient::poll(TimePoint now) {
   (is_active_healthy(now) ? healthy_time_ : unhealthy_time_) = now;
+  for (const ConnectionId id : spare_nodes_.update_targets(now, connections_, std::array{active_id_, candidate_id_})) {
+    handle_disconnect(now, id);
+  }
   update_candidate(now);
   publish_states(now);
+  report_discarded_history(now);
   send_requests(now);
+}
+
+/// If every node that answers is behind this edge, the logic tier may have been restored from an older copy. Only the
+/// log can tell that from lag, and it then continues beyond what this edge and its clients have seen.
+void FeedClient::report_discarded_history(TimePoint now) {
+  if (now - history_report_time_ < history_report_interval) {
+    return;
+  }
+  history_report_time_ = now;
+  std::optional<AdvanceClockCommand> newest;
+  for (const std::optional<FeedConnection>& connection : connections_) {
+    if (connection && connection->is_responsive(now)) {
+      const AdvanceClockCommand other = newest.value_or(AdvanceClockCommand{});
+      newest = {std::max(other.clock_epoch, connection->read_clock(now, 0).epoch),
+                std::max(other.tick, connection->get_applied_tick())};
+    }
+  }
+  if (newest && (newest->tick < published_tick_ || newest->clock_epoch < get_clock().get_epoch())) {
+    submit_command(AdvanceClockCommand{get_clock().get_epoch(), published_tick_});
+  }
 }
 
 void FeedClient::update_candidate(TimePoint now) {
@@ -230,7 +282,7 @@ void FeedClient::end_subscription(ConnectionId connection_id) {
 std::optional<ConnectionId> FeedClient::find_most_advanced(TimePoint now,
                                                            std::optional<ConnectionId> excluded_id) const {
   constexpr Tick lead_min = 3;
-  const std::size_t offset = extend_hash(0, settings_.boot_id) % connections_.size();
+  const std::size_t offset = extend_hash(0, settings_.boot_id) % settings_.feed_node_count;
   std::optional<ConnectionId> best_id;
   for (std::size_t step = 0; step <= connections_.size(); ++step) {
     const ConnectionId id = step == 0 ? settings_.preferred_feed_index : (offset + step) % connections_.size();
@@ -269,6 +321,7 @@ void FeedClient::send_requests(TimePoint now) {
       request->view_range_cm = view_range_cm_;
       request->boot_id = settings_.boot_id;
       request->commands = commands;
+      request->cluster_id = cluster_choice_.get_cluster_id().value_or(0);
       sender_.send_message(id, encode_message(*request));
     }
   }

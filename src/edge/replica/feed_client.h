@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "edge/replica/cluster_choice.h"
 #include "edge/replica/feed_timing.h"
+#include "edge/replica/spare_feed_nodes.h"
 #include "protocol/environment.h"
 
 namespace twinrender {
@@ -15,6 +17,8 @@ struct FeedClientSettings {
   /// Corrupts replica bytes that the bundled game does not render, for tests of the state hash.
   bool should_corrupt_hidden_state = false;
   Duration poll_interval = default_edge_poll_interval;
+  /// The node id of each configured feed node. If it is empty, the edge uses no other members.
+  std::vector<std::uint64_t> feed_node_ids;
 };
 
 struct FeedOutput {
@@ -23,6 +27,9 @@ struct FeedOutput {
   std::vector<AttachRejection> rejections;
   /// Set when the site directory has arrived or changed.
   std::shared_ptr<const SiteList> sites;
+  /// The latest result of this edge's RegisterSiteCommands.
+  std::optional<SiteLease> site_lease;
+  Tick site_lease_tick = 0;  ///< Of the entry with that command.
 };
 
 struct FeedStatistics {
@@ -58,8 +65,14 @@ class FeedClient {
   [[nodiscard]] FeedStatistics get_statistics() const { return statistics_; }
   /// Returns the connection that supplies the ticks, if any.
   [[nodiscard]] std::optional<ConnectionId> get_active_connection() const { return active_id_; }
+  /// Element i is the target of connection feed_node_count + i. It changes only in poll(), which then treats that
+  /// connection as closed: the host must close it before it delivers another event, and dial the new target.
+  [[nodiscard]] const SpareFeedTargets& get_spare_targets() const { return spare_nodes_.get_targets(); }
+  [[nodiscard]] const ClusterChoice& get_cluster_choice() const { return cluster_choice_; }
 
  private:
+  void handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong);
+  void report_discarded_history(TimePoint now);
   void handle_update(TimePoint now, ConnectionId connection_id, const FeedUpdate& update);
   void publish_states(TimePoint now);
   [[nodiscard]] bool should_promote_candidate(TimePoint now);
@@ -82,6 +95,9 @@ class FeedClient {
   /// Indexed by connection id, and empty while disconnected.
   std::vector<std::optional<FeedConnection>> connections_;
   FeedTiming timing_;
+  ClusterChoice cluster_choice_;
+  SpareFeedNodes spare_nodes_;
+  TimePoint history_report_time_ = distant_past;
 
   std::optional<ConnectionId> active_id_;
   std::optional<ConnectionId> candidate_id_;

@@ -34,6 +34,7 @@ class FeedConnection {
   /// Returns the applied tick that the node had reported before its last pong.
   [[nodiscard]] Tick get_earlier_applied_tick() const { return earlier_applied_tick_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
+  [[nodiscard]] bool has_answered() const { return pong_count_ > 0; }
   /// Returns 0 before the first pong.
   [[nodiscard]] Duration get_path_delay() const;
   /// Returns true if the node answers pings in time, which proves both directions of the connection.

@@ -22,15 +22,34 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
     connection.unacknowledged_byte_count -= connection.unacknowledged_sizes.front();
     connection.unacknowledged_sizes.pop_front();
   }
-  if (request.subscription_id != connection.subscription_id) {
+  const bool is_accepted = is_edge_accepted(request);
+  if (is_accepted && request.subscription_id != connection.subscription_id) {
     change_subscription(connection, request.subscription_id);
   }
   if (request.ping_time && is_enabled_) {
-    const FeedPong pong{*request.ping_time, clock_.read(now), state_.get_tick()};
+    const FeedPong pong{*request.ping_time, clock_.read(now), state_.get_tick(),
+                        is_accepted && request.cluster_id != 0 ? request.cluster_id : cluster_id_};
     sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
   }
   try_start_stream(now, connection_id, connection);
   return true;
+}
+
+bool FeedServer::is_edge_accepted(const FeedRequest& request) const {
+  return request.cluster_id == 0 || request.cluster_id == cluster_id_ ||
+         std::ranges::count(state_.get_ancestor_ids(), request.cluster_id) > 0;
+}
+
+void FeedServer::set_members(std::span<const Member> members) {
+  if (std::ranges::equal(members, members_)) {
+    return;
+  }
+  members_.assign(members.begin(), members.end());
+  std::vector<FeedNode> nodes;
+  for (const Member& member : members) {
+    nodes.push_back({member.id, member.address});
+  }
+  builder_.set_members(std::move(nodes));
 }
 
 void FeedServer::change_subscription(Connection& connection, SubscriptionId subscription_id) {
@@ -54,6 +73,9 @@ void FeedServer::handle_disconnect(ConnectionId connection_id) {
 }
 
 void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
+  if (events.is_world_replaced) {
+    suspend_subscriptions();
+  }
   builder_.add_tick(events);
   for (auto& [connection_id, connection] : connections_) {
     if (connection.is_streaming) {

@@ -26,6 +26,11 @@ class FeedServer {
 
   /// Handles everything in request except its commands. Returns false if request is malformed.
   [[nodiscard]] bool handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request);
+  /// Returns true if request's edge belongs to this cluster or to an ancestor, or has not chosen a cluster yet. Any
+  /// other edge gets only pongs.
+  [[nodiscard]] bool is_edge_accepted(const FeedRequest& request) const;
+  void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
+  void set_members(std::span<const Member> members);
   void handle_disconnect(ConnectionId connection_id);
   /// Sends the entry that the state has just applied.
   void send_tick(TimePoint now, const TickEvents& events);
@@ -59,6 +64,8 @@ class FeedServer {
   bool is_skip_enabled_;
   UpdateBuilder builder_;
   std::map<ConnectionId, Connection> connections_;
+  ClusterId cluster_id_ = 0;
+  std::vector<Member> members_;
   bool is_enabled_ = false;
   FeedServerStatistics statistics_;
 };

@@ -32,6 +32,7 @@ UpdateBuilder::Edge* UpdateBuilder::find_edge(BootId boot_id) {
 void UpdateBuilder::add_edge(BootId boot_id) {
   Edge& edge = edges_[boot_id];
   edge.update.is_snapshot = true;
+  edge.update.members = members_;
   for (const SessionId session_id : state_.get_sessions().list_sessions(boot_id)) {
     add_session_snapshot(boot_id, edge, session_id);
   }
@@ -46,6 +47,13 @@ void UpdateBuilder::remove_edge(BootId boot_id) {
     remove_viewer(key, edge);
   }
   edges_.erase(boot_id);
+}
+
+void UpdateBuilder::set_members(std::vector<FeedNode> members) {
+  members_ = std::move(members);
+  for (auto& [boot_id, edge] : edges_) {
+    edge.update.members = members_;
+  }
 }
 
 void UpdateBuilder::add_tick(const TickEvents& events) {
@@ -75,6 +83,11 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   for (const auto& [boot_id, rejection] : events.rejections) {
     if (Edge* edge = find_edge(boot_id)) {
       edge->update.rejections.push_back(rejection);
+    }
+  }
+  for (const auto& [boot_id, lease] : events.site_leases) {
+    if (Edge* edge = find_edge(boot_id)) {
+      edge->update.site_lease = lease;
     }
   }
   for (auto& [boot_id, edge] : edges_) {

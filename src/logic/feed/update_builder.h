@@ -12,6 +12,8 @@ class UpdateBuilder {
   /// Starts the edge's interest, and makes its next update a snapshot. Requires that it is not subscribed.
   void add_edge(BootId boot_id);
   void remove_edge(BootId boot_id);
+  /// Adds members to the next update of every subscribed edge, and to every later snapshot.
+  void set_members(std::vector<FeedNode> members);
   /// Adds the last entry's changes to the next update of every subscribed edge.
   void add_tick(const TickEvents& events);
   /// Returns the edge's encoded FeedResponse. Call it once after add_edge() and after each add_tick().
@@ -44,6 +46,7 @@ class UpdateBuilder {
   void remove_viewer(CellKey key, const Edge& edge);
 
   const LogicState& state_;
+  std::vector<FeedNode> members_;
   absl::node_hash_map<BootId, Edge> edges_;
   absl::flat_hash_map<CellKey, absl::InlinedVector<Edge*, 6>> viewers_;
   std::vector<EntityChange> visible_changes_;

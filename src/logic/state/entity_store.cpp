@@ -1,12 +1,17 @@
 #include "logic/state/entity_store.h"
 
 #include "world/nearest_entities.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
 namespace {
 
 bool is_avatar(EntityId id) {
   return (id & game_entity_bit) == 0;
+}
+
+std::uint64_t hash_timer(EntityId id, Tick tick) {
+  return extend_hash(extend_hash(0, id), tick);
 }
 
 /// Saturates above the square of every valid range.
@@ -23,6 +28,13 @@ std::uint64_t compute_squared_distance(WorldPosition first, WorldPosition second
 
 void EntityStore::prefetch_entities(std::span<const EntityId> ids) const {
   entities_.prefetch_records(ids);
+}
+
+std::vector<EntityId> EntityStore::list_entity_ids() const {
+  std::vector<EntityId> ids(get_entity_count());
+  std::ranges::transform(entities_.get_records(), ids.begin(), &Entity::id);
+  std::ranges::sort(ids);
+  return ids;
 }
 
 void EntityStore::copy_cell_entities(CellKey key, std::vector<Entity>& entities) const {
@@ -113,7 +125,9 @@ void EntityStore::remove_entity(EntityId id) {
 
 void EntityStore::store_entity(Entity entity) {
   const CellKey key = grid_.get_cell_key(entity.position);
+  hash_ += hash_entity(entity);
   if (Entity* stored = entities_.find(entity.id)) {
+    hash_ -= hash_entity(*stored);
     const CellKey previous_key = stored->position == entity.position ? key : grid_.get_cell_key(stored->position);
     *stored = entity;
     if (previous_key != key) {
@@ -135,7 +149,8 @@ void EntityStore::store_entity(Entity entity) {
 
 void EntityStore::erase_entity(EntityId id) {
   cancel_timer(id);
-  if (find_entity(id) != nullptr) {
+  if (const Entity* entity = find_entity(id)) {
+    hash_ -= hash_entity(*entity);
     remove_from_cell(get_cell_key(id), id);
     entities_.erase(id);
   }
@@ -161,12 +176,14 @@ void EntityStore::remove_from_cell(CellKey key, EntityId id) {
 void EntityStore::set_timer(EntityId id, Tick tick) {
   cancel_timer(id);
   const Tick due_tick = std::max(tick, tick_ + 1);
+  hash_ += hash_timer(id, due_tick);
   timers_.insert({id, due_tick});
   timer_queue_.emplace(due_tick, id);
 }
 
 void EntityStore::cancel_timer(EntityId id) {
   if (const Timer* timer = timers_.find(id)) {
+    hash_ -= hash_timer(id, timer->tick);
     timer_queue_.erase({timer->tick, id});
     timers_.erase(id);
   }

@@ -44,6 +44,10 @@ class EntityStore final : public World {
   void prefetch_entities(std::span<const EntityId> ids) const;
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
   [[nodiscard]] std::size_t get_entity_count() const { return entities_.get_records().size(); }
+  /// Returns every id in ascending order.
+  [[nodiscard]] std::vector<EntityId> list_entity_ids() const;
+  /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
+  [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
   /// Replaces entities with those of the cell, in ascending id order.
   void copy_cell_entities(CellKey key, std::vector<Entity>& entities) const;
   /// Requires that the entity exists.
@@ -79,6 +83,7 @@ class EntityStore final : public World {
 
   Grid grid_;
   Tick tick_ = 0;
+  std::uint64_t hash_ = 0;
   SnapshotTable<Entity> entities_;
   /// The ids in each cell that is not empty, in ascending order.
   absl::flat_hash_map<CellKey, std::vector<EntityId>> cell_ids_;

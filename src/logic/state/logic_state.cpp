@@ -1,20 +1,31 @@
 #include "logic/state/logic_state.h"
 
 #include "protocol/overloaded.h"
-#include "world/site_table.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
-namespace {
-
-constexpr std::uint32_t snapshot_version = 3;
-/// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
-constexpr std::size_t snapshot_bytes_per_session = 384;
-constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
-
-}  // namespace
 
 LogicState::LogicState(const GameProfile& profile, const GameLogic& logic, EpochOrder epoch_order)
-    : logic_(logic), epoch_order_(epoch_order), entities_(profile.view_range_cm) {}
+    : profile_(profile), rules_(logic), epoch_order_(epoch_order), entities_(profile.view_range_cm) {}
+
+std::optional<RulesVersion> LogicState::find_missing_rules(const TickEntry& entry) const {
+  for (const RulesVersion version : {entry.rules_version, rules_version_ == 0 ? entry.rules_version : rules_version_}) {
+    if (rules_.find_rules(version) == nullptr) {
+      return version;
+    }
+  }
+  return std::nullopt;
+}
+
+void LogicState::activate_rules(RulesVersion version) {
+  logic_ = rules_.find_rules(version);
+  check_invariant(logic_ != nullptr && version >= rules_version_,
+                  "entry rules_version={} must be in this build and at least the state's {}", version, rules_version_);
+  if (rules_version_ != 0) {
+    rules_.migrate_state(entities_, rules_version_, version);
+  }
+  rules_version_ = version;
+}
 
 const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   check_invariant(entry.tick > get_tick(), "entry tick={} must exceed applied_tick={}", entry.tick, get_tick());
@@ -26,10 +37,15 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   events_.changed_sessions.clear();
   events_.rejections.clear();
   events_.site_changes.clear();
+  events_.site_leases.clear();
   events_.deferred_share = entry.limits.deferred_share;
+  events_.is_world_replaced = false;
+  sites_.begin_entry();
+  restore_buffer_.begin_entry();
+  activate_rules(entry.rules_version);
 
   while (const std::optional<EntityId> id = entities_.take_due_timer()) {
-    logic_.handle_timer(entities_, *id);
+    logic_->handle_timer(entities_, *id);
   }
   const auto prefetch = [&](const InputPreview& inputs) { prefetch_inputs(inputs); };
   const bool is_valid = visit_commands(entry.commands, prefetch, [&](const Command& command, ByteView encoding) {
@@ -43,6 +59,9 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
     close_session(*sessions_.find(session_id));
   }
   sessions_.discard_tombstones(entry_number_);
+  if (const std::optional<Bytes> backup = std::exchange(completed_backup_, std::nullopt)) {
+    replace_world(*backup);
+  }
   return events_;
 }
 
@@ -53,7 +72,7 @@ void LogicState::prefetch_inputs(const InputPreview& inputs) const {
   for (std::size_t index = 0; index < inputs.session_ids.size(); ++index) {
     const SessionId session_id = inputs.session_ids[index];
     if (const Entity* avatar = (session_id & game_entity_bit) == 0 ? entities_.find_entity(session_id) : nullptr) {
-      target_ids.push_back(logic_.predict_input_target(*avatar, get_tick(), inputs.payloads[index]));
+      target_ids.push_back(logic_->predict_input_target(*avatar, get_tick(), inputs.payloads[index]));
     }
   }
   entities_.prefetch_entities(target_ids);
@@ -74,7 +93,7 @@ void LogicState::apply_input(const InputCommand& command, ByteView payload) {
       events_.inputs.push_back({instance.boot_id, {session->id, unconfirmed_count, payload}});
     }
   }
-  logic_.apply_input(entities_, session->id, payload);
+  logic_->apply_input(entities_, session->id, payload);
 }
 
 void LogicState::end_instances(Session& session, const auto& should_end) {
@@ -108,7 +127,7 @@ void LogicState::apply_command(const AttachCommand& command) {
                 [&](const Instance& other) { return is_new_incarnation || other.epoch != command.source_epoch; });
   if (is_new_incarnation) {
     session->incarnation_id = command.incarnation_id;
-    ++session->incarnation_number;
+    incarnation_number_max_ = std::max(incarnation_number_max_, ++session->incarnation_number);
     session->inputs.input_sequence = 0;
     session->inputs.input_digest = 0;
     session->inputs.unconfirmed_ticks.clear();
@@ -126,7 +145,6 @@ std::optional<AttachRejection> LogicState::find_rejection(const AttachCommand& c
       .session_id = command.session_id, .epoch = command.epoch, .incarnation_id = command.incarnation_id};
   if (session == nullptr) {
     rejection.reason = AttemptReason::session_closed;
-    rejection.is_session_closed = true;
     return rejection;
   }
   const bool is_current = session->incarnation_id == command.incarnation_id;
@@ -146,11 +164,12 @@ Session* LogicState::open_session(const AttachCommand& command) {
   if (!command.join_payload || !sessions_.can_open(command.session_id, command.request_tick)) {
     return nullptr;
   }
-  Entity avatar = logic_.open_session(entities_, command.session_id, *command.join_payload);
+  Entity avatar = logic_->open_session(entities_, command.session_id, *command.join_payload);
   avatar.id = command.session_id;
   entities_.store_entity(avatar);
   Session& session = sessions_.open(command.session_id);
   session.incarnation_id = command.incarnation_id;
+  session.incarnation_number = first_incarnation_number_;
   return &session;
 }
 
@@ -177,54 +196,47 @@ void LogicState::apply_command(const CloseCommand& command) {
 
 void LogicState::close_session(Session& session) {
   end_instances(session, [](const Instance&) { return true; });
-  logic_.close_session(entities_, session.id);
+  logic_->close_session(entities_, session.id);
   entities_.erase_entity(session.id);
   sessions_.close(session.id, entry_number_, get_tick());
 }
 
-void LogicState::apply_command(const SiteChange& change) {
-  if (apply_site_change(sites_, change)) {
-    events_.site_changes.push_back(change);
+void LogicState::apply_command(const RegisterSiteCommand& command) {
+  if (sites_.apply_command(command)) {
+    events_.site_changes.emplace_back(RegisterSiteCommand{command.site});
+  }
+  if (const SiteLease* lease = sites_.find_lease(command.site.id)) {
+    events_.site_leases.push_back({command.boot_id, *lease});
   }
 }
 
-void LogicState::write_snapshot_header(Bytes& output) const {
-  WireWriter{output}(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
-  output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
-                 entities_.get_entity_count() * snapshot_bytes_per_entity);
-}
-
-Bytes LogicState::save_snapshot() const {
-  Bytes snapshot;
-  write_snapshot_header(snapshot);
-  WireWriter writer(snapshot);
-  sessions_.save(writer);
-  entities_.save(writer);
-  return snapshot;
-}
-
-bool LogicState::append_snapshot_part(Bytes& output) {
-  if (!is_snapshot_started_) {
-    write_snapshot_header(output);
-    sessions_.start_snapshot();
-    entities_.start_snapshot();
+void LogicState::apply_command(const RemoveSiteCommand& command) {
+  if (sites_.apply_command(command)) {
+    events_.site_changes.emplace_back(command);
   }
-  is_snapshot_started_ = !(sessions_.append_snapshot_part(output) && entities_.append_snapshot_part(output));
-  return !is_snapshot_started_;
 }
 
-void LogicState::restore_snapshot(ByteView snapshot) {
-  WireReader reader(snapshot);
-  std::uint32_t version = 0;
-  reader(version);
-  check_invariant(version == 2 || version == snapshot_version, "snapshot version={} must be 2 or {}", version,
-                  snapshot_version);
-  reader(entry_number_, previous_tick_, clock_epoch_, applied_input_count_, sites_);
-  sessions_ = {};
-  is_snapshot_started_ = false;
-  entities_ = EntityStore(entities_.get_grid().get_view_range_cm());
-  const bool is_valid = sessions_.load(reader, version) && entities_.load(reader);
-  check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
+/// The entry was sealed after the edge had seen the tick committed, so in one history its tick is higher.
+void LogicState::apply_command(const AdvanceClockCommand& command) {
+  if (command.tick >= get_tick() || command.clock_epoch > clock_epoch_) {
+    clock_floor_ = {std::max({clock_floor_.epoch_offset, command.clock_epoch + 1, clock_epoch_ + 1}),
+                    std::max(clock_floor_.tick, command.tick)};
+  }
+}
+
+void LogicState::apply_command(const RestorePartCommand& command) {
+  if (std::optional<Bytes> backup = restore_buffer_.add_part(command)) {
+    completed_backup_ = std::move(backup);
+  }
+}
+
+std::uint64_t LogicState::get_hash() const {
+  std::uint64_t hash = entities_.get_hash();
+  for (const std::uint64_t count :
+       {sessions_.get_session_count(), sessions_.get_instance_count(), applied_input_count_}) {
+    hash = extend_hash(hash, count);
+  }
+  return hash;
 }
 
 }  // namespace twinrender

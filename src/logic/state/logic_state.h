@@ -1,7 +1,10 @@
 #pragma once
 
-#include "logic/state/entity_store.h"
+#include "logic/backup/backup_file.h"
+#include "logic/state/restore_buffer.h"
+#include "logic/state/rules_chain.h"
 #include "logic/state/session_table.h"
+#include "logic/state/site_registry.h"
 #include "logic/tick_entry.h"
 
 namespace twinrender {
@@ -21,7 +24,19 @@ struct TickEvents {
   std::vector<EdgeEvent<SessionId>> changed_sessions;
   std::vector<EdgeEvent<AttachRejection>> rejections;
   std::vector<SiteChange> site_changes;
+  std::vector<EdgeEvent<SiteLease>> site_leases;
   DeferredShare deferred_share = 0;
+  /// A backup has replaced the entities and sessions, so no other event describes the change.
+  bool is_world_replaced = false;
+};
+
+/// What a leader's clock must exceed, since edges have seen it in a history that a restore discarded.
+struct ClockFloor {
+  /// A leader's clock epoch is its term plus this.
+  std::uint64_t epoch_offset = 0;
+  Tick tick = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.epoch_offset, self.tick); }
 };
 
 /// The replicated state. It is a function of the log alone.
@@ -29,7 +44,9 @@ class LogicState {
  public:
   LogicState(const GameProfile& profile, const GameLogic& logic, EpochOrder epoch_order = is_newer_epoch);
 
-  /// The result is valid until the next call, and for as long as entry.commands.
+  /// Returns a version of the rules that entry needs and this build lacks.
+  [[nodiscard]] std::optional<RulesVersion> find_missing_rules(const TickEntry& entry) const;
+  /// Requires that no rules are missing. The result is valid until the next call, and for as long as entry.commands.
   const TickEvents& apply_entry(const TickEntry& entry);
   /// Equal states give equal bytes.
   [[nodiscard]] Bytes save_snapshot() const;
@@ -38,6 +55,19 @@ class LogicState {
   /// Throws InvariantError if snapshot is malformed or has an unknown version.
   void restore_snapshot(ByteView snapshot);
 
+  /// Returns why backup cannot replace this world, apart from its tick.
+  [[nodiscard]] std::optional<std::string> find_restore_refusal(const Backup& backup) const;
+
+  /// Covers the entities, the timers, and the numbers of sessions, instances and inputs. It takes constant time.
+  [[nodiscard]] std::uint64_t get_hash() const;
+  /// Returns 0 before the first entry.
+  [[nodiscard]] RulesVersion get_rules_version() const { return rules_version_; }
+  [[nodiscard]] RulesVersion get_rules_version_max() const { return rules_.get_version_max(); }
+  [[nodiscard]] const GameProfile& get_profile() const { return profile_; }
+  [[nodiscard]] const ClockFloor& get_clock_floor() const { return clock_floor_; }
+  [[nodiscard]] const RestoreBuffer& get_restore_buffer() const { return restore_buffer_; }
+  /// Returns the clusters whose backups this world descends from. Their edges may join this cluster.
+  [[nodiscard]] std::span<const ClusterId> get_ancestor_ids() const { return ancestor_ids_; }
   /// Returns 0 before the first entry.
   [[nodiscard]] Tick get_tick() const { return entities_.get_tick(); }
   [[nodiscard]] Tick get_previous_tick() const { return previous_tick_; }
@@ -46,7 +76,7 @@ class LogicState {
   [[nodiscard]] const EntityStore& get_entities() const { return entities_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   /// In ascending id order.
-  [[nodiscard]] const SiteList& get_sites() const { return sites_; }
+  [[nodiscard]] const SiteList& get_sites() const { return sites_.get_sites(); }
 
  private:
   void write_snapshot_header(Bytes& output) const;
@@ -56,7 +86,12 @@ class LogicState {
   void apply_command(const DetachCommand& command);
   void apply_command(const RenewCommand& command);
   void apply_command(const CloseCommand& command);
-  void apply_command(const SiteChange& change);
+  void apply_command(const RegisterSiteCommand& command);
+  void apply_command(const RemoveSiteCommand& command);
+  void apply_command(const AdvanceClockCommand& command);
+  void apply_command(const RestorePartCommand& command);
+  void activate_rules(RulesVersion version);
+  void replace_world(ByteView backup_file);
   [[nodiscard]] std::optional<AttachRejection> find_rejection(const AttachCommand& command,
                                                               const Session* session) const;
   [[nodiscard]] Session* open_session(const AttachCommand& command);
@@ -64,17 +99,30 @@ class LogicState {
   /// Ends the instances for which should_end returns true.
   void end_instances(Session& session, const auto& should_end);
 
-  const GameLogic& logic_;
+  const GameProfile& profile_;
+  RulesChain rules_;
+  RulesVersion rules_version_ = 0;
+  const GameLogic* logic_ = nullptr;  ///< Of the current entry.
   EpochOrder epoch_order_;
   std::uint64_t entry_number_ = 0;
   Tick previous_tick_ = 0;
   std::uint64_t clock_epoch_ = 0;
   std::uint64_t applied_input_count_ = 0;
+  /// A restore renumbers all incarnations, so that no delayed input of the discarded history matches one.
+  IncarnationNumber first_incarnation_number_ = 0;
+  IncarnationNumber incarnation_number_max_ = 0;
   EntityStore entities_;
   SessionTable sessions_;
-  SiteList sites_;
+  SiteRegistry sites_;
+  ClockFloor clock_floor_;
+  RestoreBuffer restore_buffer_;
+  std::vector<ClusterId> ancestor_ids_;
+  /// The backup that the current entry has completed.
+  std::optional<Bytes> completed_backup_;
   TickEvents events_;
   bool is_snapshot_started_ = false;
+  /// The remaining parts of a snapshot whose world has been replaced.
+  std::optional<Bytes> snapshot_remainder_;
 };
 
 }  // namespace twinrender

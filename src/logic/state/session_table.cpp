@@ -31,6 +31,12 @@ void SessionTable::set_instances(Session& session, std::span<const Instance> ins
   index_instances(session);
 }
 
+void SessionTable::set_incarnation_numbers(IncarnationNumber number) {
+  for (const Session& session : sessions_.get_records()) {
+    find(session.id)->incarnation_number = number;
+  }
+}
+
 void SessionTable::index_instances(const Session& session) {
   for (const Instance& instance : session.instances) {
     instances_by_edge_.emplace(instance.boot_id, session.id, instance.epoch);

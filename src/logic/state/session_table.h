@@ -58,6 +58,7 @@ class SessionTable {
   Session& open(SessionId session_id);
   void close(SessionId session_id, std::uint64_t entry_number, Tick tick);
   void set_instances(Session& session, std::span<const Instance> instances);
+  void set_incarnation_numbers(IncarnationNumber number);
 
   void discard_tombstones(std::uint64_t entry_number);
   /// Returns the expired sessions of this entry's slice.

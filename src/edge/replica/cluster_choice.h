@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "protocol/environment.h"
+#include "protocol/time.h"
+
+namespace twinrender {
+
+/// Chooses the cluster that an edge belongs to for the rest of its run: the one of most of its configured feed nodes.
+class ClusterChoice {
+ public:
+  explicit ClusterChoice(std::size_t feed_node_count) : feed_node_count_(feed_node_count) {}
+
+  /// Records a node's answer. Returns true if the node serves the chosen cluster.
+  bool handle_answer(TimePoint now, ConnectionId connection_id, std::uint64_t cluster_id) {
+    answers_[connection_id] = cluster_id;
+    first_answer_time_ = std::min(first_answer_time_, now);
+    if (!cluster_id_) {
+      const std::size_t count = count_answers(cluster_id);
+      const bool is_final = answers_.size() >= feed_node_count_ || now - first_answer_time_ >= answer_timeout;
+      const bool is_most_common =
+          std::ranges::none_of(answers_, [&](const auto& other) { return count_answers(other.second) > count; });
+      if (2 * count > feed_node_count_ || (is_final && is_most_common)) {
+        cluster_id_ = cluster_id;
+      }
+    }
+    return cluster_id_ == cluster_id;
+  }
+
+  [[nodiscard]] const std::optional<std::uint64_t>& get_cluster_id() const { return cluster_id_; }
+  /// Returns the cluster of each connection whose last answer named another one.
+  [[nodiscard]] std::map<ConnectionId, std::uint64_t> list_foreign_nodes() const {
+    std::map<ConnectionId, std::uint64_t> nodes = answers_;
+    std::erase_if(nodes, [&](const auto& answer) { return !cluster_id_ || answer.second == *cluster_id_; });
+    return nodes;
+  }
+
+ private:
+  /// How long the choice waits for a majority, which may be down or out of reach.
+  static constexpr Duration answer_timeout = 250ms;
+
+  [[nodiscard]] std::size_t count_answers(std::uint64_t cluster_id) const {
+    return std::ranges::count_if(answers_, [&](const auto& answer) { return answer.second == cluster_id; });
+  }
+
+  std::size_t feed_node_count_;
+  std::map<ConnectionId, std::uint64_t> answers_;
+  TimePoint first_answer_time_ = never;
+  std::optional<std::uint64_t> cluster_id_;
+};
+
+}  // namespace twinrender

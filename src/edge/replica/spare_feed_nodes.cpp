@@ -1,0 +1,68 @@
+#include "edge/replica/spare_feed_nodes.h"
+
+#include "world/state_hash.h"
+
+namespace twinrender {
+namespace {
+
+/// Covers a TLS handshake and a ping at the longest supported round trip.
+constexpr Duration connect_timeout = 1s;
+/// Two ping intervals of a standby.
+constexpr Duration silence_max = 500ms;
+
+bool is_answering(TimePoint now, const std::optional<FeedConnection>& connection) {
+  return connection && connection->has_answered() && now - connection->get_receive_time() <= silence_max;
+}
+
+}  // namespace
+
+SpareFeedNodes::SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId boot_id)
+    : configured_ids_(std::move(configured_ids)), search_index_(extend_hash(1, boot_id)) {}
+
+absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_targets(
+    TimePoint now, std::span<const std::optional<FeedConnection>> connections,
+    std::span<const std::optional<ConnectionId>> subscribed_ids) {
+  absl::InlinedVector<ConnectionId, spare_feed_node_count> changed_ids;
+  if (configured_ids_.empty()) {
+    return changed_ids;
+  }
+  std::size_t usable_count = 0;
+  for (ConnectionId id = 0; id < configured_ids_.size(); ++id) {
+    usable_count += is_answering(now, connections[id]) && is_member(configured_ids_[id]) ? 1 : 0;
+  }
+  for (std::size_t index = 0; index < targets_.size(); ++index) {
+    const ConnectionId id = configured_ids_.size() + index;
+    std::optional<FeedNode> target = targets_[index];
+    // An edge that is configured with one node, which works, gets no standby.
+    const bool is_needed = usable_count < configured_ids_.size() && usable_count + index < spare_feed_node_count;
+    const bool is_working = target && std::ranges::count(members_, *target) > 0 &&
+                            (is_answering(now, connections[id]) || now - target_times_[index] < connect_timeout);
+    if (!is_needed && std::ranges::count(subscribed_ids, id) == 0) {
+      target.reset();
+    } else if (!is_working) {
+      target = take_next_member();
+      target_times_[index] = now;
+    }
+    if (std::exchange(targets_[index], target) != target) {
+      changed_ids.push_back(id);
+    }
+  }
+  return changed_ids;
+}
+
+bool SpareFeedNodes::is_member(std::uint64_t node_id) const {
+  return std::ranges::count(members_, node_id, &FeedNode::id) > 0;
+}
+
+/// Returns the next member to which no connection leads.
+std::optional<FeedNode> SpareFeedNodes::take_next_member() {
+  for (std::size_t step = 0; step < members_.size(); ++step) {
+    const FeedNode& member = members_[++search_index_ % members_.size()];
+    if (std::ranges::count(configured_ids_, member.id) == 0 && std::ranges::count(targets_, member) == 0) {
+      return member;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace twinrender

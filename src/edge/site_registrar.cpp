@@ -1,0 +1,43 @@
+#include "edge/site_registrar.h"
+
+namespace twinrender {
+namespace {
+
+/// A quarter of the lease.
+constexpr Duration renewal_interval = 500ms;
+constexpr Duration retry_interval = 100ms;
+
+}  // namespace
+
+void SiteRegistrar::renew_lease(TimePoint now, Tick state_tick) {
+  const bool is_pending = registration_.ownership == SiteOwnership::pending;
+  if (registration_.ownership != SiteOwnership::duplicate && state_tick != 0 &&
+      now - submit_time_ >= (is_pending ? retry_interval : renewal_interval)) {
+    submit_time_ = now;
+    feed_.submit_command(RegisterSiteCommand{site_, boot_id_, state_tick});
+  }
+}
+
+void SiteRegistrar::handle_lease(const SiteLease& lease, Tick entry_tick) {
+  if (registration_.ownership == SiteOwnership::duplicate) {
+    return;
+  }
+  registration_.owner = lease.owner.site;
+  if (lease.owner.boot_id == boot_id_) {
+    registration_.ownership = lease.is_removed ? SiteOwnership::removed : SiteOwnership::owned;
+    has_owned_ = true;
+    rival_.reset();
+  } else if (!rival_ || rival_->first != lease.owner.boot_id) {
+    registration_.ownership = SiteOwnership::pending;
+    rival_ = {lease.owner.boot_id, entry_tick};
+  } else if (lease.owner.request_tick > rival_->second) {
+    // A delayed renewal of a predecessor cannot name a tick that was committed after this edge had started.
+    registration_.ownership = has_owned_ ? SiteOwnership::lost : SiteOwnership::duplicate;
+  }
+}
+
+bool SiteRegistrar::is_displaced() const {
+  return rival_ && (registration_.ownership != SiteOwnership::pending || registration_.owner != site_);
+}
+
+}  // namespace twinrender

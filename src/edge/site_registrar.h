@@ -1,0 +1,52 @@
+#pragma once
+
+#include "edge/replica/feed_client.h"
+
+namespace twinrender {
+
+enum class SiteOwnership : std::uint8_t {
+  /// The log has not answered, or the lease of an edge that has probably stopped is running out.
+  pending,
+  owned,
+  removed,  ///< By an operator. The edge keeps running outside the directory.
+  /// Another running edge holds the site's id, and this edge never has. The process should exit.
+  duplicate,
+  /// Another running edge took the id while this one was cut off. This edge takes it back when that one stops.
+  lost,
+};
+
+struct SiteRegistration {
+  SiteOwnership ownership = SiteOwnership::pending;
+  /// The site as the holder of its id describes it, once the log has answered.
+  std::optional<SiteDescriptor> owner;
+};
+
+/// Obtains and renews the lease on an edge's site id.
+class SiteRegistrar {
+ public:
+  SiteRegistrar(FeedClient& feed, const SiteDescriptor& site, BootId boot_id)
+      : feed_(feed), site_(site), boot_id_(boot_id) {}
+
+  /// Submits the registration if it is due. state_tick is 0 before the first state.
+  void renew_lease(TimePoint now, Tick state_tick);
+  void handle_lease(const SiteLease& lease, Tick entry_tick);
+
+  [[nodiscard]] const SiteRegistration& get_registration() const { return registration_; }
+  /// Returns true if the directory leads clients to this edge. An edge that restarts at its address need not wait for
+  /// its predecessor's lease.
+  [[nodiscard]] bool is_listed() const { return !is_displaced() && registration_.owner == site_; }
+  /// Returns true if the id belongs to another edge that runs, or that has another address.
+  [[nodiscard]] bool is_displaced() const;
+
+ private:
+  FeedClient& feed_;
+  const SiteDescriptor& site_;
+  BootId boot_id_;
+  SiteRegistration registration_;
+  bool has_owned_ = false;
+  /// The other edge that holds the lease, and the tick at which this one learned of it.
+  std::optional<std::pair<BootId, Tick>> rival_;
+  TimePoint submit_time_ = distant_past;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,59 @@
+#include "logic/backup/snapshot_writer.h"
+
+namespace twinrender {
+
+bool SnapshotWriter::append_log_snapshot_part(Bytes& output, Tick verified_tick) {
+  if (!log_snapshot_tick_) {
+    // The log's snapshot must hold the current state, so it cannot wait for a backup.
+    while (target_ == Target::backup) {
+      append_backup_part();
+    }
+    log_snapshot_tick_ = state_.get_tick();
+    target_ = Target::log;
+  }
+  if (target_ == Target::log) {
+    target_ = state_.append_snapshot_part(output) ? Target::none : Target::log;
+    // The next entry finds the state free, so that back-to-back snapshots do not starve a backup.
+    return false;
+  }
+  if (verified_tick < *log_snapshot_tick_) {
+    return false;
+  }
+  log_snapshot_tick_.reset();
+  return true;
+}
+
+void SnapshotWriter::abandon_snapshots() {
+  is_backup_requested_ = is_backup_requested_ || backup_;
+  backup_.reset();
+  log_snapshot_tick_.reset();
+  target_ = Target::none;
+}
+
+void SnapshotWriter::advance_backup() {
+  if (is_backup_requested_ && target_ == Target::none) {
+    is_backup_requested_ = false;
+    backup_ = {.game_name = state_.get_profile().name,
+               .tick = state_.get_tick(),
+               .rules_version = state_.get_rules_version(),
+               .session_count = state_.get_sessions().get_session_count()};
+    target_ = Target::backup;
+  }
+  if (target_ == Target::backup) {
+    append_backup_part();
+  }
+}
+
+void SnapshotWriter::append_backup_part() {
+  if (state_.append_snapshot_part(backup_->snapshot)) {
+    target_ = Target::none;
+  }
+}
+
+std::optional<Backup> SnapshotWriter::take_backup(Tick verified_tick) {
+  const bool is_complete =
+      backup_ && !is_backup_requested_ && target_ != Target::backup && backup_->tick <= verified_tick;
+  return is_complete ? std::exchange(backup_, std::nullopt) : std::nullopt;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "logic/consensus/consensus.h"
+#include "logic/tick_entry.h"
+
+namespace twinrender {
+
+enum class HaltCause : std::uint8_t {
+  diverged,       ///< The state's hash differs from the committed one.
+  missing_rules,  ///< The log needs a version of the rules that this build lacks.
+};
+
+/// Why a replica has stopped applying the log.
+struct ReplicaHalt {
+  HaltCause cause{};
+  Tick tick = 0;
+  RulesVersion rules_version = 0;  ///< The active version, or the missing one.
+  std::uint64_t committed_hash = 0;
+  std::uint64_t own_hash = 0;
+};
+
+struct ReplicaStatus {
+  RulesVersion rules_version = 0;      ///< Active. 0 before the first entry.
+  RulesVersion rules_version_max = 0;  ///< The newest in this build.
+  /// On the leader: the members for which newer rules wait.
+  std::vector<NodeId> rules_awaited_member_ids;
+  /// The last checkpoint at which this replica's hash equalled the committed one.
+  Checkpoint verified_checkpoint;
+  std::optional<ReplicaHalt> halt;
+  /// The replica differs from the leader's, and serves no edge until enough voters run to decide between them.
+  bool is_disputed = false;
+  std::uint64_t restore_count = 0;
+  std::uint64_t last_restore_id = 0;
+  Tick last_restore_tick = 0;
+};
+
+}  // namespace twinrender

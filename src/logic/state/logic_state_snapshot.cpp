@@ -1,0 +1,120 @@
+// LogicState's snapshots, and its replacement by a backup.
+#include "logic/state/logic_state.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::uint32_t snapshot_version = 3;
+/// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
+constexpr std::size_t snapshot_bytes_per_session = 384;
+constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
+
+}  // namespace
+
+void LogicState::write_snapshot_header(Bytes& output) const {
+  WireWriter writer(output);
+  writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
+  sites_.save(writer);
+  writer(rules_version_, first_incarnation_number_, incarnation_number_max_, clock_floor_, restore_buffer_,
+         ancestor_ids_);
+  output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
+                 entities_.get_entity_count() * snapshot_bytes_per_entity);
+}
+
+Bytes LogicState::save_snapshot() const {
+  Bytes snapshot;
+  write_snapshot_header(snapshot);
+  WireWriter writer(snapshot);
+  sessions_.save(writer);
+  entities_.save(writer);
+  return snapshot;
+}
+
+bool LogicState::append_snapshot_part(Bytes& output) {
+  if (const std::optional<Bytes> remainder = std::exchange(snapshot_remainder_, std::nullopt)) {
+    output.insert(output.end(), remainder->begin(), remainder->end());
+    return true;
+  }
+  if (!is_snapshot_started_) {
+    write_snapshot_header(output);
+    sessions_.start_snapshot();
+    entities_.start_snapshot();
+  }
+  is_snapshot_started_ = !(sessions_.append_snapshot_part(output) && entities_.append_snapshot_part(output));
+  return !is_snapshot_started_;
+}
+
+void LogicState::restore_snapshot(ByteView snapshot) {
+  WireReader reader(snapshot);
+  std::uint32_t version = 0;
+  reader(version);
+  check_invariant(version == 2 || version == snapshot_version, "snapshot version={} must be 2 or {}", version,
+                  snapshot_version);
+  reader(entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
+  sites_.load(reader, version);
+  if (version == 2) {
+    rules_version_ = 1;
+  } else {
+    reader(rules_version_, first_incarnation_number_, incarnation_number_max_, clock_floor_, restore_buffer_,
+           ancestor_ids_);
+  }
+  sessions_ = {};
+  is_snapshot_started_ = false;
+  snapshot_remainder_.reset();
+  entities_ = EntityStore(profile_.view_range_cm);
+  const bool is_valid = sessions_.load(reader, version) && entities_.load(reader);
+  check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
+}
+
+std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup) const {
+  if (backup.game_name != profile_.name) {
+    return fmt::format("the backup is of game \"{}\", and this cluster runs \"{}\"", backup.game_name, profile_.name);
+  }
+  if (backup.rules_version > rules_version_) {
+    return fmt::format("the backup has rules_version={}, and this cluster runs {}; roll out those rules first",
+                       backup.rules_version, rules_version_);
+  }
+  if (rules_.find_rules(backup.rules_version) == nullptr) {
+    return fmt::format("the backup has rules_version={}, which this build no longer contains", backup.rules_version);
+  }
+  return std::nullopt;
+}
+
+/// The tick, the clock, the rules and the sites stay. A replica whose build refuses a backup that the others accept has
+/// diverged, and halts at the next checkpoint.
+void LogicState::replace_world(ByteView backup_file) {
+  LogicState restored(profile_, *logic_);
+  Backup backup;
+  try {
+    backup = decode_backup(backup_file);
+    restored.restore_snapshot(backup.snapshot);
+  } catch (const InputError&) {
+    return;
+  } catch (const InvariantError&) {
+    return;
+  }
+  if (find_restore_refusal(backup) || restored.get_tick() >= get_tick()) {
+    return;
+  }
+  if (is_snapshot_started_) {
+    Bytes remainder;
+    while (!append_snapshot_part(remainder)) {
+    }
+    snapshot_remainder_ = std::move(remainder);
+  }
+  restored.entities_.begin_tick(get_tick());
+  entities_ = std::move(restored.entities_);
+  rules_.migrate_state(entities_, restored.rules_version_, rules_version_);
+  sessions_ = std::move(restored.sessions_);
+  entry_number_ = restored.entry_number_;
+  first_incarnation_number_ = incarnation_number_max_ =
+      std::max(incarnation_number_max_, restored.incarnation_number_max_) + 1;
+  sessions_.set_incarnation_numbers(first_incarnation_number_);
+  restored.ancestor_ids_.push_back(backup.cluster_id);
+  std::ranges::copy_if(restored.ancestor_ids_, std::back_inserter(ancestor_ids_),
+                       [&](ClusterId id) { return std::ranges::count(ancestor_ids_, id) == 0; });
+  restore_buffer_.last_restore_tick = get_tick();
+  events_.is_world_replaced = true;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "logic/state/entity_store.h"
+#include "logic/tick_entry.h"
+
+namespace twinrender {
+
+/// The versions of the game's rules that this build contains.
+class RulesChain {
+ public:
+  /// Throws InputError unless the versions of newest and its predecessors decrease and are at least 1.
+  explicit RulesChain(const GameLogic& newest);
+
+  [[nodiscard]] RulesVersion get_version_max() const { return rules_.back()->get_rules_version(); }
+  [[nodiscard]] const GameLogic* find_rules(RulesVersion version) const;
+  /// Runs the migration of each version above source_version, up to target_version.
+  void migrate_state(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) const;
+
+ private:
+  std::vector<const GameLogic*> rules_;  ///< Oldest first.
+};
+
+}  // namespace twinrender

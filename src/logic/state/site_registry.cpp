@@ -1,0 +1,62 @@
+#include "logic/state/site_registry.h"
+
+#include "world/site_table.h"
+
+namespace twinrender {
+
+bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
+  auto entry = records_.find(command.site.id);
+  if (entry != records_.end()) {
+    Record& record = entry->second;
+    const bool is_owner = record.lease.owner.boot_id == command.boot_id;
+    if (!is_owner && !record.lease.is_removed && !has_expired(record)) {
+      return false;
+    }
+    record = {{command, is_owner && record.lease.is_removed}, entry_number_};
+    if (record.lease.is_removed) {
+      return false;
+    }
+  } else if (command.boot_id != 0) {
+    if (records_.size() >= site_count_max) {
+      absl::erase_if(records_, [&](const auto& other) { return has_expired(other.second); });
+    }
+    if (records_.size() >= site_count_max) {
+      return false;
+    }
+    records_.emplace(command.site.id, Record{{command}, entry_number_});
+  }
+  return apply_site_change(sites_, command);
+}
+
+bool SiteRegistry::apply_command(const RemoveSiteCommand& command) {
+  if (const auto entry = records_.find(command.site_id); entry != records_.end()) {
+    entry->second.lease.is_removed = true;
+  }
+  return apply_site_change(sites_, command);
+}
+
+const SiteLease* SiteRegistry::find_lease(const std::string& site_id) const {
+  const auto entry = records_.find(site_id);
+  return entry == records_.end() ? nullptr : &entry->second.lease;
+}
+
+void SiteRegistry::save(WireWriter& writer) const {
+  writer(sites_, entry_number_, Varint{records_.size()});
+  for (const auto& [site_id, record] : records_) {
+    writer(record);
+  }
+}
+
+void SiteRegistry::load(WireReader& reader, std::uint32_t snapshot_version) {
+  *this = {};
+  reader(sites_);
+  if (snapshot_version > 2) {
+    std::vector<Record> records;
+    reader(entry_number_, records);
+    for (const Record& record : records) {
+      records_.emplace(record.lease.owner.site.id, record);
+    }
+  }
+}
+
+}  // namespace twinrender

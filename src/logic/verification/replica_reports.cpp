@@ -1,0 +1,81 @@
+#include "logic/verification/replica_reports.h"
+
+#include <algorithm>
+
+#include "logic/verification/checkpoint_history.h"
+
+namespace twinrender {
+namespace {
+
+/// Shorter than a restart with another build.
+constexpr Duration rules_report_lifetime = 100ms;
+
+}  // namespace
+
+void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaReport& report) {
+  rules_reports_[node_id] = {now, report.rules_version_max};
+  if (report.checkpoint.tick > taken_tick_) {
+    hashes_[report.checkpoint.tick][node_id] = report.checkpoint.state_hash;
+    if (hashes_.size() > checkpoint_count_max) {
+      hashes_.erase(hashes_.begin());
+    }
+  }
+}
+
+std::optional<Checkpoint> ReplicaReports::take_checkpoint(std::span<const Member> members, NodeId leader_id) {
+  const auto voter_count = std::ranges::count(members, true, &Member::is_voter);
+  const auto majority = voter_count / 2 + 1;
+  for (auto entry = hashes_.rbegin(); entry != hashes_.rend(); ++entry) {
+    const auto& [tick, node_hashes] = *entry;
+    absl::InlinedVector<std::uint64_t, 8> votes;
+    for (const Member& member : members) {
+      if (const auto vote = node_hashes.find(member.id); member.is_voter && vote != node_hashes.end()) {
+        votes.push_back(vote->second);
+      }
+    }
+    const auto agreed =
+        std::ranges::find_if(votes, [&](std::uint64_t hash) { return std::ranges::count(votes, hash) >= majority; });
+    if (agreed != votes.end() || (std::ssize(votes) == voter_count && node_hashes.contains(leader_id))) {
+      const Checkpoint checkpoint{tick, agreed != votes.end() ? *agreed : node_hashes.at(leader_id)};
+      taken_tick_ = tick;
+      hashes_.erase(hashes_.begin(), entry.base());
+      return checkpoint;
+    }
+  }
+  return std::nullopt;
+}
+
+RulesVersion ReplicaReports::get_version_max(TimePoint now, NodeId node_id) const {
+  const auto report = rules_reports_.find(node_id);
+  return report != rules_reports_.end() && now - report->second.time <= rules_report_lifetime
+             ? report->second.version_max
+             : 0;
+}
+
+RulesVersion ReplicaReports::choose_rules_version(TimePoint now, std::span<const Member> members,
+                                                  RulesVersion current_version) const {
+  std::optional<RulesVersion> version;
+  for (const Member& member : members) {
+    if (const RulesVersion version_max = get_version_max(now, member.id); version_max != 0 || current_version != 0) {
+      version = std::min(version.value_or(version_max), version_max);
+    }
+  }
+  return std::max(version.value_or(0), current_version);
+}
+
+std::vector<NodeId> ReplicaReports::list_awaited_members(TimePoint now, std::span<const Member> members,
+                                                         RulesVersion current_version) const {
+  RulesVersion newest_version = current_version;
+  for (const Member& member : members) {
+    newest_version = std::max(newest_version, get_version_max(now, member.id));
+  }
+  std::vector<NodeId> ids;
+  for (const Member& member : members) {
+    if (newest_version > current_version && get_version_max(now, member.id) < newest_version) {
+      ids.push_back(member.id);
+    }
+  }
+  return ids;
+}
+
+}  // namespace twinrender

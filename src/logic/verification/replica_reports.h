@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "logic/peer_envelope.h"
+
+namespace twinrender {
+
+/// What the members have reported about their replicas. A leader chooses each entry's checkpoint and rules from it.
+class ReplicaReports {
+ public:
+  void add_report(TimePoint now, NodeId node_id, const ReplicaReport& report);
+
+  /// Returns the newest checkpoint, not returned before, on which a majority of the voters agree, so that a diverged
+  /// leader cannot halt the others. If all voters have reported and no majority agrees, leader_id's hash decides.
+  [[nodiscard]] std::optional<Checkpoint> take_checkpoint(std::span<const Member> members, NodeId leader_id);
+  /// Returns the newest version that every member contains, and at least current_version. A new cluster, whose
+  /// current_version is 0, does not wait for members that have not reported.
+  [[nodiscard]] RulesVersion choose_rules_version(TimePoint now, std::span<const Member> members,
+                                                  RulesVersion current_version) const;
+  /// Returns the members that lack the newest version that any member contains, or have not reported recently. It is
+  /// empty unless that version is above current_version.
+  [[nodiscard]] std::vector<NodeId> list_awaited_members(TimePoint now, std::span<const Member> members,
+                                                         RulesVersion current_version) const;
+
+ private:
+  struct RulesReport {
+    TimePoint time;
+    RulesVersion version_max = 0;
+  };
+
+  /// Returns 0 without a recent report.
+  [[nodiscard]] RulesVersion get_version_max(TimePoint now, NodeId node_id) const;
+
+  std::map<NodeId, RulesReport> rules_reports_;
+  /// Each node's hash, for the checkpoints after taken_tick_.
+  std::map<Tick, std::map<NodeId, std::uint64_t>> hashes_;
+  Tick taken_tick_ = 0;
+};
+
+}  // namespace twinrender
