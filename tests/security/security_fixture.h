@@ -90,7 +90,9 @@ class SecurityFixture : public testing::Test {
 
   /// Returns an update that requests the frame of the first edge's next tick.
   StreamUpdate create_update() {
-    return {.role = StreamRole::displayed, .tick = cluster.get_edge(0).get_statistics().state_tick + 1};
+    return {.role = StreamRole::displayed,
+            .clock_epoch = static_cast<std::uint8_t>(cluster.get_edge(0).get_feed().get_clock().get_epoch()),
+            .tick = cluster.get_edge(0).get_statistics().state_tick + 1};
   }
 
   /// Expects that the first edge counts datagram and sends no reply.
