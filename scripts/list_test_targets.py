@@ -25,11 +25,19 @@ def list_googletest_names(directory: Path) -> list[str]:
     return [f"{directory.name}.{name}" for name in names]
 
 
-def list_script_test_names(build_directory: Path) -> list[str]:
-    """Returns the names of the tests that add_test() registers. Each starts with the name of its directory."""
+def list_script_targets(build_directory: Path, pattern: re.Pattern[str]) -> set[str]:
+    """Covers the tests that add_test() registers. Each name starts with the name of its directory."""
     listing = json.loads(subprocess.check_output(["ctest", "--test-dir", build_directory, "--show-only=json-v1"]))
-    return [test["name"] for test in listing["tests"]
-            if "." in test["name"] and not any("--gtest_filter" in argument for argument in test.get("command", []))]
+    targets = set()
+    for test in listing["tests"]:
+        definition = json.dumps(test)
+        if "." in test["name"] and pattern.search(test["name"]) and "--gtest_filter" not in definition:
+            targets.add(f"tests/{test['name'].split('.')[0]}/all")
+            if '/bin/twinrender"' in definition:
+                targets.add("twinrender")
+            if str(build_directory.resolve()) in test.get("command", []):
+                targets.update(INSTALLED_TARGETS)
+    return targets
 
 
 def main() -> None:
@@ -43,8 +51,7 @@ def main() -> None:
         parser.error(f"tests_regex={arguments.tests_regex!r} is invalid: {error}")
     targets = {f"tests/{directory.name}/all" for directory in TESTS_DIRECTORY.iterdir()
                if any(map(pattern.search, list_googletest_names(directory)))}
-    for name in filter(pattern.search, list_script_test_names(arguments.build_directory)):
-        targets.update((f"tests/{name.split('.')[0]}/all", *INSTALLED_TARGETS))
+    targets |= list_script_targets(arguments.build_directory, pattern)
     # Only a built program knows the names of typed tests and of parameters that other directories name.
     print("\n".join(sorted(targets)) or "all")
 
