@@ -17,8 +17,10 @@ TEST(KeyUsage, lasts_one_token_lifetime_after_the_key_stopped_issuing) {
 }
 
 TEST(KeyUsage, lasts_until_the_authenticated_tokens_of_that_key_expire) {
-  const EdgeReplies replies{
-      {EdgeStatus{.site = {.id = "north"}, .last_expiring_tokens = {{8, 1, 9000}, {7, 42, 2000}}}}};
+  EdgeStatus status;
+  status.site.id = "north";
+  status.last_expiring_tokens = {{8, 1, 9000}, {7, 42, 2000}};
+  const EdgeReplies replies{{status}};
   EXPECT_THAT(list_key_uses(7, 1000, 60, replies, 1999),
               ElementsAre("site north authenticated session 42, whose token expires in 1 s"));
   EXPECT_THAT(list_key_uses(7, 1000, 60, replies, 2000), IsEmpty());
