@@ -15,10 +15,13 @@ function drawVerdict() {
     : Object.entries(report.violations).map(([promise, { count, examples }]) =>
       createBanner("failure", `Violated: ${promise} (count ${formatNumber(count)})`,
         createHtml("ul", {}, examples.map((example) => createHtml("li", {}, example)))));
-  if (!report.have_guards_passed) {
-    const guards = Object.values(report.guards);
-    banners.push(createBanner("warning",
-      `${guards.filter((guard) => !guard.has_passed).length} of ${guards.length} guards did not pass.`));
+  for (const [guards, conditions] of [[report.guards, "the reference link"],
+    [report.real_conditions_guards, "real conditions"]]) {
+    const missedCount = Object.values(guards).filter((guard) => !guard.has_passed).length;
+    if (missedCount > 0) {
+      banners.push(createBanner("warning",
+        `${missedCount} of ${Object.keys(guards).length} guards for ${conditions} did not pass.`));
+    }
   }
   getElement("verdict").replaceChildren(...banners);
 }
@@ -34,7 +37,8 @@ function drawSummary() {
   drawTiles(getElement("tiles"), [
     { label: "Handover freeze p99", value: formatMs("freeze_p99_ms"),
       color: report.freeze_p99_ms === null ? "" : freezeColor,
-      note: `${formatMs("freeze_nothing_excluded_p99_ms")} with nothing excluded` },
+      note: `${formatMs("freeze_nothing_excluded_p99_ms")} with nothing excluded, ` +
+        `${formatMs("freeze_with_late_decodes_p99_ms")} with late decodes` },
     { label: "Handovers", value: formatNumber(report.handover_count),
       note: `${report.handover_cancelled_count} cancelled, ${report.handover_refused_count} refused` },
     { label: "Overlap p99", value: formatMs("overlap_p99_ms"), note: `p50 ${formatMs("overlap_p50_ms")}` },
@@ -52,6 +56,8 @@ function createGuardRow([name, { value, min, max, has_passed: hasPassed }]) {
 function drawTables() {
   drawTable(getElement("guards"), ["Figure", "Result", "Value", "Limit"],
     Object.entries(report.guards).map(createGuardRow));
+  drawTable(getElement("real-guards"), ["Figure", "Result", "Value", "Limit"],
+    Object.entries(report.real_conditions_guards).map(createGuardRow));
   drawTable(getElement("attempts"), ["Kind", "Outcome", "Reason", "Count"],
     Object.entries(report.attempts).flatMap(([kind, outcomes]) =>
       Object.entries(outcomes).flatMap(([outcome, reasons]) =>

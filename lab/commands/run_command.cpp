@@ -1,5 +1,5 @@
 // The commands that play a scenario and judge the result: run, report and check.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <set>
 
@@ -119,6 +119,7 @@ struct CheckOptions {
   OutputLayout output;
   fs::path scenario_path;
   bool requires_guards = false;
+  bool requires_real_conditions_guards = false;
   bool prints_json = false;
 };
 
@@ -132,8 +133,10 @@ int execute_check(const CheckOptions& options) {
   const Evaluation evaluation = evaluate_recorded_history(scenario, history_directory);
   fmt::print("{}", options.prints_json ? serialize_report(format_evaluation_json(evaluation))
                                        : format_figures_text(evaluation) + format_verdict_text(evaluation.violations));
-  if (options.requires_guards && !evaluation.have_guards_passed()) {
-    fmt::print(stderr, "A guard did not pass.\n");
+  const std::vector<std::string_view> missed_guards = list_missed_guards(
+      options.requires_real_conditions_guards ? evaluation.real_conditions_guards : evaluation.guards);
+  if ((options.requires_guards || options.requires_real_conditions_guards) && !missed_guards.empty()) {
+    fmt::print(stderr, "These guards did not pass: {}\n", fmt::join(missed_guards, ", "));
     return 1;
   }
   return evaluation.violations.is_empty() ? 0 : 1;
@@ -174,7 +177,12 @@ void add_check_command(CLI::App& app, CommandContext& context) {
   CLI::App& command = *app.add_subcommand("check", "Check a recorded history against the promises");
   command.add_option("directory", options->output.root, "Output directory of `run --history`")->required();
   command.add_option("--scenario", options->scenario_path, "Scenario file; default: the run's copy");
-  command.add_flag("--guards", options->requires_guards, "Also require the guards of a fault-free run");
+  CLI::Option* guards =
+      command.add_flag("--guards", options->requires_guards, "Also require the guards for the reference link");
+  command
+      .add_flag("--real-guards", options->requires_real_conditions_guards,
+                "Also require the guards for real conditions")
+      ->excludes(guards);
   command.add_flag("--json", options->prints_json, "Print every figure as JSON");
   command.callback([options, &context] { context.exit_status = execute_check(*options); });
 }

@@ -22,7 +22,8 @@ template <typename... Names>
   return reader.get_number(column, -history_time_us_max, history_time_us_max);
 }
 
-[[nodiscard]] inline std::optional<std::int64_t> find_time_us(const CsvReader& reader, std::size_t column) {
+[[nodiscard]] inline std::optional<std::int64_t> find_time_us(const CsvReader& reader,
+                                                              std::optional<std::size_t> column) {
   return reader.find_number(column, -history_time_us_max, history_time_us_max);
 }
 

@@ -13,6 +13,8 @@ namespace twinrender {
 
 inline constexpr std::int64_t second_us = 1'000'000;
 inline constexpr double refresh_interval_us = static_cast<double>(second_us) / ticks_per_second;
+/// A simulated device asks for its frame this long before the refresh, as a real application does.
+inline constexpr Duration device_latch_time = 2ms;
 /// Allows for datagrams that were under way when something ended.
 inline constexpr double in_flight_us = 100'000;
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "history/capacity_check.h"
 #include "history/definitions.h"
 #include "history/player_evaluator.h"
 #include "protocol/errors.h"
@@ -10,16 +11,6 @@ namespace twinrender {
 namespace {
 
 constexpr double freeze_limit_ms = 15;
-
-constexpr std::array<GuardResult, 9> guard_limits{{{"tap_latency_p99_ms", true, 120},
-                                                   {"pose_age_p99_ms", true, 50},
-                                                   {"predicted_frames_percent", true, 0.5},
-                                                   {"missed_refreshes_percent", true, 0.05},
-                                                   {"handover_completed_percent", false, 99},
-                                                   {"overdue_percent", true, 5},
-                                                   {"return_percent", true, 5},
-                                                   {"flicker_p99", true, 1},
-                                                   {"ungated_switch_count", true, 0}}};
 
 /// Returns the nearest-rank percentile, rounded to three decimals.
 std::optional<double> get_percentile(std::vector<double> values, double percent) {
@@ -49,6 +40,8 @@ bool has_valid_indexes(const Scenario& scenario, const PlayerSummary& player) {
   return player.player_index < scenario.players.size() &&
          std::ranges::all_of(
              player.runs, [&](const FrameRun& run) { return run.site_index < site_count; }) &&
+         std::ranges::all_of(
+             player.late_decode_gaps, [&](const LateDecodeGap& gap) { return gap.site_index < site_count; }) &&
          std::ranges::all_of(
              player.attempts,
              [&](const AttemptEntry& attempt) {
@@ -102,43 +95,11 @@ void check_workload(const Scenario& scenario, const HistorySummary& summary, std
   }
 }
 
-/// Counts the players that displayed each tick from each site, which does not rely on what the edges report.
-void check_served_counts(const Scenario& scenario, const HistorySummary& summary, Violations& violations) {
-  std::vector<std::map<Tick, std::int64_t>> count_changes(scenario.sites.size());
-  for (const PlayerSummary& player : summary.players) {
-    for (const FrameRun& run : player.runs) {
-      ++count_changes[run.site_index][run.first_tick];
-      --count_changes[run.site_index][run.first_tick + run.frame_count];
-    }
-  }
-  for (std::size_t site_index = 0; site_index < scenario.sites.size(); ++site_index) {
-    const ScenarioSite& site = scenario.sites[site_index];
-    std::int64_t served_count = 0;
-    for (const auto& [tick, change] : count_changes[site_index]) {
-      served_count += change;
-      if (served_count > site.max_sessions) {
-        violations.add(Promise::capacity, "{} served {} sessions at tick={}, above max_sessions={}", site.id,
-                       served_count, tick, site.max_sessions);
-      }
-    }
-  }
-}
-
 void evaluate_site_loads(const Scenario& scenario, std::span<const SiteLoadRecord> site_loads, Evaluation& evaluation) {
-  std::map<std::string_view, std::uint32_t> capacities;
-  for (const ScenarioSite& site : scenario.sites) {
-    capacities[site.id] = site.max_sessions;
-  }
   std::vector<double> utilizations;
   std::vector<double>& timeline = evaluation.timelines["site_utilization_max"];
   timeline.resize(count_seconds(scenario));
   for (const SiteLoadRecord& load : site_loads) {
-    const std::uint32_t max_sessions = capacities[load.site_id];
-    if (load.peak_instance_count > max_sessions || load.utilization > 1) {
-      evaluation.violations.add(Promise::capacity,
-                                "{} has peak_instance_count={} max_sessions={} utilization={} at time_us={}",
-                                load.site_id, load.peak_instance_count, max_sessions, load.utilization, load.time_us);
-    }
     utilizations.push_back(load.utilization);
     double& utilization_max = get_timeline_entry(timeline, load.time_us);
     utilization_max = std::max(utilization_max, load.utilization);
@@ -154,32 +115,57 @@ std::optional<double> get_pooled_freeze_p99_ms(const PlayerTotals& totals) {
   return get_percentile(freezes_ms, 99);
 }
 
+std::optional<double> get_scaled_percentile(const Histogram& histogram, double percent, double divisor) {
+  const std::optional<double> value = histogram.get_percentile(percent);
+  return value ? std::optional(*value / divisor) : std::nullopt;
+}
+
+/// Returns nothing if a player displayed frames and has no byte count.
+std::optional<double> get_bytes_per_frame(const HistorySummary& summary) {
+  std::uint64_t byte_count = 0;
+  for (const PlayerSummary& player : summary.players) {
+    if (!player.runs.empty() && !player.received_byte_count) {
+      return std::nullopt;
+    }
+    byte_count += player.received_byte_count.value_or(0);
+  }
+  return summary.frame_count == 0 ? std::nullopt
+                                  : std::optional(round_decimal(
+                                        static_cast<double>(byte_count) / static_cast<double>(summary.frame_count), 1));
+}
+
 std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySummary& summary,
                                     const PlayerTotals& totals) {
   const std::uint64_t measured_count = summary.pose_age_ms.get_total_count();
   const std::uint64_t completed_count = totals.completed_freezes_ms.size();
   const std::uint64_t cancelled_count = totals.cancelled_freezes_ms.size();
   const double measured_us = scenario.duration_s * second_us - scenario.warmup_s * second_us;
-  const std::optional<double> flicker_thousandths = summary.flicker_thousandths.get_percentile(99);
+  const bool has_decode_times = summary.measured_decode_count == measured_count;
   return {
       {"freeze_p99_ms", get_percentile(totals.completed_freezes_ms, 99)},
       {"freeze_p999_ms", get_percentile(totals.completed_freezes_ms, 99.9)},
       {"freeze_max_ms", get_percentile(totals.completed_freezes_ms, 100)},
+      {"freeze_after_request_max_ms", get_percentile(totals.freezes_after_request_ms, 100)},
       {"cancelled_freeze_p99_ms", get_percentile(totals.cancelled_freezes_ms, 99)},
       {"pooled_freeze_p99_ms", get_pooled_freeze_p99_ms(totals)},
       {"freeze_with_faults_and_outages_p99_ms", get_percentile(totals.unfiltered_completed_freezes_ms, 99)},
       {"freeze_nothing_excluded_p99_ms", get_percentile(totals.unfiltered_attempt_freezes_ms, 99)},
+      {"freeze_with_late_decodes_p99_ms",
+       has_decode_times ? get_percentile(totals.completed_freezes_with_late_decodes_ms, 99) : std::nullopt},
+      {"late_decodes_percent", get_percent(summary.measured_late_decode_count, summary.measured_decode_count)},
       {"handover_count", completed_count},
       {"handovers_per_s", round_decimal(static_cast<double>(completed_count * second_us) / measured_us, 2)},
       {"handover_completed_percent", get_percent(completed_count, completed_count + cancelled_count)},
       {"handover_cancelled_count", cancelled_count},
       {"handover_refused_count", totals.refused_count},
       {"ungated_switch_count", totals.ungated_switch_count},
+      {"ungated_switch_percent",
+       totals.ungated_switch_count == 0 ? 0 : get_percent(totals.ungated_switch_count, completed_count)},
       {"overlap_p50_ms", get_percentile(totals.overlaps_ms, 50)},
       {"overlap_p99_ms", get_percentile(totals.overlaps_ms, 99)},
       {"extra_frames_p50", summary.extra_frames.get_percentile(50)},
       {"extra_frames_p99", summary.extra_frames.get_percentile(99)},
-      {"flicker_p99", flicker_thousandths ? std::optional(*flicker_thousandths / 1000) : std::nullopt},
+      {"flicker_p99", get_scaled_percentile(summary.flicker_thousandths, 99, 1000)},
       {"return_percent", get_percent(totals.return_count, completed_count)},
       {"overdue_percent", get_percent(totals.overdue_count, totals.overdue_count + completed_count)},
       {"player_handovers_in_30_s_max", totals.handover_burst_max},
@@ -190,6 +176,12 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
       {"predicted_frames_percent", get_percent(summary.measured_predicted_frame_count, measured_count)},
       {"missed_refreshes_percent",
        get_percent(totals.missed_refresh_count, totals.missed_refresh_count + measured_count)},
+      {"missed_refresh_count", totals.missed_refresh_count},
+      {"blackout_count", totals.blackout_count},
+      {"blackouts_bridged_percent", get_percent(totals.bridged_blackout_count, totals.blackout_count)},
+      {"bytes_per_frame", get_bytes_per_frame(summary)},
+      {"view_error_p50_deg", get_scaled_percentile(summary.view_error_hundredths, 50, 100)},
+      {"view_error_p99_deg", get_scaled_percentile(summary.view_error_hundredths, 99, 100)},
       {"pose_age_p50_ms", summary.pose_age_ms.get_percentile(50)},
       {"pose_age_p99_ms", summary.pose_age_ms.get_percentile(99)},
       {"tap_count", summary.tap_count},
@@ -226,16 +218,12 @@ std::optional<double> Evaluation::get_figure(std::string_view name) const {
   return figure->value;
 }
 
-bool Evaluation::have_guards_passed() const {
-  return std::ranges::all_of(guards, &GuardResult::has_passed);
-}
-
 Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summary,
                             std::span<const FaultRecord> faults, std::span<const SiteLoadRecord> site_loads) {
   Evaluation evaluation{.violations = summary.violations, .reason_counts = summary.reason_counts};
   check_workload(scenario, summary, faults.size(), evaluation.violations);
   PlayerTotals totals = evaluate_players(scenario, summary, faults, evaluation.violations);
-  check_served_counts(scenario, summary, evaluation.violations);
+  check_capacity(scenario, summary, site_loads, evaluation.violations);
   evaluation.figures = compute_figures(scenario, summary, totals);
   evaluation.timelines = std::move(totals.timelines);
   add_frame_timelines(summary, evaluation.timelines);
@@ -247,6 +235,7 @@ Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summ
                               {"pose_age_ms", {summary.pose_age_ms}},
                               {"tap_latency_ms", {summary.tap_latency_ms}},
                               {"ack_latency_ms", {summary.ack_latency_ms}},
+                              {"view_error_deg", {summary.view_error_hundredths, 0.01}},
                               {"extra_frames", {summary.extra_frames}},
                               {"flicker", {summary.flicker_thousandths, 0.001}}};
 
@@ -255,12 +244,9 @@ Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summ
       evaluation.violations.add(Promise::freeze, "{}={}, expected at most {}", name, freeze_ms, freeze_limit_ms);
     }
   }
-  for (GuardResult guard : guard_limits) {
-    guard.value = evaluation.get_figure(guard.figure_name);
-    guard.has_passed =
-        guard.value && (guard.is_upper_limit ? *guard.value <= guard.limit : *guard.value >= guard.limit);
-    evaluation.guards.push_back(guard);
-  }
+  const auto get_figure = [&](std::string_view name) { return evaluation.get_figure(name); };
+  evaluation.guards = evaluate_reference_guards(get_figure);
+  evaluation.real_conditions_guards = evaluate_real_conditions_guards(scenario, get_figure);
   return evaluation;
 }
 

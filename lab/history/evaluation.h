@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "history/guards.h"
 #include "history/records.h"
 #include "history/summary.h"
 #include "scenario/scenario.h"
@@ -14,15 +15,6 @@ struct Figure {
   std::optional<double> value;  ///< Absent if nothing was measured.
 };
 
-/// A limit that makes a freeze figure meaningful. It applies at the reference link, without faults or overload.
-struct GuardResult {
-  std::string_view figure_name;
-  bool is_upper_limit = true;
-  double limit = 0;
-  std::optional<double> value;
-  bool has_passed = false;  ///< false if value is absent.
-};
-
 /// Values are counted in units of scale.
 struct Distribution {
   Histogram histogram;
@@ -32,14 +24,14 @@ struct Distribution {
 struct Evaluation {
   std::vector<Figure> figures;
   Violations violations;
-  std::vector<GuardResult> guards;
+  std::vector<GuardResult> guards;  ///< For the reference link on one machine.
+  std::vector<GuardResult> real_conditions_guards;
   std::vector<ReasonCount> reason_counts;
   std::map<std::string, Distribution> distributions;
   std::map<std::string, std::vector<double>> timelines;  ///< One value per second of scenario time.
 
   /// Fails check_invariant for an unknown name.
   [[nodiscard]] std::optional<double> get_figure(std::string_view name) const;
-  [[nodiscard]] bool have_guards_passed() const;
 };
 
 /// Attributes each gap to a fault, an outage or nothing, and checks the promises that depend on that.

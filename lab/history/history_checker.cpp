@@ -26,6 +26,9 @@ struct HistoryChecker::Player {
   InputVerifier inputs;
   std::string_view id;
   PlayerSummary summary;
+  /// The display_us of the latest frame, and whether it was decoded after that time.
+  std::optional<std::int64_t> last_display_us;
+  bool was_decoded_late = false;
 
   [[nodiscard]] Tick get_tick() const { return run.first_tick + run.frame_count - 1; }
 };
@@ -81,6 +84,7 @@ void HistoryChecker::record_frame(std::size_t player_index, const FrameRecord& f
   append_frame(player, frame);
   player.inputs.record_frame(frame);
   measure_frame(frame);
+  measure_decode(player, frame);
 }
 
 void HistoryChecker::check_succession(const Player& player, const FrameRecord& frame) {
@@ -137,6 +141,27 @@ void HistoryChecker::measure_frame(const FrameRecord& frame) {
   if (static_cast<double>(frame.display_us) >= warmup_us_) {
     summary_.measured_predicted_frame_count += predicted_count;
     summary_.pose_age_ms.add(ceil<std::chrono::milliseconds>(pose_age).count());
+    if (frame.view_error_deg) {
+      summary_.view_error_hundredths.add(std::llrint(std::ceil(*frame.view_error_deg * 100)));
+    }
+  }
+}
+
+void HistoryChecker::measure_decode(Player& player, const FrameRecord& frame) {
+  const bool is_late = frame.decoded_us > frame.display_us;
+  const std::int64_t refresh_us = std::llrint(refresh_interval_us);
+  std::vector<LateDecodeGap>& gaps = player.summary.late_decode_gaps;
+  if (is_late && !player.was_decoded_late) {
+    gaps.push_back({{player.last_display_us.value_or(frame.display_us - refresh_us)}, player.run.site_index});
+  }
+  if (is_late || player.was_decoded_late) {
+    gaps.back().interval.end_us = frame.display_us + (is_late ? refresh_us : 0);
+  }
+  player.last_display_us = frame.display_us;
+  player.was_decoded_late = is_late;
+  if (frame.decoded_us && static_cast<double>(frame.display_us) >= warmup_us_) {
+    ++summary_.measured_decode_count;
+    summary_.measured_late_decode_count += is_late ? 1 : 0;
   }
 }
 
@@ -165,6 +190,15 @@ void HistoryChecker::record_handover(std::size_t player_index, const HandoverRec
 
 void HistoryChecker::record_join_refusal(std::size_t /*player_index*/, std::int64_t /*time_us*/) {
   ++summary_.join_refusal_count;
+}
+
+void HistoryChecker::record_traffic(std::size_t player_index, std::uint64_t byte_count) {
+  std::optional<std::uint64_t>& total_count = get_player(player_index).summary.received_byte_count;
+  total_count = total_count.value_or(0) + byte_count;
+}
+
+void HistoryChecker::record_blackout(std::size_t player_index, std::int64_t start_us, std::int64_t end_us) {
+  get_player(player_index).summary.blackouts.push_back({start_us, end_us});
 }
 
 void HistoryChecker::record_leave(std::size_t player_index) {

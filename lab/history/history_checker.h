@@ -26,6 +26,8 @@ class HistoryChecker final : public HistorySink {
   void record_frame(std::size_t player_index, const FrameRecord& frame) override;
   void record_handover(std::size_t player_index, const HandoverRecord& handover) override;
   void record_join_refusal(std::size_t player_index, std::int64_t time_us) override;
+  void record_traffic(std::size_t player_index, std::uint64_t byte_count) override;
+  void record_blackout(std::size_t player_index, std::int64_t start_us, std::int64_t end_us) override;
   void record_leave(std::size_t player_index) override;
 
   /// Makes the remaining players leave. It is the last call.
@@ -39,6 +41,7 @@ class HistoryChecker final : public HistorySink {
   void check_succession(const Player& player, const FrameRecord& frame);
   void append_frame(Player& player, const FrameRecord& frame);
   void measure_frame(const FrameRecord& frame);
+  void measure_decode(Player& player, const FrameRecord& frame);
 
   const Scenario& scenario_;
   double warmup_us_;

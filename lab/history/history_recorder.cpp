@@ -42,9 +42,18 @@ struct FrameEvent {
 struct JoinRefusalEvent {
   std::int64_t time_us = 0;
 };
+struct TrafficEvent {
+  std::uint64_t byte_count = 0;
+};
+struct BlackoutEvent {
+  std::int64_t start_us = 0;
+  std::int64_t end_us = 0;
+};
 struct Event {
   std::size_t player_index = 0;
-  std::variant<InputEvent, AcknowledgementEvent, FrameEvent, HandoverRecord, JoinRefusalEvent> value;
+  std::variant<InputEvent, AcknowledgementEvent, FrameEvent, HandoverRecord, JoinRefusalEvent, TrafficEvent,
+               BlackoutEvent>
+      value;
 };
 using Batch = std::vector<Event>;
 
@@ -56,12 +65,14 @@ class TableWriter {
         frames_path_(get_path(directory, "frames", name)),
         frames_(frames_path_,
                 "player_id,display_us,received_us,pose_us,tick,state_tick,site_id,stream_epoch,input_sequence,"
-                "input_digest"),
+                "input_digest,decoded_us,view_error_deg"),
         inputs_(get_path(directory, "inputs", name), "player_id,sequence,kind,payload_hex,created_us,ack_us,ack_tick"),
         handovers_(get_path(directory, "handovers", name),
                    "player_id,kind,source_site_id,destination_site_id,start_us,switch_us,end_us,outcome,reason,"
                    "matched_frames,flicker,extra_frames"),
-        join_refusals_(get_path(directory, "join_refusals", name), "player_id,time_us") {}
+        join_refusals_(get_path(directory, "join_refusals", name), "player_id,time_us"),
+        traffic_(get_path(directory, "traffic", name), "player_id,byte_count"),
+        blackouts_(get_path(directory, "blackouts", name), "player_id,start_us,end_us") {}
 
   void write_event(const Event& event) {
     std::visit([&](const auto& value) { write(scenario_.players.at(event.player_index).id, value); }, event.value);
@@ -84,7 +95,7 @@ class TableWriter {
         }
       }
     }
-    for (CsvWriter* writer : {&frames_, &inputs_, &handovers_, &join_refusals_}) {
+    for (CsvWriter* writer : {&frames_, &inputs_, &handovers_, &join_refusals_, &traffic_, &blackouts_}) {
       writer->flush();
     }
   }
@@ -120,7 +131,8 @@ class TableWriter {
   void write(std::string_view player_id, const FrameEvent& event) {
     const FrameRecord& frame = event.frame;
     frames_.write_row(player_id, frame.display_us, frame.received_us, frame.pose_us, frame.tick, frame.state_tick,
-                      event.site_id, frame.stream_epoch, frame.input_sequence, frame.input_digest);
+                      event.site_id, frame.stream_epoch, frame.input_sequence, frame.input_digest, frame.decoded_us,
+                      frame.view_error_deg);
   }
 
   void write(std::string_view player_id, const HandoverRecord& handover) {
@@ -133,12 +145,22 @@ class TableWriter {
     join_refusals_.write_row(player_id, refusal.time_us);
   }
 
+  void write(std::string_view player_id, const TrafficEvent& traffic) {
+    traffic_.write_row(player_id, traffic.byte_count);
+  }
+
+  void write(std::string_view player_id, const BlackoutEvent& blackout) {
+    blackouts_.write_row(player_id, blackout.start_us, blackout.end_us);
+  }
+
   const Scenario& scenario_;
   std::filesystem::path frames_path_;
   CsvWriter frames_;
   CsvWriter inputs_;
   CsvWriter handovers_;
   CsvWriter join_refusals_;
+  CsvWriter traffic_;
+  CsvWriter blackouts_;
   absl::flat_hash_map<std::string_view, std::deque<InputEvent>> pending_inputs_;
 };
 
@@ -243,6 +265,14 @@ void HistoryRecorder::record_handover(std::size_t player_index, const HandoverRe
 
 void HistoryRecorder::record_join_refusal(std::size_t player_index, std::int64_t time_us) {
   implementation_->append_event(player_index, JoinRefusalEvent{time_us});
+}
+
+void HistoryRecorder::record_traffic(std::size_t player_index, std::uint64_t byte_count) {
+  implementation_->append_event(player_index, TrafficEvent{byte_count});
+}
+
+void HistoryRecorder::record_blackout(std::size_t player_index, std::int64_t start_us, std::int64_t end_us) {
+  implementation_->append_event(player_index, BlackoutEvent{start_us, end_us});
 }
 
 void HistoryRecorder::record_leave(std::size_t /*player_index*/) {}

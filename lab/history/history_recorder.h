@@ -7,7 +7,7 @@
 
 namespace twinrender {
 
-/// Writes TABLE-NAME.csv for frames, inputs, handovers and join_refusals. The caller only appends to a batch; a
+/// Writes TABLE-NAME.csv for each of player_table_prefixes. The caller only appends to a batch; a
 /// background thread formats and writes. Use one per thread, each with its own name.
 class HistoryRecorder final : public HistorySink {
  public:
@@ -22,6 +22,8 @@ class HistoryRecorder final : public HistorySink {
   void record_frame(std::size_t player_index, const FrameRecord& frame) override;
   void record_handover(std::size_t player_index, const HandoverRecord& handover) override;
   void record_join_refusal(std::size_t player_index, std::int64_t time_us) override;
+  void record_traffic(std::size_t player_index, std::uint64_t byte_count) override;
+  void record_blackout(std::size_t player_index, std::int64_t start_us, std::int64_t end_us) override;
   void record_leave(std::size_t player_index) override;
 
   /// Writes everything, including the inputs that were never acknowledged, and throws if a write failed.

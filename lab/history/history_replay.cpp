@@ -39,13 +39,16 @@ class TableReplayer {
     const auto [player_id, display_us, received_us, pose_us, tick, state_tick, site_id, epoch, sequence, digest] =
         get_columns(reader, "player_id", "display_us", "received_us", "pose_us", "tick", "state_tick", "site_id",
                     "stream_epoch", "input_sequence", "input_digest");
+    const std::optional<std::size_t> decoded_us = reader.find_column("decoded_us");
+    const std::optional<std::size_t> view_error_deg = reader.find_column("view_error_deg");
     while (reader.read_row()) {
       sink_.record_frame(
           get_player_index(reader, player_id),
           {get_time_us(reader, display_us), get_time_us(reader, received_us), get_time_us(reader, pose_us),
            reader.get_number<Tick>(tick), reader.get_number<Tick>(state_tick), reader.get_text(site_id),
            reader.get_number<StreamEpoch>(epoch), reader.get_number<InputSequence>(sequence),
-           reader.get_number<std::uint32_t>(digest)});
+           reader.get_number<std::uint32_t>(digest), find_time_us(reader, decoded_us),
+           reader.find_number(view_error_deg, 0.0, 180.0)});
     }
   }
 
@@ -69,6 +72,21 @@ class TableReplayer {
     const auto [player_id, time_us] = get_columns(reader, "player_id", "time_us");
     while (reader.read_row()) {
       sink_.record_join_refusal(get_player_index(reader, player_id), get_time_us(reader, time_us));
+    }
+  }
+
+  void replay_traffic(CsvReader reader) {
+    const auto [player_id, byte_count] = get_columns(reader, "player_id", "byte_count");
+    while (reader.read_row()) {
+      sink_.record_traffic(get_player_index(reader, player_id), reader.get_number<std::uint64_t>(byte_count));
+    }
+  }
+
+  void replay_blackouts(CsvReader reader) {
+    const auto [player_id, start_us, end_us] = get_columns(reader, "player_id", "start_us", "end_us");
+    while (reader.read_row()) {
+      sink_.record_blackout(get_player_index(reader, player_id), get_time_us(reader, start_us),
+                            get_time_us(reader, end_us));
     }
   }
 
@@ -120,6 +138,12 @@ Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesy
   }
   for (const std::filesystem::path& path : list_files(history_directory, "join_refusals", ".csv")) {
     replayer.replay_join_refusals(CsvReader(path));
+  }
+  for (const std::filesystem::path& path : list_files(history_directory, "traffic", ".csv")) {
+    replayer.replay_traffic(CsvReader(path));
+  }
+  for (const std::filesystem::path& path : list_files(history_directory, "blackouts", ".csv")) {
+    replayer.replay_blackouts(CsvReader(path));
   }
   // A player that left before its first frame may have no rows.
   for (std::size_t player_index = 0; player_index < scenario.players.size(); ++player_index) {

@@ -8,8 +8,8 @@
 namespace twinrender {
 
 /// Of the files that a HistoryRecorder writes.
-inline constexpr std::array<std::string_view, 4> player_table_prefixes{"frames-", "inputs-", "handovers-",
-                                                                       "join_refusals-"};
+inline constexpr std::array<std::string_view, 6> player_table_prefixes{"frames-",        "inputs-",  "handovers-",
+                                                                       "join_refusals-", "traffic-", "blackouts-"};
 inline constexpr std::array<std::string_view, 2> input_kind_names{"tap", "move"};
 
 /// Returns the paths of the entries of directory that are named PREFIX*SUFFIX, sorted. A missing directory has none.

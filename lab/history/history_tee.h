@@ -26,6 +26,12 @@ class HistoryTee final : public HistorySink {
   void record_join_refusal(std::size_t player_index, std::int64_t time_us) override {
     forward(&HistorySink::record_join_refusal, player_index, time_us);
   }
+  void record_traffic(std::size_t player_index, std::uint64_t byte_count) override {
+    forward(&HistorySink::record_traffic, player_index, byte_count);
+  }
+  void record_blackout(std::size_t player_index, std::int64_t start_us, std::int64_t end_us) override {
+    forward(&HistorySink::record_blackout, player_index, start_us, end_us);
+  }
   void record_leave(std::size_t player_index) override { forward(&HistorySink::record_leave, player_index); }
 
  private:

@@ -12,6 +12,20 @@ constexpr std::int64_t burst_window_us = 30 * second_us;
 /// A player's last frame may precede its leave by this much.
 constexpr double leave_tolerance_us = 3 * refresh_interval_us;
 
+/// A handover's freeze window starts this long before its request.
+constexpr double preparation_us = 500'000;
+/// Covers the frames that were in flight at a blackout's end, or whose requests it dropped, at the longest lead.
+constexpr double blackout_effect_us = 500'000;
+
+TimeInterval to_time_interval(const SummaryInterval& interval) {
+  return {static_cast<double>(interval.start_us), static_cast<double>(interval.end_us)};
+}
+
+TimeInterval get_freeze_window(const AttemptEntry& attempt) {
+  const std::int64_t end_us = attempt.end_us + (attempt.outcome == AttemptOutcome::completed ? second_us : 0);
+  return {static_cast<double>(attempt.start_us) - preparation_us, static_cast<double>(end_us)};
+}
+
 double get_freeze_us(const TimeInterval& gap) {
   return gap.get_length_us() - refresh_interval_us;
 }
@@ -41,6 +55,8 @@ PlayerEvaluator::PlayerEvaluator(const Scenario& scenario, std::span<const Fault
 
 void PlayerEvaluator::evaluate_player(const PlayerSummary& player) {
   evaluate_gaps(player);
+  evaluate_late_decodes(player);
+  evaluate_blackouts(player);
   check_acknowledgements(player);
   check_attempt_records(player);
   evaluate_attempts(player);
@@ -99,6 +115,26 @@ void PlayerEvaluator::add_gap(const PlayerSummary& player, const FrameRun& prece
   get_timeline_entry(totals_.timelines["missed_refreshes"], start_us) += static_cast<double>(missed_count);
   double& gap_max_ms = get_timeline_entry(totals_.timelines["gap_max_ms"], start_us);
   gap_max_ms = std::max(gap_max_ms, length_ms);
+}
+
+void PlayerEvaluator::evaluate_late_decodes(const PlayerSummary& player) {
+  late_decode_gaps_.clear();
+  for (const LateDecodeGap& gap : player.late_decode_gaps) {
+    const TimeInterval interval = to_time_interval(gap.interval);
+    late_decode_gaps_.push_back({interval, schedule_.explain_gap(player.player_index, gap.site_index, interval).cause});
+  }
+}
+
+void PlayerEvaluator::evaluate_blackouts(const PlayerSummary& player) {
+  for (const SummaryInterval& blackout : player.blackouts) {
+    TimeInterval window = to_time_interval(blackout);
+    if (window.start_us >= warmup_us_ && !player.runs.empty() &&
+        blackout.start_us >= player.runs.front().first_display_us) {
+      window.end_us += blackout_effect_us;
+      ++totals_.blackout_count;
+      totals_.bridged_blackout_count += get_longest_freeze_ms(gaps_, window, true) == 0 ? 1 : 0;
+    }
+  }
 }
 
 void PlayerEvaluator::check_acknowledgements(const PlayerSummary& player) {
@@ -171,19 +207,23 @@ void PlayerEvaluator::evaluate_attempts(const PlayerSummary& player) {
 }
 
 void PlayerEvaluator::evaluate_handover(const AttemptEntry& attempt) {
-  TimeInterval window{static_cast<double>(attempt.start_us), static_cast<double>(attempt.end_us)};
+  const TimeInterval window = get_freeze_window(attempt);
   if (attempt.outcome == AttemptOutcome::completed) {
-    totals_.overlaps_ms.push_back(window.get_length_us() / 1000);
-    window.end_us += second_us;
-    totals_.completed_freezes_ms.push_back(get_longest_freeze_ms(window, false));
-    totals_.unfiltered_completed_freezes_ms.push_back(get_longest_freeze_ms(window, true));
+    totals_.overlaps_ms.push_back(static_cast<double>(attempt.end_us - attempt.start_us) / 1000);
+    const double freeze_ms = get_longest_freeze_ms(gaps_, window, false);
+    totals_.completed_freezes_ms.push_back(freeze_ms);
+    totals_.completed_freezes_with_late_decodes_ms.push_back(
+        std::max(freeze_ms, get_longest_freeze_ms(late_decode_gaps_, window, false)));
+    totals_.unfiltered_completed_freezes_ms.push_back(get_longest_freeze_ms(gaps_, window, true));
   } else if (attempt.outcome == AttemptOutcome::cancelled) {
-    totals_.cancelled_freezes_ms.push_back(get_longest_freeze_ms(window, false));
+    totals_.cancelled_freezes_ms.push_back(get_longest_freeze_ms(gaps_, window, false));
   } else {
     totals_.refused_count += attempt.outcome == AttemptOutcome::refused ? 1 : 0;
     return;
   }
-  totals_.unfiltered_attempt_freezes_ms.push_back(get_longest_freeze_ms(window, true));
+  totals_.freezes_after_request_ms.push_back(
+      get_longest_freeze_ms(gaps_, {static_cast<double>(attempt.start_us), window.end_us}, false));
+  totals_.unfiltered_attempt_freezes_ms.push_back(get_longest_freeze_ms(gaps_, window, true));
 }
 
 void PlayerEvaluator::evaluate_recovery(const AttemptEntry& attempt) {
@@ -192,8 +232,7 @@ void PlayerEvaluator::evaluate_recovery(const AttemptEntry& attempt) {
   }
   ++totals_.ungated_switch_count;
   const auto switch_us = static_cast<double>(attempt.end_us);
-  totals_.unfiltered_attempt_freezes_ms.push_back(
-      get_longest_freeze_ms({static_cast<double>(attempt.start_us), switch_us + second_us}, true));
+  totals_.unfiltered_attempt_freezes_ms.push_back(get_longest_freeze_ms(gaps_, get_freeze_window(attempt), true));
   for (const Gap& gap : gaps_) {
     if (gap.cause == GapCause::none && gap.interval.end_us == switch_us) {
       totals_.unexplained_recovery_freezes_ms.push_back(get_freeze_us(gap.interval) / 1000);
@@ -201,9 +240,10 @@ void PlayerEvaluator::evaluate_recovery(const AttemptEntry& attempt) {
   }
 }
 
-double PlayerEvaluator::get_longest_freeze_ms(const TimeInterval& window, bool includes_explained_gaps) const {
+double PlayerEvaluator::get_longest_freeze_ms(std::span<const Gap> gaps, const TimeInterval& window,
+                                              bool includes_explained_gaps) {
   double freeze_us = 0;
-  for (const Gap& gap : gaps_) {
+  for (const Gap& gap : gaps) {
     if (gap.interval.overlaps(window) && (includes_explained_gaps || gap.cause == GapCause::none)) {
       freeze_us = std::max(freeze_us, get_freeze_us(gap.interval));
     }

@@ -18,6 +18,8 @@ struct PlayerTotals {
   std::vector<double> completed_freezes_ms;
   std::vector<double> cancelled_freezes_ms;
   std::vector<double> unexplained_recovery_freezes_ms;
+  std::vector<double> completed_freezes_with_late_decodes_ms;
+  std::vector<double> freezes_after_request_ms;  ///< Of completed and cancelled handovers.
   /// With every gap.
   std::vector<double> unfiltered_completed_freezes_ms;
   std::vector<double> unfiltered_attempt_freezes_ms;  ///< Completed and cancelled handovers, and recoveries.
@@ -28,6 +30,8 @@ struct PlayerTotals {
   std::uint64_t ungated_switch_count = 0;
   std::uint64_t return_count = 0;
   std::uint64_t overdue_count = 0;
+  std::uint64_t blackout_count = 0;
+  std::uint64_t bridged_blackout_count = 0;  ///< Those that cost no refresh.
   /// The most of one player within 30 s.
   std::size_t handover_burst_max = 0;
   std::size_t attempt_burst_max = 0;
@@ -53,12 +57,15 @@ class PlayerEvaluator {
   void evaluate_gaps(const PlayerSummary& player);
   GapCause check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index, const TimeInterval& gap);
   void add_gap(const PlayerSummary& player, const FrameRun& preceding_run, double end_us);
+  void evaluate_late_decodes(const PlayerSummary& player);
+  void evaluate_blackouts(const PlayerSummary& player);
   void check_acknowledgements(const PlayerSummary& player);
   void check_attempt_records(const PlayerSummary& player);
   void evaluate_attempts(const PlayerSummary& player);
   void evaluate_handover(const AttemptEntry& attempt);
   void evaluate_recovery(const AttemptEntry& attempt);
-  [[nodiscard]] double get_longest_freeze_ms(const TimeInterval& window, bool includes_explained_gaps) const;
+  [[nodiscard]] static double get_longest_freeze_ms(std::span<const Gap> gaps, const TimeInterval& window,
+                                                    bool includes_explained_gaps);
   [[nodiscard]] const ScenarioPlayer& get_route(const PlayerSummary& player) const {
     return scenario_.players[player.player_index];
   }
@@ -69,7 +76,9 @@ class PlayerEvaluator {
   OverdueCounter overdue_counter_;
   Violations& violations_;
   PlayerTotals totals_;
-  std::vector<Gap> gaps_;  ///< Of the current player.
+  // Of the current player.
+  std::vector<Gap> gaps_;
+  std::vector<Gap> late_decode_gaps_;
 };
 
 }  // namespace twinrender

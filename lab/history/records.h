@@ -18,6 +18,9 @@ struct FrameRecord {
   StreamEpoch stream_epoch = 0;
   InputSequence input_sequence = 0;
   std::uint32_t input_digest = 0;
+  // Both are absent in a history that was recorded without these columns.
+  std::optional<std::int64_t> decoded_us;  ///< When the host had decoded the frame, in wall-clock time.
+  std::optional<double> view_error_deg;
 };
 
 enum class InputKind : std::uint8_t { tap, move };
@@ -63,6 +66,10 @@ class HistorySink {
   virtual void record_frame(std::size_t player_index, const FrameRecord& frame) = 0;
   virtual void record_handover(std::size_t player_index, const HandoverRecord& handover) = 0;
   virtual void record_join_refusal(std::size_t player_index, std::int64_t time_us) = 0;
+  /// byte_count is the UDP payload that edges sent to the player in its whole session, before the emulated link.
+  virtual void record_traffic(std::size_t /*player_index*/, std::uint64_t /*byte_count*/) {}
+  /// The player's emulated link drops every datagram from start_us until end_us.
+  virtual void record_blackout(std::size_t /*player_index*/, std::int64_t /*start_us*/, std::int64_t /*end_us*/) {}
   /// The player's last call.
   virtual void record_leave(std::size_t player_index) = 0;
 };

@@ -20,6 +20,44 @@ std::string format_text_number(std::optional<double> value) {
   return value ? fmt::format("{}", *value) : "-";
 }
 
+ReportJson format_guards_json(std::span<const GuardResult> guards) {
+  ReportJson json;
+  for (const GuardResult& guard : guards) {
+    json[guard.figure_name] = {{"value", format_json_number(guard.value)},
+                               {guard.is_upper_limit ? "max" : "min", format_json_number(guard.limit)},
+                               {"has_passed", guard.has_passed}};
+  }
+  return json;
+}
+
+std::string format_guard_cell(std::span<const GuardResult> guards, std::string_view figure_name) {
+  const auto guard = std::ranges::find(guards, figure_name, &GuardResult::figure_name);
+  if (guard == guards.end()) {
+    return "reported";
+  }
+  const std::string_view result = guard->has_passed ? "pass" : (guard->value ? "FAIL" : "not measured");
+  return fmt::format("{} {:<6}{}", guard->is_upper_limit ? "<=" : ">=", guard->limit, result);
+}
+
+std::string format_guards_text(const Evaluation& evaluation) {
+  std::vector<std::string_view> names;
+  for (const std::vector<GuardResult>* guards : {&evaluation.guards, &evaluation.real_conditions_guards}) {
+    for (const GuardResult& guard : *guards) {
+      if (std::ranges::count(names, guard.figure_name) == 0) {
+        names.push_back(guard.figure_name);
+      }
+    }
+  }
+  std::string text =
+      fmt::format("{:<41}{:<23}{}\n", "Guards, without faults or overload", "Reference link", "Real conditions");
+  for (const std::string_view name : names) {
+    text += fmt::format("  {:<28}{:>9}  {:<23}{}\n", name, format_text_number(evaluation.get_figure(name)),
+                        format_guard_cell(evaluation.guards, name),
+                        format_guard_cell(evaluation.real_conditions_guards, name));
+  }
+  return text;
+}
+
 std::string serialize_value(const ReportJson& value, std::size_t indent_size) {
   const bool has_objects = value.is_array() && !value.empty() && value.front().is_object();
   if (value.empty() || (!value.is_object() && !has_objects)) {
@@ -45,8 +83,10 @@ ReportJson format_json_number(std::optional<double> value) {
 }
 
 ReportJson format_evaluation_json(const Evaluation& evaluation) {
-  ReportJson report{{"have_promises_held", evaluation.violations.is_empty()},
-                    {"have_guards_passed", evaluation.have_guards_passed()}};
+  ReportJson report{
+      {"have_promises_held", evaluation.violations.is_empty()},
+      {"have_guards_passed", list_missed_guards(evaluation.guards).empty()},
+      {"have_real_conditions_guards_passed", list_missed_guards(evaluation.real_conditions_guards).empty()}};
   for (const Figure& figure : evaluation.figures) {
     report[figure.name] = format_json_number(figure.value);
   }
@@ -56,11 +96,8 @@ ReportJson format_evaluation_json(const Evaluation& evaluation) {
     report["violations"][get_enum_name(promise_names, promise)] = {{"count", entry.count},
                                                                    {"examples", entry.examples}};
   }
-  for (const GuardResult& guard : evaluation.guards) {
-    report["guards"][guard.figure_name] = {{"value", format_json_number(guard.value)},
-                                           {guard.is_upper_limit ? "max" : "min", format_json_number(guard.limit)},
-                                           {"has_passed", guard.has_passed}};
-  }
+  report["guards"] = format_guards_json(evaluation.guards);
+  report["real_conditions_guards"] = format_guards_json(evaluation.real_conditions_guards);
   report["attempts"] = ReportJson::object();
   for (const ReasonCount& entry : evaluation.reason_counts) {
     report["attempts"][get_name(entry.kind)][get_name(entry.outcome)][entry.reason] = entry.count;
@@ -87,6 +124,13 @@ std::string format_figures_text(const Evaluation& evaluation) {
   };
   std::string text = format_line("Handover freeze", "p99 {} ms, p99.9 {} ms, p99 with nothing excluded {} ms",
                                  "freeze_p99_ms", "freeze_p999_ms", "freeze_nothing_excluded_p99_ms");
+  text += format_line("", "p99 with late decodes {} ms ({}% of frames)", "freeze_with_late_decodes_p99_ms",
+                      "late_decodes_percent");
+  text += fmt::format("{:<17}Devices ask for a frame {} ms before the refresh, and never stall themselves.\n", "",
+                      device_latch_time / 1ms);
+  if (evaluation.get_figure("blackout_count") > 0) {
+    text += format_line("Blackouts", "{}, of which {}% cost no refresh", "blackout_count", "blackouts_bridged_percent");
+  }
   text += format_line("Handovers", "{} completed ({}/s), {} cancelled, {} refused", "handover_count", "handovers_per_s",
                       "handover_cancelled_count", "handover_refused_count");
   text += format_line("Overlap", "p50 {} ms, p99 {} ms; extra frames p50 {}, p99 {}", "overlap_p50_ms",
@@ -99,13 +143,7 @@ std::string format_figures_text(const Evaluation& evaluation) {
     text += fmt::format("{:<17}{} {} {}: {}\n", &entry == evaluation.reason_counts.data() ? "Attempts" : "",
                         get_name(entry.kind), get_name(entry.outcome), entry.reason, entry.count);
   }
-  text += "Guards, which apply at the reference link without faults or overload\n";
-  for (const GuardResult& guard : evaluation.guards) {
-    const std::string_view result = guard.has_passed ? "pass" : (guard.value ? "FAIL" : "not measured");
-    text += fmt::format("  {:<28}{:>9} {} {:<6}{}\n", guard.figure_name, format_text_number(guard.value),
-                        guard.is_upper_limit ? "<=" : ">=", guard.limit, result);
-  }
-  return text;
+  return text + format_guards_text(evaluation);
 }
 
 std::string format_verdict_text(const Violations& violations) {

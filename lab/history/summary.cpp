@@ -11,7 +11,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t summary_format_version = 1;
+constexpr std::uint32_t summary_format_version = 2;
 constexpr unsigned read_chunk_size = 1U << 20U;
 
 /// Returns nothing unless the whole file decompresses with a valid checksum.
@@ -52,6 +52,9 @@ void HistorySummary::merge(HistorySummary other) {
   ack_latency_ms.merge(other.ack_latency_ms);
   flicker_thousandths.merge(other.flicker_thousandths);
   extra_frames.merge(other.extra_frames);
+  view_error_hundredths.merge(other.view_error_hundredths);
+  measured_decode_count += other.measured_decode_count;
+  measured_late_decode_count += other.measured_late_decode_count;
   for (const ReasonCount& addition : other.reason_counts) {
     add_reason_count(addition);
   }
@@ -71,7 +74,9 @@ void HistorySummary::merge(HistorySummary other) {
 
 void write_summary(const std::filesystem::path& path, const HistorySummary& summary) {
   Bytes bytes;
-  WireWriter{bytes}(summary_format_version, summary);
+  WireWriter writer(bytes);
+  writer(summary_format_version, summary);
+  HistorySummary::visit_version_2_fields(summary, writer);
   std::filesystem::create_directories(path.parent_path());
   gzFile file = gzopen(path.c_str(), "wbe");
   const std::size_t written_size = gzfwrite(bytes.data(), 1, bytes.size(), file);
@@ -86,8 +91,11 @@ HistorySummary read_summary(const std::filesystem::path& path) {
   std::uint32_t version = 0;
   HistorySummary summary;
   reader(version, summary);
-  if (!reader.is_valid() || version != summary_format_version) {
-    throw InputError(fmt::format("{}: expected an intact history summary of format version {}", path.string(),
+  if (version >= 2) {
+    HistorySummary::visit_version_2_fields(summary, reader);
+  }
+  if (!reader.is_valid() || version < 1 || version > summary_format_version) {
+    throw InputError(fmt::format("{}: expected an intact history summary of format version 1 to {}", path.string(),
                                  summary_format_version));
   }
   return summary;

@@ -38,11 +38,29 @@ struct AttemptEntry {
   }
 };
 
+struct SummaryInterval {
+  std::int64_t start_us = 0;
+  std::int64_t end_us = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.start_us, self.end_us); }
+};
+
+/// The time between two frames that were decoded before their refreshes, with only late decodes in between.
+struct LateDecodeGap {
+  SummaryInterval interval;
+  std::uint32_t site_index = 0;  ///< Of the first late frame.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.interval, self.site_index); }
+};
+
 struct PlayerSummary {
   std::uint32_t player_index = 0;
   std::vector<FrameRun> runs;
   std::vector<AttemptEntry> attempts;
   std::vector<std::int64_t> unacknowledged_created_us;
+  std::vector<LateDecodeGap> late_decode_gaps;
+  std::vector<SummaryInterval> blackouts;
+  std::optional<std::uint64_t> received_byte_count;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.player_index, self.runs, self.attempts, self.unacknowledged_created_us);
@@ -101,6 +119,10 @@ struct HistorySummary {
   std::vector<ReasonCount> reason_counts;  ///< Sorted by kind, outcome and reason.
   std::vector<SecondTotals> seconds;
   LoadGeneratorStatistics load_generator;
+  Histogram view_error_hundredths;  ///< Of a degree, rounded up.
+  /// The frames with a decoded_us, and those of them that were decoded after their refresh.
+  std::uint64_t measured_decode_count = 0;
+  std::uint64_t measured_late_decode_count = 0;
 
   void add_reason_count(const ReasonCount& addition);
   /// Adds the summary of other players of the same scenario.
@@ -111,11 +133,18 @@ struct HistorySummary {
           self.join_refusal_count, self.pose_age_ms, self.tap_latency_ms, self.ack_latency_ms, self.flicker_thousandths,
           self.extra_frames, self.reason_counts, self.seconds, self.load_generator);
   }
+  /// The fields that follow those of visit_fields() in a file of format version 2.
+  static void visit_version_2_fields(auto& self, auto& visit) {
+    visit(self.view_error_hundredths, self.measured_decode_count, self.measured_late_decode_count);
+    for (auto& player : self.players) {
+      visit(player.late_decode_gaps, player.blackouts, player.received_byte_count);
+    }
+  }
 };
 
 /// Writes a compressed, checksummed file, and creates its directory.
 void write_summary(const std::filesystem::path& path, const HistorySummary& summary);
-/// Throws InputError if the file is missing, corrupt or of another version.
+/// Throws InputError if the file is missing, corrupt or of an unknown version.
 [[nodiscard]] HistorySummary read_summary(const std::filesystem::path& path);
 
 }  // namespace twinrender

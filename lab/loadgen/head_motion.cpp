@@ -18,31 +18,34 @@ std::int64_t to_pose_units(double degrees) {
 
 }  // namespace
 
-HeadMotion::HeadMotion(TimePoint start_time, const SeededRandom& random)
-    : random_(random), end_time_(start_time), end_{random_.draw_uniform(0, 360)} {}
-
-void HeadMotion::start_segment() {
-  const double duration_s = random_.draw_uniform(0.5, 2);
-  start_time_ = end_time_;
-  end_time_ += from_seconds(duration_s);
-  start_ = end_;
-  if (!random_.draw_bernoulli(stationary_probability)) {
-    const double scale = duration_s / peak_speed_ratio;
-    end_.yaw_degrees += random_.draw_uniform(-scale, scale) * yaw_degrees_per_s_max;
-    end_.pitch_degrees += random_.draw_uniform(-scale, scale) * pitch_degrees_per_s_max;
-    end_.pitch_degrees = std::clamp(end_.pitch_degrees, -pitch_degrees_max, pitch_degrees_max);
-  }
+HeadMotion::HeadMotion(TimePoint start_time, const SeededRandom& random) : random_(random) {
+  keyframes_.fill({start_time, random_.draw_uniform(0, 360)});
 }
 
-ViewPose HeadMotion::get_pose(TimePoint now) {
-  while (now >= end_time_) {
-    start_segment();
+void HeadMotion::add_keyframe() {
+  const double duration_s = random_.draw_uniform(0.5, 2);
+  Keyframe next = keyframes_.back();
+  next.time += from_seconds(duration_s);
+  if (!random_.draw_bernoulli(stationary_probability)) {
+    const double scale = duration_s / peak_speed_ratio;
+    next.yaw_degrees += random_.draw_uniform(-scale, scale) * yaw_degrees_per_s_max;
+    next.pitch_degrees += random_.draw_uniform(-scale, scale) * pitch_degrees_per_s_max;
+    next.pitch_degrees = std::clamp(next.pitch_degrees, -pitch_degrees_max, pitch_degrees_max);
   }
-  const double progress = to_seconds(now - start_time_) / to_seconds(end_time_ - start_time_);
+  keyframes_ = {keyframes_[1], keyframes_[2], next};
+}
+
+ViewPose HeadMotion::get_pose(TimePoint time) {
+  while (time >= keyframes_.back().time) {
+    add_keyframe();
+  }
+  const std::size_t index = time < keyframes_[1].time ? 0 : 1;
+  const Keyframe& start = keyframes_[index];
+  const Keyframe& end = keyframes_[index + 1];
+  const double progress = to_seconds(time - start.time) / to_seconds(end.time - start.time);
   const double weight = progress * progress * (3 - 2 * progress);
-  return {
-      .yaw = static_cast<std::uint16_t>(to_pose_units(std::lerp(start_.yaw_degrees, end_.yaw_degrees, weight))),
-      .pitch = static_cast<std::int16_t>(to_pose_units(std::lerp(start_.pitch_degrees, end_.pitch_degrees, weight)))};
+  return {.yaw = static_cast<std::uint16_t>(to_pose_units(std::lerp(start.yaw_degrees, end.yaw_degrees, weight))),
+          .pitch = static_cast<std::int16_t>(to_pose_units(std::lerp(start.pitch_degrees, end.pitch_degrees, weight)))};
 }
 
 }  // namespace twinrender

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "protocol/seeded_random.h"
 #include "protocol/time.h"
 
@@ -10,22 +12,20 @@ class HeadMotion {
  public:
   HeadMotion(TimePoint start_time, const SeededRandom& random);
 
-  /// now does not decrease.
-  [[nodiscard]] ViewPose get_pose(TimePoint now);
+  /// time is at most 0.5 s before that of any earlier call.
+  [[nodiscard]] ViewPose get_pose(TimePoint time);
 
  private:
-  struct Angles {
+  struct Keyframe {
+    TimePoint time;
     double yaw_degrees = 0;
     double pitch_degrees = 0;
   };
 
-  void start_segment();
+  void add_keyframe();
 
   SeededRandom random_;
-  TimePoint start_time_;
-  TimePoint end_time_;
-  Angles start_;
-  Angles end_;
+  std::array<Keyframe, 3> keyframes_;  ///< The latest, in time order.
 };
 
 }  // namespace twinrender

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "history/records.h"
 #include "loadgen/delay_queue.h"
 #include "loadgen/emulated_link.h"
@@ -43,6 +45,8 @@ struct PlayerContext {
   AlignedBytes pixels;
   BufferPool buffers;
   PlayerCounters counters;
+  /// Times each decode. It is empty in virtual time, where a host is never late.
+  std::function<TimePoint()> read_wall_clock;
 
  private:
   struct AddressHash {

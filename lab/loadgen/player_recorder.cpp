@@ -1,5 +1,7 @@
 #include "loadgen/player_recorder.h"
 
+#include "loadgen/view_error.h"
+
 namespace twinrender {
 
 std::int64_t PlayerRecorder::to_scenario_us(TimePoint time) const {
@@ -10,7 +12,8 @@ void PlayerRecorder::record_input(TimePoint now, InputSequence sequence, InputKi
   context_.history.record_input(player_index_, sequence, kind, payload, to_scenario_us(now));
 }
 
-void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame) {
+void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame,
+                                    TimePoint decoded_time, const ViewPose& true_pose) {
   if (!frame) {
     context_.counters.missed_refresh_count += has_displayed_frame_ ? 1 : 0;
     return;
@@ -25,7 +28,9 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
                                                 .site_id = frame->site_id,
                                                 .stream_epoch = frame->epoch,
                                                 .input_sequence = frame->input_sequence,
-                                                .input_digest = frame->input_digest});
+                                                .input_digest = frame->input_digest,
+                                                .decoded_us = to_scenario_us(decoded_time),
+                                                .view_error_deg = compute_view_error_deg(frame->pose, true_pose)});
 }
 
 void PlayerRecorder::record_event(TimePoint now, const ClientEvent& event) {
@@ -66,6 +71,7 @@ void PlayerRecorder::record_attempt(const AttemptFinished& attempt) {
 }
 
 void PlayerRecorder::record_leave() {
+  context_.history.record_traffic(player_index_, received_byte_count_);
   context_.history.record_leave(player_index_);
 }
 

@@ -13,7 +13,11 @@ class PlayerRecorder {
       : context_(context), player_index_(player_index), start_time_(start_time) {}
 
   void record_input(TimePoint now, InputSequence sequence, InputKind kind, ByteView payload);
-  void record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame);
+  /// true_pose is the head's at display_time.
+  void record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame, TimePoint decoded_time,
+                      const ViewPose& true_pose);
+  /// size is the UDP payload of a datagram from an edge.
+  void count_datagram(std::size_t size) { received_byte_count_ += size; }
   void record_event(TimePoint now, const ClientEvent& event);
   void record_leave();
 
@@ -25,6 +29,7 @@ class PlayerRecorder {
   PlayerContext& context_;
   std::size_t player_index_;
   TimePoint start_time_;
+  std::uint64_t received_byte_count_ = 0;
   bool has_displayed_frame_ = false;
 };
 

@@ -38,6 +38,7 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
       first_session_id_((SystemRandom().draw<SessionId>() >> 2U) + 1),
       relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
       timers_(player_indexes_.size(), Clock::now()) {
+  context_.read_wall_clock = Clock::now;
   std::ranges::sort(player_indexes_, {}, [&](std::size_t player_index) {
     return settings.scenario.players[player_index].waypoints.front().time_s;
   });

@@ -51,6 +51,7 @@ SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_inde
 
 void SimulatedPlayer::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   if (client_ && !has_left_) {
+    recorder_.count_datagram(datagram.size());
     transmit(now, LinkDirection::downlink, source, datagram);
     if (queued_handshake_count_ > 0) {
       update_event_time();
@@ -105,6 +106,9 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
     if (client_) {
       while (const std::optional<ClientEvent> event = client_->poll_event()) {
         recorder_.record_event(client_time_, *event);
+        if (options_.event_observer) {
+          options_.event_observer(*event);
+        }
         if (const auto* change = std::get_if<SitesChanged>(&*event)) {
           context_.add_sites(*change->sites);
         }
@@ -153,9 +157,11 @@ void SimulatedPlayer::run_event() {
   } else if (now >= tap_time_) {
     create_input(InputKind::tap, context_.game.encode_tap(head_.get_pose(now)));
     schedule_tap();
-  } else if (now >= client_deadline_) {
+  } else if (now < display_time_ - options_.latch_time) {
     send_backlog();
-    client_->set_pose(now, head_.get_pose(now));
+    if (options_.has_pose_tracker) {
+      client_->set_pose(now, head_.get_pose(now));
+    }
     client_->handle_timeout(now);
   } else {
     present_frame();
@@ -172,11 +178,11 @@ void SimulatedPlayer::join() {
                           .frame_format = profile.frame_format,
                           .refresh_interval = options_.refresh_interval,
                           .tuning = context_.scenario.client,
-                          .first_packet_number = options_.first_packet_number,
-                          .planted_bug = options_.planted_bug};
+                          .first_packet_number = options_.first_packet_number};
   DatagramSender& link_sender = *this;
   client_ = std::make_unique<Client>(std::move(settings), *context_.codec, link_sender, client_random_);
   client_->set_overlap_observer(std::move(options_.overlap_observer));
+  client_->set_pose(client_time_, head_.get_pose(client_time_));
   client_->set_position(client_time_, context_.projection.unproject(position));
   schedule_tap();
   ++context_.counters.active_player_count;
@@ -191,9 +197,12 @@ void SimulatedPlayer::leave() {
 }
 
 void SimulatedPlayer::present_frame() {
+  client_->set_pose(client_time_, head_.get_pose(client_time_));
   // A refresh that passed during a suspension shows nothing.
   if (client_time_ + options_.latch_time <= display_time_) {
-    recorder_.record_refresh(display_time_, client_->get_frame(client_time_, display_time_, context_.pixels));
+    const std::optional<PresentedFrame> frame = client_->get_frame(client_time_, display_time_, context_.pixels);
+    const TimePoint decoded_time = context_.read_wall_clock ? context_.read_wall_clock() : client_time_;
+    recorder_.record_refresh(display_time_, frame, decoded_time, head_.get_pose(display_time_));
   }
   display_time_ = advance_on_grid(display_time_, options_.refresh_interval, client_time_ + options_.latch_time);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/definitions.h"
 #include "loadgen/head_motion.h"
 #include "loadgen/player_recorder.h"
 
@@ -10,12 +11,15 @@ struct PlayerOptions {
   /// Scenario time 0 on the player's clock.
   TimePoint start_time;
   Duration refresh_interval = tick_period;
-  /// The application asks for a frame this long before its refresh. The default leaves time to decode it.
-  Duration latch_time = 50us;
+  /// The application sets its pose and asks for a frame this long before each refresh.
+  Duration latch_time = device_latch_time;
+  /// The application also sets its pose just before each of the client's timeouts, as a tracking thread can.
+  bool has_pose_tracker = false;
   std::uint64_t first_packet_number = 0;
-  PlantedBug planted_bug = PlantedBug::none;
   /// See Client::set_overlap_observer().
   std::function<void(const OverlapSnapshot&)> overlap_observer;
+  /// Receives each of the client's events. It must not call the player.
+  std::function<void(const ClientEvent&)> event_observer;
 };
 
 /// start_time is scenario time 0.
@@ -24,8 +28,8 @@ struct PlayerOptions {
 /// Plays one ScenarioPlayer with the real Client behind an EmulatedLink, without I/O. Its behavior depends only on
 /// Scenario::seed, player_index and the calls. Calls come from one thread, with a time that never decreases.
 ///
-/// The client sees each event at its scheduled time, however late handle_timeout() runs. A late host therefore only
-/// delays or loses datagrams, and can never improve a figure.
+/// The client sees each event at its scheduled time, however late handle_timeout() runs. A late host delays or
+/// loses datagrams, and its late decodes are recorded. The device itself never stalls.
 class SimulatedPlayer final : private DatagramSender {
  public:
   /// sender receives each uplink datagram once it has passed the link.

@@ -1,1 +1,3 @@
 twinrender_add_test(history twinrender_history)
+target_compile_definitions(history_test PRIVATE
+  SUMMARY_VERSION_1_PATH="${CMAKE_CURRENT_SOURCE_DIR}/summary_version_1.bin")

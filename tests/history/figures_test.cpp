@@ -24,13 +24,7 @@ void expect_figures(const TestHistory& test, const std::map<std::string, std::op
 }
 
 std::vector<std::string_view> get_failed_guards(const TestHistory& test) {
-  std::vector<std::string_view> names;
-  for (const GuardResult& guard : test.evaluate().guards) {
-    if (!guard.has_passed) {
-      names.push_back(guard.figure_name);
-    }
-  }
-  return names;
+  return list_missed_guards(test.evaluate().guards);
 }
 
 TEST(Figures, describe_a_valid_history) {
@@ -50,7 +44,54 @@ TEST(Figures, describe_a_valid_history) {
                         {"freeze_p99_ms", 0},
                         {"recovery_p99_ms", std::nullopt},
                         {"site_utilization_max", 0.5}});
-  EXPECT_TRUE(test.evaluate().have_guards_passed());
+  expect_figures(test,
+                 {{"freeze_with_late_decodes_p99_ms", 0}, {"view_error_p99_deg", 0.5}, {"bytes_per_frame", 1000}});
+  EXPECT_THAT(get_failed_guards(test), ElementsAre());
+}
+
+TEST(Figures, count_a_late_decode_as_a_missed_refresh_beside_the_headline) {
+  TestHistory test;
+  test.get_frame(340).decoded_us = test.get_frame(340).display_us;
+  test.get_frame(700).decoded_us = test.get_frame(720).display_us;
+  expect_figures(test, {{"freeze_with_late_decodes_p99_ms", 0}, {"late_decodes_percent", 0.0877}});
+  test.get_frame(340).decoded_us = test.get_frame(341).decoded_us = test.get_frame(341).display_us + 1;
+  expect_figures(test, {{"freeze_p99_ms", 0}, {"freeze_with_late_decodes_p99_ms", 33.333}});
+  test.remove_frames(342, 343);
+  expect_figures(test, {{"freeze_p99_ms", 16.666}, {"freeze_with_late_decodes_p99_ms", 49.999}});
+}
+
+TEST(Figures, separate_a_freeze_before_the_request_from_one_after_it) {
+  TestHistory test;
+  test.remove_frames(320, 322);
+  expect_figures(test, {{"freeze_max_ms", 33.333}, {"freeze_after_request_max_ms", 0}, {"overlap_p50_ms", 500}});
+  test.remove_frames(330, 331);
+  expect_figures(test, {{"freeze_after_request_max_ms", 16.666}});
+}
+
+TEST(Figures, count_the_blackouts_that_cost_no_refresh) {
+  TestHistory test;
+  test.blackouts = {{500'000, 540'000}, {10'000'000, 10'040'000}, {12'000'000, 12'040'000}};
+  expect_figures(test, {{"blackout_count", 2}, {"blackouts_bridged_percent", 100}});
+  test.remove_frames(605, 606);
+  expect_figures(test, {{"blackouts_bridged_percent", 50}, {"missed_refresh_count", 1}});
+}
+
+TEST(Guards, for_real_conditions_have_their_own_limits) {
+  TestHistory test;
+  test.inputs[20].created_us -= 130'000;
+  test.received_byte_count *= 3;
+  for (FrameRecord& frame : test.frames) {
+    frame.pose_us -= 50'000;
+    frame.view_error_deg = 4;
+  }
+  EXPECT_THAT(get_failed_guards(test),
+              ElementsAre("tap_latency_p99_ms", "pose_age_p99_ms", "view_error_p99_deg", "bytes_per_frame"));
+  test.scenario.link.handover_blackout_ms = 40;
+  EXPECT_THAT(list_missed_guards(test.evaluate().real_conditions_guards), ElementsAre("tap_latency_p99_ms"));
+  test.scenario.link.handover_blackout_ms = 41;
+  EXPECT_THAT(list_missed_guards(test.evaluate().real_conditions_guards), ElementsAre());
+  test.add_switch(AttemptKind::recovery, 700, "b");
+  EXPECT_THAT(list_missed_guards(test.evaluate().real_conditions_guards), ElementsAre("ungated_switch_percent"));
 }
 
 TEST(Figures, exclude_a_faults_gap_from_the_headline_only) {
@@ -107,6 +148,8 @@ TEST(Summary, merges_through_a_file_into_what_one_checker_computes) {
   TestHistory test;
   test.scenario.players.emplace_back(test.scenario.players[0]).id = "q";
   test.remove_frames(400, 403);
+  test.get_frame(403).decoded_us = 7 * second_us;
+  test.blackouts = {{6'600'000, 6'640'000}};
   HistoryChecker checker(test.scenario);
   test.replay(checker, 0);
   test.replay(checker, 1);
@@ -127,6 +170,18 @@ TEST(Summary, with_a_missing_or_repeated_player_violates_the_history) {
               HasSubstr("p was recorded twice"));
   test.scenario.players.push_back({"q", {{3, {}}, {4, {}}}});
   EXPECT_THAT(format_verdict_text(test.evaluate().violations), HasSubstr("q is missing"));
+}
+
+TEST(Summary, of_format_version_1_has_every_figure_that_it_recorded) {
+  TestHistory test;
+  test.remove_frames(400, 403);
+  const Evaluation expected = test.evaluate();
+  const Evaluation evaluation =
+      evaluate_history(test.scenario, read_summary(SUMMARY_VERSION_1_PATH), {}, test.site_loads);
+  for (const auto& [name, value] : evaluation.figures) {
+    const bool is_recorded = !testing::Matches(testing::ContainsRegex("late_decodes|view_error|bytes"))(name);
+    EXPECT_EQ(value, is_recorded ? expected.get_figure(name) : std::nullopt) << name;
+  }
 }
 
 TEST(Summary, is_refused_if_truncated_or_missing) {

@@ -78,6 +78,16 @@ std::vector<HistoryCase> get_input_cases() {
   };
 }
 
+/// samples are pairs of time_s and utilization.
+HistoryCase create_load_case(std::string name, std::vector<Promise> expected_violations, const std::string& site_id,
+                             const std::vector<std::pair<double, double>>& samples) {
+  return {std::move(name), std::move(expected_violations), [=](TestHistory& test) {
+            for (const auto& [time_s, utilization] : samples) {
+              test.site_loads.push_back({site_id, std::llround(time_s * second_us), 1, utilization});
+            }
+          }};
+}
+
 std::vector<HistoryCase> get_frame_cases() {
   return {
       {"received_after_display", {frames}, [](TestHistory& test) { test.get_frame(50).received_us += 5001; }},
@@ -96,7 +106,13 @@ std::vector<HistoryCase> get_frame_cases() {
       {"more_instances_than_max_sessions",
        {capacity},
        [](TestHistory& test) { test.site_loads[0].peak_instance_count = 2; }},
-      {"utilization_above_1", {capacity}, [](TestHistory& test) { test.site_loads[0].utilization = 1.01; }},
+      // The handover to b is requested at 5.5 s.
+      create_load_case("arrival_after_1_s_of_saturation", {capacity}, "b", {{4.4, 0.98}, {5, 1}, {5.5, 0.98}}),
+      create_load_case("arrival_within_1_s_of_saturation", {}, "b", {{4.5, 1}, {5, 1}, {6, 1}}),
+      create_load_case("arrival_after_interrupted_saturation", {}, "b", {{4, 1}, {5, 0.97}, {6, 1}}),
+      create_load_case("arrival_after_the_saturation", {}, "b", {{4, 1}, {5.4, 1}, {6, 0.5}}),
+      create_load_case("departure_from_a_saturated_site", {}, "a", {{4, 1}, {5, 1}, {6, 1}}),
+      create_load_case("load_of_an_unknown_site", {history}, "c", {{4, 0}}),
   };
 }
 
@@ -145,7 +161,12 @@ std::vector<HistoryCase> get_handover_cases() {
   };
   return {
       {"too_few_matched_frames", {gate}, [](TestHistory& test) { test.handovers[0].matched_frames = 5; }},
-      {"missed_refresh_before_the_request", {}, [](TestHistory& test) { test.remove_frames(329, 330); }},
+      {"missed_refresh_earlier", {}, [](TestHistory& test) { test.remove_frames(299, 300); }},
+      {"missed_refresh_within_half_a_second_of_the_request",
+       {freeze},
+       [](TestHistory& test) { test.remove_frames(300, 301); }},
+      {"late_decode", {}, [](TestHistory& test) { test.get_frame(350).decoded_us = 6 * second_us; }},
+      {"blackout", {}, [](TestHistory& test) { test.blackouts = {{6'000'000, 6'040'000}}; }},
       {"missed_refresh_in_the_overlap", {freeze}, [](TestHistory& test) { test.remove_frames(330, 331); }},
       {"missed_refresh_within_1_s_of_the_switch", {freeze}, [](TestHistory& test) { test.remove_frames(420, 421); }},
       {"missed_refresh_later", {}, [](TestHistory& test) { test.remove_frames(421, 422); }},

@@ -41,6 +41,8 @@ struct TestHistory {
                                          .matched_frames = 6,
                                          .flicker = 0.25,
                                          .extra_frames = 14}};
+  std::vector<SummaryInterval> blackouts;
+  std::uint64_t received_byte_count = 1'194'000;
   std::vector<FaultRecord> faults;
   std::vector<SiteLoadRecord> site_loads{{"a", second_us, 1, 0.5}};
 
@@ -56,6 +58,8 @@ struct TestHistory {
     for (std::int64_t index = first_refresh_index; index < 1200; ++index) {
       frame.display_us = get_refresh_us(index);
       frame.received_us = frame.display_us - 5000;
+      frame.decoded_us = frame.display_us - 1500;
+      frame.view_error_deg = 0.5;
       frame.pose_us = frame.display_us - 29'001;
       frame.tick = frame.state_tick = index + tick_offset;
       frame.site_id = index < switch_refresh_index ? "a" : "b";
@@ -117,6 +121,10 @@ struct TestHistory {
     for (const HandoverRecord& handover : handovers) {
       sink.record_handover(player_index, handover);
     }
+    for (const SummaryInterval& blackout : blackouts) {
+      sink.record_blackout(player_index, blackout.start_us, blackout.end_us);
+    }
+    sink.record_traffic(player_index, received_byte_count);
   }
 
   [[nodiscard]] HistorySummary summarize(std::size_t player_index = 0) const {

@@ -1,3 +1,4 @@
+#include "history/expect_guards.h"
 #include "overload_support.h"
 
 namespace twinrender {
@@ -101,7 +102,7 @@ Evaluation play_crowd(double flood_taps_per_s) {
   Scenario scenario = create_crowd(14);
   add_players(scenario, 10, 220, 0);
   add_player(scenario, 20, 20).taps = {{3, 4, flood_taps_per_s}};
-  SimulatedCluster cluster(scenario, get_tiny_game());
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
   cluster.run_to_end();
   EXPECT_EQ(cluster.get_site("s1").get_statistics().rate_limited_input_count > 0, flood_taps_per_s > 120);
   return cluster.evaluate_run();
@@ -110,7 +111,7 @@ Evaluation play_crowd(double flood_taps_per_s) {
 TEST(UpdateFlood, riders_cross_a_tapping_crowd_within_the_guards) {
   const Evaluation evaluation = play_crowd(8);
   EXPECT_TRUE(have_promises_held(evaluation));
-  EXPECT_TRUE(evaluation.have_guards_passed()) << format_figures_text(evaluation);
+  expect_guards_passed(evaluation);
   EXPECT_EQ(evaluation.get_figure("handover_count"), 10);
 }
 

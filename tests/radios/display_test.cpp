@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "history/expect_guards.h"
 #include "radio_fixture.h"
 
 namespace twinrender {
@@ -129,17 +130,18 @@ TEST(Display, early_frame_requests_keep_the_guards) {
     SCOPED_TRACE(latch_time / 1ms);
     const auto configure_player = [&](std::size_t /*index*/, PlayerOptions& options) {
       options.latch_time = latch_time;
+      options.has_pose_tracker = true;
     };
     const Evaluation evaluation =
         run_scenario(create_riders(vsync_phase_count), get_tiny_game(), {.configure_player = configure_player});
     expect_handovers_without_freeze(evaluation, vsync_phase_count);
-    EXPECT_TRUE(evaluation.have_guards_passed()) << format_figures_text(evaluation);
+    expect_guards_passed(evaluation);
   }
 }
 
 TEST(Clocks, drift_of_every_node_freezes_no_handover) {
-  expect_handovers_without_freeze(run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}),
-                                  40);
+  expect_handovers_without_freeze_after_request(
+      run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}), 40);
 }
 
 TEST(Clocks, wall_clock_steps_during_an_overlap_change_nothing) {

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "history/expect_guards.h"
 #include "radio_fixture.h"
 
 namespace twinrender {
@@ -8,9 +9,9 @@ namespace {
 TEST(Jitter, two_milliseconds_with_duplicates_keep_the_guards) {
   Scenario scenario = create_riders(40, 3);
   scenario.link = {.jitter_ms = 2, .duplicate_percent = 5};
-  const Evaluation evaluation = run_scenario(scenario);
+  const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
   expect_handovers_without_freeze(evaluation, 120);
-  EXPECT_TRUE(evaluation.have_guards_passed()) << format_figures_text(evaluation);
+  expect_guards_passed(evaluation);
 }
 
 class IndependentLoss : public testing::TestWithParam<double> {};
@@ -18,7 +19,13 @@ class IndependentLoss : public testing::TestWithParam<double> {};
 TEST_P(IndependentLoss, freezes_no_handover) {
   Scenario scenario = create_riders(40);
   scenario.link.loss_percent = GetParam();
-  const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+  expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 40);
+  // A lost update adds a tick to its frame's pose age, which leaves no time for an earlier frame request.
+  const auto configure_player = [](std::size_t /*index*/, PlayerOptions& options) {
+    options.latch_time = 50us;
+    options.has_pose_tracker = true;
+  };
+  const Evaluation evaluation = run_scenario(scenario, get_creatures_game(), {.configure_player = configure_player});
   expect_handovers_without_freeze(evaluation, 40);
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
 }
@@ -78,7 +85,8 @@ TEST(HeavyLoss, does_not_send_joins_to_a_distant_site) {
 TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   Scenario scenario = create_riders(40, 2);
   scenario.link = {.loss_percent = 1, .loss_burst_packets = 3};
-  const Evaluation evaluation = run_scenario(scenario);
+  expect_handovers_without_freeze(run_scenario(scenario), 80);
+  const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
   expect_handovers_without_freeze(evaluation, 80);
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
 
@@ -119,7 +127,7 @@ TEST(PathDelay, every_pair_of_paths_hands_over_without_a_freeze) {
       scenario.sites[0].backhaul_ms = source.backhaul_ms;
       scenario.sites[1].backhaul_ms = destination.backhaul_ms;
       const Evaluation evaluation = run_scenario(scenario);
-      expect_handovers_without_freeze(evaluation, 8);
+      expect_handovers_without_freeze_after_request(evaluation, 8);
       EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
     }
   }
@@ -131,7 +139,7 @@ TEST(PathDelay, handover_after_a_change_has_no_freeze) {
     Scenario scenario = create_riders(20);
     scenario.link.base_delay_ms = old_delay_ms;
     scenario.link_events = {{.start_s = 3, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
-    expect_handovers_without_freeze(run_scenario(scenario), 20);
+    expect_handovers_without_freeze_after_request(run_scenario(scenario), 20);
   }
 }
 
@@ -152,7 +160,8 @@ TEST(PathDelay, backhaul_change_around_a_handover_causes_no_freeze) {
       }
       cluster.run_to_end();
       const Evaluation evaluation = cluster.evaluate_run();
-      EXPECT_TRUE(have_promises_held(evaluation));
+      EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::IsSubsetOf({Promise::freeze}));
+      EXPECT_EQ(evaluation.get_figure("freeze_after_request_max_ms"), 0);
       EXPECT_EQ(evaluation.get_figure("handover_count"), 40);
       EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
     }

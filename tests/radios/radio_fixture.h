@@ -1,6 +1,8 @@
 // Scenarios and observers that the tests of bad radios and displays share.
 #pragma once
 
+#include <gmock/gmock.h>
+
 #include "support/creatures_fixture.h"
 #include "support/simulated_street.h"
 
@@ -78,6 +80,16 @@ inline void expect_handovers_without_freeze(const Evaluation& evaluation, std::s
   EXPECT_EQ(evaluation.get_figure("handover_cancelled_count"), 0);
   EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
   EXPECT_EQ(evaluation.get_figure("freeze_max_ms"), 0);
+}
+
+/// For a run in which the client repeats refreshes to lengthen its presentation delay before it sends the request.
+/// That violates the freeze promise; see journal/figure-definitions.md.
+inline void expect_handovers_without_freeze_after_request(const Evaluation& evaluation, std::size_t handover_count) {
+  EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::IsSubsetOf({Promise::freeze}));
+  EXPECT_EQ(evaluation.get_figure("handover_count"), handover_count);
+  EXPECT_EQ(evaluation.get_figure("handover_cancelled_count"), 0);
+  EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
+  EXPECT_EQ(evaluation.get_figure("freeze_after_request_max_ms"), 0);
 }
 
 /// For a run whose fault may freeze its only handover, or whose display is off the 60 Hz grid.

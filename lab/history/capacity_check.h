@@ -1,0 +1,14 @@
+#pragma once
+
+#include "history/records.h"
+#include "history/summary.h"
+#include "scenario/scenario.h"
+
+namespace twinrender {
+
+/// Checks that no site exceeded max_sessions, and that none completed a handover that was requested after 1 s of
+/// saturation. The indexes in summary must be valid in the scenario.
+void check_capacity(const Scenario& scenario, const HistorySummary& summary, std::span<const SiteLoadRecord> site_loads,
+                    Violations& violations);
+
+}  // namespace twinrender
