@@ -47,6 +47,14 @@ DistributedRunSettings load_distributed_settings(const RunOptions& options) {
   return settings;
 }
 
+/// Returns the exit status.
+int publish_report(const OutputDirectory& output, const OutputLayout& run, const RunReport& report) {
+  output.publish_run(run);
+  fmt::print("{}Report           {} and {}\n{}", report.figures_text, output.get_report_path().string(),
+             output.get_report_page_path().string(), report.verdict_text);
+  return report.have_promises_held ? 0 : 1;
+}
+
 int execute_run(const RunOptions& options) try {
   RunSettings settings = options.settings;
   settings.program = fs::read_symlink("/proc/self/exe");
@@ -55,13 +63,16 @@ int execute_run(const RunOptions& options) try {
     settings.distributed = load_distributed_settings(options);
   }
   const OutputDirectory output(options.output_directory);
+  if (!settings.distributed) {
+    const OutputLayout run = output.begin_run(settings.scenario_path);
+    std::ignore = run_host(scenario, settings, run);  // The report includes the failures.
+    return publish_report(output, run, report_run(scenario, settings.scenario_path, run, std::array{run}, {}));
+  }
+  // `report` and --resume read the checkpoints of a killed host, so a host writes to the output directory itself.
   if (!options.distributed.should_resume) {
-    output.remove_results(settings.scenario_path);
+    output.publish_run(output.begin_run(settings.scenario_path));
   }
   const std::vector<std::string> failures = run_host(scenario, settings, output);
-  if (!settings.distributed) {
-    return report_run(scenario, settings.scenario_path, output, std::array{OutputLayout{output.root}}, {}) ? 0 : 1;
-  }
   fmt::print("Host {} finished with {} failures.\n", options.host_name, failures.size());
   for (const std::string& failure : failures) {
     fmt::print("{}\n", failure);
@@ -111,8 +122,8 @@ int execute_report(const ReportOptions& options) {
     host_outputs.push_back({directory});
   }
   const OutputDirectory output(options.output_directory);
-  output.remove_results(options.scenario_path);
-  return report_run(scenario, options.scenario_path, output, host_outputs, faults) ? 0 : 1;
+  const OutputLayout run = output.begin_run(options.scenario_path);
+  return publish_report(output, run, report_run(scenario, options.scenario_path, run, host_outputs, faults));
 }
 
 struct CheckOptions {

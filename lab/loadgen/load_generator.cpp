@@ -12,7 +12,9 @@
 
 #include "history/history_checker.h"
 #include "history/history_recorder.h"
+#include "history/history_tables.h"
 #include "history/history_tee.h"
+#include "history/previous_results.h"
 #include "loadgen/player_worker.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
@@ -32,6 +34,26 @@ std::size_t choose_thread_count(std::size_t player_count) {
   cpu_set_t cores;
   check_invariant(sched_getaffinity(0, sizeof cores, &cores) == 0, "sched_getaffinity failed with errno={}", errno);
   return std::clamp<std::size_t>((player_count + players_per_thread - 1) / players_per_thread, 1, CPU_COUNT(&cores));
+}
+
+std::filesystem::path get_summary_path(const LoadGeneratorSettings& settings) {
+  return settings.output_directory / "summaries" / (settings.name + ".bin");
+}
+
+/// Returns the existing files that a load generator of the same name writes, with any number of threads.
+std::vector<std::filesystem::path> list_previous_results(const LoadGeneratorSettings& settings) {
+  std::vector<std::filesystem::path> paths;
+  if (exists(get_summary_path(settings))) {
+    paths.push_back(get_summary_path(settings));
+  }
+  for (const std::string_view table_prefix : player_table_prefixes) {
+    const std::string prefix = fmt::format("{}{}-", table_prefix, settings.name);
+    std::ranges::copy_if(list_files(settings.output_directory / "history", prefix, ".csv"), std::back_inserter(paths),
+                         [&](const std::filesystem::path& path) {
+                           return std::ranges::all_of(path.stem().string().substr(prefix.size()), absl::ascii_isdigit);
+                         });
+  }
+  return paths;
 }
 
 /// A running PlayerWorker with its history sinks. The destructor makes the players leave.
@@ -121,6 +143,7 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
   if (settings.picture_path.has_parent_path()) {
     create_directories(settings.picture_path.parent_path());
   }
+  keep_previous_results(list_previous_results(settings), settings.output_directory);
   OverlapRecorder overlap_recorder;
   const PlayerWorkerSettings worker_settings{
       .scenario = scenario,
@@ -149,8 +172,9 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
   for (WorkerThread& thread : threads) {
     summary.merge(thread.finish_history());
   }
-  write_summary(settings.output_directory / "summaries" / (settings.name + ".bin"), summary);
+  write_summary(get_summary_path(settings), summary);
   if (const auto recording = overlap_recorder.get_recording()) {
+    keep_previous_file(settings.picture_path);
     write_handover_picture(settings.picture_path, game.get_profile().frame_format, recording->rows,
                            "Handover of player " + scenario.players[recording->player_index].id);
   } else if (!settings.picture_path.empty()) {

@@ -14,7 +14,8 @@ struct LoadGeneratorSettings {
   SiteList sites;
   TokenKey token_key;
   std::vector<std::size_t> player_indexes;
-  /// Receives summaries/NAME.bin, and the files under history/ if is_history_enabled.
+  /// Receives summaries/NAME.bin, and the files under history/ if is_history_enabled. Earlier files of that
+  /// name move to previous-N/.
   std::filesystem::path output_directory;
   std::string name;
   bool is_history_enabled = false;

@@ -38,7 +38,7 @@ double get_next_checkpoint_time_s(double time_s, double duration_s) {
 
 class HostRun {
  public:
-  HostRun(const Scenario& scenario, const RunSettings& settings, const OutputDirectory& output)
+  HostRun(const Scenario& scenario, const RunSettings& settings, const OutputLayout& output)
       : scenario_(scenario),
         settings_(settings),
         output_(output),
@@ -269,7 +269,7 @@ class HostRun {
   InterruptionGuard interruption_;
   const Scenario& scenario_;
   const RunSettings& settings_;
-  const OutputDirectory& output_;
+  const OutputLayout& output_;
   std::vector<Host> hosts_;
   std::size_t host_index_;
   bool is_resumed_;
@@ -287,8 +287,7 @@ class HostRun {
 
 }  // namespace
 
-std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings,
-                                  const OutputDirectory& output) {
+std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings, const OutputLayout& output) {
   return HostRun(scenario, settings, output).run_scenario();
 }
 

@@ -38,6 +38,6 @@ struct RunSettings {
 /// returns or throws. Returns the failures: processes that exited by themselves, and faults that failed.
 /// Throws Interrupted on SIGINT or SIGTERM.
 [[nodiscard]] std::vector<std::string> run_host(const Scenario& scenario, const RunSettings& settings,
-                                                const OutputDirectory& output);
+                                                const OutputLayout& output);
 
 }  // namespace twinrender

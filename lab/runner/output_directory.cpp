@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "history/history_tables.h"
+#include "history/previous_results.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -17,12 +19,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view marker_name = ".twinrender-output";
-constexpr std::array<std::string_view, 3> scenario_table_names{"sites", "waypoints", "taps"};
 
-/// Returns the existing paths that a run may have written, except for report.json.
+/// Returns the existing paths that a run may have written. The report is last.
 std::vector<fs::path> list_results(const OutputLayout& layout) {
-  std::vector<fs::path> paths{layout.get_report_page_path(), layout.get_cluster_directory(), layout.get_scenario_path(),
-                              layout.get_history_directory() / "faults.csv",
+  std::vector<fs::path> paths{layout.get_report_page_path(), layout.get_cluster_directory(),
+                              layout.get_scenario_path().parent_path(), layout.get_history_directory() / "faults.csv",
                               layout.get_history_directory() / "site_load.csv"};
   const auto add_files = [&](const fs::path& directory, std::string_view prefix, std::string_view suffix) {
     std::ranges::move(list_files(directory, prefix, suffix), std::back_inserter(paths));
@@ -36,11 +37,36 @@ std::vector<fs::path> list_results(const OutputLayout& layout) {
   add_files(layout.get_summary_directory(), "", ".bin");
   add_files(layout.get_host_directory(), "result-", ".json");
   add_files(layout.get_host_directory(), "site_load-", ".csv");
-  for (const std::string_view table : scenario_table_names) {
-    paths.push_back(layout.get_scenario_path().replace_filename(fmt::format("{}.csv", table)));
-  }
-  std::erase_if(paths, [](const fs::path& path) { return !fs::exists(path); });
+  paths.push_back(layout.get_report_path());
+  std::erase_if(paths, [](const fs::path& path) { return !fs::exists(fs::symlink_status(path)); });
   return paths;
+}
+
+/// Copies the file of every key NAME_file, at any depth, into directory, and makes the key name the copy.
+// NOLINTNEXTLINE(misc-no-recursion): load_scenario() has accepted the file, which bounds its depth.
+void copy_named_files(toml::table& table, const fs::path& source_directory, const fs::path& directory,
+                      std::map<std::string, std::string>& copy_names) {
+  constexpr std::string_view suffix = "_file";
+  for (auto&& [key, value] : table) {
+    if (toml::table* child = value.as_table()) {
+      copy_named_files(*child, source_directory, directory, copy_names);
+    } else if (value.is_array_of_tables()) {
+      for (toml::node& element : *value.as_array()) {
+        copy_named_files(*element.as_table(), source_directory, directory, copy_names);
+      }
+    } else if (auto* file_name = value.as_string(); file_name != nullptr && key.str().ends_with(suffix)) {
+      std::string& copy_name = copy_names[file_name->get()];
+      if (copy_name.empty()) {
+        const std::string_view stem = key.str().substr(0, key.length() - suffix.size());
+        copy_name = fmt::format("{}.csv", stem);
+        if (fs::exists(directory / copy_name)) {
+          copy_name = fmt::format("{}-{}.csv", stem, copy_names.size());
+        }
+        fs::copy_file(source_directory / file_name->get(), directory / copy_name);
+      }
+      *file_name = copy_name;
+    }
+  }
 }
 
 }  // namespace
@@ -63,29 +89,38 @@ OutputDirectory::OutputDirectory(const fs::path& path) : OutputLayout{fs::absolu
   }
 }
 
-void OutputDirectory::remove_results(const fs::path& scenario_path) const {
+OutputLayout OutputDirectory::begin_run(const fs::path& scenario_path) const {
   const std::vector<fs::path> results = list_results(*this);
-  if (std::ranges::any_of(results, [&](const fs::path& path) { return fs::equivalent(path, scenario_path); })) {
+  const fs::path scenario_directory = fs::absolute(scenario_path).parent_path();
+  if (std::ranges::any_of(results, [&](const fs::path& path) {
+        return fs::equivalent(path, scenario_path) || fs::equivalent(path, scenario_directory);
+      })) {
     throw InputError(
         fmt::format("{} is a result in the output directory; choose another output directory", scenario_path.string()));
   }
-  fs::remove(get_report_path());
-  for (const fs::path& path : results) {
-    fs::remove_all(path);
+  return {results.empty() ? root : create_numbered_directory(root, "unfinished")};
+}
+
+void OutputDirectory::publish_run(const OutputLayout& run) const {
+  if (run.root == root) {
+    return;
+  }
+  keep_previous_results(list_results(*this), root);
+  move_paths(list_results(run), run.root, root);
+  // A directory that still holds a file stays.
+  for (const fs::path& directory : {run.get_log_directory(), run.get_summary_directory(), run.get_host_directory(),
+                                    run.get_history_directory(), run.root}) {
+    std::error_code ignored_error;
+    fs::remove(directory, ignored_error);
   }
 }
 
-void OutputDirectory::copy_scenario(const fs::path& scenario_path) const {
+void OutputLayout::copy_scenario(const fs::path& scenario_path) const {
   toml::table scenario = toml::parse_file(scenario_path.string());
   const fs::path directory = get_scenario_path().parent_path();
   fs::create_directories(directory);
-  for (const std::string_view table : scenario_table_names) {
-    if (auto* file_name = scenario[fmt::format("{}_file", table)].as_string()) {
-      const fs::path source_path = scenario_path.parent_path() / file_name->get();
-      *file_name = fmt::format("{}.csv", table);
-      fs::copy_file(source_path, directory / file_name->get());
-    }
-  }
+  std::map<std::string, std::string> copy_names;
+  copy_named_files(scenario, scenario_path.parent_path(), directory, copy_names);
   write_text_file(get_scenario_path(), (std::ostringstream() << scenario << '\n').str());
 }
 

@@ -18,6 +18,9 @@ struct OutputLayout {
   [[nodiscard]] std::filesystem::path get_scenario_path() const { return root / "history/scenario/scenario.toml"; }
   /// Holds the keys, configuration and data of a one-machine run, until it ends.
   [[nodiscard]] std::filesystem::path get_cluster_directory() const { return root / "run-cluster"; }
+
+  /// Copies the scenario and the files that it names to get_scenario_path(), for `check`.
+  void copy_scenario(const std::filesystem::path& scenario_path) const;
 };
 
 /// Exclusive use of an output directory. A marker file shows that earlier results in it are this program's.
@@ -27,10 +30,11 @@ class OutputDirectory : public OutputLayout {
   /// contains a file with the name of a result.
   explicit OutputDirectory(const std::filesystem::path& path);
 
-  /// Removes the results of an earlier run and nothing else. Throws InputError if they include scenario_path.
-  void remove_results(const std::filesystem::path& scenario_path) const;
-  /// Copies the scenario and its tables to get_scenario_path(), for `check`.
-  void copy_scenario(const std::filesystem::path& scenario_path) const;
+  /// Returns where a new run writes: this directory if it holds no results, and otherwise a new unfinished-N in it,
+  /// so that an interrupted run leaves them in place. Throws InputError if they include scenario_path.
+  [[nodiscard]] OutputLayout begin_run(const std::filesystem::path& scenario_path) const;
+  /// Moves the earlier results to a new previous-N, and those of run, from begin_run(), into their place.
+  void publish_run(const OutputLayout& run) const;
 
  private:
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> marker_{nullptr, std::fclose};  ///< Holds the lock.

@@ -153,7 +153,7 @@ std::string format_resources_text(const ReportJson& report) {
 }
 
 void complete_history(const MergedRun& run, std::span<const FaultRecord> faults,
-                      const std::filesystem::path& scenario_path, const OutputDirectory& output) {
+                      const std::filesystem::path& scenario_path, const OutputLayout& output) {
   const std::filesystem::path directory = output.get_history_directory();
   output.copy_scenario(scenario_path);
   for (const std::filesystem::path& path : run.history_paths) {
@@ -167,8 +167,8 @@ void complete_history(const MergedRun& run, std::span<const FaultRecord> faults,
 
 }  // namespace
 
-bool report_run(const Scenario& scenario, const std::filesystem::path& scenario_path, const OutputDirectory& output,
-                std::span<const OutputLayout> host_outputs, std::span<const FaultRecord> external_faults) {
+RunReport report_run(const Scenario& scenario, const std::filesystem::path& scenario_path, const OutputLayout& output,
+                     std::span<const OutputLayout> host_outputs, std::span<const FaultRecord> external_faults) {
   MergedRun run;
   for (const OutputLayout& host_output : host_outputs) {
     add_host_output(scenario, host_output, run);
@@ -198,11 +198,11 @@ bool report_run(const Scenario& scenario, const std::filesystem::path& scenario_
   if (!run.history_paths.empty()) {
     complete_history(run, faults, scenario_path, output);
   }
-  fmt::print("Scenario         {}: {} players, {} sites, {} s, {} faults\n{}{}Report           {} and {}\n{}",
-             scenario.name, scenario.players.size(), scenario.sites.size(), scenario.duration_s, faults.size(),
-             format_figures_text(evaluation), format_resources_text(report), output.get_report_path().string(),
-             output.get_report_page_path().string(), format_verdict_text(evaluation.violations));
-  return evaluation.violations.is_empty();
+  return {evaluation.violations.is_empty(),
+          fmt::format("Scenario         {}: {} players, {} sites, {} s, {} faults\n{}{}", scenario.name,
+                      scenario.players.size(), scenario.sites.size(), scenario.duration_s, faults.size(),
+                      format_figures_text(evaluation), format_resources_text(report)),
+          format_verdict_text(evaluation.violations)};
 }
 
 }  // namespace twinrender

@@ -1,5 +1,5 @@
-// Runs the program with real processes. A loaded machine may miss any deadline, so these tests assert only safety,
-// cleanup and exit statuses.
+// Runs the program with real processes. A loaded machine may miss any refresh, so the warm-up of each scenario lasts
+// until its end, which leaves out the freeze promise. tests/faults judges the same faults in virtual time.
 #include <gmock/gmock.h>
 #include <sys/wait.h>
 
@@ -40,10 +40,11 @@ class RunCommandTest : public testing::Test {
     write_text_file(get_path("waypoints.csv"),
                     "player_id,time_s,latitude,longitude\np,0,0,0\np,1000,0,0\nq,0,0,0.003\nq,1000,0,0.003\n");
     write_text_file(get_path("taps.csv"), "player_id,start_s,end_s,taps_per_s\np,0,1000,4\n");
-    write_text_file(get_path("scenario.toml"),
-                    fmt::format("name = \"test\"\nseed = 1\nduration_s = {}\nwarmup_s = 1\nsites_file = \"sites.csv\"\n"
-                                "waypoints_file = \"waypoints.csv\"\ntaps_file = \"taps.csv\"\n{}",
-                                duration_s, faults));
+    write_text_file(
+        get_path("scenario.toml"),
+        fmt::format("name = \"test\"\nseed = 1\nduration_s = {}\nwarmup_s = {}\nsites_file = \"sites.csv\"\n"
+                    "waypoints_file = \"waypoints.csv\"\ntaps_file = \"taps.csv\"\n{}",
+                    duration_s, duration_s - 0.1, faults));
   }
 
   [[nodiscard]] std::string get_path(std::string_view name) const { return directory_.get_path() / name; }
@@ -90,13 +91,8 @@ class RunCommandTest : public testing::Test {
     return run;
   }
 
-  [[nodiscard]] nlohmann::json read_safe_report(std::string_view output_name) const {
-    nlohmann::json report = nlohmann::json::parse(std::ifstream(get_path(output_name) + "/report.json"));
-    for (const char* promise : {"order", "frames", "capacity", "gate"}) {
-      EXPECT_FALSE(report["violations"].contains(promise)) << read_log();
-    }
-    EXPECT_THAT(read_log(), Not(testing::ContainsRegex("input_sequence=|follows sequence=|ends with:")));
-    return report;
+  [[nodiscard]] nlohmann::json read_json(std::string_view name) const {
+    return nlohmann::json::parse(std::ifstream(get_path(name)));
   }
 
  private:
@@ -118,23 +114,45 @@ TEST_F(RunCommandTest, the_logic_benchmark_reports_its_load_and_leaves_nothing_b
   EXPECT_TRUE(fs::is_empty(get_path("data")));
 }
 
-TEST_F(RunCommandTest, a_run_with_overlapping_faults_is_safe_and_check_agrees_with_its_report) {
+TEST_F(RunCommandTest, a_run_with_overlapping_faults_keeps_every_promise_and_check_agrees_with_its_report) {
   write_scenario(5, format_fault(1, "pause", "edge:a", 1) + format_fault(1.2, "kill", "edge:a", 0.3) +
                         format_fault(2, "restart_old_disk", "logic:2", 0.2) +
                         format_fault(3, "kill", "logic:all", 0.2));
-  const int exit_status = wait_for_exit(start_run());
+  EXPECT_EQ(wait_for_exit(start_run()), 0) << read_log();
   EXPECT_THAT(list_processes(), IsEmpty());
   EXPECT_FALSE(fs::exists(get_path("out/run-cluster")));
-  const nlohmann::json report = read_safe_report("out");
-  EXPECT_EQ(exit_status, report["violations"].empty() ? 0 : 1);
+  const nlohmann::json report = read_json("out/report.json");
+  EXPECT_THAT(report["violations"], IsEmpty());
+  EXPECT_GT(report["tap_count"], 0);
+  EXPECT_GT(report["bytes_per_frame"], 0);
 
   fs::remove(get_path("command.log"));
   fs::remove(get_path("waypoints.csv"));
-  EXPECT_EQ(wait_for_exit(start_program({"check", get_path("out"), "--json"})), exit_status);
+  EXPECT_EQ(wait_for_exit(start_program({"check", get_path("out"), "--json"})), 0);
   const nlohmann::json checked = nlohmann::json::parse(std::ifstream(get_path("command.log")));
   for (const auto& [key, value] : checked.items()) {
-    EXPECT_TRUE(key == "violations" || value == report[key]) << key;
+    EXPECT_EQ(value, report[key]) << key;
   }
+}
+
+TEST_F(RunCommandTest, a_repeated_or_interrupted_run_destroys_nothing) {
+  write_scenario(1);
+  ASSERT_EQ(wait_for_exit(start_run()), 0) << read_log();
+  const nlohmann::json first_report = read_json("out/report.json");
+  write_text_file(get_path("out/history/frames-analysis.csv"), "notes");
+
+  const std::unique_ptr<ChildProcess> run = start_run_with_paused_edge();
+  run->send_signal(SIGINT);
+  ASSERT_EQ(wait_for_exit(run), 128 + SIGINT);
+  EXPECT_EQ(read_json("out/report.json"), first_report);
+  EXPECT_TRUE(fs::exists(get_path("out/history/frames-analysis.csv")));
+
+  write_scenario(2);
+  ASSERT_EQ(wait_for_exit(start_run()), 0) << read_log();
+  EXPECT_EQ(read_json("out/report.json")["scenario"]["duration_s"], 2);
+  EXPECT_EQ(read_json("out/previous-1/report.json"), first_report);
+  EXPECT_TRUE(fs::exists(get_path("out/previous-1/history/frames-analysis.csv")));
+  EXPECT_EQ(wait_for_exit(start_program({"check", get_path("out")})), 0) << read_log();
 }
 
 TEST_F(RunCommandTest, sigint_stops_every_process) {
@@ -185,7 +203,7 @@ TEST_F(RunCommandTest, report_merges_several_hosts_and_notices_a_missing_one) {
                                   get_path("data"), "--output", get_path(name)}));
   }
   for (const std::unique_ptr<ChildProcess>& run : runs) {
-    ASSERT_THAT(wait_for_exit(run), testing::AnyOf(0, 1)) << read_log();
+    ASSERT_EQ(wait_for_exit(run), 0) << read_log();
   }
   EXPECT_TRUE(fs::is_empty(get_path("data")));
 
@@ -196,8 +214,8 @@ TEST_F(RunCommandTest, report_merges_several_hosts_and_notices_a_missing_one) {
   fs::remove(get_path("command.log"));
   write_text_file(get_path("faults.csv"), "action,target,start_us,end_us\nkill,host:east,5,\n");
   arguments.insert(arguments.end(), {get_path("east"), "--faults", get_path("faults.csv")});
-  wait_for_exit(start_program(arguments));
-  EXPECT_THAT(read_log(), Not(testing::ContainsRegex("is missing|no final result")));
+  EXPECT_EQ(wait_for_exit(start_program(arguments)), 0) << read_log();
+  EXPECT_FALSE(read_json("out/previous-1/report.json")["have_promises_held"]);
   const nlohmann::json report = nlohmann::json::parse(std::ifstream(get_path("out/report.json")));
   EXPECT_EQ(report["faults"][0]["target"], "logic:2");
   EXPECT_EQ(report["faults"][1]["target"], "edge:../b");
