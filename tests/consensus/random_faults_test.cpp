@@ -13,11 +13,12 @@ namespace {
 /// Injects random faults within the documented limits, then requires progress.
 class FaultInjector {
  public:
-  FaultInjector(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug, NodeId learner_count_min = 0)
+  FaultInjector(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug, NodeId learner_count_min = 0)
       : cluster_({.seed = seed,
                   .voter_count = voter_count,
                   .learner_count = learner_count_min + seed % 2,
                   .snapshot_interval_entry_count = 10 + seed % 7 * 40,
+                  .keeps_records = seed % 3 != 0,
                   .planted_bug = planted_bug}),
         rollback_count_max_((voter_count - 1) / 2),
         extra_id_(voter_count + learner_count_min + 2) {}
@@ -165,7 +166,7 @@ class FaultInjector {
 };
 
 /// Returns an empty string if the seed passes.
-std::string find_failure(std::uint64_t seed, NodeId voter_count, PlantedBug planted_bug, NodeId learner_count_min = 0) {
+std::string find_failure(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug, NodeId learner_count_min = 0) {
   try {
     FaultInjector injector(seed, voter_count, planted_bug, learner_count_min);
     return injector.run_scenario() ? "" : "no progress:\n" + injector.describe_nodes();
@@ -180,20 +181,20 @@ class RandomFaults : public testing::TestWithParam<NodeId> {};
 
 TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress) {
   for (const std::uint64_t seed : get_seed_range(100)) {
-    EXPECT_EQ(find_failure(seed, GetParam(), PlantedBug::none), "")
+    EXPECT_EQ(find_failure(seed, GetParam(), ConsensusBug::none), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }
 }
 
 TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress_with_relayed_learners) {
   for (const std::uint64_t seed : get_seed_range(50)) {
-    EXPECT_EQ(find_failure(seed, GetParam(), PlantedBug::none, 2), "")
+    EXPECT_EQ(find_failure(seed, GetParam(), ConsensusBug::none, 2), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }
 }
 
 TEST_P(RandomFaults, expose_each_planted_bug) {
-  for (const PlantedBug bug : {PlantedBug::no_rejoin_gate, PlantedBug::acknowledge_before_commit}) {
+  for (const ConsensusBug bug : {ConsensusBug::record_confirms_any_disk, ConsensusBug::acknowledge_before_commit}) {
     const auto seeds = get_seed_range(30);
     const auto violation_count = std::ranges::count_if(
         seeds, [&](std::uint64_t seed) { return find_failure(seed, GetParam(), bug).starts_with("safety"); });
@@ -203,8 +204,8 @@ TEST_P(RandomFaults, expose_each_planted_bug) {
 }
 
 TEST_P(RandomFaults, repeat_exactly_from_a_seed) {
-  FaultInjector first(7, GetParam(), PlantedBug::none);
-  FaultInjector second(7, GetParam(), PlantedBug::none);
+  FaultInjector first(7, GetParam(), ConsensusBug::none);
+  FaultInjector second(7, GetParam(), ConsensusBug::none);
   EXPECT_EQ(first.run_scenario(), second.run_scenario());
   EXPECT_EQ(first.get_sent_byte_count(), second.get_sent_byte_count());
 }
@@ -212,7 +213,7 @@ TEST_P(RandomFaults, repeat_exactly_from_a_seed) {
 // The extra node's promotion is then provisional.
 TEST(RandomFaultsOfFourVoters, lose_no_applied_entry_and_end_in_progress) {
   for (const std::uint64_t seed : get_seed_range(100)) {
-    EXPECT_EQ(find_failure(seed, 4, PlantedBug::none), "")
+    EXPECT_EQ(find_failure(seed, 4, ConsensusBug::none), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }
 }

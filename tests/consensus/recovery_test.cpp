@@ -107,7 +107,7 @@ TEST(RejoinOfFive, replies_of_successive_empty_disks_do_not_suffice) {
 
 class RejoinWithoutGate : public Rejoin {
  protected:
-  RejoinWithoutGate() : Rejoin({.planted_bug = PlantedBug::no_rejoin_gate}) {}
+  RejoinWithoutGate() : Rejoin({.planted_bug = ConsensusBug::record_confirms_any_disk}) {}
 };
 
 TEST_F(RejoinWithoutGate, old_disk_loses_applied_entries) {

@@ -13,7 +13,7 @@ constexpr std::string_view segment_hex =
 constexpr std::string_view snapshot_hex =
     "5457524c4d04ad0b2a000000010200000000000000280000000000000001000000000000000105000000000000000361"
     "3a3101026f6b";
-constexpr std::string_view version_2_hex = "5457524ca18e0c3c0100000002";
+constexpr std::string_view version_3_hex = "5457524c37be0b4b0100000003";
 
 Bytes parse_hex(std::string_view text) {
   Bytes bytes;
@@ -61,7 +61,7 @@ TEST_F(Storage, loads_the_pinned_format) {
 }
 
 TEST_F(Storage, refuses_another_format_version) {
-  EXPECT_THROW(load_files({{"snapshot", parse_hex(version_2_hex)}}), DiskError);
+  EXPECT_THROW(load_files({{"snapshot", parse_hex(version_3_hex)}}), DiskError);
 }
 
 TEST_F(Storage, detects_every_inverted_bit) {

@@ -6,17 +6,19 @@
 #include <array>
 
 #include "logic/consensus/membership.h"
+#include "protocol/errors.h"
 #include "protocol/wire.h"
+#include "simulator/forged_replies.h"
 
 namespace twinrender {
 
 TestCluster::Node::Node(TestCluster& owner, NodeId node_id)
-    : cluster(owner), disk([&owner] { return owner.now_; }, owner.random()) {
+    : cluster(owner), disk([&owner] { return owner.now_; }, owner.random()), record(owner.settings_.planted_bug == ConsensusBug::record_confirms_any_disk) {
   const ClusterSettings& common = cluster.settings_;
   settings = {.node_id = node_id,
               .should_bootstrap = true,
               .snapshot_interval_entry_count = common.snapshot_interval_entry_count,
-              .planted_bug = common.planted_bug};
+              .intact_disk_record = &record};
   for (NodeId id = 1; id <= common.voter_count + common.learner_count; ++id) {
     settings.seed_members.push_back(make_member(id, id <= common.voter_count));
   }
@@ -25,12 +27,20 @@ TestCluster::Node::Node(TestCluster& owner, NodeId node_id)
 void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
   const NetworkConditions& conditions = cluster.network;
   const auto draw = [&](int percent) { return static_cast<int>(cluster.random() % 100) < percent; };
+  if (observe_message) {
+    observe_message(message);
+  }
   cluster.sent_byte_count_ += message.size();
   sent_byte_count += message.size();
   egress_idle_time = std::max(egress_idle_time, cluster.now_) + conditions.time_per_byte * std::ssize(message);
   Node& receiver = cluster.get_node(peer.id);
   if (peer.address != make_member(peer.id, true).address || !receiver.consensus ||
       conditions.blocked_links.contains({settings.node_id, peer.id}) || draw(conditions.loss_percent)) {
+    if (cluster.settings_.planted_bug == ConsensusBug::acknowledge_before_commit) {
+      if (std::optional<Bytes> reply = forge_append_reply(message)) {
+        inbox.emplace(cluster.now_ + conditions.delay_min, std::pair(peer.id, std::move(*reply)));
+      }
+    }
     return;
   }
   for (int count = draw(conditions.duplicate_percent) ? 2 : 1; count > 0; --count) {
@@ -43,7 +53,10 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
   }
 }
 
-void TestCluster::Node::apply_entry(TimePoint /*now*/, ByteView entry) {
+void TestCluster::Node::apply_entry(TimePoint now, ByteView entry) {
+  if (has_foreign_data) {
+    return;
+  }
   const std::uint64_t entry_number = decode_message<std::uint64_t>(entry).value();
   state_hash = state_hash * 0x9E3779B97F4A7C15 + entry_number;
   if (applied_count == cluster.history_.size()) {
@@ -54,9 +67,15 @@ void TestCluster::Node::apply_entry(TimePoint /*now*/, ByteView entry) {
     throw SafetyViolation(fmt::format("node {} applied entry {} as number {}, where another node applied entry {}",
                                       settings.node_id, entry_number, applied_count, expected.entry_number));
   }
+  if (applied_count == halt_count) {
+    consensus->halt(now);
+  }
 }
 
 bool TestCluster::Node::append_snapshot_part(Bytes& output) {
+  if (is_snapshot_held) {
+    return false;
+  }
   if (remaining_part_count == 0) {
     const std::size_t size = output.size() + cluster.settings_.snapshot_size;
     WireWriter{output}(std::array{applied_count, state_hash});
@@ -67,6 +86,9 @@ bool TestCluster::Node::append_snapshot_part(Bytes& output) {
 }
 
 void TestCluster::Node::restore_snapshot(ByteView snapshot) {
+  if (has_foreign_data) {
+    return;
+  }
   const auto [count, hash] = decode_message<std::array<std::uint64_t, 2>>(snapshot).value();
   if (count < applied_count || snapshot.size() != cluster.settings_.snapshot_size) {
     throw SafetyViolation(fmt::format("node {} went back from {} to {}", settings.node_id, applied_count, count));
@@ -109,6 +131,9 @@ void TestCluster::stop_node(NodeId id) {
   Node& node = get_node(id);
   node.consensus.reset();
   node.disk.cut_power();
+  if (!settings_.keeps_records) {
+    node.record.reboot_machine();
+  }
   node.resume_time = distant_past;
 }
 
@@ -250,9 +275,16 @@ void TestCluster::run_node_event(Node& node) {
     node.disk_error = error.what();
     stop_node(node.settings.node_id);
     return;
+  } catch (const InputError& error) {
+    if (!node.has_foreign_data) {
+      throw;
+    }
+    node.refusal = error.what();
+    stop_node(node.settings.node_id);
+    return;
   }
   // The planted bug must be caught by its consequences.
-  if (settings_.planted_bug == PlantedBug::none && node.applied_count < node.history_size_at_start &&
+  if (settings_.planted_bug == ConsensusBug::none && node.applied_count < node.history_size_at_start &&
       is_caught_up(node.settings.node_id)) {
     throw SafetyViolation(fmt::format("node {} reports that it is caught up at {} of {} entries", node.settings.node_id,
                                       node.applied_count, node.history_size_at_start));

@@ -7,6 +7,7 @@
 
 #include "logic/consensus/consensus.h"
 #include "simulator/simulated_disk.h"
+#include "simulator/simulated_intact_disk_record.h"
 
 namespace twinrender {
 
@@ -16,6 +17,9 @@ class SafetyViolation : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// A bug that the cluster plants in its nodes from outside.
+enum class ConsensusBug { none, record_confirms_any_disk, acknowledge_before_commit };
+
 struct ClusterSettings {
   std::uint64_t seed = 1;
   NodeId voter_count = 3;
@@ -23,7 +27,9 @@ struct ClusterSettings {
   std::uint64_t snapshot_interval_entry_count = 100;
   std::size_t entry_size = 16;
   std::size_t snapshot_size = 16;
-  PlantedBug planted_bug = PlantedBug::none;
+  /// Whether stop_node() only kills the process. Otherwise the machine reboots and loses its intact-disk record.
+  bool keeps_records = false;
+  ConsensusBug planted_bug = ConsensusBug::none;
 };
 
 struct NetworkConditions {
@@ -54,6 +60,7 @@ class TestCluster {
     TestCluster& cluster;
     ConsensusSettings settings;
     SimulatedDisk disk;
+    SimulatedIntactDiskRecord record;
     std::optional<Consensus> consensus;
     TimePoint resume_time = distant_past;
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
@@ -67,6 +74,14 @@ class TestCluster {
     std::uint64_t remaining_part_count = 0;
     int restored_snapshot_count = 0;
     std::string disk_error;
+    std::string refusal;
+    /// The node halts from inside apply_entry() once it has applied this many entries.
+    std::uint64_t halt_count = 0;
+    bool is_snapshot_held = false;
+    /// The node starts on another cluster's data, whose entries are not compared with the history. An InputError then
+    /// stops only this node instead of ending the run.
+    bool has_foreign_data = false;
+    std::function<void(const Bytes&)> observe_message;
   };
 
   explicit TestCluster(const ClusterSettings& settings);

@@ -41,18 +41,65 @@ class Consensus::Implementation {
       ++malformed_message_count;
       return;
     }
-    context.channel.learn_address(sender_id, message->sender_address);
-    if (const auto* position_request = std::get_if<PositionRequest>(&message->body)) {
+    const ClusterId cluster_id = context.store.get_identity().cluster_id;
+    const bool is_foreign = cluster_id != 0 && message->cluster_id != 0 && message->cluster_id != cluster_id;
+    if (!is_foreign || !context.channel.has_address(sender_id)) {
+      context.channel.learn_address(sender_id, message->sender_address);
+    }
+    if (is_foreign) {
+      handle_foreign_message(sender_id, *message);
+      return;
+    }
+    foreign_peers.erase(sender_id);
+    if (const auto* request = std::get_if<IdentityRequest>(&message->body)) {
+      context.channel.send_message(sender_id, make_identity_reply(context, request->nonce));
+    }
+    if (cluster_id == 0) {
+      recovery.handle_message(now, sender_id, *message);
+    } else if (message->cluster_id == cluster_id) {
+      handle_member_message(now, sender_id, *message);
+    }
+  }
+
+  /// A foreign peer gets only what it needs to notice its mistake.
+  void handle_foreign_message(NodeId sender_id, const PeerMessage& message) {
+    if (foreign_peers.size() < member_count_max || foreign_peers.contains(sender_id)) {
+      foreign_peers[sender_id] = message.cluster_id;
+    }
+    if (const auto* request = std::get_if<PositionRequest>(&message.body)) {
+      context.channel.send_message(sender_id, make_position_reply(context, request->nonce));
+    }
+    const auto is_in_senders_cluster = [&](NodeId id) {
+      return foreign_peers.contains(id) && foreign_peers.at(id) == message.cluster_id;
+    };
+    if (recovery.get_gate_passage() == GatePassage::waiting &&
+        has_voter_majority(context.settings.seed_members, is_in_senders_cluster)) {
+      throw InputError(fmt::format(
+          "the data directory of node {} belongs to cluster {:016x}, but a majority of the configured voters belong to "
+          "cluster {:016x}; move it away and start the node with its own directory or an empty one",
+          context.settings.node_id, context.store.get_identity().cluster_id, message.cluster_id));
+    }
+  }
+
+  void handle_member_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
+    if (const auto* position_request = std::get_if<PositionRequest>(&message.body)) {
       PositionReply reply = make_position_reply(context, position_request->nonce);
       reply.has_recovered = participant && recovery.can_vote();
       reply.is_leader = participant && participant->get_leader() != nullptr;
       context.channel.send_message(sender_id, std::move(reply));
-    } else if (const auto* copy_request = std::get_if<CopyRequest>(&message->body)) {
-      context.channel.send_message(sender_id, make_copy_reply(context, *copy_request));
+    } else if (const auto* copy_request = std::get_if<CopyRequest>(&message.body)) {
+      context.channel.send_message(sender_id, context.copy_server.serve_request(now, sender_id, *copy_request));
     } else if (participant) {
-      participant->handle_message(now, sender_id, *message);
+      participant->handle_message(now, sender_id, message);
     } else if (!applier.is_halted()) {
-      recovery.handle_message(now, sender_id, *message);
+      recovery.handle_message(now, sender_id, message);
+    }
+  }
+
+  /// Must precede every vote or acknowledgement that depends on the store's progress.
+  void record_durable_state() const {
+    if (context.is_disk_intact && context.settings.intact_disk_record != nullptr) {
+      context.settings.intact_disk_record->store_state(context.store.get_durable_state());
     }
   }
 
@@ -68,13 +115,15 @@ class Consensus::Implementation {
       participant.reset();
     }
     if (!participant && recovery.advance_phase(now)) {
+      record_durable_state();
       participant.emplace(now, context, recovery.can_vote());
     }
     if (participant) {
       participant->flush_outputs(now);
     }
-    // The state machine may submit an entry while it applies one.
-    if (!std::exchange(is_applying_, true)) {
+    context.disk_monitor.update_wait(now, context.store.has_pending_write());
+    // A log without an identity may yet be discarded. The state machine may submit an entry while it applies one.
+    if (context.store.get_identity().cluster_id != 0 && !std::exchange(is_applying_, true)) {
       apply_entries(now);
       is_applying_ = false;
     }
@@ -100,14 +149,12 @@ class Consensus::Implementation {
   std::optional<RaftParticipant> participant;
   EntryApplier applier;
   std::uint64_t malformed_message_count = 0;
+  std::map<NodeId, ClusterId> foreign_peers;
 
  private:
   void apply_entries(TimePoint now) {
-    const bool applies_uncommitted_entries =
-        context.settings.planted_bug == PlantedBug::acknowledge_before_commit && get_ready_leader() != nullptr;
-    applier.apply_entries(now,
-                          applies_uncommitted_entries ? context.log.get_last_index() : context.log.get_commit_index());
-    if (participant && applier.advance_snapshot()) {
+    applier.apply_entries(now, context.log.get_commit_index());
+    if (participant && applier.advance_snapshot(now)) {
       participant->report_snapshot(now);
     }
   }
@@ -130,6 +177,10 @@ void Consensus::handle_message(TimePoint now, NodeId sender_id, ByteView message
 
 void Consensus::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
   implementation_->context.store.handle_completion(completion);
+  implementation_->record_durable_state();
+  if (completion.queue == DiskQueue::log) {
+    implementation_->context.disk_monitor.handle_completion(now);
+  }
   implementation_->context.channel.release_held_messages();
   implementation_->finish_call(now);
 }
@@ -191,11 +242,17 @@ ConsensusStatus Consensus::get_status() const {
           .applied_index = applied_position.index,
           .last_index = node.context.log.get_last_index(),
           .malformed_message_count = node.malformed_message_count,
+          .cluster_id = node.context.store.get_identity().cluster_id,
           .is_halted = node.applier.is_halted()};
 }
 
-ConsensusDiagnostics Consensus::get_diagnostics(TimePoint /*now*/) const {
-  return {.awaited_voter_ids = get_awaited_voter_ids(), .damaged_files = get_damaged_files()};
+ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
+  const Implementation& node = *implementation_;
+  return {.gate_passage = node.recovery.get_gate_passage(),
+          .awaited_voter_ids = get_awaited_voter_ids(),
+          .damaged_files = get_damaged_files(),
+          .foreign_peers = node.foreign_peers,
+          .is_disk_blocked = node.context.disk_monitor.is_blocked(now)};
 }
 
 std::uint64_t Consensus::get_learner_lag(TimePoint now) const {

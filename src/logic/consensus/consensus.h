@@ -7,7 +7,6 @@
 
 #include "logic/consensus/disk.h"
 #include "logic/consensus/intact_disk_record.h"
-#include "protocol/planted_bugs.h"
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -53,7 +52,6 @@ struct ConsensusSettings {
   bool should_bootstrap = false;
   std::uint64_t snapshot_interval_entry_count = 1800;
   std::uint32_t random_seed = 0;
-  PlantedBug planted_bug = PlantedBug::none;
   /// Must outlive the node. If it is null, every start takes the full rejoin gate.
   IntactDiskRecord* intact_disk_record = nullptr;
 };

@@ -32,7 +32,7 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
   deadline_ = applied_position_.index < last_index ? now : never;
 }
 
-bool EntryApplier::advance_snapshot() {
+bool EntryApplier::advance_snapshot(TimePoint now) {
   const LogIndex applied_index = applied_position_.index;
   if (!partial_snapshot_ && is_snapshot_due()) {
     partial_snapshot_ = PartialSnapshot{{applied_position_, context_.log.get_membership_at(applied_index)}};
@@ -45,7 +45,7 @@ bool EntryApplier::advance_snapshot() {
   // libraft must still know an entry when it is told that the entry is durable.
   const std::uint64_t trailing_count =
       std::max(std::min(trailing_entry_count_max, context_.settings.snapshot_interval_entry_count),
-               index - std::min(index, context_.store.get_durable_index()));
+               index - std::min(context_.copy_server.update_retained_index(now, index), context_.store.get_durable_index()));
   context_.store.put_snapshot(partial_snapshot_->description, partial_snapshot_->builder.finish_file(), trailing_count);
   partial_snapshot_.reset();
   return true;

@@ -15,7 +15,7 @@ class EntryApplier {
   void apply_entries(TimePoint now, LogIndex last_index);
   /// Starts a snapshot if one is due, or adds one part if an entry has been applied since the last. Returns true if
   /// that has passed the snapshot to the store.
-  bool advance_snapshot();
+  bool advance_snapshot(TimePoint now);
 
   /// Permanent. It takes effect at once, also from inside the state machine.
   void halt() { is_halted_ = true; }

@@ -6,39 +6,24 @@
 namespace twinrender {
 namespace {
 
-constexpr Duration retry_interval = 60ms;
-constexpr int retry_count_max = 6;
+constexpr Duration retry_interval_max = 8s;
+/// The copy fails after this many intervals without a reply.
+constexpr int silent_interval_count_max = 7;
 constexpr std::size_t snapshot_size_max = std::size_t{1} << 30U;
 
 }  // namespace
 
-CopyReply make_copy_reply(const ConsensusContext& context, const CopyRequest& request) {
-  const MemoryLog& log = context.log;
-  CopyReply reply{request.nonce, log.get_last_position(), log.get_commit_index()};
-  if (request.previous_index >= log.get_base_index()) {
-    reply.content = log.get_batch(std::min(request.previous_index, log.get_last_index()), log.get_last_index());
-    return reply;
+LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target)
+    : context_(context), progress_(progress), target_(target), previous_index_(context.log.get_commit_index()) {
+  if (std::exchange(progress_.source_id, source_id) != source_id) {
+    progress_.partial_snapshot = {};
   }
-  const ByteView snapshot = context.store.get_encoded_snapshot();
-  const LogIndex snapshot_index = log.get_snapshot_position().index;
-  const bool is_continued = request.snapshot_index == snapshot_index && request.snapshot_offset < snapshot.size();
-  const std::size_t offset = is_continued ? request.snapshot_offset : 0;
-  const std::size_t size = std::min(MemoryLog::batch_size_limit, snapshot.size() - offset);
-  reply.content =
-      SnapshotChunk{snapshot_index, offset, offset + size == snapshot.size(), snapshot.subspan(offset, size)};
-  return reply;
-}
-
-LogCopier::LogCopier(TimePoint now, ConsensusContext& context, NodeId source_id, LogPosition target)
-    : context_(context),
-      source_id_(source_id),
-      target_(target),
-      request_{context.random(), context.log.get_commit_index()} {
-  send_request(now);
+  start_request(now);
 }
 
 void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
-  if (reply.nonce != request_.nonce || get_state() != State::running) {
+  const std::uint64_t attempt_index = reply.nonce - first_nonce_;
+  if (attempt_index >= send_times_.size() || get_state() != State::running) {
     return;
   }
   if (reply.last_position < target_) {
@@ -53,16 +38,21 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
     store_chunk(std::get<SnapshotChunk>(reply.content));
     target_ = reply.last_position;
   }
-  ++request_.nonce;
-  retry_count_ = 0;
-  send_request(now);
+  progress_.retry_interval = std::clamp(2 * (now - send_times_[attempt_index]), retry_interval_min, retry_interval_max);
+  has_measured_link_ = true;
+  start_request(now);
 }
 
 void LogCopier::handle_timeout(TimePoint now) {
-  if (now >= retry_time_) {
-    has_failed_ = has_failed_ || ++retry_count_ > retry_count_max;
-    send_request(now);
+  if (now < retry_time_) {
+    return;
   }
+  if (now >= send_times_.front() + silent_interval_count_max * progress_.retry_interval) {
+    // The source is gone, or the link is slower than the next attempt should assume.
+    has_failed_ = true;
+    progress_.retry_interval = std::min(2 * progress_.retry_interval, retry_interval_max);
+  }
+  send_request(now);
 }
 
 LogCopier::State LogCopier::get_state() const {
@@ -72,22 +62,32 @@ LogCopier::State LogCopier::get_state() const {
   return has_failed_ ? State::failed : State::running;
 }
 
+void LogCopier::start_request(TimePoint now) {
+  first_nonce_ = context_.random();
+  send_times_.clear();
+  send_request(now);
+}
+
 void LogCopier::send_request(TimePoint now) {
   retry_time_ = never;
   if (get_state() == State::running) {
-    context_.channel.send_message(source_id_, request_);
-    retry_time_ = now + retry_interval;
+    context_.channel.send_message(progress_.source_id,
+                                  CopyRequest{first_nonce_ + send_times_.size(), previous_index_,
+                                              progress_.snapshot_index, progress_.partial_snapshot.size()});
+    // Each repetition draws another reply, which an unknown link may be too slow to carry.
+    retry_time_ = now + progress_.retry_interval * (has_measured_link_ ? 1 : 1 << send_times_.size());
+    send_times_.push_back(now);
   }
 }
 
 void LogCopier::store_entries(const EntryBatch& batch, LogIndex commit_index) {
-  if (batch.entries.empty() || batch.previous.index != request_.previous_index ||
+  if (batch.entries.empty() || batch.previous.index != previous_index_ ||
       !context_.log.has_position(batch.previous)) {
     has_failed_ = true;
     return;
   }
   for (const EntryView& entry : batch.entries) {
-    const LogIndex index = ++request_.previous_index;
+    const LogIndex index = ++previous_index_;
     if (!context_.log.has_position({entry.term, index})) {
       context_.store.put_entry(index, entry);
     }
@@ -96,26 +96,26 @@ void LogCopier::store_entries(const EntryBatch& batch, LogIndex commit_index) {
 }
 
 void LogCopier::store_chunk(const SnapshotChunk& chunk) {
+  Bytes& partial_snapshot = progress_.partial_snapshot;
   if (chunk.offset == 0) {
-    partial_snapshot_.clear();
+    partial_snapshot.clear();
   }
-  if (chunk.offset != partial_snapshot_.size() || chunk.offset > snapshot_size_max) {
+  if (chunk.offset != partial_snapshot.size() || chunk.offset > snapshot_size_max) {
     has_failed_ = true;
     return;
   }
-  partial_snapshot_.insert(partial_snapshot_.end(), chunk.data.begin(), chunk.data.end());
-  request_.snapshot_index = chunk.snapshot_index;
-  request_.snapshot_offset = partial_snapshot_.size();
+  partial_snapshot.insert(partial_snapshot.end(), chunk.data.begin(), chunk.data.end());
+  progress_.snapshot_index = chunk.snapshot_index;
   if (!chunk.is_last) {
     return;
   }
-  Bytes encoded_snapshot = std::exchange(partial_snapshot_, {});
+  Bytes encoded_snapshot = std::exchange(partial_snapshot, {});
   const std::optional<SnapshotView> snapshot = decode_snapshot(encoded_snapshot);
   if (!snapshot || snapshot->position.index <= context_.log.get_commit_index()) {
     has_failed_ = true;
     return;
   }
-  request_ = {request_.nonce, snapshot->position.index};
+  previous_index_ = snapshot->position.index;
   context_.store.put_snapshot(*snapshot, std::move(encoded_snapshot), 0);
 }
 

@@ -11,8 +11,18 @@ class LogCopier {
  public:
   enum class State { running, finished, failed };
 
+  static constexpr Duration retry_interval_min = 60ms;
+
+  /// What a failed copy leaves to the next, so that a slow or lossy link does not restart it forever.
+  struct Progress {
+    NodeId source_id = 0;
+    LogIndex snapshot_index = 0;
+    Bytes partial_snapshot;
+    Duration retry_interval = retry_interval_min;
+  };
+
   /// The copy finishes when the log's last position is at least target.
-  LogCopier(TimePoint now, ConsensusContext& context, NodeId source_id, LogPosition target);
+  LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target);
 
   void handle_reply(TimePoint now, Term term, const CopyReply& reply);
   void handle_timeout(TimePoint now);
@@ -20,22 +30,22 @@ class LogCopier {
   [[nodiscard]] State get_state() const;
 
  private:
+  void start_request(TimePoint now);
   void send_request(TimePoint now);
   void store_entries(const EntryBatch& batch, LogIndex commit_index);
   void store_chunk(const SnapshotChunk& chunk);
 
   ConsensusContext& context_;
-  NodeId source_id_;
+  Progress& progress_;
   LogPosition target_;
-  /// The log equals the source's up to request_.previous_index. The nonce changes with each accepted reply.
-  CopyRequest request_;
-  Bytes partial_snapshot_;
+  /// The log equals the source's up to here.
+  LogIndex previous_index_;
+  /// Each repetition of the current request has the next nonce, so that its reply measures the round trip.
+  Nonce first_nonce_ = 0;
+  std::vector<TimePoint> send_times_;
   TimePoint retry_time_;
-  int retry_count_ = 0;
+  bool has_measured_link_ = false;
   bool has_failed_ = false;
 };
-
-/// The reply points into context.store.
-[[nodiscard]] CopyReply make_copy_reply(const ConsensusContext& context, const CopyRequest& request);
 
 }  // namespace twinrender

@@ -62,6 +62,16 @@ struct IndexedMembership {
   static void visit_fields(auto& self, auto& visit) { visit(self.index, self.members); }
 };
 
+/// Whose data a directory holds.
+struct NodeIdentity {
+  NodeId node_id = 0;
+  ClusterId cluster_id = 0;
+  /// The fingerprints of the logs without an identity from which the cluster was migrated.
+  std::vector<std::uint64_t> migrated_fingerprints;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.node_id, self.cluster_id, self.migrated_fingerprints); }
+};
+
 struct SnapshotView {
   LogPosition position;
   IndexedMembership membership;

@@ -1,18 +1,25 @@
 #include "logic/consensus/log_store.h"
 
+#include <isa-l/crc64.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "protocol/errors.h"
+#include "protocol/wire.h"
 
 namespace twinrender {
 
 LogStore::LogStore(Disk& disk) : disk_(disk) {
   const std::vector<std::string> names = disk_.list_files();
-  std::vector<ReplaceFile> damaged_copies;
   if (std::ranges::find(names, snapshot_file_name) != names.end()) {
     load_snapshot();
     if (!damaged_files_.empty()) {
-      damaged_copies.push_back({"damaged-snapshot", std::exchange(encoded_snapshot_, std::make_shared<Bytes>())});
+      damaged_copies_.push_back({"damaged-snapshot", std::exchange(encoded_snapshot_, std::make_shared<Bytes>())});
     }
+  }
+  if (std::ranges::find(names, identity_file_name) != names.end()) {
+    load_identity_file();
   }
   std::optional<Bytes> damaged_segment;
   for (const std::string& name : names) {
@@ -24,13 +31,55 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
     }
   }
   if (damaged_segment) {
-    damaged_copies.push_back({"damaged-log", std::make_shared<Bytes>(std::move(*damaged_segment))});
-  }
-  for (ReplaceFile& copy : damaged_copies) {
-    submit_operation(DiskQueue::background, std::move(copy));
+    damaged_copies_.push_back({"damaged-log", std::make_shared<Bytes>(std::move(*damaged_segment))});
   }
   term_ = std::max(term_, log_.get_last_position().term);
   durable_index_ = log_.get_last_index();
+  durable_record_ = {0, submitted_counter_, term_};
+  find_missing_files();
+  if (identity_.cluster_id == 0) {
+    compute_fingerprint();
+  }
+}
+
+void LogStore::load_identity_file() {
+  if (const std::optional<IdentityFile> file = decode_identity_file(disk_.read_file(identity_file_name))) {
+    load_identity(identity_file_name, file->identity);
+    identity_file_segment_number_ = file->segment_number;
+  } else {
+    damaged_files_.emplace_back(identity_file_name);
+  }
+}
+
+void LogStore::load_identity(const std::string& file_name, const NodeIdentity& identity) {
+  if (identity_.cluster_id != 0 &&
+      (identity.cluster_id != identity_.cluster_id || identity.node_id != identity_.node_id)) {
+    throw InputError(fmt::format(
+        "{} belongs to node {} of cluster {:016x}, but other files in the data directory to node {} of cluster {:016x}",
+        file_name, identity.node_id, identity.cluster_id, identity_.node_id, identity_.cluster_id));
+  }
+  identity_ = identity;
+}
+
+void LogStore::find_missing_files() {
+  if (submitted_counter_.segment_number < identity_file_segment_number_) {
+    missing_files_ = fmt::format("log segment {}", format_segment_name(identity_file_segment_number_));
+  } else if (segments_.empty() && !encoded_snapshot_->empty()) {
+    missing_files_ = "every log segment";
+  } else if (log_.get_last_index() < written_index_) {
+    missing_files_ = fmt::format("the snapshot or the log segment with entry {}", log_.get_last_index() + 1);
+  }
+}
+
+void LogStore::compute_fingerprint() {
+  const auto add_bytes = [this](ByteView bytes) {
+    fingerprint_ = crc64_ecma_refl(fingerprint_, bytes.data(), bytes.size());
+  };
+  add_bytes(encode_message(log_.get_last_position()));
+  add_bytes(*encoded_snapshot_);
+  for (LogIndex index = log_.get_base_index() + 1; index <= log_.get_last_index(); ++index) {
+    add_bytes(encode_message(log_.get_entry(index)));
+  }
 }
 
 void LogStore::load_snapshot() {
@@ -50,11 +99,17 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
   for (const LogRecord& record : contents.records) {
     if (const auto* entry_record = std::get_if<EntryRecord>(&record)) {
       segment.index_max = std::max(segment.index_max, entry_record->previous.index + 1);
+      written_index_ = entry_record->previous.index + 1;
       load_entry(*entry_record);
+    } else if (const auto* header = std::get_if<SegmentHeader>(&record)) {
+      load_identity(format_segment_name(number), header->identity);
+      term_ = std::max(term_, header->term);
+      written_index_ = header->last_index;
     } else {
       term_ = std::max(term_, std::get<TermRecord>(record).term);
     }
   }
+  submitted_counter_ = {number, contents.records.size()};
   segment_count_since_snapshot_ += segment.index_max > log_.get_snapshot_position().index ? 1 : 0;
   has_lost_entries_ = has_lost_entries_ || contents.has_gap;
   return contents.has_invalid_record ? std::optional(std::move(file)) : std::nullopt;
@@ -73,6 +128,29 @@ void LogStore::load_entry(const EntryRecord& record) {
   } else {
     has_lost_entries_ = true;
   }
+}
+
+DiskState LogStore::get_durable_state() const {
+  const LogPosition position = log_.get_position(durable_index_);
+  return {identity_.cluster_id, identity_.node_id, durable_record_.term, durable_record_.counter, position.term, position.index};
+}
+
+void LogStore::set_identity(const NodeIdentity& identity) {
+  identity_ = identity;
+  start_segment(log_.get_last_index());
+  identity_sequence_ = term_sequence_ = last_sequence_;
+}
+
+void LogStore::discard_log() {
+  for (const Segment& segment : std::exchange(segments_, {})) {
+    submit_operation(DiskQueue::log, RemoveFile{format_segment_name(segment.number)});
+  }
+  if (!encoded_snapshot_->empty()) {
+    submit_operation(DiskQueue::log, RemoveFile{snapshot_file_name});
+  }
+  encoded_snapshot_ = std::make_shared<Bytes>();
+  log_ = {};
+  term_ = durable_record_.term = durable_index_ = segment_count_since_snapshot_ = 0;
 }
 
 void LogStore::advance_term(Term term) {
@@ -99,7 +177,7 @@ void LogStore::put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapsh
   log_.compact_to(snapshot, trailing_count);
   encoded_snapshot_ = std::make_shared<Bytes>(std::move(encoded_snapshot));
   snapshot_sequence_ = submit_operation(DiskQueue::background, ReplaceFile{snapshot_file_name, encoded_snapshot_});
-  start_segment();
+  start_segment(log_.get_last_index());
   segment_count_since_snapshot_ = 0;
 }
 
@@ -113,33 +191,56 @@ void LogStore::handle_completion(const DiskCompletion& completion) {
       durable_index_ = pending_entries_.front().index;
       pending_entries_.pop_front();
     }
+    while (!pending_records_.empty() && pending_records_.front().sequence <= completion.sequence) {
+      durable_record_ = pending_records_.front();
+      pending_records_.pop_front();
+    }
+    if (identity_.cluster_id != 0 && is_identity_durable() &&
+        durable_record_.counter.segment_number > identity_file_segment_number_) {
+      identity_file_segment_number_ = durable_record_.counter.segment_number;
+      auto file = std::make_shared<Bytes>(encode_identity_file({identity_, identity_file_segment_number_}));
+      submit_operation(DiskQueue::background, ReplaceFile{identity_file_name, std::move(file)});
+    }
   } else if (snapshot_sequence_ != 0 && completion.sequence >= snapshot_sequence_) {
     snapshot_sequence_ = 0;
     remove_obsolete_segments();
   }
 }
 
-/// Every segment starts with the term, so that removing earlier ones cannot lose it.
-void LogStore::start_segment() {
-  segments_.push_back({segments_.empty() ? 1 : segments_.back().number + 1});
+/// Every segment starts with the identity and the term, so that removing earlier ones cannot lose them.
+void LogStore::start_segment(LogIndex last_index) {
+  submitted_counter_ = {std::max(submitted_counter_.segment_number, identity_file_segment_number_) + 1};
+  segments_.push_back({submitted_counter_.segment_number});
   ++segment_count_since_snapshot_;
-  Bytes data = encode_log_record(segments_.back().number, TermRecord{term_});
-  open_segment_size_ = data.size();
-  submit_operation(DiskQueue::log, AppendToFile{format_segment_name(segments_.back().number), std::move(data)});
+  open_segment_size_ = 0;
+  write_record(SegmentHeader{identity_, term_, last_index});
 }
 
 std::uint64_t LogStore::append_record(const LogRecord& record) {
   // Room for the largest expected entry keeps the segment within its preallocated size.
   constexpr std::size_t reserved_size = std::size_t{512} << 10U;
   if (open_segment_size_ == 0 || open_segment_size_ + reserved_size > log_segment_size) {
-    start_segment();
+    // An entry is in the log before its record is written.
+    const auto* entry_record = std::get_if<EntryRecord>(&record);
+    start_segment(entry_record == nullptr ? log_.get_last_index() : entry_record->previous.index);
   }
+  return write_record(record);
+}
+
+std::uint64_t LogStore::write_record(const LogRecord& record) {
   Bytes data = encode_log_record(segments_.back().number, record);
   open_segment_size_ += data.size();
-  return submit_operation(DiskQueue::log, AppendToFile{format_segment_name(segments_.back().number), std::move(data)});
+  ++submitted_counter_.record_count;
+  const std::uint64_t sequence =
+      submit_operation(DiskQueue::log, AppendToFile{format_segment_name(segments_.back().number), std::move(data)});
+  pending_records_.push_back({sequence, submitted_counter_, term_});
+  return sequence;
 }
 
 std::uint64_t LogStore::submit_operation(DiskQueue queue, DiskOperation operation) {
+  for (ReplaceFile& copy : std::exchange(damaged_copies_, {})) {
+    disk_.submit_operation(DiskQueue::background, ++last_sequence_, std::move(copy));
+  }
   disk_.submit_operation(queue, ++last_sequence_, std::move(operation));
   return last_sequence_;
 }

@@ -5,29 +5,43 @@
 
 namespace twinrender {
 
-/// The term, the log and the snapshot. A change takes effect in memory at once, and becomes durable later.
+/// The identity, the term, the log and the snapshot. A change takes effect in memory at once, and becomes durable later.
 /// Votes are not stored: a node that starts in a term assumes that it has already voted in it.
 class LogStore {
  public:
-  /// Loads the valid part of disk.
+  /// Loads the valid part of disk, and writes nothing. Throws InputError if the files have different identities.
   explicit LogStore(Disk& disk);
 
   [[nodiscard]] const MemoryLog& get_log() const { return log_; }
+  /// Its ids are 0 if the disk is empty or has format version 1.
+  [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
+  /// Returns a checksum of the data that was loaded without an identity.
+  [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   [[nodiscard]] Term get_term() const { return term_; }
   /// Returns the contents of the snapshot file, or nothing.
   [[nodiscard]] ByteView get_encoded_snapshot() const { return *encoded_snapshot_; }
+  [[nodiscard]] std::shared_ptr<const Bytes> share_encoded_snapshot() const { return encoded_snapshot_; }
   [[nodiscard]] std::size_t get_segment_count_since_snapshot() const { return segment_count_since_snapshot_; }
   /// Returns the files that failed their checksum when they were loaded.
   [[nodiscard]] const std::vector<std::string>& get_damaged_files() const { return damaged_files_; }
   /// Loading found damage that an interrupted last write does not explain.
   [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
+  /// Describes the files whose absence shortened the loaded log. Empty if none is known.
+  [[nodiscard]] const std::string& get_missing_files() const { return missing_files_; }
 
+  [[nodiscard]] DiskState get_durable_state() const;
+  [[nodiscard]] bool has_pending_write() const { return !pending_records_.empty(); }
+  [[nodiscard]] bool is_identity_durable() const { return completed_log_sequence_ >= identity_sequence_; }
   [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }
   [[nodiscard]] bool is_term_durable() const { return completed_log_sequence_ >= term_sequence_; }
   /// The term and all entries are durable.
   [[nodiscard]] bool is_log_durable() const { return is_term_durable() && pending_entries_.empty(); }
   [[nodiscard]] bool is_snapshot_durable() const { return snapshot_sequence_ == 0; }
 
+  /// Only for a store without an identity. The term counts as durable only once the identity is.
+  void set_identity(const NodeIdentity& identity);
+  /// Removes the term, the log and the snapshot. Only before the first write.
+  void discard_log();
   /// Has no effect if term is not higher than the current one.
   void advance_term(Term term);
   void advance_commit_index(LogIndex index) { log_.advance_commit_index(index); }
@@ -47,22 +61,40 @@ class LogStore {
     std::uint64_t sequence = 0;
     LogIndex index = 0;
   };
+  struct PendingRecord {
+    std::uint64_t sequence = 0;
+    WriteCounter counter;
+    Term term = 0;
+  };
 
   void load_snapshot();
+  void load_identity_file();
+  void load_identity(const std::string& file_name, const NodeIdentity& identity);
+  void find_missing_files();
+  void compute_fingerprint();
   /// Returns the file's contents if it is damaged.
   std::optional<Bytes> load_segment(SegmentNumber number);
   void load_entry(const EntryRecord& record);
-  void start_segment();
+  void start_segment(LogIndex last_index);
   std::uint64_t append_record(const LogRecord& record);
+  std::uint64_t write_record(const LogRecord& record);
   std::uint64_t submit_operation(DiskQueue queue, DiskOperation operation);
   void remove_obsolete_segments();
 
   Disk& disk_;
   MemoryLog log_;
+  NodeIdentity identity_;
+  std::uint64_t fingerprint_ = 0;
   Term term_ = 0;
   std::shared_ptr<const Bytes> encoded_snapshot_ = std::make_shared<Bytes>();
   std::vector<std::string> damaged_files_;
+  /// They wait for the first write, since the directory may still prove foreign.
+  std::vector<ReplaceFile> damaged_copies_;
   bool has_lost_entries_ = false;
+  std::string missing_files_;
+  /// The log's last index when the last loaded record was written.
+  LogIndex written_index_ = 0;
+  SegmentNumber identity_file_segment_number_ = 0;
 
   std::deque<Segment> segments_;
   /// The size of the last segment, or 0 if it belongs to an earlier start and takes no more records.
@@ -71,10 +103,14 @@ class LogStore {
 
   std::uint64_t last_sequence_ = 0;
   std::uint64_t completed_log_sequence_ = 0;
+  std::uint64_t identity_sequence_ = 0;
   std::uint64_t term_sequence_ = 0;
   std::uint64_t snapshot_sequence_ = 0;  ///< 0 if no snapshot is being written.
   std::deque<PendingEntry> pending_entries_;
   LogIndex durable_index_ = 0;
+  WriteCounter submitted_counter_;
+  std::deque<PendingRecord> pending_records_;
+  PendingRecord durable_record_;
 };
 
 }  // namespace twinrender

@@ -8,7 +8,7 @@
 namespace twinrender {
 
 PeerChannel::PeerChannel(const ConsensusSettings& settings, const LogStore& store, PeerSender& sender)
-    : node_id_(settings.node_id), store_(store), sender_(sender) {
+    : node_id_(settings.node_id), seed_members_(settings.seed_members), store_(store), sender_(sender) {
   for (const Member& member : settings.seed_members) {
     learn_address(member.id, member.address);
   }
@@ -20,16 +20,30 @@ void PeerChannel::learn_address(NodeId id, const std::string& address) {
   }
 }
 
+void PeerChannel::send_to_seeds_and_members(const Membership& members, const PeerMessageBody& body) {
+  Membership receivers = seed_members_;
+  for (const Member& member : members) {
+    put_member(receivers, member);
+  }
+  std::erase_if(receivers, [this](const Member& member) { return member.id == node_id_; });
+  for (const Member& receiver : receivers) {
+    learn_address(receiver.id, receiver.address);
+    send_message(receiver.id, body);
+  }
+}
+
 void PeerChannel::send_message(NodeId peer_id, Term term, PeerMessageBody body) {
   std::optional<Member> peer = find_peer(peer_id);
   if (!peer) {
     return;
   }
   // Recovery traffic makes no promise, so it need not wait for the disk.
-  const bool is_recovery_message = std::holds_alternative<PositionRequest>(body) ||
-                                   std::holds_alternative<PositionReply>(body) ||
-                                   std::holds_alternative<CopyRequest>(body) || std::holds_alternative<CopyReply>(body);
-  Bytes message = encode_message(PeerMessage{find_peer(node_id_).value_or(Member{}).address, term, std::move(body)});
+  const bool is_recovery_message =
+      std::holds_alternative<PositionRequest>(body) || std::holds_alternative<PositionReply>(body) ||
+      std::holds_alternative<CopyRequest>(body) || std::holds_alternative<CopyReply>(body) ||
+      (std::holds_alternative<IdentityReply>(body) && store_.is_identity_durable());
+  Bytes message = encode_message(PeerMessage{find_peer(node_id_).value_or(Member{}).address, term, std::move(body),
+                                             store_.get_identity().cluster_id});
   if (is_recovery_message || store_.is_term_durable()) {
     sender_.send_to_peer(*peer, std::move(message));
   } else if (held_messages_.size() < held_message_count_max) {

@@ -14,6 +14,8 @@ class PeerChannel {
 
   /// Remembers an address for use while the latest membership does not contain id.
   void learn_address(NodeId id, const std::string& address);
+  [[nodiscard]] bool has_address(NodeId id) const { return find_peer(id).has_value(); }
+  void send_to_seeds_and_members(const Membership& members, const PeerMessageBody& body);
   void send_message(NodeId peer_id, PeerMessageBody body) { send_message(peer_id, store_.get_term(), std::move(body)); }
   void send_message(NodeId peer_id, Term term, PeerMessageBody body);
   /// Call it after each disk completion.
@@ -26,6 +28,7 @@ class PeerChannel {
   [[nodiscard]] std::optional<Member> find_peer(NodeId id) const;
 
   NodeId node_id_;
+  const Membership& seed_members_;
   const LogStore& store_;
   PeerSender& sender_;
   std::map<NodeId, std::string> learned_addresses_;

@@ -23,6 +23,7 @@ bool is_valid_message(const PeerMessage& message) {
                    return batch == nullptr || is_valid_batch(*batch, message.term);
                  },
                  [](const PositionReply& reply) { return !find_membership_error(reply.members); },
+                 [](const IdentityReply& reply) { return !find_membership_error(reply.position.members); },
                  [](const auto&) { return true; }},
       message.body);
 }

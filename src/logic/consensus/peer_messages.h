@@ -96,10 +96,31 @@ struct PositionReply {
   bool is_leader = false;
   /// Differs between starts of the sender.
   std::uint32_t start_id = 0;
+  /// The sender's log holds every promise that it has made, although the sender may still be in the gate.
+  bool is_disk_intact = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
-          self.start_id);
+          self.start_id, self.is_disk_intact);
+  }
+};
+
+/// From a node without a cluster id. See IdentityResolver.
+struct IdentityRequest {
+  Nonce nonce = 0;
+  std::uint32_t start_id = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.start_id); }
+};
+
+struct IdentityReply {
+  PositionReply position;
+  NodeIdentity identity;  ///< Durable.
+  std::uint64_t fingerprint = 0;
+  bool should_bootstrap = false;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.position, self.identity, self.fingerprint, self.should_bootstrap);
   }
 };
 
@@ -148,7 +169,7 @@ struct RouteProbe {
 
 using PeerMessageBody =
     std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest, PositionRequest,
-                 PositionReply, CopyRequest, CopyReply, RelayRequest, RelayedAppendRequest, RouteProbe>;
+                 PositionReply, CopyRequest, CopyReply, RelayRequest, RelayedAppendRequest, RouteProbe, IdentityRequest, IdentityReply>;
 
 struct PeerMessage {
   /// Lets a receiver reply whose membership does not include the sender yet.
@@ -156,8 +177,9 @@ struct PeerMessage {
   /// The sender's term. In a pre-vote, the term that the candidate proposes.
   Term term = 0;
   PeerMessageBody body;
+  ClusterId cluster_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.sender_address, self.term, self.body); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.sender_address, self.term, self.body, self.cluster_id); }
 };
 
 /// Returns nothing if message is malformed or contradicts itself.

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration heartbeat_interval = 25ms;
 constexpr Duration reply_timeout = 250ms;
 constexpr Duration transfer_timeout = 80ms;
+/// A transfer suspends new entries, so one that fails must not repeat at once.
+constexpr Duration yield_interval = 4 * transfer_timeout;
 /// Bounds the entries that wait for a majority, and those that wait for this node's disk.
 constexpr LogIndex pending_entry_count_max = 512;
 /// A learner that trails the commit index by more than this is not promoted yet.
@@ -225,6 +227,14 @@ void RaftLeader::transfer_leadership(TimePoint now) {
     }
   }
   start_transfer(now, best_id);
+}
+
+void RaftLeader::yield_if_disk_blocked(TimePoint now) {
+  if (now >= next_yield_time_ && context_.disk_monitor.is_blocked(now) &&
+      context_.log.get_commit_index() > context_.store.get_durable_index()) {
+    next_yield_time_ = now + yield_interval;
+    transfer_leadership(now);
+  }
 }
 
 bool RaftLeader::search_successor(TimePoint now) {

@@ -24,6 +24,8 @@ class RaftLeader {
   void send_commit_notices();
   /// Transfers leadership if commits are slow and a follower could do better. Returns true if it has found one.
   bool search_successor(TimePoint now);
+  /// Transfers leadership if this node's disk is blocked and the others commit without it.
+  void yield_if_disk_blocked(TimePoint now);
   void record_route(const RouteProbe& probe) { successor_search_.record_route(probe); }
 
   /// Returns the index of this term's barrier.
@@ -58,6 +60,7 @@ class RaftLeader {
   LogIndex announced_commit_index_;
   NodeId transferee_id_ = 0;
   TimePoint transfer_deadline_ = distant_past;
+  TimePoint next_yield_time_ = distant_past;
 };
 
 }  // namespace twinrender

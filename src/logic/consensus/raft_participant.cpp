@@ -171,6 +171,7 @@ void RaftParticipant::flush_outputs(TimePoint now) {
   if (leader_) {
     leader_->send_relay_requests();
     leader_->send_commit_notices();
+    leader_->yield_if_disk_blocked(now);
     if ((now >= search_cooldown_end_ || term_ == transferred_term_) && leader_->search_successor(now)) {
       search_cooldown_end_ = now + search_cooldown;
       transferred_term_ = term_;

@@ -5,12 +5,18 @@
 #include <utility>
 
 #include "logic/consensus/membership.h"
+#include "protocol/errors.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
 
 Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context) {
   const ConsensusSettings& settings = context.settings;
+  const NodeIdentity& identity = context.store.get_identity();
+  if (identity.cluster_id != 0 && identity.node_id != settings.node_id) {
+    throw InputError(fmt::format("the data directory belongs to node {} of cluster {:016x}, but this is node {}",
+                                 identity.node_id, identity.cluster_id, settings.node_id));
+  }
   const bool is_empty = context.log.get_last_index() == 0;
   if (!is_empty && context.log.get_membership_at(1).members.empty()) {
     throw DiskError("the first entry of the log is no membership; restore the data directory or empty it");
@@ -21,21 +27,37 @@ Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context)
     throw DiskError(fmt::format("{} is corrupt and node {} is the only voter; restore the data directory from a backup",
                                 context.store.get_damaged_files().front(), settings.node_id));
   }
-  if (settings.planted_bug != PlantedBug::no_rejoin_gate) {
-    gate_.emplace(now, context);
-    return;
+  if (!context.store.get_missing_files().empty() && is_sole_voter(members, settings.node_id)) {
+    throw DiskError(fmt::format("{} is missing and node {} is the only voter; restore the data directory from a backup",
+                                context.store.get_missing_files(), settings.node_id));
   }
-  can_vote_ = true;
-  if (is_empty && settings.should_bootstrap) {
-    bootstrap_log();
+  if (identity.cluster_id == 0) {
+    resolver_.emplace(now, context);
+  } else {
+    start_first_gate(now);
   }
+}
+
+void Recovery::start_first_gate(TimePoint now) {
+  if (IntactDiskRecord* record = context_.settings.intact_disk_record) {
+    const LogStore& store = context_.store;
+    context_.is_disk_intact =
+        record->confirm_state(store.get_durable_state()) && !store.has_lost_entries() && store.get_missing_files().empty();
+    if (!context_.is_disk_intact) {
+      record->erase_state(store.get_durable_state());
+    }
+  }
+  gate_.emplace(now, context_);
 }
 
 void Recovery::start_copy(TimePoint now, NodeId source_id, LogPosition target) {
-  copier_.emplace(now, context_, source_id, target);
+  copier_.emplace(now, context_, copy_progress_, source_id, target);
 }
 
 void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage& message) {
+  if (resolver_) {
+    resolver_->handle_message(sender_id, message);
+  }
   if (const auto* reply = std::get_if<PositionReply>(&message.body); reply != nullptr && gate_) {
     gate_->handle_reply(sender_id, message.term, *reply);
   }
@@ -45,6 +67,9 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
 }
 
 void Recovery::handle_timeout(TimePoint now) {
+  if (resolver_) {
+    resolver_->handle_timeout(now);
+  }
   if (gate_) {
     gate_->handle_timeout(now);
   }
@@ -54,11 +79,17 @@ void Recovery::handle_timeout(TimePoint now) {
 }
 
 TimePoint Recovery::get_deadline() const {
-  return std::min(gate_ ? gate_->get_deadline() : never, copier_ ? copier_->get_deadline() : never);
+  return std::min({resolver_ ? resolver_->get_deadline() : never, gate_ ? gate_->get_deadline() : never, copier_ ? copier_->get_deadline() : never});
 }
 
 bool Recovery::advance_phase(TimePoint now) {
-  if (gate_) {
+  if (resolver_) {
+    if (const std::optional<IdentityResolver::Result> result = resolver_->resolve_identity(now)) {
+      resolver_.reset();
+      adopt_identity(now, *result);
+    }
+  }
+  if (gate_ && context_.store.is_identity_durable()) {
     if (const std::optional<RejoinGate::Result> result = gate_->get_result(now)) {
       gate_.reset();
       adopt_gate_result(now, *result);
@@ -68,9 +99,12 @@ bool Recovery::advance_phase(TimePoint now) {
     if (std::exchange(is_copy_required_, false) && copier_->get_state() == LogCopier::State::failed) {
       gate_.emplace(now, context_);
     }
+    if (copier_->get_state() == LogCopier::State::finished) {
+      copy_progress_ = {};
+    }
     copier_.reset();
   }
-  if (gate_ || copier_) {
+  if (resolver_ || gate_ || copier_) {
     return false;
   }
   const Membership& members = context_.log.get_latest_members();
@@ -87,11 +121,23 @@ bool Recovery::advance_phase(TimePoint now) {
     return false;
   }
   has_advanced_term_ = false;
+  context_.is_disk_intact = context_.is_disk_intact || can_vote_;
   return true;
 }
 
 std::vector<NodeId> Recovery::get_awaited_voter_ids() const {
+  if (resolver_) {
+    return resolver_->get_awaited_voter_ids();
+  }
   return gate_ ? gate_->get_awaited_voter_ids() : std::vector<NodeId>{};
+}
+
+void Recovery::adopt_identity(TimePoint now, const IdentityResolver::Result& result) {
+  if (result.must_discard_log) {
+    context_.store.discard_log();
+  }
+  context_.store.set_identity(result.identity);
+  start_first_gate(now);
 }
 
 void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result) {
@@ -99,7 +145,8 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   if (result.recovery_position.index == 0) {
     bootstrap_log();
   }
-  can_vote_ = result.permits_voting;
+  can_vote_ = result.permits_voting();
+  passage_ = result.passage;
   recovery_position_ = result.recovery_position;
   is_copy_required_ = true;
   start_copy(now, result.holder_id, result.recovery_position);

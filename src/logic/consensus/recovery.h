@@ -1,14 +1,15 @@
 #pragma once
 
+#include "logic/consensus/identity_resolver.h"
 #include "logic/consensus/log_copier.h"
 #include "logic/consensus/rejoin_gate.h"
 
 namespace twinrender {
 
-/// A node while it stays out of Raft: it passes the rejoin gate, copies what it lacks and waits for its disk.
+/// A node while it stays out of Raft: it finds its cluster id, passes the rejoin gate, copies what it lacks and waits for its disk.
 class Recovery {
  public:
-  /// Starts with the rejoin gate. Throws DiskError if a sole voter has lost entries, since no peer can restore them.
+  /// Throws InputError if the data belongs to another node, and DiskError if a sole voter has lost entries, since no peer can restore them.
   Recovery(TimePoint now, ConsensusContext& context);
 
   /// Leaves Raft to copy a peer's log. If the copy fails, the node may return with the log that it has.
@@ -21,16 +22,22 @@ class Recovery {
   bool advance_phase(TimePoint now);
 
   [[nodiscard]] bool can_vote() const { return can_vote_; }
+  [[nodiscard]] GatePassage get_gate_passage() const { return resolver_ || gate_ ? GatePassage::waiting : passage_; }
   /// The node answers no edge before it has applied this position, or an entry of a later term.
   [[nodiscard]] LogPosition get_recovery_position() const { return recovery_position_; }
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
 
  private:
+  void start_first_gate(TimePoint now);
+  void adopt_identity(TimePoint now, const IdentityResolver::Result& result);
   void adopt_gate_result(TimePoint now, const RejoinGate::Result& result);
   void bootstrap_log();
 
   ConsensusContext& context_;
+  std::optional<IdentityResolver> resolver_;
   std::optional<RejoinGate> gate_;
+  GatePassage passage_ = GatePassage::waiting;
+  LogCopier::Progress copy_progress_;
   std::optional<LogCopier> copier_;
   /// The copy in progress is the one that the gate demands.
   bool is_copy_required_ = false;

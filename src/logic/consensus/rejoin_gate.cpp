@@ -6,18 +6,12 @@
 #include "protocol/errors.h"
 
 namespace twinrender {
-namespace {
-
-constexpr Duration request_interval = 50ms;
-/// The wait for replies that help but are not required.
-constexpr Duration optional_reply_timeout = 2 * request_interval;
-
-}  // namespace
 
 PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) {
   const MemoryLog& log = context.log;
   PositionReply reply{nonce, log.get_last_position(), log.get_commit_index()};
   reply.start_id = context.settings.random_seed;
+  reply.is_disk_intact = context.is_disk_intact;
   if (log.get_last_index() == 0) {
     reply.members = context.settings.seed_members;
     return reply;
@@ -28,6 +22,13 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
     put_member(reply.members, voter);
   }
   return reply;
+}
+
+void check_seed_members(const ConsensusSettings& settings, NodeId sender_id, const PositionReply& reply) {
+  if (has_voter(settings.seed_members, sender_id) && reply.members != settings.seed_members) {
+    throw InputError(fmt::format("cannot bootstrap: nodes {} and {} are configured with different members",
+                                 settings.node_id, sender_id));
+  }
 }
 
 RejoinGate::RejoinGate(TimePoint now, ConsensusContext& context)
@@ -49,11 +50,8 @@ void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& 
   if (reply.is_leader) {
     record_leader_reply(term, reply);
   }
-  const Membership& seed_members = context_.settings.seed_members;
-  if (get_best_reply().second.last_position.index == 0 && can_bootstrap() && has_voter(seed_members, sender_id) &&
-      reply.members != seed_members) {
-    throw InputError(fmt::format("cannot bootstrap: nodes {} and {} are configured with different members",
-                                 context_.settings.node_id, sender_id));
+  if (get_best_reply().second.last_position.index == 0 && can_bootstrap()) {
+    check_seed_members(context_.settings, sender_id, reply);
   }
   if (is_new_start) {
     ++round_;
@@ -77,16 +75,7 @@ void RejoinGate::handle_timeout(TimePoint now) {
 
 void RejoinGate::send_requests() {
   // A node that has replied is asked again, because its membership may change while another one stays silent.
-  Membership members = context_.settings.seed_members;
-  for (const Member& member : get_best_reply().second.members) {
-    put_member(members, member);
-  }
-  for (const Member& member : members) {
-    if (member.id != context_.settings.node_id) {
-      context_.channel.learn_address(member.id, member.address);
-      context_.channel.send_message(member.id, PositionRequest{first_nonce_ + round_});
-    }
-  }
+  context_.channel.send_to_seeds_and_members(get_best_reply().second.members, PositionRequest{first_nonce_ + round_});
 }
 
 std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
@@ -97,17 +86,30 @@ std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
     // The disk may date from before the other seed members became voters.
     return std::nullopt;
   }
-  const Result result{term_, best.last_position, holder_id, has_new_commit_ || get_awaited_voter_ids().empty()};
-  if (best.last_position.index == 0) {
-    return result.permits_voting && can_bootstrap() ? std::optional(result) : std::nullopt;
+  const Result result{term_, best.last_position, holder_id, get_passage(awaits_optional_replies)};
+  const bool is_open = best.last_position.index == 0 ? result.permits_voting() && can_bootstrap()
+                                                     : result.passage != GatePassage::waiting;
+  return is_open ? std::optional(result) : std::nullopt;
+}
+
+GatePassage RejoinGate::get_passage(bool awaits_optional_replies) const {
+  const PositionReply& best = get_best_reply().second;
+  const auto has_majority = [&](bool PositionReply::*flag) {
+    return has_voter_majority(best.members, [&](NodeId id) { return replies_.contains(id) && replies_.at(id).*flag; });
+  };
+  if (get_awaited_voter_ids().empty()) {
+    return GatePassage::all_voters;
   }
-  const std::size_t recovered_count = std::ranges::count_if(replies_, [this](const auto& reply) {
-    return reply.second.has_recovered && has_voter(get_best_reply().second.members, reply.first);
-  });
+  if (has_new_commit_) {
+    return GatePassage::new_commit;
+  }
+  if (context_.is_disk_intact && has_majority(&PositionReply::is_disk_intact)) {
+    return GatePassage::intact_disk;
+  }
   // A learner that gets all replies needs no second pass when it is promoted.
   const bool is_learner_admitted = !has_voter(best.members, context_.settings.node_id) &&
-                                   2 * recovered_count > best.members.size() && !awaits_optional_replies;
-  return result.permits_voting || is_learner_admitted ? std::optional(result) : std::nullopt;
+                                   has_majority(&PositionReply::has_recovered) && !awaits_optional_replies;
+  return is_learner_admitted ? GatePassage::learner_majority : GatePassage::waiting;
 }
 
 std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {

@@ -14,6 +14,9 @@ namespace twinrender {
 /// Voters can lose and regain their data in turn, so replies from different times can all lack an entry that always
 /// existed. If another voter is recovering, every voter must therefore answer a round of requests that began after all
 /// of them had started.
+///
+/// A node whose disk is intact has forgotten nothing, so Raft alone would be safe. It still needs the replies of a
+/// majority of intact voters, one of which holds every committed entry, to know when it has caught up.
 class RejoinGate {
  public:
   struct Result {
@@ -21,10 +24,16 @@ class RejoinGate {
     /// The node must hold a log that is at least this up-to-date before it takes part in Raft.
     LogPosition recovery_position;
     NodeId holder_id = 0;
-    /// All other voters replied, or a leader committed a new entry. Otherwise a majority of recovered voters replied,
-    /// which suffices for a learner.
-    bool permits_voting = false;
+    GatePassage passage = GatePassage::waiting;
+
+    [[nodiscard]] bool permits_voting() const {
+      return passage != GatePassage::waiting && passage != GatePassage::learner_majority;
+    }
   };
+
+  static constexpr Duration request_interval = 50ms;
+  /// The wait for replies that help but are not required.
+  static constexpr Duration optional_reply_timeout = 2 * request_interval;
 
   RejoinGate(TimePoint now, ConsensusContext& context);
 
@@ -40,6 +49,7 @@ class RejoinGate {
  private:
   /// Returns the reply with the most up-to-date log, this node's own included.
   [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply() const;
+  [[nodiscard]] GatePassage get_passage(bool awaits_optional_replies) const;
   [[nodiscard]] bool can_bootstrap() const;
   void record_leader_reply(Term term, const PositionReply& reply);
   void send_requests();
@@ -60,5 +70,7 @@ class RejoinGate {
 };
 
 [[nodiscard]] PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce);
+/// Throws InputError if the empty sender is a seed voter and has other seed members.
+void check_seed_members(const ConsensusSettings& settings, NodeId sender_id, const PositionReply& reply);
 
 }  // namespace twinrender

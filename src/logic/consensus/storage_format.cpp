@@ -14,7 +14,10 @@ namespace {
 
 constexpr std::string_view segment_prefix = "log-";
 constexpr std::array<std::uint8_t, 4> record_marker{'T', 'W', 'R', 'L'};
-constexpr SegmentNumber snapshot_salt = 0;
+constexpr SegmentNumber whole_file_salt = 0;
+/// A record has the version that introduced its payload.
+constexpr std::uint8_t first_version = 1;
+constexpr std::uint8_t identity_version = 2;
 /// LEB128 permits leading zeros, so a length that is not known yet can take this many bytes.
 constexpr std::size_t padded_length_size = 5;
 
@@ -30,12 +33,12 @@ std::uint32_t compute_checksum(SegmentNumber salt, ByteView body) {
   return crc32_gzip_refl(static_cast<std::uint32_t>(salt), body.data(), body.size());
 }
 
-Bytes start_record(const auto& payload, std::size_t data_size) {
+Bytes start_record(const auto& payload, std::size_t data_size, std::uint8_t version = first_version) {
   constexpr std::size_t metadata_size_estimate = 4096;
   Bytes output;
   output.reserve(data_size + std::min(data_size, metadata_size_estimate));
   output.resize(sizeof(RecordHeader));
-  WireWriter{output}(storage_format_version, payload);
+  WireWriter{output}(version, payload);
   return output;
 }
 
@@ -54,6 +57,10 @@ bool is_well_formed(const SnapshotView& snapshot) {
   return snapshot.is_well_formed();
 }
 
+bool is_well_formed(const IdentityFile& file) {
+  return file.identity.node_id != 0 && file.identity.cluster_id != 0;
+}
+
 /// Advances input past the record if it is valid.
 template <typename Payload>
 std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
@@ -64,9 +71,9 @@ std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
   if (header.marker != record_marker || body.empty() || compute_checksum(salt, body) != header.checksum) {
     return std::nullopt;
   }
-  if (body.front() != storage_format_version) {
-    throw DiskError(fmt::format("the data directory has format version {}, but this program reads only version {}",
-                                body.front(), storage_format_version));
+  if (body.front() != first_version && body.front() != identity_version) {
+    throw DiskError(fmt::format("the data directory has format version {}, but this program reads only up to {}",
+                                body.front(), identity_version));
   }
   std::optional<Payload> payload = decode_message<Payload>(body.subspan(1));
   if (!payload || !is_well_formed(*payload)) {
@@ -105,15 +112,22 @@ std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
 
 Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
   const auto* entry_record = std::get_if<EntryRecord>(&record);
-  Bytes output = start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size());
+  Bytes output = start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size(),
+ std::holds_alternative<SegmentHeader>(record) ? identity_version : first_version);
   finish_record(number, output);
   return output;
 }
 
 Bytes encode_snapshot(const SnapshotView& snapshot) {
   Bytes file = start_record(snapshot, snapshot.state.size());
-  finish_record(snapshot_salt, file);
+  finish_record(whole_file_salt, file);
   return file;
+}
+
+Bytes encode_identity_file(const IdentityFile& file) {
+  Bytes output = start_record(file, 0, identity_version);
+  finish_record(whole_file_salt, output);
+  return output;
 }
 
 SnapshotFileBuilder::SnapshotFileBuilder(const SnapshotView& snapshot)
@@ -128,7 +142,7 @@ Bytes SnapshotFileBuilder::finish_file() {
   for (std::size_t offset = state_offset_ - padded_length_size; offset < state_offset_; ++offset, length >>= 7U) {
     file_[offset] = (length & 0x7FU) | (offset + 1 < state_offset_ ? 0x80U : 0U);
   }
-  finish_record(snapshot_salt, file_);
+  finish_record(whole_file_salt, file_);
   return std::move(file_);
 }
 
@@ -143,8 +157,12 @@ SegmentContents decode_segment(SegmentNumber number, ByteView file) {
   return contents;
 }
 
+std::optional<IdentityFile> decode_identity_file(ByteView file) {
+  return decode_record<IdentityFile>(whole_file_salt, file);
+}
+
 std::optional<SnapshotView> decode_snapshot(ByteView file) {
-  return decode_record<SnapshotView>(snapshot_salt, file);
+  return decode_record<SnapshotView>(whole_file_salt, file);
 }
 
 }  // namespace twinrender

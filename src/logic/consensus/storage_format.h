@@ -7,8 +7,8 @@ namespace twinrender {
 
 using SegmentNumber = std::uint64_t;
 
-inline constexpr std::uint8_t storage_format_version = 1;
 inline constexpr const char* snapshot_file_name = "snapshot";
+inline constexpr const char* identity_file_name = "node-identity";
 
 struct TermRecord {
   Term term = 0;
@@ -25,7 +25,24 @@ struct EntryRecord {
   static void visit_fields(auto& self, auto& visit) { visit(self.previous, self.commit_index, self.entry); }
 };
 
-using LogRecord = std::variant<TermRecord, EntryRecord>;
+/// Starts every segment.
+struct SegmentHeader {
+  NodeIdentity identity;
+  Term term = 0;
+  LogIndex last_index = 0;  ///< Of the log before this segment.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.identity, self.term, self.last_index); }
+};
+
+using LogRecord = std::variant<TermRecord, EntryRecord, SegmentHeader>;
+
+/// Outlasts the loss of the segments, and so reveals it.
+struct IdentityFile {
+  NodeIdentity identity;
+  SegmentNumber segment_number = 0;  ///< A segment that was durable before this file.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.identity, self.segment_number); }
+};
 
 struct SegmentContents {
   /// The valid records up to the first invalid one. They point into the file's bytes.
@@ -40,6 +57,7 @@ struct SegmentContents {
 
 [[nodiscard]] Bytes encode_log_record(SegmentNumber number, const LogRecord& record);
 [[nodiscard]] Bytes encode_snapshot(const SnapshotView& snapshot);
+[[nodiscard]] Bytes encode_identity_file(const IdentityFile& file);
 
 /// Encodes a snapshot whose state is appended in parts, without a copy.
 class SnapshotFileBuilder {
@@ -55,8 +73,9 @@ class SnapshotFileBuilder {
   std::size_t state_offset_ = 0;
 };
 
-/// Both decoders throw DiskError on a record that has a valid checksum and another format version.
+/// The decoders throw DiskError on a record that has a valid checksum and an unknown format version.
 [[nodiscard]] SegmentContents decode_segment(SegmentNumber number, ByteView file);
 [[nodiscard]] std::optional<SnapshotView> decode_snapshot(ByteView file);
+[[nodiscard]] std::optional<IdentityFile> decode_identity_file(ByteView file);
 
 }  // namespace twinrender

@@ -1,0 +1,53 @@
+#include "logic/consensus/copy_server.h"
+
+#include <algorithm>
+
+namespace twinrender {
+namespace {
+
+constexpr Duration idle_timeout = 30s;
+/// Bounds the memory that a link slower than the log can occupy.
+constexpr std::size_t retained_size_max = std::size_t{1} << 30U;
+
+}  // namespace
+
+CopyReply CopyServer::serve_request(TimePoint now, NodeId requester_id, const CopyRequest& request) {
+  const MemoryLog& log = store_.get_log();
+  CopyReply reply{request.nonce, log.get_last_position(), log.get_commit_index()};
+  Copy& copy = copies_[requester_id];
+  if (request.previous_index >= log.get_base_index()) {
+    copy = {now, request.previous_index};
+    reply.content = log.get_batch(std::min(request.previous_index, log.get_last_index()), log.get_last_index());
+    return reply;
+  }
+  // A duplicate of the first request must not replace the snapshot that the requester has begun.
+  if (!copy.snapshot || copy.retained_index < log.get_base_index()) {
+    copy = {now, log.get_snapshot_position().index, store_.share_encoded_snapshot()};
+  }
+  copy.request_time = now;
+  const ByteView snapshot = *copy.snapshot;
+  const bool is_continued = request.snapshot_index == copy.retained_index && request.snapshot_offset < snapshot.size();
+  const std::size_t offset = is_continued ? request.snapshot_offset : 0;
+  const std::size_t size = std::min(MemoryLog::batch_size_limit, snapshot.size() - offset);
+  reply.content =
+      SnapshotChunk{copy.retained_index, offset, offset + size == snapshot.size(), snapshot.subspan(offset, size)};
+  return reply;
+}
+
+LogIndex CopyServer::update_retained_index(TimePoint now, LogIndex snapshot_index) {
+  const MemoryLog& log = store_.get_log();
+  LogIndex lowest_index = snapshot_index;
+  for (std::size_t size = 0; !copies_.empty() && lowest_index > log.get_base_index() && size < retained_size_max;) {
+    size += log.get_entry(lowest_index--).data.size();
+  }
+  std::erase_if(copies_, [&](const auto& entry) {
+    return now > entry.second.request_time + idle_timeout || entry.second.retained_index < lowest_index;
+  });
+  LogIndex retained_index = snapshot_index;
+  for (const auto& [id, copy] : copies_) {
+    retained_index = std::min(retained_index, copy.retained_index);
+  }
+  return retained_index;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,180 @@
+#include "logic/consensus/identity_resolver.h"
+
+#include <algorithm>
+
+#include "logic/consensus/membership.h"
+#include "logic/consensus/rejoin_gate.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+
+IdentityReply make_identity_reply(const ConsensusContext& context, Nonce nonce) {
+  return {make_position_reply(context, nonce), context.store.get_identity(), context.store.get_fingerprint(),
+          context.settings.should_bootstrap};
+}
+
+IdentityResolver::IdentityResolver(TimePoint now, ConsensusContext& context)
+    : context_(context), start_time_(now), next_request_time_(now) {
+  discard_replies();
+}
+
+void IdentityResolver::handle_message(NodeId sender_id, const PeerMessage& message) {
+  if (const auto* request = std::get_if<IdentityRequest>(&message.body)) {
+    const auto known = requester_start_ids_.find(sender_id);
+    if (known == requester_start_ids_.end() || known->second != request->start_id) {
+      requester_start_ids_[sender_id] = request->start_id;
+      discard_replies();
+      send_requests();
+    }
+  } else if (const auto* reply = std::get_if<IdentityReply>(&message.body)) {
+    const auto known = replies_.find(sender_id);
+    // A delayed reply must not replace one with an id.
+    if (reply->position.nonce == nonce_ &&
+        (known == replies_.end() || known->second.identity.cluster_id == 0 || reply->identity.cluster_id != 0)) {
+      replies_[sender_id] = *reply;
+    }
+  } else if (std::holds_alternative<PositionRequest>(message.body)) {
+    // The sender has an id, and its gate waits for this node.
+    context_.channel.send_message(sender_id, IdentityRequest{nonce_, context_.settings.random_seed});
+  }
+}
+
+void IdentityResolver::handle_timeout(TimePoint now) {
+  if (now >= next_request_time_) {
+    next_request_time_ = now + RejoinGate::request_interval;
+    send_requests();
+  }
+}
+
+void IdentityResolver::discard_replies() {
+  nonce_ = context_.random();
+  replies_ = {{context_.settings.node_id, make_identity_reply(context_, nonce_)}};
+}
+
+void IdentityResolver::send_requests() {
+  Membership voters;
+  for (const auto& [id, reply] : replies_) {
+    for (const Member& voter : get_voters(reply.position.members)) {
+      put_member(voters, voter);
+    }
+  }
+  context_.channel.send_to_seeds_and_members(voters, IdentityRequest{nonce_, context_.settings.random_seed});
+}
+
+std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimePoint now) {
+  const bool is_empty = context_.log.get_last_index() == 0;
+  for (const auto& [id, reply] : replies_) {
+    const NodeIdentity& identity = reply.identity;
+    if (!is_empty && std::ranges::count(identity.migrated_fingerprints, context_.store.get_fingerprint()) > 0) {
+      return Result{{context_.settings.node_id, identity.cluster_id, identity.migrated_fingerprints}};
+    }
+  }
+  for (const auto& [id, reply] : replies_) {
+    if (reply.identity.cluster_id != 0 && is_established(now, reply.identity.cluster_id)) {
+      return adopt_identity(reply.identity);
+    }
+  }
+  if (!is_founder(now)) {
+    return std::nullopt;
+  }
+  NodeIdentity identity{context_.settings.node_id, std::max<ClusterId>(context_.random(), 1)};
+  const bool is_bootstrap = get_best_position(0).last_position.index == 0;
+  for (const auto& [id, reply] : replies_) {
+    if (is_bootstrap) {
+      check_seed_members(context_.settings, id, reply.position);
+    } else if (reply.identity.cluster_id == 0 && reply.position.last_position.index != 0) {
+      identity.migrated_fingerprints.push_back(reply.fingerprint);
+    }
+  }
+  return Result{identity};
+}
+
+IdentityResolver::Result IdentityResolver::adopt_identity(const NodeIdentity& peer_identity) const {
+  const NodeId node_id = context_.settings.node_id;
+  const bool has_log = context_.log.get_last_index() != 0;
+  if (has_log && (has_voter(context_.log.get_latest_members(), node_id) ||
+                  has_voter(get_best_position(peer_identity.cluster_id).members, node_id))) {
+    throw InputError(
+        fmt::format("the data directory of node {} has no cluster id and took no part in the migration of cluster "
+                    "{:016x}, to which its peers belong; move it away and start the node with an empty one",
+                    node_id, peer_identity.cluster_id));
+  }
+  return {{node_id, peer_identity.cluster_id, peer_identity.migrated_fingerprints}, has_log};
+}
+
+/// Without a majority of the seed voters, which may be outdated or empty, no voter may hold other data.
+bool IdentityResolver::is_established(TimePoint now, ClusterId cluster_id) const {
+  const ConsensusSettings& settings = context_.settings;
+  if (has_majority(settings.seed_members, cluster_id)) {
+    return true;
+  }
+  const Membership& members = get_best_position(cluster_id).members;
+  bool is_held_by_voter = false;
+  for (const auto& [id, reply] : replies_) {
+    const bool has_data = reply.identity.cluster_id != 0 || reply.position.last_position.index != 0;
+    if (reply.identity.cluster_id == cluster_id) {
+      is_held_by_voter = is_held_by_voter || has_voter(members, id);
+    } else if (has_data && id != settings.node_id && (has_voter(members, id) || has_voter(settings.seed_members, id))) {
+      return false;
+    }
+  }
+  const bool is_unanimous = is_held_by_voter && context_.log.get_last_index() == 0 && has_all_replies(members);
+  return (is_unanimous || has_majority(members, cluster_id)) &&
+         (has_all_replies(settings.seed_members) || now >= start_time_ + RejoinGate::optional_reply_timeout);
+}
+
+/// The founder is the first voter. For a new cluster, it is the first one that should bootstrap.
+bool IdentityResolver::is_founder(TimePoint now) const {
+  const ConsensusSettings& settings = context_.settings;
+  const PositionReply& best = get_best_position(0);
+  const bool is_bootstrap = best.last_position.index == 0;
+  const Membership voters = get_voters(is_bootstrap ? settings.seed_members : best.members);
+  const auto has_id = [&](const Member& member) {
+    return member.is_voter && replies_.contains(member.id) && replies_.at(member.id).identity.cluster_id != 0;
+  };
+  if (!has_all_replies(voters) || std::ranges::any_of(voters, has_id) ||
+      std::ranges::any_of(settings.seed_members, has_id)) {
+    return false;
+  }
+  if (voters.size() == 1 && replies_.size() < settings.seed_members.size() &&
+      now < start_time_ + RejoinGate::optional_reply_timeout) {
+    // The disk may date from before the other seed members became voters.
+    return false;
+  }
+  const auto founder = std::ranges::find_if(
+      voters, [&](const Member& voter) { return !is_bootstrap || replies_.at(voter.id).should_bootstrap; });
+  return founder != voters.end() && founder->id == settings.node_id;
+}
+
+std::vector<NodeId> IdentityResolver::get_awaited_voter_ids() const {
+  const PositionReply& best = get_best_position(0);
+  std::vector<NodeId> ids;
+  for (const Member& voter :
+       get_voters(best.last_position.index == 0 ? context_.settings.seed_members : best.members)) {
+    if (!replies_.contains(voter.id)) {
+      ids.push_back(voter.id);
+    }
+  }
+  return ids;
+}
+
+const PositionReply& IdentityResolver::get_best_position(ClusterId cluster_id) const {
+  const auto get_rank = [&](const auto& entry) {
+    const IdentityReply& reply = entry.second;
+    return std::tuple(reply.identity.cluster_id == cluster_id, reply.position.last_position,
+                      reply.position.commit_index);
+  };
+  return std::ranges::max_element(replies_, {}, get_rank)->second.position;
+}
+
+bool IdentityResolver::has_all_replies(const Membership& members) const {
+  return std::ranges::all_of(members,
+                             [&](const Member& member) { return !member.is_voter || replies_.contains(member.id); });
+}
+
+bool IdentityResolver::has_majority(const Membership& members, ClusterId cluster_id) const {
+  return has_voter_majority(
+      members, [&](NodeId id) { return replies_.contains(id) && replies_.at(id).identity.cluster_id == cluster_id; });
+}
+
+}  // namespace twinrender

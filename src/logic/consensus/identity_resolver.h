@@ -1,0 +1,51 @@
+#pragma once
+
+#include "logic/consensus/consensus_context.h"
+
+namespace twinrender {
+
+/// Finds the cluster id of a node whose disk has none, because it is empty or has format version 1.
+///
+/// One voter, the founder, draws the id once all voters have replied that they have none. Every other node copies it.
+/// A node that tells a new start of a peer that it has no id discards all earlier replies, so that it never adopts the
+/// id of a founder that has lost its disk and draws again.
+class IdentityResolver {
+ public:
+  struct Result {
+    NodeIdentity identity;
+    /// This learner's log took no part in the migration, so nothing proves that it belongs to the cluster.
+    bool must_discard_log = false;
+  };
+
+  IdentityResolver(TimePoint now, ConsensusContext& context);
+
+  void handle_message(NodeId sender_id, const PeerMessage& message);
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const { return next_request_time_; }
+
+  /// Throws InputError if the cluster has an id and this voter's log took no part in the migration.
+  [[nodiscard]] std::optional<Result> resolve_identity(TimePoint now);
+  [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
+
+ private:
+  void discard_replies();
+  void send_requests();
+  /// Returns the reply with the most up-to-date log among those with cluster_id, of which there must be one.
+  [[nodiscard]] const PositionReply& get_best_position(ClusterId cluster_id) const;
+  [[nodiscard]] bool has_all_replies(const Membership& members) const;
+  [[nodiscard]] bool has_majority(const Membership& members, ClusterId cluster_id) const;
+  [[nodiscard]] bool is_established(TimePoint now, ClusterId cluster_id) const;
+  [[nodiscard]] bool is_founder(TimePoint now) const;
+  [[nodiscard]] Result adopt_identity(const NodeIdentity& peer_identity) const;
+
+  ConsensusContext& context_;
+  TimePoint start_time_;
+  TimePoint next_request_time_;
+  Nonce nonce_ = 0;
+  std::map<NodeId, IdentityReply> replies_;  ///< Includes this node's own.
+  std::map<NodeId, std::uint32_t> requester_start_ids_;
+};
+
+[[nodiscard]] IdentityReply make_identity_reply(const ConsensusContext& context, Nonce nonce);
+
+}  // namespace twinrender
