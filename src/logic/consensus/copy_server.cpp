@@ -14,12 +14,16 @@ constexpr std::size_t retained_size_max = std::size_t{1} << 30U;
 CopyReply CopyServer::serve_request(TimePoint now, NodeId requester_id, const CopyRequest& request) {
   const MemoryLog& log = store_.get_log();
   CopyReply reply{request.nonce, log.get_last_position(), log.get_commit_index()};
-  Copy& copy = copies_[requester_id];
   if (request.previous_index >= log.get_base_index()) {
-    copy = {now, request.previous_index};
-    reply.content = log.get_batch(std::min(request.previous_index, log.get_last_index()), log.get_last_index());
+    EntryBatch batch = log.get_batch(std::min(request.previous_index, log.get_last_index()), log.get_last_index());
+    // A copy that fits in one reply needs nothing retained.
+    if (copies_.contains(requester_id) || batch.get_last_position().index < log.get_last_index()) {
+      copies_[requester_id] = {now, request.previous_index};
+    }
+    reply.content = std::move(batch);
     return reply;
   }
+  Copy& copy = copies_[requester_id];
   // A duplicate of the first request must not replace the snapshot that the requester has begun.
   if (!copy.snapshot || copy.retained_index < log.get_base_index()) {
     copy = {now, log.get_snapshot_position().index, store_.share_encoded_snapshot()};
