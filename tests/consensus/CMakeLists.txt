@@ -1,1 +1,2 @@
 twinrender_add_test(consensus twinrender_logic twinrender_simulator twinrender_runtime)
+target_compile_definitions(consensus_test PRIVATE FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")

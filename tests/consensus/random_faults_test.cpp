@@ -14,12 +14,13 @@ namespace {
 class FaultInjector {
  public:
   FaultInjector(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug, NodeId learner_count_min = 0)
-      : cluster_({.seed = seed,
+      : settings_({.seed = seed,
                   .voter_count = voter_count,
                   .learner_count = learner_count_min + seed % 2,
                   .snapshot_interval_entry_count = 10 + seed % 7 * 40,
                   .keeps_records = seed % 3 != 0,
                   .planted_bug = planted_bug}),
+        cluster_(settings_),
         rollback_count_max_((voter_count - 1) / 2),
         extra_id_(voter_count + learner_count_min + 2) {}
 
@@ -63,11 +64,16 @@ class FaultInjector {
         [&] { degrade_network(); },
         [&] { node.disk.set_latency(1ms, 1ms + draw_duration(400ms)); },
         [&] { node.disk.set_full(true); },
-        [&] { old_files_[id] = node.disk.get_files(); },
+        [&] { old_files_[id] = node.has_foreign_data ? old_files_[id] : node.disk.get_files(); },
         [&] { roll_back_disk(id); },
         [&] { roll_back_disk(id); },
         [&] { roll_back_beside_lagging_minority(); },
-        [&] { restart_all_nodes(); },
+        [&] { cluster_.restart_all_nodes(); },
+        [&] { start_on_foreign_disk(id); },
+        [&] { node.disk.set_blocked(true); },
+        [&] { node.ingress = {1ns + draw_duration(100us), draw_duration(200ms)}; },
+        [&] { halt_node(id); },
+        [&] { reboot_machine(id); },
         [&] { change_membership(); },
         [&] { change_membership(); },
         [&] { transfer_leadership(); }};
@@ -78,6 +84,17 @@ class FaultInjector {
     }
   }
 
+  void halt_node(NodeId id) {
+    if (std::optional<Consensus>& consensus = cluster_.get_node(id).consensus) {
+      consensus->halt(cluster_.get_time());
+    }
+  }
+
+  void reboot_machine(NodeId id) {
+    cluster_.get_node(id).record.reboot_machine();
+    cluster_.start_node(id);
+  }
+
   void degrade_network() {
     cluster_.network.delay_max = 1ms + draw_duration(draw_number(4) == 0 ? 300ms : 30ms);
     cluster_.network.loss_percent = static_cast<int>(draw_number(25));
@@ -86,10 +103,9 @@ class FaultInjector {
   }
 
   void roll_back_disk(NodeId id) {
-    if (!rolled_back_ids_.contains(id) && rolled_back_ids_.size() >= rollback_count_max_) {
+    if (cluster_.get_node(id).has_foreign_data || !claim_rollback(id)) {
       return;
     }
-    rolled_back_ids_.insert(id);
     cluster_.stop_node(id);
     SimulatedDisk& disk = cluster_.get_node(id).disk;
     if (const std::uint64_t kind = draw_number(3); kind == 0) {
@@ -121,10 +137,30 @@ class FaultInjector {
     roll_back_disk(get_id(0));
   }
 
-  void restart_all_nodes() {
-    for (const NodeId id : cluster_.get_node_ids()) {
-      cluster_.start_node(id);
+  /// The node counts as rolled back, since end_faults() empties its disk.
+  void start_on_foreign_disk(NodeId id) {
+    if (id == extra_id_ || !claim_rollback(id)) {
+      return;
     }
+    ClusterSettings foreign_settings = settings_;
+    foreign_settings.seed = cluster_.random();
+    TestCluster foreign(foreign_settings);
+    for (std::uint64_t start_count = 1 + draw_number(4); start_count > 0; --start_count) {
+      foreign.restart_all_nodes();
+      (void)foreign.wait_for_progress({id}, 1s);
+    }
+    foreign.run_for(draw_duration(3s));
+    // A cluster that has no id yet cannot tell which data is its own.
+    if (cluster_.get_history_size() > 0) {
+      cluster_.restart_with_foreign_files(id, foreign.get_node(id).disk.get_files());
+    }
+  }
+
+  bool claim_rollback(NodeId id) {
+    if (rolled_back_ids_.size() < rollback_count_max_) {
+      rolled_back_ids_.insert(id);
+    }
+    return rolled_back_ids_.contains(id);
   }
 
   /// Adds, promotes or removes the extra node. The request is not followed up, so later faults can interrupt it.
@@ -152,12 +188,17 @@ class FaultInjector {
       TestCluster::Node& node = cluster_.get_node(id);
       node.disk.set_latency(1ms, 4ms);
       node.disk.set_full(false);
-      if (!node.consensus) {
+      node.disk.set_blocked(false);
+      node.ingress = {};
+      if (node.has_foreign_data) {
+        cluster_.restart_with_files(id, {});
+      } else if (!node.consensus || node.consensus->get_status().is_halted) {
         cluster_.start_node(id);
       }
     }
   }
 
+  ClusterSettings settings_;
   TestCluster cluster_;
   std::size_t rollback_count_max_;
   NodeId extra_id_;
@@ -174,6 +215,8 @@ std::string find_failure(std::uint64_t seed, NodeId voter_count, ConsensusBug pl
     return fmt::format("safety: {}", violation.what());
   } catch (const InvariantError& error) {
     return fmt::format("invariant: {}", error.what());
+  } catch (const InputError& error) {
+    return fmt::format("refusal: {}", error.what());
   }
 }
 

@@ -11,6 +11,13 @@
 #include "simulator/forged_replies.h"
 
 namespace twinrender {
+namespace {
+
+std::uint64_t extend_hash(std::uint64_t hash, std::uint64_t entry_number) {
+  return hash * 0x9E3779B97F4A7C15 + entry_number;
+}
+
+}  // namespace
 
 TestCluster::Node::Node(TestCluster& owner, NodeId node_id)
     : cluster(owner), disk([&owner] { return owner.now_; }, owner.random()), record(owner.settings_.planted_bug == ConsensusBug::record_confirms_any_disk) {
@@ -35,7 +42,7 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
   egress_idle_time = std::max(egress_idle_time, cluster.now_) + conditions.time_per_byte * std::ssize(message);
   Node& receiver = cluster.get_node(peer.id);
   if (peer.address != make_member(peer.id, true).address || !receiver.consensus ||
-      conditions.blocked_links.contains({settings.node_id, peer.id}) || draw(conditions.loss_percent)) {
+      conditions.blocked_links.contains({settings.node_id, peer.id}) || draw(std::max(conditions.loss_percent, receiver.ingress.fault_percent))) {
     if (cluster.settings_.planted_bug == ConsensusBug::acknowledge_before_commit) {
       if (std::optional<Bytes> reply = forge_append_reply(message)) {
         inbox.emplace(cluster.now_ + conditions.delay_min, std::pair(peer.id, std::move(*reply)));
@@ -43,11 +50,15 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
     }
     return;
   }
-  for (int count = draw(conditions.duplicate_percent) ? 2 : 1; count > 0; --count) {
+  for (int count = draw(std::max(conditions.duplicate_percent, receiver.ingress.fault_percent)) ? 2 : 1; count > 0; --count) {
     TimePoint time = egress_idle_time + conditions.delay_min +
                      Duration(cluster.random() % ((conditions.delay_max - conditions.delay_min).count() + 1));
     if (!conditions.can_reorder) {
       time = last_arrival_times[peer.id] = std::max(time, last_arrival_times[peer.id]);
+    }
+    if (const IngressConditions& link = receiver.ingress; link.time_per_byte != Duration{}) {
+      receiver.ingress_idle_time = std::max(receiver.ingress_idle_time, time) + link.time_per_byte * std::ssize(message);
+      time = receiver.ingress_idle_time + link.delay;
     }
     receiver.inbox.emplace(time, std::pair(settings.node_id, message));
   }
@@ -58,7 +69,7 @@ void TestCluster::Node::apply_entry(TimePoint now, ByteView entry) {
     return;
   }
   const std::uint64_t entry_number = decode_message<std::uint64_t>(entry).value();
-  state_hash = state_hash * 0x9E3779B97F4A7C15 + entry_number;
+  state_hash = extend_hash(state_hash, entry_number);
   if (applied_count == cluster.history_.size()) {
     cluster.history_.push_back({state_hash, entry_number});
   }
@@ -138,8 +149,28 @@ void TestCluster::stop_node(NodeId id) {
 }
 
 void TestCluster::restart_with_files(NodeId id, SimulatedDisk::Files files) {
+  get_node(id).has_foreign_data = false;
   get_node(id).disk.restore_files(std::move(files));
   start_node(id);
+}
+
+void TestCluster::restart_with_foreign_files(NodeId id, SimulatedDisk::Files files) {
+  get_node(id).has_foreign_data = true;
+  get_node(id).disk.restore_files(std::move(files));
+  start_node(id);
+}
+
+void TestCluster::restart_all_nodes() {
+  for (const NodeId id : get_node_ids()) {
+    start_node(id);
+  }
+}
+
+void TestCluster::assume_history(std::uint64_t entry_count) {
+  for (std::uint64_t hash = 0; submitted_count_ < entry_count;) {
+    hash = extend_hash(hash, ++submitted_count_);
+    history_.push_back({hash, submitted_count_});
+  }
 }
 
 void TestCluster::isolate_node(NodeId id) {

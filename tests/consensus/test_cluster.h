@@ -44,6 +44,14 @@ struct NetworkConditions {
   std::set<std::pair<NodeId, NodeId>> blocked_links;
 };
 
+/// One node's own link, which every message to it crosses after the network.
+struct IngressConditions {
+  Duration time_per_byte{};
+  Duration delay{};
+  /// The percentage of lost messages, and that of duplicated ones.
+  int fault_percent = 0;
+};
+
 /// Consensus nodes in virtual time. Every ready leader gets one entry per tick. Running it throws SafetyViolation as
 /// soon as a node applies anything but the common history.
 class TestCluster {
@@ -66,6 +74,8 @@ class TestCluster {
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
     std::map<NodeId, TimePoint> last_arrival_times;
     TimePoint egress_idle_time = distant_past;
+    IngressConditions ingress;
+    TimePoint ingress_idle_time = distant_past;
     std::uint64_t sent_byte_count = 0;
     std::uint64_t applied_count = 0;
     std::uint64_t state_hash = 0;
@@ -94,6 +104,10 @@ class TestCluster {
   void start_node(NodeId id);
   void stop_node(NodeId id);
   void restart_with_files(NodeId id, SimulatedDisk::Files files);
+  void restart_with_foreign_files(NodeId id, SimulatedDisk::Files files);
+  void restart_all_nodes();
+  /// Declares that the entries numbered 1 to entry_count were applied before this cluster was created.
+  void assume_history(std::uint64_t entry_count);
   void pause_node(NodeId id, Duration duration) { get_node(id).resume_time = now_ + duration; }
   void isolate_node(NodeId id);
 

@@ -183,6 +183,10 @@ void RaftCore::receive_message(TimePoint now, NodeId sender_id, Term term, const
 }
 
 void RaftCore::start_election(TimePoint now) {
+  if (get_role() == Role::candidate && std::exchange(raft_->candidate_state.disrupt_leader, false)) {
+    // A transfer authorizes one election. The library would skip the pre-vote and depose a leader with every retry.
+    raft_->candidate_state.in_pre_vote = true;
+  }
   // The caller owns the election timer. The library's own becomes 1 or 2 ms, which has always elapsed.
   raft_set_election_timeout(raft_.get(), 1);
   step(now, {.type = RAFT_TIMEOUT});

@@ -1,0 +1,192 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "consensus/seed_range.h"
+#include "consensus/test_cluster.h"
+#include "logic/consensus/storage_format.h"
+#include "protocol/errors.h"
+
+namespace twinrender {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+using testing::ThrowsMessage;
+
+ClusterId get_cluster_id(TestCluster& cluster, NodeId id) {
+  return cluster.get_node(id).consensus->get_status().cluster_id;
+}
+
+std::string format_cluster_id(ClusterId id) {
+  return fmt::format("{:016x}", id);
+}
+
+void expect_one_cluster_id(TestCluster& cluster) {
+  EXPECT_NE(get_cluster_id(cluster, 1), 0);
+  for (const NodeId id : cluster.get_node_ids()) {
+    EXPECT_EQ(get_cluster_id(cluster, id), get_cluster_id(cluster, 1)) << "id=" << id;
+  }
+}
+
+TEST(ClusterIdentity, is_equal_on_all_members_and_survives_restarts_and_empty_disks) {
+  TestCluster cluster({.learner_count = 1});
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3, 4}, 1s));
+  const ClusterId cluster_id = get_cluster_id(cluster, 1);
+  cluster.restart_with_files(1, {});
+  for (const NodeId id : {2, 3, 4}) {
+    cluster.start_node(id);
+  }
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3, 4}, 1s));
+  expect_one_cluster_id(cluster);
+  EXPECT_EQ(get_cluster_id(cluster, 1), cluster_id);
+}
+
+TEST(ClusterIdentity, stays_unique_if_the_founder_loses_its_disk_during_the_bootstrap) {
+  for (const std::uint64_t seed : get_seed_range(300)) {
+    TestCluster cluster({.seed = seed});
+    cluster.network = {.delay_max = 100ms, .duplicate_percent = 50, .can_reorder = true};
+    ASSERT_TRUE(cluster.run_until([&] { return get_cluster_id(cluster, 1) != 0; }, 5s));
+    cluster.run_for(Duration(cluster.random() % Duration(100ms).count()));
+    cluster.restart_with_files(1, {});
+    cluster.network = {};
+    ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s)) << "seed=" << seed;
+    expect_one_cluster_id(cluster);
+  }
+}
+
+/// The voter count, the run time of the foreign cluster, and whether all nodes restart.
+class ForeignDisk : public testing::TestWithParam<std::tuple<NodeId, int, bool>> {};
+
+TEST_P(ForeignDisk, is_refused_untouched_and_harms_nobody) {
+  const auto [voter_count, foreign_run_time_s, is_cold_start] = GetParam();
+  TestCluster foreign({.seed = 2, .voter_count = voter_count});
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    foreign.restart_all_nodes();
+    ASSERT_TRUE(foreign.wait_for_progress({1}, 1s));
+  }
+  foreign.run_for(foreign_run_time_s * 1s);
+  const SimulatedDisk::Files files = foreign.get_node(1).disk.get_files();
+
+  TestCluster cluster({.voter_count = voter_count, .keeps_records = true});
+  cluster.run_for(2s);
+  const ClusterId cluster_id = get_cluster_id(cluster, 2);
+  cluster.restart_with_foreign_files(1, files);
+  if (is_cold_start) {
+    cluster.restart_all_nodes();
+  }
+  EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
+  cluster.run_for(100ms);
+  EXPECT_THAT(cluster.get_node(1).refusal, AllOf(HasSubstr(format_cluster_id(cluster_id)),
+                                                 HasSubstr(format_cluster_id(get_cluster_id(foreign, 1)))));
+  EXPECT_EQ(cluster.get_node(1).disk.get_files(), files);
+  EXPECT_THAT(cluster.get_node(2).consensus->get_diagnostics(cluster.get_time()).foreign_peers,
+              ElementsAre(Pair(1, get_cluster_id(foreign, 1))));
+  cluster.restart_with_files(1, {});
+  EXPECT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, ForeignDisk,
+                         testing::Combine(testing::Values(3, 5), testing::Values(0, 5), testing::Bool()));
+
+TEST(ClusterIdentity, empty_disk_does_not_adopt_a_foreign_minority) {
+  TestCluster foreign({.seed = 2, .voter_count = 5});
+  foreign.run_for(3s);
+  TestCluster cluster({.voter_count = 5});
+  cluster.run_for(1s);
+  for (const NodeId id : {3, 4, 5}) {
+    cluster.pause_node(id, 2s);
+  }
+  cluster.restart_with_foreign_files(1, foreign.get_node(1).disk.get_files());
+  cluster.restart_with_files(2, {});
+  cluster.run_for(1s);
+  EXPECT_EQ(get_cluster_id(cluster, 2), 0);
+  EXPECT_TRUE(cluster.wait_for_progress({2, 3, 4, 5}, 3s));
+}
+
+TEST(NodeIdentity, another_nodes_directory_is_refused) {
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  EXPECT_THAT([&] { cluster.restart_with_files(1, cluster.get_node(2).disk.get_files()); },
+              ThrowsMessage<InputError>(AllOf(HasSubstr("belongs to node 2"), HasSubstr("this is node 1"))));
+}
+
+TEST(NodeIdentity, files_of_two_clusters_are_refused) {
+  TestCluster cluster({});
+  TestCluster foreign({.seed = 2});
+  cluster.run_for(1s);
+  foreign.run_for(5s);
+  SimulatedDisk::Files files = cluster.get_node(1).disk.get_files();
+  files.merge(SimulatedDisk::Files(foreign.get_node(1).disk.get_files()));
+  EXPECT_THROW(cluster.restart_with_files(1, files), InputError);
+}
+
+SimulatedDisk::Files read_fixture(const std::string& name) {
+  SimulatedDisk::Files files;
+  for (const auto& entry : std::filesystem::directory_iterator(FIXTURE_DIRECTORY "/version-1/" + name)) {
+    std::ifstream stream(entry.path(), std::ios::binary);
+    files[entry.path().filename()] = Bytes(std::istreambuf_iterator<char>(stream), {});
+  }
+  return files;
+}
+
+/// Three voters and a learner on the files of a TestCluster of release ff23b87, which had applied 44 entries.
+struct MigratingCluster : TestCluster {
+  explicit MigratingCluster(std::uint64_t seed = 1) : TestCluster({.seed = seed, .learner_count = 1}) {
+    assume_history(44);
+    for (const NodeId id : {1, 2, 3, 4}) {
+      get_node(id).settings.should_bootstrap = false;
+      restart_with_files(id, read_fixture(fmt::format("node-{}", id)));
+    }
+  }
+};
+
+TEST(Migration, keeps_every_entry_and_ends_with_one_id_despite_crashes) {
+  for (const std::uint64_t seed : get_seed_range(200)) {
+    MigratingCluster cluster(seed);
+    cluster.network = {.delay_max = 10ms, .loss_percent = 10, .can_reorder = true};
+    for (std::uint64_t crash_count = seed % 8; crash_count > 0; --crash_count) {
+      cluster.run_for(Duration(cluster.random() % Duration(50ms).count()));
+      cluster.start_node(1 + cluster.random() % 4);
+    }
+    ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3, 4}, 5s)) << "seed=" << seed;
+    expect_one_cluster_id(cluster);
+  }
+}
+
+TEST(Migration, late_learner_copies_the_log) {
+  MigratingCluster cluster;
+  cluster.stop_node(4);
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    cluster.start_node(4);
+    ASSERT_TRUE(cluster.wait_for_progress({4}, 1s));
+  }
+  expect_one_cluster_id(cluster);
+}
+
+TEST(Migration, migrated_cluster_refuses_a_foreign_version_1_directory_and_accepts_its_own) {
+  MigratingCluster cluster;
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+  cluster.restart_with_foreign_files(3, read_fixture("foreign"));
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2}, 1s));
+  EXPECT_THAT(cluster.get_node(3).refusal, HasSubstr(format_cluster_id(get_cluster_id(cluster, 1))));
+  EXPECT_EQ(cluster.get_node(3).disk.get_files(), read_fixture("foreign"));
+  cluster.restart_with_files(3, read_fixture("node-3"));
+  EXPECT_TRUE(cluster.wait_for_progress({3}, 1s));
+}
+
+// Release ff23b87 stops at a record whose version is not 1.
+TEST(Migration, new_segments_start_with_a_version_2_record) {
+  constexpr std::size_t version_offset = 12;
+  MigratingCluster cluster;
+  ASSERT_TRUE(cluster.wait_for_progress({1}, 1s));
+  EXPECT_EQ(cluster.get_node(1).disk.read_file(format_segment_name(4)).at(version_offset), 2);
+}
+
+}  // namespace
+}  // namespace twinrender
