@@ -17,6 +17,8 @@ constexpr Duration candidate_backoff_max = 8s;
 constexpr Duration candidate_timeout_min = 500ms;
 /// The backoff ends when the feed has been healthy for this long. It is also its limit while the active node is silent.
 constexpr Duration backoff_reset_duration = 1s;
+/// A running node answers several failover pings within this time.
+constexpr Duration stopped_node_silence = 100ms;
 
 /// The edge returns to its preferred node when that has been healthy for one to two times this, by its boot id.
 constexpr Duration return_delay_min = 5s;
@@ -216,6 +218,11 @@ void FeedClient::report_discarded_history(TimePoint now) {
 void FeedClient::update_candidate(TimePoint now) {
   const bool is_return_due = should_return_to_preferred(now);
   if (!candidate_id_ && now - unhealthy_time_ >= backoff_reset_duration) {
+    candidate_backoff_ = {};
+  }
+  // A throttled link delivers ever later. A node that was healthy until its last message has stopped instead.
+  if (const TimePoint receive_time = active_id_ ? connections_[*active_id_]->get_receive_time() : never;
+      !candidate_id_ && receive_time <= healthy_time_ && now - receive_time >= stopped_node_silence) {
     candidate_backoff_ = {};
   }
   const bool is_silent = !active_id_ || now - connections_[*active_id_]->get_receive_time() >= backoff_reset_duration;
