@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/selection/nearby_sites.h"
+#include "client/sites/nearby_sites.h"
 
 namespace twinrender {
 

@@ -3,7 +3,6 @@
 #include "client/sites/site_selector.h"
 #include "imaging/similarity.h"
 #include "protocol/handover.h"
-#include "protocol/planted_bugs.h"
 #include "protocol/token.h"
 
 namespace twinrender {
@@ -37,7 +36,6 @@ struct ClientSettings {
   Duration refresh_interval = tick_period;
   ClientTuning tuning;
   std::uint64_t first_packet_number = 0;
-  PlantedBug planted_bug = PlantedBug::none;
 };
 
 }  // namespace twinrender

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/selection/site_selector.h"
+#include "client/sites/site_selector.h"
 #include "scenario/site_load.h"
 
 namespace twinrender {

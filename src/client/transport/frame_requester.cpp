@@ -42,7 +42,7 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
     send_updates(now, plan);
   }
   const TimePoint update_time = timeline.get_arrival_deadline(requested_tick + 1) - lead;
-  return plan.resend_lead ? std::min(update_time, request_resends(now, *plan.resend_lead)) : update_time;
+  return plan.resend_lead ? std::min(update_time, request_resends(now, plan)) : update_time;
 }
 
 void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
@@ -98,13 +98,16 @@ StreamRole FrameRequester::get_role(const Stream& stream) const {
   return attempts_.is_replacing_source() ? StreamRole::replacement : StreamRole::twin;
 }
 
-TimePoint FrameRequester::request_resends(TimePoint now, Duration lead) {
+TimePoint FrameRequester::request_resends(TimePoint now, const RequestPlan& plan) {
+  const Duration lead = *plan.resend_lead;
   const Tick tick = context_.timeline.get_tick_at_deadline(now + lead);
   if (std::exchange(resend_checked_tick_, tick) != tick) {
     const Tick gap_tick_count = resend_gap_tick_count + count_ticks(context_.settings.tuning.handover_extra_lead);
     for (Stream* stream : attempts_.get_streams()) {
       // If the previous frames are missing too, the stream is stalled, and resends would only add to its load.
+      // While the downlink still delivers, the frame is queued rather than lost, and a resend would delay the next one.
       if (stream != nullptr && stream->get_newest_tick() + gap_tick_count >= tick &&
+          now - stream->get_receive_time() >= plan.transmission_time &&
           stream->get_frames().find_frame(tick, tick) == nullptr) {
         stream->send_repeatedly(ResendRequest{tick});
       }

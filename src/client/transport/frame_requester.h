@@ -20,7 +20,7 @@ class FrameRequester {
  private:
   void send_updates(TimePoint now, const RequestPlan& plan);
   /// Asks again for frames that are overdue but can still make their refresh. Returns the time of the next check.
-  TimePoint request_resends(TimePoint now, Duration lead);
+  TimePoint request_resends(TimePoint now, const RequestPlan& plan);
   [[nodiscard]] StreamRole get_role(const Stream& stream) const;
 
   ClientContext& context_;

@@ -89,12 +89,14 @@ RequestPlan LinkEstimator::plan_requests(TimePoint now, const StreamConditions& 
   const int parity_count = std::clamp((spare_count + stream_count - 1) / stream_count, 1, preferred_parity_count);
   const int twin_parity_count = std::clamp(spare_count - parity_count, 0, preferred_parity_count);
   // A frame may wait in the radio's queue behind the other stream's.
-  const Duration extra_lead = blackout_lead + (stream_count - 1) * bandwidth_.get_transmission_time(parity_count);
+  const Duration transmission_time = bandwidth_.get_transmission_time(parity_count);
+  const Duration extra_lead = blackout_lead + (stream_count - 1) * transmission_time;
   return {.pose_lead = lead + extra_lead,
           .downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2) + extra_lead,
           .parity_count = static_cast<std::uint8_t>(parity_count),
           .twin_parity_count = static_cast<std::uint8_t>(twin_parity_count),
-          .resend_lead = should_resend ? std::optional(resend_lead) : std::nullopt};
+          .resend_lead = should_resend ? std::optional(resend_lead) : std::nullopt,
+          .transmission_time = transmission_time};
 }
 
 }  // namespace twinrender

@@ -24,6 +24,8 @@ struct RequestPlan {
   std::uint8_t twin_parity_count = 0;
   /// How long before its arrival deadline a missing frame is requested again. Absent if it is not.
   std::optional<Duration> resend_lead;
+  /// How long one frame occupies the downlink.
+  Duration transmission_time{};
 };
 
 /// Learns the radio's jitter, loss and bandwidth over the whole session, because a twin's few frames cannot show their

@@ -1,5 +1,5 @@
 // Reads each input as an image, as shards, as TLS frames and as every kind of message.
-#include "client/frame_buffer.h"
+#include "client/transport/frame_buffer.h"
 #include "fuzz/fuzz_target.h"
 #include "logic/consensus/peer_messages.h"
 #include "protocol/handshake_messages.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "client/transport/frame_buffer.h"
