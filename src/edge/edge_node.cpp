@@ -21,7 +21,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
       feed_({boot_id_, settings_.feed_node_count, settings_.preferred_feed_index,
              settings_.defect == hidden_state_defect, settings_.poll_interval, settings_.feed_node_ids},
             game.get_profile(), feed_sender),
-      registrar_(feed_, settings_.site, boot_id_),
+      registrar_(settings_.site, boot_id_),
       lag_monitor_(feed_, view_),
       table_(feed_, settings_.worker_count),
       site_admission_({settings_, game.get_profile(), boot_id_, feed_, view_, lag_monitor_, table_, workers_, random}),
@@ -79,7 +79,9 @@ void EdgeNode::run_maintenance(TimePoint now) {
   site_admission_.regulate_load(now - std::exchange(maintenance_time_, now), workers_.measure_work(measured_work_));
   lag_monitor_.sample_lag(now);
   table_.reconcile(now, view_);
-  registrar_.renew_lease(now, view_.get_state_tick());
+  if (const auto registration = registrar_.take_command(now, view_.get_state_tick())) {
+    feed_.submit_command(*registration);
+  }
 }
 
 void EdgeNode::handle_datagram(std::size_t worker_index, TimePoint now, const Address& source,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/replica/feed_client.h"
 #include "edge/site_registrar.h"
 #include "protocol/handover.h"
 

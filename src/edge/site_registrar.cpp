@@ -9,13 +9,14 @@ constexpr Duration retry_interval = 100ms;
 
 }  // namespace
 
-void SiteRegistrar::renew_lease(TimePoint now, Tick state_tick) {
+std::optional<RegisterSiteCommand> SiteRegistrar::take_command(TimePoint now, Tick state_tick) {
   const bool is_pending = registration_.ownership == SiteOwnership::pending;
   if (registration_.ownership != SiteOwnership::duplicate && state_tick != 0 &&
       now - submit_time_ >= (is_pending ? retry_interval : renewal_interval)) {
     submit_time_ = now;
-    feed_.submit_command(RegisterSiteCommand{site_, boot_id_, state_tick});
+    return RegisterSiteCommand{site_, boot_id_, state_tick};
   }
+  return std::nullopt;
 }
 
 void SiteRegistrar::handle_lease(const SiteLease& lease, Tick entry_tick) {

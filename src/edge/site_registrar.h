@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/replica/feed_client.h"
+#include "protocol/commands.h"
 
 namespace twinrender {
 
@@ -24,11 +24,10 @@ struct SiteRegistration {
 /// Obtains and renews the lease on an edge's site id.
 class SiteRegistrar {
  public:
-  SiteRegistrar(FeedClient& feed, const SiteDescriptor& site, BootId boot_id)
-      : feed_(feed), site_(site), boot_id_(boot_id) {}
+  SiteRegistrar(SiteDescriptor site, BootId boot_id) : site_(std::move(site)), boot_id_(boot_id) {}
 
-  /// Submits the registration if it is due. state_tick is 0 before the first state.
-  void renew_lease(TimePoint now, Tick state_tick);
+  /// Returns the registration if it is due. state_tick is 0 before the first state.
+  [[nodiscard]] std::optional<RegisterSiteCommand> take_command(TimePoint now, Tick state_tick);
   void handle_lease(const SiteLease& lease, Tick entry_tick);
 
   [[nodiscard]] const SiteRegistration& get_registration() const { return registration_; }
@@ -39,8 +38,7 @@ class SiteRegistrar {
   [[nodiscard]] bool is_displaced() const;
 
  private:
-  FeedClient& feed_;
-  const SiteDescriptor& site_;
+  SiteDescriptor site_;
   BootId boot_id_;
   SiteRegistration registration_;
   bool has_owned_ = false;

@@ -53,6 +53,7 @@ class FeedCluster : private MessageSender {
     NodeId id;
     SimulatedDisk disk;
     std::optional<LogicNode> logic;
+    const Game* game = &cluster.game;  ///< The build of the next start.
     bool is_isolated = false;  ///< From its peers.
     bool is_paused = false;
     TimePoint egress_idle_time;
@@ -78,7 +79,7 @@ class FeedCluster : private MessageSender {
                                      .should_bootstrap = should_bootstrap,
                                      .snapshot_interval_entry_count = 100,
                                      .random_seed = ++start_count_};
-    node.logic.emplace(now, LogicSettings{settings}, game, node.disk, node, node);
+    node.logic.emplace(now, LogicSettings{settings}, *node.game, node.disk, node, node);
     client.handle_connect(now, index);
   }
 
@@ -90,6 +91,25 @@ class FeedCluster : private MessageSender {
     node.uplink = {};
     node.downlink = {};
     client.handle_disconnect(now, index);
+  }
+
+  void restart_node(std::size_t index, const Game& build) {
+    kill_node(index);
+    nodes[index]->game = &build;
+    start_node(index);
+  }
+
+  /// Repeats the session's next input until it commits, like an edge. Returns false after a timeout.
+  [[nodiscard]] bool try_commit_tap(SessionId session_id) {
+    const InputSequence sequence = version->find_session(session_id)->input_sequence;
+    for (const TimePoint end = now + 5s; now < end; run_for(10ms)) {
+      const SessionView& session = *version->find_session(session_id);
+      if (session.input_sequence > sequence) {
+        return true;
+      }
+      client.submit_command(InputCommand{session_id, sequence + 1, sequence, {1}, session.incarnation_number});
+    }
+    return false;
   }
 
   void run_for(Duration duration) {
@@ -139,6 +159,8 @@ class FeedCluster : private MessageSender {
   std::vector<AttachRejection> rejections;
   /// The versions whose previous tick was not the tick of the version before them.
   std::size_t skip_count = 0;
+  /// Permits a version whose previous tick lies before the last version.
+  bool is_rollback_expected = false;
 
  private:
   static constexpr Duration time_step = 250us;
@@ -166,9 +188,10 @@ class FeedCluster : private MessageSender {
     FeedOutput output = client.take_output();
     for (WorldVersionPointer& next : output.versions) {
       if (version) {
-        check_invariant(next->get_previous_tick() >= version->get_tick(),
-                        "previous_tick={} must be at least the last tick={}", next->get_previous_tick(),
-                        version->get_tick());
+        check_invariant(next->get_tick() > version->get_tick() &&
+                            (is_rollback_expected || next->get_previous_tick() >= version->get_tick()),
+                        "tick={} with previous_tick={} must follow the last tick={}", next->get_tick(),
+                        next->get_previous_tick(), version->get_tick());
         skip_count += next->get_previous_tick() == version->get_tick() ? 0 : 1;
         longest_gap_ = std::max(longest_gap_, now - version_time_);
       }

@@ -7,7 +7,7 @@ namespace twinrender {
 
 /// A game with rules only. A move sets the avatar's position. Any other input counts in the avatar's kind, and leaves a
 /// marker entity at the avatar for marker_tick_count ticks.
-class MarkerGame final : public Game, public GameLogic {
+class MarkerGame : public Game, public GameLogic {
  public:
   static constexpr Tick marker_tick_count = 20;
 
@@ -35,7 +35,7 @@ class MarkerGame final : public Game, public GameLogic {
     if (const std::optional<WorldPosition> position = decode_position(payload)) {
       avatar.position = *position;
     } else {
-      ++avatar.kind;
+      avatar.kind += points_per_tap;
       world.put_entity({.id = game_entity_bit | session_id, .position = avatar.position});
       world.set_timer(game_entity_bit | session_id, world.get_tick() + marker_tick_count);
     }
@@ -45,6 +45,9 @@ class MarkerGame final : public Game, public GameLogic {
   void handle_timer(World& world, EntityId id) const override { world.remove_entity(id); }
   void close_session(World&, SessionId) const override {}
 
+  /// Changing it is an undeclared change of the rules.
+  std::uint32_t points_per_tap = 1;
+
  private:
   static std::optional<WorldPosition> decode_position(ByteView payload) {
     const auto coordinates = decode_message<std::array<std::int32_t, 2>>(payload);
@@ -52,6 +55,30 @@ class MarkerGame final : public Game, public GameLogic {
   }
 
   GameProfile profile_;
+};
+
+/// The second version of MarkerGame's rules. A tap counts 10, and the migration multiplies the earlier ones by 10.
+class RevisedMarkerGame final : public MarkerGame {
+ public:
+  explicit RevisedMarkerGame(bool has_previous_rules = true) : has_previous_rules_(has_previous_rules) {
+    points_per_tap = 10;
+  }
+
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override {
+    return has_previous_rules_ ? &previous_ : nullptr;
+  }
+  void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {
+    for (const EntityId id : entity_ids) {
+      Entity entity = *world.find_entity(id);
+      entity.kind *= points_per_tap;
+      world.put_entity(entity);
+    }
+  }
+
+ private:
+  bool has_previous_rules_;
+  MarkerGame previous_;
 };
 
 }  // namespace twinrender

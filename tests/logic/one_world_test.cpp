@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include "logic/scoring_cluster.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class OneWorldTest : public ScoringCluster {
+ protected:
+  /// Waits until every snapshot includes the first tap, so that no restart replays it.
+  OneWorldTest() { run_for(5s); }
+
+  void make_leader(std::size_t index) {
+    for (int attempt = 0; attempt < 5 && find_leader() != index; ++attempt) {
+      nodes[find_leader()]->logic->get_consensus().transfer_leadership(now);
+      run_for(1s);
+    }
+    ASSERT_EQ(find_leader(), index);
+  }
+};
+
+TEST_F(OneWorldTest, undeclared_change_halts_the_feeding_follower) {
+  restart_node(0, undeclared_game);
+  run_for(12s);
+  ASSERT_EQ(client.get_active_connection(), 0U);
+  ASSERT_THAT(list_halted_nodes(), IsEmpty());
+  commit_tap();
+  run_for(1s);
+  ASSERT_THAT(list_halted_nodes(), ElementsAre(0));
+  const ReplicaHalt halt = *get_status(0).halt;
+  EXPECT_EQ(halt.cause, HaltCause::diverged);
+  EXPECT_NE(halt.own_hash, halt.committed_hash);
+  EXPECT_EQ(get_score(), 2U);
+}
+
+TEST_F(OneWorldTest, diverged_leader_halts_alone_and_recovers_with_the_right_build) {
+  restart_node(1, undeclared_game);
+  run_for(1s);
+  make_leader(1);
+  commit_tap();
+  run_for(5s);
+  EXPECT_THAT(list_halted_nodes(), ElementsAre(1));
+  commit_tap();
+  EXPECT_EQ(get_score(), 3U);
+
+  restart_node(1, game);
+  run_for(2s);
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+  EXPECT_GT(get_status(1).verified_checkpoint.tick + ticks_per_second, version->get_tick());
+}
+
+TEST_F(OneWorldTest, tie_keeps_one_world_served_until_the_third_voter_decides) {
+  restart_node(1, undeclared_game);
+  run_for(1s);
+  make_leader(1);
+  kill_node(2);
+  commit_tap();
+  run_for(5s);
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+  EXPECT_TRUE(get_status(0).is_disputed);
+  EXPECT_EQ(nodes[0]->logic->get_statistics().subscribed_edge_count, 0U);
+
+  start_node(2);
+  run_for(3s);
+  EXPECT_THAT(list_halted_nodes(), ElementsAre(1));
+  EXPECT_FALSE(get_status(0).is_disputed);
+  EXPECT_EQ(get_score(), 2U);
+}
+
+TEST_F(OneWorldTest, undeclared_change_is_detected_in_a_replay) {
+  commit_tap();
+  run_for(500ms);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    kill_node(index);
+  }
+  for (std::size_t index = 0; index < node_count; ++index) {
+    nodes[index]->game = &undeclared_game;
+    start_node(index);
+  }
+  run_for(3s);
+  EXPECT_THAT(list_halted_nodes(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(get_score(), 2U);
+}
+
+TEST_F(OneWorldTest, new_rules_activate_once_every_member_has_them) {
+  for (const std::size_t index : {0, 1}) {
+    restart_node(index, revised_game);
+    run_for(1s);
+    commit_tap();
+  }
+  EXPECT_EQ(get_score(), 3U);
+  EXPECT_THAT(get_status(find_leader()).rules_awaited_member_ids, ElementsAre(3));
+  kill_node(2);
+  run_for(1s);
+  EXPECT_EQ(get_status(0).rules_version, 1U);
+
+  nodes[2]->game = &revised_game;
+  start_node(2);
+  run_for(1s);
+  commit_tap();
+  run_for(1s);
+  EXPECT_EQ(get_score(), 40U);
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+  for (std::size_t index = 0; index < node_count; ++index) {
+    EXPECT_EQ(get_status(index).rules_version, 2U);
+  }
+
+  restart_node(0, game);
+  run_for(1s);
+  ASSERT_THAT(list_halted_nodes(), ElementsAre(0));
+  EXPECT_EQ(get_status(0).halt->cause, HaltCause::missing_rules);
+  EXPECT_EQ(get_status(0).halt->rules_version, 2U);
+
+  run_for(5s);
+  restart_node(0, revised_game);
+  run_for(5s);
+  restart_node(0, revised_only_game);
+  run_for(1s);
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+}
+
+TEST_F(OneWorldTest, build_without_the_active_rules_halts_and_activates_nothing) {
+  restart_node(0, revised_only_game);
+  run_for(1s);
+  ASSERT_THAT(list_halted_nodes(), ElementsAre(0));
+  EXPECT_EQ(get_status(0).halt->rules_version, 1U);
+  commit_tap();
+  EXPECT_EQ(get_score(), 2U);
+}
+
+}  // namespace
+}  // namespace twinrender

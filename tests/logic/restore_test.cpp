@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include "logic/scoring_cluster.h"
+
+namespace twinrender {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+Backup take_backup(FeedCluster& cluster) {
+  LogicNode& node = *cluster.nodes[0]->logic;
+  node.request_backup();
+  std::optional<Backup> backup;
+  for (int step = 0; step < 100 && !backup; ++step) {
+    cluster.run_for(100ms);
+    backup = node.take_backup();
+  }
+  return decode_backup(encode_backup(backup.value()));
+}
+
+class RestoreTest : public ScoringCluster {
+ protected:
+  [[nodiscard]] std::optional<std::string> start_restore(const Backup& backup, std::size_t index = 0) {
+    return nodes[index]->logic->start_restore(7, backup, encode_backup(backup));
+  }
+
+  void expect_restored(std::uint32_t score, std::size_t index = 0) {
+    run_for(6s);
+    EXPECT_EQ(nodes[index]->logic->get_restore_progress().phase, RestorePhase::completed);
+    EXPECT_EQ(get_status(index).restore_count, 1U);
+    EXPECT_EQ(get_score(), score);
+    EXPECT_THAT(list_halted_nodes(), IsEmpty());
+  }
+
+  /// Makes a backup take several log entries.
+  void add_sessions() {
+    for (SessionId id = 2; id < 2000; ++id) {
+      client.submit_command(make_join(id, 1, {100'000, 0}));
+    }
+    run_for(200ms);
+  }
+};
+
+TEST_F(RestoreTest, replaces_the_world_and_keeps_the_ticks_and_sites) {
+  const Backup backup = take_backup(*this);
+  commit_tap();
+  const IncarnationNumber old_number = version->find_session(1)->incarnation_number;
+  nodes[0]->logic->submit_command(now, RegisterSiteCommand{{"site"}});
+  std::ignore = take_longest_gap();
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  expect_restored(1);
+  EXPECT_LT(take_longest_gap(), 150ms);
+  EXPECT_EQ(*sites, SiteList{{"site"}});
+
+  client.submit_command(InputCommand{1, 2, 1, {1}, old_number});
+  run_for(200ms);
+  EXPECT_EQ(get_score(), 1U);
+  commit_tap();
+  EXPECT_EQ(get_score(), 2U);
+}
+
+TEST_F(RestoreTest, survives_a_failover_and_a_restart_between_its_parts) {
+  add_sessions();
+  const Backup backup = take_backup(*this);
+  commit_tap();
+  const std::size_t leader = find_leader();
+  const std::size_t follower = (leader + 1) % node_count;
+  ASSERT_EQ(start_restore(backup, follower), std::nullopt);
+  run_for(100ms);
+  ASSERT_EQ(nodes[follower]->logic->get_restore_progress().phase, RestorePhase::running);
+  ASSERT_GT(nodes[follower]->logic->get_restore_progress().committed_size, 0U);
+  restart_node(leader, game);
+  expect_restored(1, follower);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    restart_node(index, game);
+    run_for(1s);
+    EXPECT_EQ(nodes[index]->logic->get_statistics().session_count, 1999U);
+  }
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+}
+
+TEST_F(RestoreTest, migrates_a_backup_of_earlier_rules) {
+  const Backup backup = take_backup(*this);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    restart_node(index, revised_game);
+    run_for(1s);
+  }
+  commit_tap();
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  expect_restored(10);
+}
+
+TEST_F(RestoreTest, continues_beyond_the_tick_of_a_backup_from_an_older_cluster) {
+  FeedCluster other;
+  other.client.submit_command(make_join(1, boot_id));
+  other.run_for(30s);
+  const Backup backup = take_backup(other);
+  ASSERT_GT(backup.tick, version->get_tick() + 10 * ticks_per_second);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  expect_restored(0);
+  EXPECT_GT(nodes[0]->logic->get_restore_progress().tick, backup.tick);
+}
+
+TEST_F(RestoreTest, refuses_another_game_and_newer_rules) {
+  Backup backup = take_backup(*this);
+  backup.rules_version = 2;
+  EXPECT_THAT(start_restore(backup).value(), HasSubstr("rules_version=2"));
+  backup.game_name = "lanterns";
+  EXPECT_THAT(start_restore(backup).value(), HasSubstr("lanterns"));
+}
+
+TEST_F(RestoreTest, malformed_snapshot_leaves_the_world_unchanged) {
+  Backup backup = take_backup(*this);
+  backup.snapshot.resize(backup.snapshot.size() / 2);
+  commit_tap();
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_for(1s);
+  EXPECT_EQ(nodes[0]->logic->get_restore_progress().phase, RestorePhase::failed);
+  EXPECT_EQ(get_score(), 2U);
+}
+
+TEST_F(RestoreTest, damaged_file_is_refused) {
+  const Bytes file = encode_backup(take_backup(*this));
+  Bytes flipped = file;
+  flipped[file.size() / 2] ^= 1U;
+  EXPECT_THAT([&] { std::ignore = decode_backup(flipped); }, ThrowsMessage<InputError>(HasSubstr("corrupt")));
+  EXPECT_THAT([&] { std::ignore = decode_backup(ByteView(file).first(file.size() - 1)); },
+              ThrowsMessage<InputError>(HasSubstr("truncated")));
+  EXPECT_THAT([&] { std::ignore = decode_backup({}); }, ThrowsMessage<InputError>(HasSubstr("no twinrender backup")));
+}
+
+TEST_F(RestoreTest, edge_cannot_submit_an_operators_command) {
+  const Backup backup = take_backup(*this);
+  nodes[0]->logic->submit_command(now, RegisterSiteCommand{{"site"}});
+  commit_tap();
+  client.submit_command(RestorePartCommand{.is_last = true, .data = encode_backup(backup)});
+  client.submit_command(RemoveSiteCommand{"site"});
+  client.submit_command(RegisterSiteCommand{{"other"}, boot_id + 1});
+  run_for(1s);
+  EXPECT_EQ(get_score(), 2U);
+  EXPECT_EQ(*sites, SiteList{{"site"}});
+}
+
+class ColdRestoreTest : public ScoringCluster, public testing::WithParamInterface<int> {};
+
+/// The parameter is the number of cold restarts after the copy, each of which raises the clock epoch.
+TEST_P(ColdRestoreTest, running_edge_resynchronizes_and_its_ticks_keep_increasing) {
+  const auto restart_all = [&](const auto& change_disk) {
+    for (std::size_t index = 0; index < node_count; ++index) {
+      kill_node(index);
+      change_disk(index, nodes[index]->disk);
+    }
+    for (std::size_t index = 0; index < node_count; ++index) {
+      start_node(index);
+    }
+  };
+  std::array<SimulatedDisk::Files, node_count> copies;
+  restart_all([&](std::size_t index, const SimulatedDisk& disk) { copies[index] = disk.get_files(); });
+  for (int restart = 0; restart < GetParam(); ++restart) {
+    run_for(1s);
+    restart_all([](std::size_t, const SimulatedDisk&) {});
+  }
+  run_for(20s);
+  commit_tap();
+  const std::uint64_t old_epoch = client.get_clock().get_epoch();
+
+  is_rollback_expected = true;
+  std::ignore = take_longest_gap();
+  restart_all([&](std::size_t index, SimulatedDisk& disk) { disk.set_files(copies[index]); });
+  run_for(3s);
+  EXPECT_LT(take_longest_gap(), 2s);
+  EXPECT_EQ(get_score(), 1U);
+  EXPECT_GT(client.get_clock().get_epoch(), old_epoch);
+  EXPECT_LT(std::chrono::abs(now - client.get_clock().get_seal_time(version->get_tick())), 100ms);
+  commit_tap();
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, ColdRestoreTest, testing::Values(0, 3));
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,82 @@
+#include <gmock/gmock.h>
+
+#include "edge/replica/cluster_choice.h"
+#include "edge/replica/spare_feed_nodes.h"
+
+namespace twinrender {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr TimePoint start_time{1000s};
+
+TEST(ClusterChoice, first_answer_from_a_foreign_node_does_not_decide) {
+  ClusterChoice choice(3);
+  EXPECT_FALSE(choice.handle_answer(start_time, 0, 99));
+  EXPECT_FALSE(choice.handle_answer(start_time, 1, 7));
+  EXPECT_TRUE(choice.handle_answer(start_time, 2, 7));
+  EXPECT_THAT(choice.list_foreign_nodes(), ElementsAre(Pair(0, 99)));
+  EXPECT_FALSE(choice.handle_answer(start_time + 1h, 1, 99));
+  EXPECT_EQ(choice.get_cluster_id(), 7U);
+}
+
+TEST(ClusterChoice, one_reachable_node_suffices_after_a_timeout) {
+  ClusterChoice choice(3);
+  EXPECT_FALSE(choice.handle_answer(start_time, 2, 7));
+  EXPECT_TRUE(choice.handle_answer(start_time + 300ms, 2, 7));
+}
+
+class SpareFeedNodesTest : public testing::Test {
+ protected:
+  /// Sets the membership, and runs for duration. Only live_ids answer.
+  void run_nodes(const std::vector<std::uint64_t>& member_ids, const std::vector<std::uint64_t>& live_ids,
+                 Duration duration) {
+    std::vector<FeedNode> members(member_ids.size());
+    std::ranges::transform(member_ids, members.begin(), [](std::uint64_t id) { return FeedNode{id, "address"}; });
+    spares.set_members(members);
+    for (const TimePoint end = now + duration; now < end; now += 10ms) {
+      const std::vector<std::uint64_t> spare_ids = get_spare_ids();
+      for (std::size_t index = 0; index < connections.size(); ++index) {
+        connections[index].reset();
+        if (std::ranges::count(live_ids, index < 3 ? index + 1 : spare_ids[index - 3]) > 0) {
+          FeedConnection& connection = connections[index].emplace(now);
+          ASSERT_TRUE(connection.handle_pong(now, {connection.take_request(now, 1s, false)->ping_time.value()}));
+        }
+      }
+      std::ignore = spares.update_targets(now, connections, {});
+    }
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> get_spare_ids() const {
+    std::vector<std::uint64_t> ids;
+    for (const std::optional<FeedNode>& target : spares.get_targets()) {
+      ids.push_back(target ? target->id : 0);
+    }
+    return ids;
+  }
+
+  TimePoint now = start_time;
+  SpareFeedNodes spares{{1, 2, 3}, 77};
+  std::array<std::optional<FeedConnection>, 3 + spare_feed_node_count> connections;
+};
+
+TEST_F(SpareFeedNodesTest, are_used_only_while_fewer_than_two_configured_members_answer) {
+  run_nodes({2, 3, 4}, {1, 2, 3, 4}, 2s);
+  EXPECT_THAT(get_spare_ids(), Each(0));
+  run_nodes({2, 3, 4}, {3, 4}, 50ms);
+  EXPECT_THAT(get_spare_ids(), ElementsAre(4, 0));
+  run_nodes({2, 3, 4}, {2, 3, 4}, 50ms);
+  EXPECT_THAT(get_spare_ids(), Each(0));
+}
+
+TEST_F(SpareFeedNodesTest, follow_the_membership_past_dead_members) {
+  run_nodes({4, 5, 6, 7, 8}, {1, 2, 3, 5, 8}, 6s);
+  EXPECT_THAT(get_spare_ids(), testing::UnorderedElementsAre(5, 8));
+  run_nodes({8, 9}, {5, 8, 9}, 50ms);
+  EXPECT_THAT(get_spare_ids(), testing::UnorderedElementsAre(8, 9));
+}
+
+}  // namespace
+}  // namespace twinrender
