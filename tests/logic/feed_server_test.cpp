@@ -45,6 +45,19 @@ TEST_F(FeedServerTest, answers_nothing_until_enabled) {
   EXPECT_TRUE(get_last_update(1).is_snapshot);
 }
 
+TEST_F(FeedServerTest, edge_of_another_cluster_gets_only_the_cluster_id) {
+  server.set_enabled({}, true);
+  server.set_cluster_id(7);
+  FeedRequest request = make_request(10, 1);
+  request.ping_time = 1s;
+  request.cluster_id = 99;
+  EXPECT_FALSE(server.is_edge_accepted(request));
+  ASSERT_TRUE(server.handle_request({}, 1, request));
+  send_ticks(2);
+  ASSERT_EQ(messages[1].size(), 1U);
+  EXPECT_EQ(std::get<FeedPong>(*decode_message<FeedResponse>(messages[1][0])).cluster_id, 7U);
+}
+
 TEST_F(FeedServerTest, lagging_edge_gets_a_snapshot_after_it_has_drained) {
   server.set_enabled({}, true);
   ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1)));

@@ -168,7 +168,7 @@ TEST_P(ColdRestoreTest, running_edge_resynchronizes_and_its_ticks_keep_increasin
 
   is_rollback_expected = true;
   std::ignore = take_longest_gap();
-  restart_all([&](std::size_t index, SimulatedDisk& disk) { disk.set_files(copies[index]); });
+  restart_all([&](std::size_t index, SimulatedDisk& disk) { disk.restore_files(copies[index]); });
   run_for(3s);
   EXPECT_LT(take_longest_gap(), 2s);
   EXPECT_EQ(get_score(), 1U);

@@ -54,7 +54,7 @@ class FeedCluster : private MessageSender {
     SimulatedDisk disk;
     std::optional<LogicNode> logic;
     const Game* game = &cluster.game;  ///< The build of the next start.
-    bool is_isolated = false;  ///< From its peers.
+    bool is_isolated = false;          ///< From its peers.
     bool is_paused = false;
     TimePoint egress_idle_time;
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
