@@ -78,7 +78,13 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
     // The message may have been an update, which the node expects to be acknowledged.
     if (!message.empty() && message.front() == FeedResponse(FeedUpdate{}).index()) {
       connection->count_update();
-      end_subscription(connection_id);
+      WireReader reader(message.subspan(1));
+      SubscriptionId subscription_id = 0;
+      reader(subscription_id);
+      // An update of an ended subscription must not end its successor.
+      if (!reader.is_valid() || subscription_id == connection->get_subscription_id()) {
+        end_subscription(connection_id);
+      }
     }
   } else if (const auto* update = std::get_if<FeedUpdate>(&*response)) {
     handle_update(now, connection_id, *update);

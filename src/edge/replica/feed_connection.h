@@ -19,6 +19,7 @@ class FeedConnection {
 
   /// Requests a snapshot. A subscription_id of 0 ends the subscription.
   void set_subscription(SubscriptionId subscription_id);
+  [[nodiscard]] SubscriptionId get_subscription_id() const { return subscription_id_; }
   /// Returns false if pong is malformed.
   [[nodiscard]] bool handle_pong(TimePoint now, const FeedPong& pong);
   /// Counts an update, valid or not, for the next acknowledgement.

@@ -1,0 +1,50 @@
+# Rules versions, state hashes and restores
+
+## Problem
+
+A build that scored 10 points per tap instead of 1, rolled out by the documented restart, forked the world for good: one
+account read 10 through one edge and 100 through another, and every node was ready. Only the simulator compared state. A
+cold copy of all data directories, restored under running edges, left the edges ready and serving nobody until the tick
+had passed its old value.
+
+## Which hash
+
+| Option | Result |
+| --- | --- |
+| Hash a whole snapshot, as the simulator does | 8 MB at 40,000 players. It would stall a tick. Not built. |
+| A rolling hash of the writes | It needs a common starting point, and migrated nodes have snapshots of different ticks. It cannot see a fork that already exists. Not built. |
+| **A sum of entity and timer hashes** | Constant time, independent of history, recomputed when a snapshot loads. It costs two entity hashes per change. |
+
+## Whose hash is committed
+
+- The leader's own: a diverged leader would halt every healthy node. Not built.
+- A majority's, and the leader's after 2 s without one: the first version. A review of it found that a diverged leader
+  with one voter down would commit the wrong hash. The healthy follower, the returning voter and even the restarted leader
+  would then all halt at every replay: two tolerable faults would stop the city for good.
+- **A majority's, and the leader's only once all voters have reported.** In an open tie the follower that differs stops
+  feeding, which is reversible, so edges see one world. `tie_keeps_one_world_served_until_the_third_voter_decides` plays it.
+
+A halted node could keep voting, which would keep a quorum. Its log would then grow without snapshots, by 2.6 MB/s in a
+city, so it leaves Raft. It keeps answering rejoin gates, or it would block its peers' restarts.
+
+## Restores
+
+An offline restore that writes data directories needs every voter stopped, and each learner and old disk must be kept
+from undoing it. Through the log it is one more deterministic command: it survives failovers, and learners follow.
+
+For a cold copy, making edges and clients accept a lower tick would touch every place that relies on increasing ticks,
+and would break the second promise. Moving the restored log forward touches only the leader's clock. The first idea was
+to let the leader decide from an edge's message; a deposed leader would then take a newer history for a rollback and
+spread a higher clock epoch. A command in the log has no such case.
+
+## Sites and incarnations
+
+A duplicate edge is told from a restarted one by the tick in the owner's renewal. Counting renewals would take a
+predecessor's delayed one, forwarded by a paused node, for a live owner, and the new edge would exit.
+
+A restarted client could continue the old input sequence, but the application gets sequences before the join completes,
+and it could not verify the digest. Restarting both at 0 costs one byte per input for the incarnation number. The change
+of incarnation is a compare-and-swap, since ordering by stream epoch lets a dead process's delayed join fence the live one.
+
+Known gap: after a restore from a cold copy, incarnation numbers can repeat. An edge that was paused through the restore
+and a second restart of the client could forward one old input as the new process's. The `restore` command renumbers them.
