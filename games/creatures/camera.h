@@ -14,6 +14,13 @@ inline constexpr int luma_size = frame_width * frame_height;
 inline constexpr int chroma_size = luma_size / 4;
 inline constexpr std::uint32_t visible_entity_count_max = 64;
 
+/// 1920x1080 px.
+inline constexpr std::uint32_t frame_scale_max = 15;
+
+constexpr FrameFormat get_scaled_format(std::uint32_t frame_scale) {
+  return {frame_width * frame_scale, frame_height * frame_scale};
+}
+
 /// The field of view is always a quarter turn.
 inline constexpr int columns_per_turn = 4 * frame_width;
 inline constexpr int angle_per_pixel = 65536 / columns_per_turn;

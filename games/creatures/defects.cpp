@@ -11,23 +11,24 @@ namespace twinrender::creatures {
 namespace {
 
 /// Renders scene to frame with the help of a healthy renderer.
-using Defect = std::function<void(Renderer& renderer, Scene scene, MutableByteView frame)>;
+using Defect = std::function<void(Renderer& renderer, Scene scene, const FrameFormat& format, MutableByteView frame)>;
 
 class DefectiveRenderer final : public Renderer {
  public:
-  DefectiveRenderer(std::unique_ptr<Renderer> renderer, Defect defect)
-      : renderer_(std::move(renderer)), defect_(std::move(defect)) {}
+  DefectiveRenderer(std::unique_ptr<Renderer> renderer, Defect defect, const FrameFormat& format)
+      : renderer_(std::move(renderer)), defect_(std::move(defect)), format_(format) {}
 
   void advance(const Scene& scene) override { renderer_->advance(scene); }
-  void render(const Scene& scene, MutableByteView frame) override { defect_(*renderer_, scene, frame); }
+  void render(const Scene& scene, MutableByteView frame) override { defect_(*renderer_, scene, format_, frame); }
 
  private:
   std::unique_ptr<Renderer> renderer_;
   Defect defect_;
+  FrameFormat format_;
 };
 
 /// Omits the nearest entity whose center is in the frame. No other entity hides that one.
-void omit_sprite(Renderer& renderer, Scene scene, MutableByteView frame) {
+void omit_sprite(Renderer& renderer, Scene scene, const FrameFormat& /*format*/, MutableByteView frame) {
   const auto get_nearness = [&scene](const Entity* entity) {
     Scene single = scene;
     single.entities = {&entity, 1};
@@ -44,7 +45,7 @@ void omit_sprite(Renderer& renderer, Scene scene, MutableByteView frame) {
 }
 
 /// Shows no sparks, although the score is right.
-void omit_taps(Renderer& renderer, Scene scene, MutableByteView frame) {
+void omit_taps(Renderer& renderer, Scene scene, const FrameFormat& /*format*/, MutableByteView frame) {
   Entity avatar = *scene.avatar;
   set_player_data(avatar, {.score = get_player_data(avatar).score});
   scene.avatar = &avatar;
@@ -52,55 +53,59 @@ void omit_taps(Renderer& renderer, Scene scene, MutableByteView frame) {
 }
 
 struct FrameDelay {
-  Bytes previous_frame = Bytes(frame_format.get_frame_size());
+  Bytes previous_frame;
 
-  void operator()(Renderer& renderer, Scene scene, MutableByteView frame) {
+  void operator()(Renderer& renderer, Scene scene, const FrameFormat& format, MutableByteView frame) {
     renderer.render(scene, frame);
+    previous_frame.resize(format.get_frame_size());
     std::ranges::swap_ranges(previous_frame, frame);
   }
 };
 
 /// Adds 5% of linear light, which is 2.25% of luma at a gamma of 2.2.
-void overexpose_frame(Renderer& renderer, Scene scene, MutableByteView frame) {
+void overexpose_frame(Renderer& renderer, Scene scene, const FrameFormat& format, MutableByteView frame) {
   renderer.render(scene, frame);
-  for (std::uint8_t& luma : frame.first(luma_size)) {
+  for (std::uint8_t& luma : frame.first(format.get_luma_size())) {
     luma = std::min((luma * 10225 + 5000) / 10000, 255);
   }
 }
 
-/// Adds 24 levels of V to an area of 8x8 px.
-void shift_chroma(Renderer& renderer, Scene scene, MutableByteView frame) {
+/// Adds 24 levels of V to an area of 8x8 px, times the frame scale on each side.
+void shift_chroma(Renderer& renderer, Scene scene, const FrameFormat& format, MutableByteView frame) {
   renderer.render(scene, frame);
-  for (int row = 18; row < 22; ++row) {
-    for (std::uint8_t& v : frame.subspan(luma_size + chroma_size + row * frame_width / 2 + 30, 4)) {
+  const std::size_t scale = format.width / frame_width;
+  const MutableByteView plane = frame.subspan(format.get_luma_size() * 5 / 4);
+  for (std::size_t row = 18 * scale; row < 22 * scale; ++row) {
+    for (std::uint8_t& v : plane.subspan(row * format.width / 2 + 30 * scale, 4 * scale)) {
       v += 24;
     }
   }
 }
 
-void halve_resolution(Renderer& renderer, Scene scene, MutableByteView frame) {
+void halve_resolution(Renderer& renderer, Scene scene, const FrameFormat& format, MutableByteView frame) {
   renderer.render(scene, frame);
-  for (int row = 0; row < frame_height; row += 2) {
-    for (int column = 0; column < frame_width; column += 2) {
-      std::uint8_t* upper = &frame[row * frame_width + column];
-      std::uint8_t* lower = upper + frame_width;
+  for (std::size_t row = 0; row < format.height; row += 2) {
+    for (std::size_t column = 0; column < format.width; column += 2) {
+      std::uint8_t* upper = &frame[row * format.width + column];
+      std::uint8_t* lower = upper + format.width;
       upper[0] = upper[1] = lower[0] = lower[1] = (upper[0] + upper[1] + lower[0] + lower[1] + 2) / 4;
     }
   }
 }
 
 /// Adds -1, 0 or 1 to each luma sample.
-void add_noise(Renderer& renderer, Scene scene, MutableByteView frame) {
+void add_noise(Renderer& renderer, Scene scene, const FrameFormat& format, MutableByteView frame) {
   renderer.render(scene, frame);
-  for (int index = 0; index < luma_size; ++index) {
-    const int noise = static_cast<int>(hash_integer(scene.tick * luma_size + index) % 3) - 1;
+  for (std::size_t index = 0; index < format.get_luma_size(); ++index) {
+    const int noise = static_cast<int>(hash_integer(scene.tick * format.get_luma_size() + index) % 3) - 1;
     frame[index] = std::clamp(frame[index] + noise, 0, 255);
   }
 }
 
 }  // namespace
 
-std::unique_ptr<Renderer> add_defect(std::unique_ptr<Renderer> renderer, std::string_view name) {
+std::unique_ptr<Renderer> add_defect(std::unique_ptr<Renderer> renderer, std::string_view name,
+                                     const FrameFormat& format) {
   if (name.empty()) {
     return renderer;
   }
@@ -114,7 +119,7 @@ std::unique_ptr<Renderer> add_defect(std::unique_ptr<Renderer> renderer, std::st
   std::string expected_names;
   for (const auto& [defect_name, defect] : defects) {
     if (defect_name == name) {
-      return std::make_unique<DefectiveRenderer>(std::move(renderer), defect);
+      return std::make_unique<DefectiveRenderer>(std::move(renderer), defect, format);
     }
     expected_names.append(expected_names.empty() ? "" : ", ").append(defect_name);
   }

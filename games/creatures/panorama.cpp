@@ -79,8 +79,7 @@ std::unique_ptr<Panorama> build_panorama() {
   auto panorama = std::make_unique<Panorama>();
   for (int row = 0; row < panorama_height; ++row) {
     for (int column = 0; column < Panorama::width; ++column) {
-      const Color color = row < horizon_row ? shade_skyline(column % columns_per_turn, horizon_row - 1 - row)
-                                            : shade_ground(row - horizon_row);
+      const Color color = shade_backdrop(column, row);
       panorama->luma[row][column] = color.y;
       panorama->u[row / 2][column / 2] = color.u;
       panorama->v[row / 2][column / 2] = color.v;
@@ -93,6 +92,11 @@ std::unique_ptr<Panorama> build_panorama() {
 }
 
 }  // namespace
+
+Color shade_backdrop(int column, int row) {
+  return row < horizon_row ? shade_skyline(column % columns_per_turn, horizon_row - 1 - row)
+                           : shade_ground(row - horizon_row);
+}
 
 const Panorama& get_panorama() {
   static const std::unique_ptr<const Panorama> panorama = build_panorama();

@@ -32,5 +32,7 @@ struct Panorama {
 };
 
 [[nodiscard]] const Panorama& get_panorama();
+/// Returns the color of one pixel of the panorama, without the ground texture.
+[[nodiscard]] Color shade_backdrop(int column, int row);
 
 }  // namespace twinrender::creatures

@@ -168,6 +168,13 @@ void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t*
   }
 }
 
+void map_luma(ToneCurve curve, MutableByteView luma) {
+  const ToneMap tone_map{curve};
+  for (std::size_t index = 0; index < luma.size(); index += lane_count) {
+    hn::StoreU(tone_map.apply(hn::LoadU(bytes, &luma[index])), bytes, &luma[index]);
+  }
+}
+
 }  // namespace
 }  // namespace twinrender::creatures::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -179,6 +186,7 @@ HWY_EXPORT(draw_backdrop);
 HWY_EXPORT(sort_sprites);
 HWY_EXPORT(draw_sprites);
 HWY_EXPORT(resolve_luma);
+HWY_EXPORT(map_luma);
 
 void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame) {
   HWY_DYNAMIC_DISPATCH(draw_backdrop)(camera, eye, frame);
@@ -194,6 +202,10 @@ void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {
 
 void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame) {
   HWY_DYNAMIC_DISPATCH(resolve_luma)(valid_begin, valid_end, curve, history, frame);
+}
+
+void map_luma(ToneCurve curve, MutableByteView luma) {
+  HWY_DYNAMIC_DISPATCH(map_luma)(curve, luma);
 }
 
 }  // namespace twinrender::creatures

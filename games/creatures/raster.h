@@ -30,4 +30,7 @@ inline constexpr int history_difference_max = 15;
 /// Columns outside [valid_begin, valid_end) have no history.
 void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame);
 
+/// Maps tones without history. luma.size() is a multiple of frame_width.
+void map_luma(ToneCurve curve, MutableByteView luma);
+
 }  // namespace twinrender::creatures

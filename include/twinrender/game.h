@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "twinrender/stream_codec.h"
 #include "twinrender/types.h"
 
 namespace twinrender {
@@ -168,6 +169,16 @@ class Game {
   /// The payloads that simulated players send. A move payload is also their join payload.
   [[nodiscard]] virtual Bytes encode_move(WorldPosition position, WorldVelocity velocity) const = 0;
   [[nodiscard]] virtual Bytes encode_tap(const ViewPose& pose) const = 0;
+
+  /// Optional. Returns a codec with state, or null if create_codec(name) applies. Names are as for create_codec.
+  [[nodiscard]] virtual std::unique_ptr<StreamCodec> create_stream_codec(const std::string& /*name*/) const {
+    return nullptr;
+  }
+  /// Optional. Returns this game with frames of frame_scale times its default width and height, or null if they have
+  /// one size. Throws std::invalid_argument if frame_scale is out of range.
+  [[nodiscard]] virtual std::unique_ptr<Game> create_scaled_game(std::uint32_t /*frame_scale*/) const {
+    return nullptr;
+  }
 };
 
 }  // namespace twinrender

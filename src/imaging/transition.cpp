@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
+#include "imaging/plane_sums.h"
 #include "imaging/planes.h"
 
 namespace twinrender {
@@ -14,25 +14,13 @@ constexpr std::size_t block_size = 8;
 /// The smallest visible changes, in luma levels.
 constexpr float block_flicker_limit = 3;
 constexpr float frame_flicker_limit = 1;
-constexpr int opaque = 255;
 
 /// Returns the mean of luma * opacity in each block. alpha is empty for an opaque frame.
 std::vector<float> compute_block_means(const FrameFormat& format, ByteView luma, ByteView alpha) {
-  std::vector<float> means;
-  means.reserve(format.get_luma_size() / (block_size * block_size));
-  std::vector<std::int32_t> column_sums(format.width);
-  const std::size_t width = format.width;
-  for (std::size_t top = 0; top < format.height; top += block_size) {
-    std::ranges::fill(column_sums, 0);
-    for (std::size_t start = top * width; start < (top + block_size) * width; start += width) {
-      for (std::size_t column = 0; column < width; ++column) {
-        column_sums[column] += luma[start + column] * (alpha.empty() ? opaque : alpha[start + column]);
-      }
-    }
-    for (auto block = column_sums.begin(); block != column_sums.end(); block += block_size) {
-      means.push_back(std::accumulate(block, block + block_size, 0) / float{opaque * block_size * block_size});
-    }
-  }
+  const std::vector<std::uint32_t> sums = sum_weighted_blocks(luma.first(format.get_luma_size()), alpha, format.width);
+  std::vector<float> means(sums.size());
+  std::ranges::transform(sums, means.begin(),
+                         [](std::int32_t sum) { return sum / float{opaque * block_size * block_size}; });
   return means;
 }
 
@@ -41,31 +29,10 @@ std::vector<float> subtract_means(std::vector<float> minuend, const std::vector<
   return minuend;
 }
 
-/// Adds gain * luma + offset. Without the ordered dither, every pixel would step by one level on the same tick.
-void add_correction(const FrameFormat& format, float gain, float offset, MutableByteView frame) {
-  constexpr std::array<std::array<int, 4>, 4> bayer_matrix{
-      {{0, 8, 2, 10}, {12, 4, 14, 6}, {3, 11, 1, 9}, {15, 7, 13, 5}}};
-  constexpr int fraction_bit_count = 16;
-  constexpr int one = 1 << fraction_bit_count;
-  const std::size_t width = format.width;
-  const int scale = std::lround((1 + gain) * one);
-  std::vector<int> biases(width);
-  for (std::size_t phase = 0; phase < bayer_matrix.size(); ++phase) {
-    for (std::size_t column = 0; column < width; ++column) {
-      biases[column] = static_cast<int>(offset * one) + (2 * bayer_matrix[phase][column % 4] + 1) * (one / 32);
-    }
-    for (std::size_t row = phase; row < format.height; row += bayer_matrix.size()) {
-      const MutableByteView luma = frame.subspan(row * width, width);
-      std::ranges::transform(luma, biases, luma.begin(), [scale](int value, int bias) {
-        return std::clamp((value * scale + bias) >> fraction_bit_count, 0, 255);
-      });
-    }
-  }
-}
-
 }  // namespace
 
-Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend)
+Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend,
+                       float block_offset_max)
     : format_(format), blend_tick_count_(should_blend ? blend_tick_count : 0) {
   fit_correction(source, twin);
   const ByteView alpha = get_alpha_plane(format, twin);
@@ -73,28 +40,25 @@ Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin
   pair_residual_ = subtract_means(compute_block_means(format, source, alpha), twin_means);
   residuals_.fill(pair_residual_);
 
-  Bytes corrected(twin.begin(), twin.begin() + format.get_luma_size());
-  add_correction(format, gain_, offset_, corrected);
-  pair_correction_ = subtract_means(compute_block_means(format, corrected, alpha), twin_means);
+  const auto measure_correction = [&] {
+    Bytes corrected(twin.begin(), twin.begin() + format.get_luma_size());
+    add_correction(1, corrected);
+    return subtract_means(compute_block_means(format, corrected, alpha), twin_means);
+  };
+  pair_correction_ = measure_correction();
+  if (block_offset_max > 0) {
+    block_offsets_ = subtract_means(pair_residual_, pair_correction_);
+    for (float& offset : block_offsets_) {
+      offset = std::clamp(offset, -block_offset_max, block_offset_max);
+    }
+    pair_correction_ = measure_correction();
+  }
 }
 
 /// Fits source - twin = gain_ * twin + offset_ by least squares, weighted by opacity.
 void Transition::fit_correction(ByteView source, ByteView twin) {
-  const ByteView alpha = get_alpha_plane(format_, twin);
-  std::int64_t weight_sum = 0;
-  std::int64_t twin_sum = 0;
-  std::int64_t residual_sum = 0;
-  std::int64_t square_sum = 0;
-  std::int64_t product_sum = 0;
-  for (std::size_t index = 0; index < format_.get_luma_size(); ++index) {
-    const int weight = alpha.empty() ? opaque : alpha[index];
-    const int residual = source[index] - twin[index];
-    weight_sum += weight;
-    twin_sum += weight * twin[index];
-    residual_sum += weight * residual;
-    square_sum += weight * twin[index] * twin[index];
-    product_sum += weight * twin[index] * residual;
-  }
+  const auto [weight_sum, twin_sum, residual_sum, square_sum, product_sum] =
+      sum_moments(source.first(format_.get_luma_size()), twin, get_alpha_plane(format_, twin));
   const double count = std::max<std::int64_t>(weight_sum, 1);
   const double twin_mean = twin_sum / count;
   const double residual_mean = residual_sum / count;
@@ -103,6 +67,29 @@ void Transition::fit_correction(ByteView source, ByteView twin) {
   gain_ = variance < 1 ? 0 : std::clamp((product_sum / count - twin_mean * residual_mean) / variance, -1.0, 1.0);
   offset_ = residual_mean - gain_ * twin_mean;
   coverage_ = count / (opaque * format_.get_luma_size());
+}
+
+/// Without the ordered dither, every pixel would step by one level on the same tick.
+void Transition::add_correction(float weight, MutableByteView frame) const {
+  constexpr int one = 1 << scale_fraction_bit_count;
+  constexpr auto dither = [] {
+    std::array<std::array<std::int32_t, 4>, 4> matrix{{{0, 8, 2, 10}, {12, 4, 14, 6}, {3, 11, 1, 9}, {15, 7, 13, 5}}};
+    for (auto& row : matrix) {
+      std::ranges::for_each(row, [](std::int32_t& rank) { rank = (2 * rank + 1) * (one / 32); });
+    }
+    return matrix;
+  }();
+  const int scale = std::lround((1 + weight * gain_) * one);
+  std::vector<std::int32_t> biases(format_.width, static_cast<int>(weight * offset_ * one));
+  auto block_offset = block_offsets_.begin();
+  for (std::size_t row = 0; row < format_.height; ++row) {
+    if (row % block_size == 0 && !block_offsets_.empty()) {
+      for (auto block = biases.begin(); block != biases.end(); block += block_size) {
+        std::fill_n(block, block_size, static_cast<int>(weight * (offset_ + *block_offset++) * one));
+      }
+    }
+    scale_samples(scale, biases.data(), dither[row % dither.size()], frame.subspan(row * format_.width, format_.width));
+  }
 }
 
 float Transition::get_weight(Tick ticks_after) const {
@@ -135,8 +122,7 @@ float Transition::predict_flicker() const {
 void Transition::apply(Tick ticks_after, MutableByteView frame) {
   const ByteView alpha = get_alpha_plane(format_, frame);
   const BlockMeans twin_means = compute_block_means(format_, frame, alpha);
-  const float weight = get_weight(ticks_after);
-  add_correction(format_, weight * gain_, weight * offset_, frame);
+  add_correction(get_weight(ticks_after), frame);
   BlockMeans residual = subtract_means(compute_block_means(format_, frame, alpha), twin_means);
 
   // The previous frame stayed on the display during skipped ticks.

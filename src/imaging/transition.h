@@ -6,12 +6,17 @@
 
 namespace twinrender {
 
+/// Transition's block_offset_max for a lossy codec, whose two streams have unrelated quantization errors. A larger one
+/// lets poorer streams switch, but leaves a stronger trace of those errors on screen. See journal/lossy-gate.md.
+inline constexpr float lossy_block_offset_max = 6;
+
 /// The display of the ticks after a switch. It decays a fitted gain and offset and measures the flicker shown.
 class Transition {
  public:
   /// source is the last source frame displayed, and twin is the twin's frame of the same tick. Without should_blend
-  /// the switch is a hard cut, which is only measured.
-  Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend);
+  /// the switch is a hard cut, which is only measured. With a block_offset_max above 0, the blend also decays what the
+  /// fit leaves in each 8x8 px block, up to that many levels.
+  Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend, float block_offset_max = 0);
 
   /// Returns the flicker that the transition will show if the scene stands still.
   [[nodiscard]] float predict_flicker() const;
@@ -29,6 +34,7 @@ class Transition {
   static constexpr Tick flicker_window_tick_count = 3;
 
   void fit_correction(ByteView source, ByteView twin);
+  void add_correction(float weight, MutableByteView frame) const;
   [[nodiscard]] float get_weight(Tick ticks_after) const;
   [[nodiscard]] float measure_flicker(const BlockMeans& earlier, const BlockMeans& later) const;
 
@@ -36,7 +42,8 @@ class Transition {
   Tick blend_tick_count_;
   float gain_ = 0;
   float offset_ = 0;
-  float coverage_ = 1;  ///< Mean opacity of the twin's frame of the pair.
+  float coverage_ = 1;        ///< Mean opacity of the twin's frame of the pair.
+  BlockMeans block_offsets_;  ///< May be empty.
   BlockMeans pair_residual_;
   BlockMeans pair_correction_;
   /// Displayed luma minus twin luma at the most recent ticks, indexed by ticks_after modulo the size.

@@ -13,12 +13,14 @@ flags=(-std=c++20 -Iinclude -Isrc -Igames -Itests -I. -DHWY_COMPILE_ONLY_STATIC)
 if [[ $(uname -m) == x86_64 ]]; then
   flags+=(-mssse3)
 fi
-for source in games/creatures/*.cpp src/imaging/*codec*.cpp tests/creatures/determinism/write_frames.cpp; do
+for source in games/creatures/*.cpp tests/creatures/determinism/write_frames.cpp; do
   if [[ $source != */main.cpp ]]; then
     echo "#include \"$source\""
   fi
 done > "$build_directory/all.cpp"
-"$@" "${flags[@]}" "$build_directory/all.cpp" -llz4 -lhwy -o "$build_directory/write_frames"
+# The program never creates a codec, so the game's references to them stay unresolved.
+"$@" "${flags[@]}" "$build_directory/all.cpp" -no-pie -Wl,--unresolved-symbols=ignore-all -lhwy \
+  -o "$build_directory/write_frames"
 
 expected_digest=$("$reference_program" | md5sum)
 actual_digest=$("$build_directory/write_frames" | md5sum)

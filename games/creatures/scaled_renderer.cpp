@@ -1,0 +1,48 @@
+#include "creatures/scaled_renderer.h"
+
+#include "creatures/exposure.h"
+#include "creatures/overlay.h"
+#include "creatures/particles.h"
+#include "creatures/projection.h"
+#include "creatures/scaled_canvas.h"
+
+namespace twinrender::creatures {
+namespace {
+
+class ScaledRenderer final : public Renderer {
+ public:
+  ScaledRenderer(const RendererSettings& settings, int frame_scale)
+      : frame_scale_(frame_scale), exposure_(settings.site_id) {}
+
+  void advance(const Scene& scene) override {
+    exposure_.advance(Camera(scene.pose));
+    particles_.add_taps(get_player_data(*scene.avatar));
+  }
+
+  void render(const Scene& scene, MutableByteView frame) override {
+    advance(scene);
+    ScaledCanvas canvas(frame_scale_, scene.pose, frame);
+    canvas.draw_backdrop(get_eye_position(scene));
+    EntitySprites entity_sprites;
+    canvas.draw_sprites(project_entities(scene, entity_sprites));
+    Particles::Sprites spark_sprites;
+    canvas.draw_sprites(particles_.project(scene.tick, Camera(scene.pose), spark_sprites));
+    map_luma(exposure_.get_tone_curve(), frame.first(get_scaled_format(frame_scale_).get_luma_size()));
+    std::array<std::uint8_t, luma_size> overlay{};
+    draw_overlay(scene.tick, get_player_data(*scene.avatar).score, overlay.data());
+    canvas.enlarge_overlay(overlay);
+  }
+
+ private:
+  int frame_scale_;
+  Exposure exposure_;
+  Particles particles_;
+};
+
+}  // namespace
+
+std::unique_ptr<Renderer> create_scaled_renderer(const RendererSettings& settings, int frame_scale) {
+  return std::make_unique<ScaledRenderer>(settings, frame_scale);
+}
+
+}  // namespace twinrender::creatures

@@ -1,0 +1,9 @@
+# OpenH264 is a target of its own, so that a build for a platform with a hardware decoder can replace it.
+file(GLOB h264_sources CONFIGURE_DEPENDS h264/*.cpp)
+add_library(twinrender_h264 STATIC ${h264_sources})
+target_link_libraries(twinrender_h264 PUBLIC twinrender_imaging PRIVATE PkgConfig::openh264)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp inter/*.cpp)
+add_library(twinrender_video STATIC ${sources})
+target_link_libraries(twinrender_video PUBLIC twinrender_imaging PRIVATE twinrender_h264 hwy::hwy)
+target_compile_definitions(twinrender_video PRIVATE ${TWINRENDER_HIGHWAY_DEFINITIONS})

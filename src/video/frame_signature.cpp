@@ -1,0 +1,171 @@
+#include "video/frame_signature.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "imaging/plane_sums.h"
+#include "imaging/planes.h"
+
+namespace twinrender {
+namespace {
+
+// A signature is the means of luma, U, V and alpha as 8.8 fixed point, little-endian, then the sections detail, chroma,
+// luma and alpha.
+constexpr std::size_t cell_column_count = 64;
+constexpr std::size_t cell_row_count = 36;
+constexpr std::size_t detail_column_count = 16;
+constexpr std::size_t detail_row_count = 9;
+constexpr std::size_t luma_section_size = cell_column_count * cell_row_count / 4;
+constexpr std::size_t detail_offset = 8;
+constexpr std::size_t chroma_offset = detail_offset + detail_column_count * detail_row_count;
+constexpr std::size_t luma_offset = chroma_offset + luma_section_size;
+
+/// A folded value counts half levels modulo 256. Only differences matter, and those of similar frames are small.
+constexpr float steps_per_level = 2;
+/// A detail value is this many steps per doubling of the mean squared gradient.
+constexpr float detail_steps_per_octave = 32;
+/// Added to the mean squared gradient, so that invisible noise does not change the detail of a flat area.
+constexpr float gradient_energy_floor = 16;
+/// A few strong edges would otherwise outweigh an area's texture.
+constexpr int gradient_max = 31;
+
+struct Range {
+  std::size_t begin;
+  std::size_t size;
+};
+
+/// Returns part index of count nearly equal parts. Parts overlap if length is below count.
+Range divide_range(std::size_t length, std::size_t index, std::size_t count) {
+  const std::size_t begin = index * length / count;
+  return {begin, std::max<std::size_t>((index + 1) * length / count - begin, 1)};
+}
+
+/// Returns one mean per area of a grid. sum_band(rows, column_sums) returns the number of terms in each sum.
+std::vector<float> compute_area_means(ByteView plane, std::size_t width, std::size_t column_count,
+                                      std::size_t row_count, const auto& sum_band) {
+  std::vector<Range> column_ranges(column_count);
+  for (std::size_t column = 0; column < column_count; ++column) {
+    column_ranges[column] = divide_range(width, column, column_count);
+  }
+  std::vector<float> means;
+  means.reserve(column_count * row_count);
+  std::vector<std::int32_t> column_sums(width);
+  for (std::size_t row = 0; row < row_count; ++row) {
+    const Range rows = divide_range(plane.size() / width, row, row_count);
+    const std::size_t term_count = sum_band(plane.subspan(rows.begin * width, rows.size * width), column_sums);
+    for (const auto [begin, size] : column_ranges) {
+      const auto first = column_sums.begin() + begin;
+      means.push_back(static_cast<float>(std::reduce(first, first + size)) / (size * term_count));
+    }
+  }
+  return means;
+}
+
+std::vector<float> compute_cell_means(ByteView plane, std::size_t width) {
+  return compute_area_means(plane, width, cell_column_count, cell_row_count,
+                            [width](ByteView rows, std::span<std::int32_t> column_sums) {
+                              sum_columns(rows, column_sums);
+                              return rows.size() / width;
+                            });
+}
+
+/// Appends count values. Each is the alternating sum of cells that lie far apart, so a local defect changes it by its
+/// full amount, while a difference that is common to all cells cancels. The plane's mean detects that one.
+void append_folded_means(const std::vector<float>& means, std::size_t count, Bytes& signature) {
+  for (std::size_t index = 0; index < count; ++index) {
+    float sum = 0;
+    for (std::size_t part = 0; part < means.size() / count; ++part) {
+      // The rotation puts the cells of one value into different columns.
+      const float mean = means[part * count + (index + part * 23) % count];
+      sum += part % 2 == 0 ? mean : -mean;
+    }
+    signature.push_back(static_cast<std::uint8_t>(std::lround(sum * steps_per_level)));
+  }
+}
+
+void append_details(ByteView luma, std::size_t width, Bytes& signature) {
+  const auto sum_band = [width](ByteView rows, std::span<std::int32_t> column_sums) {
+    sum_column_gradients(rows, gradient_max, column_sums);
+    return (rows.size() / width + 1) / 2 * 2;
+  };
+  // The last row has no row below it.
+  for (const float energy :
+       compute_area_means(luma.first(luma.size() - width), width, detail_column_count, detail_row_count, sum_band)) {
+    signature.push_back(std::lround(detail_steps_per_octave * std::log2(1 + energy / gradient_energy_floor)));
+  }
+}
+
+void append_mean(const std::vector<float>& means, const std::vector<float>& weights, Bytes& signature) {
+  const std::uint16_t mean = std::lround(256 * std::transform_reduce(means.begin(), means.end(), weights.begin(), 0.0) /
+                                         std::max(std::reduce(weights.begin(), weights.end(), 0.0), 1.0));
+  signature.push_back(static_cast<std::uint8_t>(mean));
+  signature.push_back(mean >> 8U);
+}
+
+int find_difference_max(ByteView source, ByteView twin, std::size_t begin, std::size_t end) {
+  int result = 0;
+  for (std::size_t index = begin; index < end; ++index) {
+    result = std::max(result, std::abs(static_cast<std::int8_t>(source[index] - twin[index])));
+  }
+  return result;
+}
+
+}  // namespace
+
+bool SignatureScores::meets_thresholds(const SignatureThresholds& thresholds) const {
+  return mean_luma_difference <= thresholds.mean_luma_difference_max &&
+         cell_luma_difference_max <= thresholds.cell_luma_difference_max &&
+         cell_chroma_difference_max <= thresholds.cell_chroma_difference_max &&
+         detail_ratio_max <= thresholds.detail_ratio_max;
+}
+
+std::size_t get_signature_size(const FrameFormat& format) {
+  return luma_offset + luma_section_size * (format.has_alpha ? 2 : 1);
+}
+
+Bytes compute_signature(const FrameFormat& format, ByteView frame) {
+  const ByteView luma = frame.first(format.get_luma_size());
+  const ByteView chroma = get_chroma_planes(format, frame);
+  const std::vector<float> lumas = compute_cell_means(luma, format.width);
+  const std::array chromas{compute_cell_means(chroma.first(chroma.size() / 2), format.width / 2),
+                           compute_cell_means(chroma.last(chroma.size() / 2), format.width / 2)};
+  const std::vector<float> uniform(lumas.size(), opaque);
+  const std::vector<float> opacities =
+      format.has_alpha ? compute_cell_means(get_alpha_plane(format, frame), format.width) : uniform;
+  Bytes signature;
+  // Opacity weights the colors, so that transparent cells do not dilute their means.
+  append_mean(lumas, opacities, signature);
+  append_mean(chromas[0], opacities, signature);
+  append_mean(chromas[1], opacities, signature);
+  append_mean(opacities, uniform, signature);
+  append_details(luma, format.width, signature);
+  for (const std::vector<float>& means : chromas) {
+    append_folded_means(means, luma_section_size / 2, signature);
+  }
+  append_folded_means(lumas, luma_section_size, signature);
+  if (format.has_alpha) {
+    append_folded_means(opacities, luma_section_size, signature);
+  }
+  return signature;
+}
+
+SignatureScores compare_signatures(const FrameFormat& format, ByteView source, ByteView twin) {
+  const std::size_t size = get_signature_size(format);
+  if (source.size() != size || twin.size() != size) {
+    constexpr float infinity = std::numeric_limits<float>::infinity();
+    return {infinity, infinity, infinity, infinity};
+  }
+  const auto compare_means = [&](std::size_t plane_index) {
+    const std::size_t index = 2 * plane_index;
+    return std::abs(source[index + 1] - twin[index + 1] + (source[index] - twin[index]) / 256.0F);
+  };
+  return {compare_means(0),
+          std::max(find_difference_max(source, twin, luma_offset, size) / steps_per_level, compare_means(3)),
+          std::max({find_difference_max(source, twin, chroma_offset, luma_offset) / steps_per_level, compare_means(1),
+                    compare_means(2)}),
+          std::exp2(find_difference_max(source, twin, detail_offset, chroma_offset) / (2 * detail_steps_per_octave))};
+}
+
+}  // namespace twinrender

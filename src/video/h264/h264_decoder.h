@@ -1,0 +1,10 @@
+#pragma once
+
+#include "twinrender/stream_codec.h"
+
+namespace twinrender {
+
+/// Throws std::runtime_error if OpenH264 fails.
+[[nodiscard]] std::unique_ptr<StreamDecoder> create_h264_decoder(const FrameFormat& format);
+
+}  // namespace twinrender

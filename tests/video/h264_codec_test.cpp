@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "video_clip.h"
+
+namespace twinrender {
+namespace {
+
+double get_mean_error(ByteView first, ByteView second) {
+  double sum = 0;
+  for (std::size_t index = 0; index < first.size(); ++index) {
+    sum += std::abs(first[index] - second[index]);
+  }
+  return sum / first.size();
+}
+
+TEST(H264Codec, follows_a_changing_bitrate) {
+  const VideoClip clip = render_clip(1, tram, 60, 2);
+  VideoStream stream("h264", clip.format);
+  Tick tick = 0;
+  for (const std::uint32_t bitrate_kbit_per_s : {600, 200, 1200}) {
+    double size = 0;
+    for (int index = 0; index < 150; ++index) {
+      const VideoPacket packet = stream.transmit_frame(clip.get_input(++tick, {bitrate_kbit_per_s}));
+      size += index >= 30 ? packet.encoded.size() : 0;
+      EXPECT_EQ(packet.link.reference_tick, tick - 1);
+    }
+    EXPECT_NEAR(size * 8 / 2000, bitrate_kbit_per_s, 0.15 * bitrate_kbit_per_s);
+  }
+}
+
+TEST(H264Codec, reproduces_every_plane) {
+  for (const std::uint32_t frame_scale : {1, 15}) {
+    VideoClip clip = render_clip(1, street, 3, frame_scale);
+    clip.format.has_alpha = true;
+    const std::size_t luma_size = clip.format.get_luma_size();
+    for (Bytes& frame : clip.frames) {
+      frame.resize(luma_size * 2, 0);
+      frame.resize(clip.format.get_frame_size(), 255);
+    }
+    VideoStream stream("h264", clip.format);
+    for (Tick tick = 1; tick <= 3; ++tick) {
+      stream.transmit_frame(clip.get_input(tick, {50'000}));
+    }
+    for (std::size_t offset = 0; offset < stream.picture.size(); offset += luma_size / 4) {
+      EXPECT_LT(get_mean_error(ByteView(stream.picture).subspan(offset, luma_size / 4),
+                               ByteView(clip.frames.back()).subspan(offset)),
+                3)
+          << "frame_scale=" << frame_scale << " offset=" << offset;
+    }
+  }
+}
+
+TEST(H264Codec, rejects_a_stream_of_another_size) {
+  const VideoClip clip = render_clip(1, street, 2, 2);
+  const VideoPacket packet = VideoStream("h264", clip.format).encode_frame(clip.get_input(1));
+  EXPECT_EQ(VideoStream("h264", {128, 72}).decode_packet(packet), DecodeResult::discarded);
+}
+
+TEST(H264Codec, encodes_noise_at_any_bitrate) {
+  for (const std::uint32_t bitrate_kbit_per_s : {0U, 3000U, ~0U}) {
+    std::mt19937 random(1);
+    VideoStream stream("h264", {128, 72});
+    Bytes frame(stream.picture.size());
+    for (Tick tick = 1; tick < 20; ++tick) {
+      std::ranges::generate(frame, [&] { return random() % 2 * 255; });
+      ASSERT_NO_THROW(stream.transmit_frame({tick, {}, frame, {tick == 1 ? 3000 : bitrate_kbit_per_s}}));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinrender

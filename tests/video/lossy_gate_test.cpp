@@ -1,0 +1,79 @@
+#include "imaging/test_frames.h"
+#include "lossy_twin.h"
+#include "support/simd_targets.h"
+
+namespace twinrender {
+namespace {
+
+bool is_match(const FrameFormat& format, const Bytes& source, const Bytes& twin) {
+  return compare_signatures(format, compute_signature(format, source), compute_signature(format, twin))
+      .meets_thresholds({});
+}
+
+TEST(FrameSignature, has_its_size_and_the_same_bytes_on_every_target) {
+  for (const FrameFormat& format : test_formats) {
+    const Bytes frame = create_noise_frame(format, 1);
+    const Bytes expected = compute_signature(format, frame);
+    EXPECT_EQ(expected.size(), get_signature_size(format));
+    run_on_each_simd_target([&] { EXPECT_EQ(compute_signature(format, frame), expected); });
+    EXPECT_FALSE(compare_signatures(format, expected, ByteView(expected).subspan(1)).meets_thresholds({}));
+  }
+}
+
+TEST(FrameSignature, detects_local_and_uniform_changes_of_each_plane) {
+  constexpr FrameFormat format{640, 360, true};
+  const Bytes source = create_noise_frame(format, 1, 100, 140);
+  const std::size_t luma_size = format.get_luma_size();
+  EXPECT_TRUE(is_match(format, source, adjust_luma(format, source, 1.005, 0)));
+  // The offset, the divisor of the resolution and the local change. The area of 8x8 px straddles four cells.
+  for (const auto& [offset, divisor, change] : {std::array<std::size_t, 3>{0, 1, 48},
+                                                {luma_size, 2, 24},
+                                                {luma_size * 5 / 4, 2, 24},
+                                                {luma_size * 3 / 2, 1, 48}}) {
+    Bytes local = source;
+    for (std::size_t row = 196 / divisor; row < 204 / divisor; ++row) {
+      for (std::size_t column = 316 / divisor; column < 324 / divisor; ++column) {
+        local[offset + row * format.width / divisor + column] += change;
+      }
+    }
+    EXPECT_FALSE(is_match(format, source, local)) << offset;
+    Bytes uniform = source;
+    std::ranges::for_each(std::span(uniform).subspan(offset, luma_size / divisor / divisor),
+                          [](std::uint8_t& sample) { sample += 8; });
+    EXPECT_FALSE(is_match(format, source, uniform)) << offset;
+  }
+}
+
+TEST(FrameSignature, transparent_pixels_do_not_dilute_the_mean) {
+  EXPECT_FALSE(is_match(alpha_format, create_overlay_frame(100), create_overlay_frame(103)));
+}
+
+TEST(LossyGate, rejects_every_visible_defect_and_accepts_healthy_twins) {
+  std::uint32_t seed = 0;
+  for (const Surroundings& surroundings : all_surroundings) {
+    const LossyTwinExperiment experiment(seed++, surroundings, 3);
+    for (const char* defect : gate_defects) {
+      EXPECT_FALSE(LossyTwinExperiment::has_consecutive_matches(experiment.score_twin(defect))) << defect;
+    }
+    for (const auto& [defect, bitrate_kbit_per_s] : {std::pair{"", 600}, {"pixel_noise", 1500}}) {
+      const LossyHandover handover = experiment.run_handover(defect, bitrate_kbit_per_s);
+      EXPECT_TRUE(handover.frame_count) << surroundings << " " << defect;
+      EXPECT_LE(handover.flicker, 1) << surroundings << " " << defect;
+    }
+  }
+}
+
+TEST(LossyGate, stays_closed_while_the_decoded_pictures_differ) {
+  const VideoClip clip = render_clip(1, crowd, 30, 3);
+  VideoStream source("h264", clip.format);
+  VideoStream starved_twin("h264", clip.format);
+  for (Tick tick = 1; tick <= 30; ++tick) {
+    source.transmit_frame(clip.get_input(tick, {3000}));
+    starved_twin.transmit_frame(clip.get_input(tick, {20}));
+  }
+  EXPECT_GT(
+      Transition(clip.format, source.picture, starved_twin.picture, true, lossy_block_offset_max).predict_flicker(), 1);
+}
+
+}  // namespace
+}  // namespace twinrender
