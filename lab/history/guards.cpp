@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "scenario/link_keys.h"
+
 namespace twinrender {
 namespace {
 
 constexpr double short_interruption_max_ms = 40;
+constexpr std::array interruption_keys{&LinkParameters::handover_blackout_ms, &LinkParameters::handover_blackout_max_ms,
+                                       &LinkParameters::blackout_ms, &LinkParameters::stall_ms};
 
 std::vector<GuardResult> evaluate_guards(std::vector<GuardResult> guards, const FigureLookup& get_figure) {
   for (GuardResult& guard : guards) {
@@ -16,20 +20,33 @@ std::vector<GuardResult> evaluate_guards(std::vector<GuardResult> guards, const 
   return guards;
 }
 
-/// Returns the largest value that the key has in the [link] table or in a link event.
-double get_link_maximum(const Scenario& scenario, double LinkParameters::* key) {
-  double maximum = scenario.link.*key;
-  for (const LinkEvent& event : scenario.link_events) {
-    for (const auto& [member, value] : event.overrides) {
-      maximum = member == key ? std::max(maximum, value) : maximum;
-    }
+bool is_burst_or_long_interruption(double LinkParameters::* key, double value) {
+  if (key == &LinkParameters::loss_burst_packets || key == &LinkParameters::loss_burst_ms) {
+    return value > LinkParameters{}.*key;
   }
-  return maximum;
+  return std::ranges::count(interruption_keys, key) > 0 && value > short_interruption_max_ms;
 }
 
-bool has_bursts_or_long_interruptions(const Scenario& scenario) {
-  return get_link_maximum(scenario, &LinkParameters::loss_burst_packets) > 1 ||
-         get_link_maximum(scenario, &LinkParameters::handover_blackout_ms) > short_interruption_max_ms;
+bool has_bursts_or_long_interruptions(const LinkEvent& event) {
+  return (event.is_stall && (event.end_s - event.start_s) * 1000 > short_interruption_max_ms) ||
+         std::ranges::any_of(event.overrides, [](const auto& entry) {
+           return is_burst_or_long_interruption(entry.first, entry.second);
+         });
+}
+
+double get_real_conditions_tap_latency_limit_ms(const Scenario& scenario) {
+  const auto is_harsh_key = [&](const LinkKey& key) {
+    return is_burst_or_long_interruption(key.member, scenario.link.*key.member);
+  };
+  const bool is_harsh =
+      std::ranges::any_of(link_keys, is_harsh_key) || std::ranges::any_of(further_link_keys, is_harsh_key) ||
+      std::ranges::any_of(scenario.link_defaults, has_bursts_or_long_interruptions) ||
+      std::ranges::any_of(scenario.link_events, has_bursts_or_long_interruptions) ||
+      std::ranges::any_of(scenario.blackout_zones,
+                          [](const BlackoutZone& zone) { return zone.blackout_ms > short_interruption_max_ms; }) ||
+      std::ranges::any_of(scenario.node_stalls,
+                          [](const NodeStall& stall) { return stall.duration_s > short_interruption_max_ms / 1000; });
+  return is_harsh ? 200 : 150;
 }
 
 }  // namespace
@@ -50,7 +67,7 @@ std::vector<GuardResult> evaluate_reference_guards(const FigureLookup& get_figur
 }
 
 std::vector<GuardResult> evaluate_real_conditions_guards(const Scenario& scenario, const FigureLookup& get_figure) {
-  return evaluate_guards({{"tap_latency_p99_ms", true, has_bursts_or_long_interruptions(scenario) ? 200.0 : 150.0},
+  return evaluate_guards({{"tap_latency_p99_ms", true, get_real_conditions_tap_latency_limit_ms(scenario)},
                           {"view_error_p99_deg", true, 4},
                           {"bytes_per_frame", true, 3500},
                           {"missed_refreshes_percent", true, 0.05},

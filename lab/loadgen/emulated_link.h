@@ -2,12 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "loadgen/link_interruptions.h"
 #include "protocol/seeded_random.h"
-#include "scenario/scenario.h"
 
 namespace twinrender {
-
-enum class LinkDirection : std::uint8_t { uplink, downlink };
 
 /// The far end of a link.
 struct LinkSite {
@@ -28,38 +26,43 @@ class EmulatedLink {
 
   [[nodiscard]] Arrivals transmit(Duration time, LinkDirection direction, const LinkSite& site,
                                   std::size_t payload_size);
-  /// Returns the position that the client sees: the true one with noise and outliers.
-  [[nodiscard]] PlanePosition measure_position(Duration time);
+  /// Returns the position fix that the client sees, or nothing if it is missing.
+  [[nodiscard]] std::optional<PlanePosition> measure_position(Duration time);
+  [[nodiscard]] const std::vector<LinkInterruption>& get_blackouts() const { return interruptions_.get_blackouts(); }
 
  private:
+  /// The state of a Gilbert model, as of the latest datagram.
+  struct LossState {
+    bool is_in_burst = false;
+    std::optional<Duration> time;
+  };
+
   struct Channel {
-    /// The Gilbert state. The second is for sites that a link event names, so that their bursts reach no other site.
-    std::array<bool, 2> is_in_burst{};
+    /// The second is for sites that a link event names, so that their bursts reach no other site.
+    std::array<LossState, 2> loss_states;
     /// When each datagram in the bandwidth queue will have been transmitted, in order.
     std::vector<Duration> departure_times;
+    /// The bytes of the delivery trace's last used opportunity that are still free, and its index.
+    std::int64_t free_byte_count = 0;
+    std::int64_t opportunity_index = -1;
   };
 
-  struct ActiveParameters {
-    LinkParameters values;
-    bool is_site_specific = false;
-  };
-
-  [[nodiscard]] ActiveParameters get_parameters(Duration time, std::optional<std::size_t> site_index) const;
   void update_position(Duration time);
-  [[nodiscard]] bool draw_loss(const LinkParameters& parameters, bool& is_in_burst);
-  /// Returns when the datagram has passed the bandwidth limit, or nothing if the queue is full.
-  [[nodiscard]] static std::optional<Duration> enqueue(Duration time, const LinkParameters& parameters,
-                                                       std::size_t payload_size, Channel& channel);
+  [[nodiscard]] bool draw_loss(Duration time, const LinkParameters& parameters, LossState& state);
+  /// Returns when the datagram has passed any stall and the bandwidth limit, or nothing if the queue is full.
+  [[nodiscard]] std::optional<Duration> enqueue(Duration time, const ActiveLinkSettings& settings,
+                                                std::size_t payload_size, Channel& channel) const;
+  [[nodiscard]] Duration get_trace_offset(const LinkParameters& parameters) const;
 
   const Scenario& scenario_;
   const ScenarioPlayer& player_;
-  std::vector<const LinkEvent*> events_;  ///< Those that apply to the player.
+  std::size_t player_index_;
+  LinkSchedule schedule_;
+  LinkInterruptions interruptions_;
   SeededRandom random_;
   PlanePosition position_;
   Duration next_position_time_ = Duration::min();
-  bool has_blackouts_ = false;
-  const ScenarioSite* nearest_site_ = nullptr;
-  std::optional<Duration> site_change_time_;
+  std::optional<PlanePosition> previous_fix_;
   std::array<Channel, 2> channels_;
 };
 

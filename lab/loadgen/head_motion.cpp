@@ -18,7 +18,11 @@ std::int64_t to_pose_units(double degrees) {
 
 }  // namespace
 
-HeadMotion::HeadMotion(TimePoint start_time, const SeededRandom& random) : random_(random) {
+HeadMotion::HeadMotion(TimePoint start_time, const SeededRandom& random, const HeadTrace* trace)
+    : random_(random), trace_(trace) {
+  if (trace != nullptr) {
+    trace_start_time_ = start_time - from_seconds(random_.draw_uniform(0, 2 * trace->get_duration_s()));
+  }
   keyframes_.fill({start_time, random_.draw_uniform(0, 360)});
 }
 
@@ -36,6 +40,9 @@ void HeadMotion::add_keyframe() {
 }
 
 ViewPose HeadMotion::get_pose(TimePoint time) {
+  if (trace_ != nullptr) {
+    return trace_->get_pose(to_seconds(time - trace_start_time_));
+  }
   while (time >= keyframes_.back().time) {
     add_keyframe();
   }

@@ -70,7 +70,11 @@ void PlayerRecorder::record_attempt(const AttemptFinished& attempt) {
   context_.history.record_handover(player_index_, record);
 }
 
-void PlayerRecorder::record_leave() {
+void PlayerRecorder::record_leave(std::span<const LinkInterruption> blackouts) {
+  for (const LinkInterruption& blackout : blackouts) {
+    context_.history.record_blackout(player_index_, to_scenario_us(start_time_ + blackout.start_time),
+                                     to_scenario_us(start_time_ + blackout.end_time));
+  }
   context_.history.record_traffic(player_index_, received_byte_count_);
   context_.history.record_leave(player_index_);
 }

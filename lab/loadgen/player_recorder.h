@@ -19,7 +19,7 @@ class PlayerRecorder {
   /// size is the UDP payload of a datagram from an edge.
   void count_datagram(std::size_t size) { received_byte_count_ += size; }
   void record_event(TimePoint now, const ClientEvent& event);
-  void record_leave();
+  void record_leave(std::span<const LinkInterruption> blackouts);
 
  private:
   void record_attempt(const AttemptFinished& attempt);

@@ -1,6 +1,7 @@
 #include "loadgen/simulated_player.h"
 
 #include "loadgen/move_payload.h"
+#include "loadgen/random_streams.h"
 #include "loadgen/tap_process.h"
 #include "protocol/datagram.h"
 #include "protocol/time.h"
@@ -11,12 +12,6 @@ namespace {
 /// A host that is later than this discards a datagram, since handling it would keep the host from catching up.
 constexpr Duration host_lag_max = 100ms;
 constexpr std::size_t backlog_input_count_max = 4096;
-
-enum class RandomStream : std::uint8_t { link, head, behavior, client };
-
-SeededRandom create_random(const PlayerContext& context, std::size_t player_index, RandomStream stream) {
-  return SeededRandom(context.scenario.seed, player_index << 8U | static_cast<std::size_t>(stream));
-}
 
 bool is_handshake(ByteView datagram) {
   return !datagram.empty() && datagram.front() == static_cast<std::uint8_t>(DatagramType::handshake_reply);
@@ -34,13 +29,15 @@ SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_inde
     : context_(context),
       sender_(sender),
       start_time_(options.start_time),
-      link_(context.scenario, player_index, create_random(context, player_index, RandomStream::link)),
+      link_(context.scenario, player_index,
+            create_player_random(context.scenario, player_index, PlayerRandomStream::link)),
       client_time_(get_join_time(context.scenario, player_index, start_time_)),
-      head_(client_time_, create_random(context, player_index, RandomStream::head)),
+      head_(client_time_, create_player_random(context.scenario, player_index, PlayerRandomStream::head),
+            context.scenario.head_trace.get()),
       recorder_(context, player_index, start_time_),
       player_(context.scenario.players[player_index]),
-      random_(create_random(context, player_index, RandomStream::behavior)),
-      client_random_(create_random(context, player_index, RandomStream::client)),
+      random_(create_player_random(context.scenario, player_index, PlayerRandomStream::behavior)),
+      client_random_(create_player_random(context.scenario, player_index, PlayerRandomStream::client)),
       options_(std::move(options)) {
   leave_time_ = start_time_ + from_seconds(std::min(player_.waypoints.back().time_s, context.scenario.duration_s));
   display_time_ =
@@ -116,7 +113,7 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
       client_deadline_ = client_->get_deadline();
     }
     if (has_left_) {
-      recorder_.record_leave();
+      recorder_.record_leave(link_.get_blackouts());
     }
     update_event_time();
   }
@@ -150,9 +147,10 @@ void SimulatedPlayer::run_event() {
   } else if (!client_) {
     join();
   } else if (now >= move_time_) {
-    const PlanePosition position = link_.measure_position(now - start_time_);
-    client_->set_position(now, context_.projection.unproject(position));
-    create_input(InputKind::move, encode_move(position));
+    if (const std::optional<PlanePosition> position = link_.measure_position(now - start_time_)) {
+      client_->set_position(now, context_.projection.unproject(*position));
+      create_input(InputKind::move, encode_move(*position));
+    }
     move_time_ = advance_on_grid(move_time_, move_interval, now);
   } else if (now >= tap_time_) {
     create_input(InputKind::tap, context_.game.encode_tap(head_.get_pose(now)));
@@ -170,10 +168,10 @@ void SimulatedPlayer::run_event() {
 
 void SimulatedPlayer::join() {
   const GameProfile& profile = context_.game.get_profile();
-  const PlanePosition position = link_.measure_position(client_time_ - start_time_);
+  const std::optional<PlanePosition> position = link_.measure_position(client_time_ - start_time_);
   ClientSettings settings{.credentials = options_.credentials,
                           .sites = context_.sites,
-                          .join_payload = encode_move(position),
+                          .join_payload = encode_move(position.value_or(player_.waypoints.front().position)),
                           .compatibility_id = profile.compatibility_id,
                           .frame_format = profile.frame_format,
                           .refresh_interval = options_.refresh_interval,
@@ -183,7 +181,9 @@ void SimulatedPlayer::join() {
   client_ = std::make_unique<Client>(std::move(settings), *context_.codec, link_sender, client_random_);
   client_->set_overlap_observer(std::move(options_.overlap_observer));
   client_->set_pose(client_time_, head_.get_pose(client_time_));
-  client_->set_position(client_time_, context_.projection.unproject(position));
+  if (position) {
+    client_->set_position(client_time_, context_.projection.unproject(*position));
+  }
   schedule_tap();
   ++context_.counters.active_player_count;
 }

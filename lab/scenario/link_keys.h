@@ -13,6 +13,7 @@ struct LinkKey {
   double maximum;
 };
 
+/// The keys that a generated scenario lists.
 inline constexpr auto link_keys = std::to_array<LinkKey>({
     {"base_delay_ms", &LinkParameters::base_delay_ms, 0, scenario_limits::delay_max_ms},
     {"delay_per_km_ms", &LinkParameters::delay_per_km_ms, 0, scenario_limits::delay_max_ms},
@@ -27,6 +28,20 @@ inline constexpr auto link_keys = std::to_array<LinkKey>({
     {"queue_packets", &LinkParameters::queue_packets, 1, 1e6},
     {"payload_bytes_max", &LinkParameters::payload_bytes_max, 1, 65'507},
     {"handover_blackout_ms", &LinkParameters::handover_blackout_ms, 0, scenario_limits::delay_max_ms},
+});
+
+inline constexpr auto further_link_keys = std::to_array<LinkKey>({
+    {"handover_blackout_max_ms", &LinkParameters::handover_blackout_max_ms, 0, scenario_limits::delay_max_ms},
+    {"loss_burst_ms", &LinkParameters::loss_burst_ms, 0, scenario_limits::delay_max_ms},
+    {"blackout_ms", &LinkParameters::blackout_ms, 0, scenario_limits::delay_max_ms},
+    {"blackout_period_s", &LinkParameters::blackout_period_s, 0.001, scenario_limits::time_max_s},
+    {"stall_ms", &LinkParameters::stall_ms, 0, scenario_limits::delay_max_ms},
+    {"stall_period_s", &LinkParameters::stall_period_s, 0.001, scenario_limits::time_max_s},
+    {"trace_offset_s", &LinkParameters::trace_offset_s, 0, scenario_limits::time_max_s},
+    {"trace_stagger_s", &LinkParameters::trace_stagger_s, 0, 1000},
+    {"position_delay_s", &LinkParameters::position_delay_s, 0, scenario_limits::time_max_s},
+    {"position_stale_percent", &LinkParameters::position_stale_percent, 0, 100},
+    {"position_missing_percent", &LinkParameters::position_missing_percent, 0, 100},
 });
 
 }  // namespace twinrender

@@ -7,23 +7,14 @@
 
 #include "config/edge_keys.h"
 #include "config/toml_reader.h"
-#include "scenario/link_keys.h"
+#include "scenario/link_reader.h"
+#include "scenario/scenario_limits.h"
 #include "scenario/scenario_tables.h"
 
 namespace twinrender {
 namespace {
 
 using namespace scenario_limits;
-
-std::vector<std::pair<double LinkParameters::*, double>> read_link_values(TomlReader& reader) {
-  std::vector<std::pair<double LinkParameters::*, double>> values;
-  for (const LinkKey& key : link_keys) {
-    if (const std::optional<double> value = reader.find_real(key.name, key.minimum, key.maximum)) {
-      values.emplace_back(key.member, *value);
-    }
-  }
-  return values;
-}
 
 std::size_t get_index(const TomlReader& reader, std::string_view key, const IdentifierIndex& indexes,
                       const std::string& id) {
@@ -128,11 +119,6 @@ void read_settings(TomlReader& reader, Scenario& scenario) {
   }
   scenario.logic_voters = reader.find_integer("logic_voters", 1, logic_voter_count_max).value_or(scenario.logic_voters);
   scenario.logic_learners = reader.find_integer("logic_learners", 0, logic_learner_count_max).value_or(0);
-  reader.read_table("link", [&](TomlReader& link) {
-    for (const auto& [member, value] : read_link_values(link)) {
-      scenario.link.*member = value;
-    }
-  });
   reader.read_table("client", [&](TomlReader& client) { read_client_tuning(client, scenario.client); });
   reader.read_table("edge", [&](TomlReader& edge) {
     scenario.codec_name = edge.find_string("codec").value_or("");
@@ -142,12 +128,41 @@ void read_settings(TomlReader& reader, Scenario& scenario) {
 }
 
 std::filesystem::path get_table_path(TomlReader& reader, std::string_view key) {
-  std::filesystem::path path = reader.get_path(key);
-  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
-    reader.throw_error(
-        key, fmt::format("cannot read {} {}: {}", key, path.string(), error ? error.message() : "not a regular file"));
+  const std::optional<std::filesystem::path> path = find_file_path(reader, key);
+  return path ? *path : reader.get_path(key);  // get_path() reports the missing key.
+}
+
+BlackoutZone read_blackout_zone(TomlReader& reader, const Scenario& scenario) {
+  return {scenario.get_projection().project(
+              {reader.get_real("latitude", -90, 90), reader.get_real("longitude", -180, 180)}),
+          reader.get_real("radius_m", 1, 100'000), reader.get_real("blackout_ms", 0, delay_max_ms)};
+}
+
+/// Appends one stall for each node of the table's target, each with its own phase.
+void read_node_stalls(TomlReader& reader, const IdentifierIndex& site_indexes, Scenario& scenario) {
+  NodeStall stall{.start_s = reader.find_real("start_s", 0, scenario.duration_s).value_or(0),
+                  .period_s = reader.get_real("period_s", 0.01, time_max_s)};
+  stall.end_s = reader.find_real("end_s", stall.start_s, time_max_s).value_or(scenario.duration_s);
+  stall.duration_s = reader.get_real("stall_ms", 0.1, std::min(delay_max_ms, stall.period_s * 1000)) / 1000;
+  std::size_t node_count = 1;
+  if (const std::string target = reader.get_string("target"); target == "edge:all" && !site_indexes.contains("all")) {
+    stall.target = FaultTarget::edge_site;
+    node_count = scenario.sites.size();
+  } else if (target == "logic:all") {
+    stall.target = FaultTarget::logic_node;
+    node_count = scenario.logic_voters + scenario.logic_learners;
+  } else {
+    std::tie(stall.target, stall.target_index) = read_fault_target(reader, scenario, site_indexes);
+    if (stall.target != FaultTarget::edge_site && stall.target != FaultTarget::logic_node) {
+      reader.throw_error("target",
+                         fmt::format("target is {:?}; expected edge:SITE_ID, edge:all, logic:N or logic:all", target));
+    }
   }
-  return path;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    NodeStall& node_stall = scenario.node_stalls.emplace_back(stall);
+    node_stall.target_index += index;
+    node_stall.start_s += stall.period_s * static_cast<double>(index) / static_cast<double>(node_count);
+  }
 }
 
 }  // namespace
@@ -171,12 +186,22 @@ Scenario load_scenario(const std::filesystem::path& path) {
     const IdentifierIndex site_indexes = read_sites(get_table_path(reader, "sites_file"), scenario);
     const IdentifierIndex player_indexes = read_waypoints(get_table_path(reader, "waypoints_file"), scenario);
     read_taps(get_table_path(reader, "taps_file"), player_indexes, scenario);
+    LinkReader link_reader;
+    reader.read_table("link", [&](TomlReader& link) { link_reader.read_defaults(link, scenario); });
     reader.read_tables("link_events", [&](TomlReader& event) {
       const double start_s = event.get_real("start_s", 0, scenario.duration_s);
       scenario.link_events.push_back({start_s, event.get_real("end_s", start_s, time_max_s),
                                       find_indexes(event, "players", player_indexes),
-                                      find_indexes(event, "sites", site_indexes), read_link_values(event)});
+                                      find_indexes(event, "sites", site_indexes)});
+      link_reader.read_event(event, scenario.link_events.back());
     });
+    reader.read_tables("blackout_zones", [&](TomlReader& zone) {
+      scenario.blackout_zones.push_back(read_blackout_zone(zone, scenario));
+    });
+    reader.read_tables("node_stalls", [&](TomlReader& stall) { read_node_stalls(stall, site_indexes, scenario); });
+    if (const std::optional<std::filesystem::path> head_path = find_file_path(reader, "head_motion_file")) {
+      scenario.head_trace = std::make_shared<const HeadTrace>(*head_path);
+    }
     reader.read_tables(
         "faults", [&](TomlReader& fault) { scenario.faults.push_back(read_fault(fault, scenario, site_indexes)); });
   });

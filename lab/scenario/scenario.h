@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 
 #include "client/client_settings.h"
 #include "protocol/site.h"
+#include "scenario/traces.h"
 
 namespace twinrender {
 
@@ -62,7 +64,26 @@ struct LinkParameters {
   double payload_bytes_max = 1200;
   /// The link drops everything for this long when the nearest site changes, as in a radio handover.
   double handover_blackout_ms = 0;
+  /// If it is larger, each player has its own blackout length, uniform from handover_blackout_ms to this.
+  double handover_blackout_max_ms = 0;
+  /// If above 0, the mean length of a loss burst in time, in place of loss_burst_packets.
+  double loss_burst_ms = 0;
+  /// Once per period, at each player's own phase, the link drops everything, or holds it until the stall's end.
+  double blackout_ms = 0;
+  double blackout_period_s = 1;
+  double stall_ms = 0;
+  double stall_period_s = 1;
+  /// Scenario time 0 is at trace_offset_s + player_index * trace_stagger_s of a link's traces.
+  double trace_offset_s = 0;
+  double trace_stagger_s = 0;
+  /// The age of each position fix, and the shares of fixes that repeat the previous one or are missing.
+  double position_delay_s = 0;
+  double position_stale_percent = 0;
+  double position_missing_percent = 0;
 };
+
+enum class LinkDirection : std::uint8_t { uplink, downlink };
+inline constexpr std::array<std::string_view, 2> link_direction_names{"uplink", "downlink"};
 
 struct LinkEvent {
   double start_s = 0;
@@ -70,6 +91,22 @@ struct LinkEvent {
   std::optional<std::vector<std::size_t>> player_indexes;  ///< Sorted. Absent means all.
   std::optional<std::vector<std::size_t>> site_indexes;    ///< Sorted. Absent means all.
   std::vector<std::pair<double LinkParameters::*, double>> overrides;
+  std::optional<LinkDirection> direction;  ///< Absent means both.
+  /// The link holds every datagram until end_s.
+  bool is_stall = false;
+  /// Adds half of its round trip to the delay.
+  std::shared_ptr<const RoundTripTrace> round_trip_trace;
+  /// Replaces bandwidth_kbit_per_s.
+  std::shared_ptr<const DeliveryTrace> delivery_trace;
+  /// Replaces the true position in the player's fixes.
+  std::optional<GeoPosition> reported_position;
+};
+
+/// A player's link drops everything for blackout_ms when the player enters the circle.
+struct BlackoutZone {
+  PlanePosition center;
+  double radius_m = 0;
+  double blackout_ms = 0;
 };
 
 enum class FaultAction : std::uint8_t {
@@ -112,6 +149,17 @@ struct Fault {
   double feed_kbit_per_s = 0;
 };
 
+/// A node pauses for duration_s at start_s and then once per period_s, until end_s. It is no fault, so it excuses no
+/// gap.
+struct NodeStall {
+  FaultTarget target{};  ///< edge_site or logic_node.
+  std::size_t target_index = 0;
+  double start_s = 0;
+  double end_s = 0;
+  double period_s = 0;
+  double duration_s = 0;
+};
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 0;
@@ -124,6 +172,12 @@ struct Scenario {
   LinkParameters link;
   std::vector<LinkEvent> link_events;
   std::vector<Fault> faults;
+  /// The traces and directions of the [link] table. They last for the whole run, and link_events override them.
+  std::vector<LinkEvent> link_defaults;
+  std::vector<BlackoutZone> blackout_zones;
+  std::vector<NodeStall> node_stalls;
+  /// Null for the synthetic head.
+  std::shared_ptr<const HeadTrace> head_trace;
 
   /// The optional [client] table.
   ClientTuning client;

@@ -133,7 +133,7 @@ TEST_F(Link, position_has_noise_and_outliers) {
   double outlier_count = 0;
   double square_sum = 0;
   for (int index = 0; index < sample_count; ++index) {
-    const double error_m = get_distance_m(link->measure_position(1s), {});
+    const double error_m = get_distance_m(link->measure_position(1s).value(), {});
     outlier_count += std::abs(error_m - 250) < 50 ? 1 : 0;
     square_sum += error_m < 50 ? error_m * error_m : 0;
   }
