@@ -61,6 +61,12 @@ bool simulate_seeds(const SimulateArguments& arguments) {
     total.frozen_handover_count += result.frozen_handover_count;
     total.recovery_count += result.recovery_count;
     total.quorum_loss_count += result.quorum_loss_count;
+    for (const auto& [name, count] : result.event_counts) {
+      total.event_counts[name] += count;
+    }
+  }
+  for (const auto& [name, count] : total.event_counts) {
+    fmt::print("{:>8} {}\n", count, name);
   }
   fmt::print(
       "Simulated {:.0f} s on {} voters: {} frames, {} handovers ({} with a freeze), {} gaps after edge faults (at most "
@@ -100,18 +106,12 @@ bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
                             .log_stream = arguments.get_log_stream()});
   cluster.run_to_end();
   const Evaluation evaluation = cluster.evaluate_run();
-  std::uint64_t sent_byte_count = 0;
-  for (const auto& site : cluster.get_sites()) {
-    sent_byte_count += site->get_statistics().sent_byte_count;
-  }
   if (recorder) {
     recorder->finish();
     write_faults(arguments.history_directory / "faults.csv", cluster.get_fault_records());
     write_site_loads(arguments.history_directory / "site_load.csv", cluster.get_site_loads());
   }
-  fmt::print("All figures are simulated, in virtual time.\n{}", format_figures_text(evaluation));
-  fmt::print("Downlink         {} bytes per displayed frame, since each edge's last start\ntrace hash {:016x}\n{}",
-             sent_byte_count / std::max<std::uint64_t>(1, cluster.get_player_counters().frame_count),
+  fmt::print("All figures are simulated, in virtual time.\n{}trace hash {:016x}\n{}", format_figures_text(evaluation),
              cluster.get_context().trace.get_hash(), format_verdict_text(evaluation.violations));
   return evaluation.violations.is_empty();
 }

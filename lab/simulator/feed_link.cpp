@@ -16,20 +16,31 @@ constexpr Duration retransmission_delay = 30ms;
 
 }  // namespace
 
-FeedLink::FeedLink(SimulationContext& context, SimulatedEdge& edge, SimulatedLogicNode& logic_node,
-                   ConnectionId feed_index, Duration delay)
+FeedLink::FeedLink(SimulationContext& context, SimulatedEdge& edge, ConnectionId feed_index, Duration delay)
     : context_(context),
       edge_(edge),
-      logic_node_(logic_node),
       feed_index_(feed_index),
       delay_(delay),
-      to_logic_node_{edge.get_endpoint(), logic_node.get_endpoint()},
-      to_edge_{logic_node.get_endpoint(), edge.get_endpoint()} {}
+      to_logic_node_{.source = edge.get_endpoint()},
+      to_edge_{.destination = edge.get_endpoint()} {}
+
+void FeedLink::set_target(SimulatedLogicNode* logic_node) {
+  close_connection(false);
+  open_time_.reset();
+  logic_node_ = logic_node;
+  if (logic_node != nullptr) {
+    to_logic_node_.destination = logic_node->get_endpoint();
+    to_edge_.source = logic_node->get_endpoint();
+  }
+}
 
 void FeedLink::supervise() {
+  if (logic_node_ == nullptr) {
+    return;
+  }
   const Duration now = context_.scheduler.get_time();
-  const bool has_path = context_.network.can_exchange(edge_.get_endpoint(), logic_node_.get_endpoint());
-  const bool has_contact = has_path && edge_.is_responsive() && logic_node_.is_responsive();
+  const bool has_path = context_.network.can_exchange(edge_.get_endpoint(), logic_node_->get_endpoint());
+  const bool has_contact = has_path && edge_.is_responsive() && logic_node_->is_responsive();
   if (connection_id_) {
     deliver_messages(to_logic_node_);
     deliver_messages(to_edge_);
@@ -50,12 +61,12 @@ void FeedLink::open() {
   open_time_.reset();
   contact_time_ = context_.scheduler.get_time();
   edge_crash_count_ = edge_.get_crash_count();
-  logic_node_crash_count_ = logic_node_.get_crash_count();
-  connection_id_ = logic_node_.accept_connection(*this);
+  logic_node_crash_count_ = logic_node_->get_crash_count();
+  connection_id_ = logic_node_->accept_connection(*this);
   edge_.handle_feed_connect(feed_index_);
 }
 
-void FeedLink::reset() {
+void FeedLink::close_connection(bool should_tell_edge) {
   const std::optional<ConnectionId> connection_id = std::exchange(connection_id_, std::nullopt);
   if (!connection_id) {
     return;
@@ -64,11 +75,11 @@ void FeedLink::reset() {
     direction->messages.clear();
     direction->departure_time = {};
   }
-  if (!has_edge_crashed()) {
+  if (should_tell_edge && !has_edge_crashed()) {
     edge_.handle_feed_disconnect(feed_index_);
   }
   if (!has_logic_node_crashed()) {
-    logic_node_.handle_edge_disconnect(*connection_id);
+    logic_node_->handle_edge_disconnect(*connection_id);
   }
 }
 
@@ -100,7 +111,7 @@ void FeedLink::deliver_messages(Direction& direction) {
     if (&direction == &to_edge_ && !has_edge_crashed()) {
       edge_.handle_feed_message(feed_index_, std::move(message));
     } else if (&direction == &to_logic_node_ && !has_logic_node_crashed()) {
-      logic_node_.handle_edge_message(*connection_id_, std::move(message));
+      logic_node_->handle_edge_message(*connection_id_, std::move(message));
     }
   }
 }
@@ -110,7 +121,7 @@ bool FeedLink::has_edge_crashed() const {
 }
 
 bool FeedLink::has_logic_node_crashed() const {
-  return logic_node_.get_crash_count() != logic_node_crash_count_;
+  return logic_node_->get_crash_count() != logic_node_crash_count_;
 }
 
 }  // namespace twinrender

@@ -11,18 +11,21 @@ namespace twinrender {
 class SimulatedEdge;
 class SimulatedLogicNode;
 
-/// The successive connections between one edge and one logic node. Like the daemons' connections, one delivers in
+/// The successive connections between one edge and a logic node. Like the daemons' connections, one delivers in
 /// order, stalls during a partition, closes after a timeout or a crash, and is then dialed again.
 class FeedLink {
  public:
-  /// feed_index is the edge's ConnectionId for logic_node. delay applies in each direction.
-  FeedLink(SimulationContext& context, SimulatedEdge& edge, SimulatedLogicNode& logic_node, ConnectionId feed_index,
-           Duration delay);
+  /// feed_index is the edge's ConnectionId for this link. delay applies in each direction.
+  FeedLink(SimulationContext& context, SimulatedEdge& edge, ConnectionId feed_index, Duration delay);
+
+  /// Closes the connection without telling the edge, and dials logic_node, which may be null, from now on.
+  void set_target(SimulatedLogicNode* logic_node);
+  [[nodiscard]] const SimulatedLogicNode* get_target() const { return logic_node_; }
 
   void send_to_logic_node(Bytes message) { send_message(to_logic_node_, std::move(message)); }
   void send_to_edge(Bytes message) { send_message(to_edge_, std::move(message)); }
   /// Closes the connection, if there is one, and loses the messages in it.
-  void reset();
+  void reset() { close_connection(true); }
   /// Limits the rate towards the edge. 0 removes the limit.
   void throttle(double kbit_per_s) { to_edge_.kbit_per_s = kbit_per_s; }
   void set_delay(Duration delay) { delay_ = delay; }
@@ -39,6 +42,7 @@ class FeedLink {
   };
 
   void open();
+  void close_connection(bool should_tell_edge);
   void send_message(Direction& direction, Bytes message);
   void deliver_messages(Direction& direction);
   [[nodiscard]] bool has_edge_crashed() const;
@@ -46,7 +50,7 @@ class FeedLink {
 
   SimulationContext& context_;
   SimulatedEdge& edge_;
-  SimulatedLogicNode& logic_node_;
+  SimulatedLogicNode* logic_node_ = nullptr;
   ConnectionId feed_index_;
   Duration delay_;
   Direction to_logic_node_;

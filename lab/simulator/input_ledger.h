@@ -1,8 +1,7 @@
 #pragma once
 
 #include <map>
-#include <optional>
-#include <span>
+#include <vector>
 
 #include "twinrender/types.h"
 
@@ -19,15 +18,15 @@ class InputLedger {
     Bytes payload;
   };
   struct SessionRecord {
-    std::optional<Tick> opening_tick;
+    std::vector<Tick> opening_ticks;
     std::vector<Input> inputs;
   };
 
   [[nodiscard]] WriterId create_writer_id() { return ++last_writer_id_; }
 
   void record_opening(WriterId writer_id, Tick tick, SessionId session_id) {
-    if (try_claim_tick(writer_id, tick) && !sessions_[session_id].opening_tick) {
-      sessions_[session_id].opening_tick = tick;
+    if (try_claim_tick(writer_id, tick)) {
+      sessions_[session_id].opening_ticks.push_back(tick);
     }
   }
 
@@ -37,14 +36,17 @@ class InputLedger {
     }
   }
 
-  /// Discards everything after restored_tick.
-  void roll_back(Tick restored_tick) {
+  /// Discards the ticks after restored_tick, up to last_tick.
+  void roll_back(Tick restored_tick, Tick last_tick) {
+    const auto is_discarded = [&](Tick tick) { return restored_tick < tick && tick <= last_tick; };
     for (auto& [session_id, session] : sessions_) {
-      std::erase_if(session.inputs, [&](const Input& input) { return input.tick > restored_tick; });
-      if (session.opening_tick > restored_tick) {
-        session.opening_tick.reset();
-      }
+      std::erase_if(session.inputs, [&](const Input& input) { return is_discarded(input.tick); });
+      std::erase_if(session.opening_ticks, is_discarded);
     }
+  }
+
+  /// Accepts the ticks after restored_tick again, for a log that was itself rolled back.
+  void rewind(Tick restored_tick) {
     tick_ = restored_tick;
     writer_id_ = 0;
   }

@@ -28,6 +28,17 @@ void InvariantChecker::check_state(std::string_view node_name, Tick tick, std::u
   newest_tick_ = tick;
 }
 
+bool InvariantChecker::record_diverged_state(std::int64_t time_us, Tick tick, std::uint64_t state_hash) {
+  divergence_us_ = time_us;
+  const auto [previous_tick, previous_hash] = std::exchange(previous_diverged_state_, {tick, state_hash});
+  const auto expected = state_hashes_.find(previous_tick);
+  const bool has_converged = expected != state_hashes_.end() && expected->second == previous_hash;
+  if (has_converged) {
+    previous_diverged_state_ = {};
+  }
+  return has_converged;
+}
+
 void InvariantChecker::record_restore(Tick restored_tick) {
   state_hashes_.erase(state_hashes_.upper_bound(restored_tick), state_hashes_.end());
   newest_tick_ = restored_tick;
@@ -78,7 +89,7 @@ void InvariantChecker::record_handover(std::size_t player_index, const HandoverR
   const auto is_defective_twin = [&](const ScenarioSite& site) {
     return !site.defect.empty() && (site.id == handover.source_site_id || site.id == handover.destination_site_id);
   };
-  check_invariant(handover.reason != get_name(AttemptReason::state_mismatch) ||
+  check_invariant(handover.reason != get_name(AttemptReason::state_mismatch) || divergence_us_ >= handover.start_us ||
                       std::ranges::any_of(scenario_.sites, is_defective_twin),
                   "the twins of {} on {} and {} have unequal state hashes", player_id, handover.source_site_id,
                   handover.destination_site_id);

@@ -23,6 +23,9 @@ class InvariantChecker final : public HistorySink {
   void check_state(std::string_view node_name, Tick tick, std::uint64_t state_hash, const SessionTable& sessions);
   /// Discards what it knows about the ticks after restored_tick.
   void record_restore(Tick restored_tick);
+  /// Takes the place of check_state() for a diverged node. Twins may differ while such a node feeds an edge. Returns
+  /// whether one of its states has equalled another node's.
+  [[nodiscard]] bool record_diverged_state(std::int64_t time_us, Tick tick, std::uint64_t state_hash);
   /// Returns the player's finished attempts. A completed one appears 1 s after its switch.
   [[nodiscard]] const std::vector<HandoverRecord>& get_attempts(std::size_t player_index) const {
     return players_.at(player_index).attempts;
@@ -54,6 +57,9 @@ class InvariantChecker final : public HistorySink {
   std::vector<Player> players_;
   std::map<Tick, std::uint64_t> state_hashes_;
   Tick newest_tick_ = 0;
+  std::optional<std::int64_t> divergence_us_;
+  /// A leader applies a tick before the nodes with which it is compared.
+  std::pair<Tick, std::uint64_t> previous_diverged_state_;
 };
 
 }  // namespace twinrender

@@ -5,8 +5,8 @@
 namespace twinrender {
 namespace {
 
-bool is_serving(SimulatedLogicNode& node) {
-  return node.is_responsive() && node.get_disk_contents() != DiskContents::foreign && !node.get_divergence_tick();
+bool answers_peers(const SimulatedLogicNode& node) {
+  return node.is_responsive() && node.get_disk_contents() != DiskContents::foreign;
 }
 
 }  // namespace
@@ -21,7 +21,7 @@ OutageMonitor::OutageMonitor(SimulationContext& context, const LogicNodeList& lo
 
 void OutageMonitor::take_sample(Duration time) {
   const bool is_quorum_present = std::ranges::all_of(voter_sets_, std::bind_front(&OutageMonitor::has_quorum, this));
-  if (std::exchange(had_quorum_, is_quorum_present) != is_quorum_present) {
+  if (std::exchange(context_.is_quorum_present, is_quorum_present) != is_quorum_present) {
     context_.trace.log("the outage {}", std::string_view(is_quorum_present ? "ends" : "starts"));
     if (!is_quorum_present) {
       quorum_losses_.push_back({.start_time = time});
@@ -58,13 +58,14 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
     SimulatedLogicNode& node = *logic_nodes_[index];
     bool reaches_all_voters = true;
     for (const auto& other : logic_nodes_) {
-      if (is_serving(*other) && context_.network.can_exchange(node.get_endpoint(), other->get_endpoint())) {
+      if (answers_peers(*other) && context_.network.can_exchange(node.get_endpoint(), other->get_endpoint())) {
         partners[index] |= 1U << (other->get_id() - 1);
       } else if (is_voter(*other)) {
         reaches_all_voters = false;
       }
     }
-    if (!node.can_write() || (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
+    if (!node.can_write() || node.is_diverged() ||
+        (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
       partners[index] = 0;
     }
   }

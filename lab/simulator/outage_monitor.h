@@ -29,9 +29,6 @@ class OutageMonitor {
 
   /// During a change of membership, each set that may be in effect needs a quorum.
   void set_voter_sets(std::vector<VoterSet> voter_sets) { voter_sets_ = std::move(voter_sets); }
-  [[nodiscard]] const std::vector<VoterSet>& get_voter_sets() const { return voter_sets_; }
-  /// As of the last sample.
-  [[nodiscard]] bool is_quorum_present() const { return had_quorum_; }
 
   /// A recorded interval spans only the samples that saw it, so it is never longer than the true one.
   void take_sample(Duration time);
@@ -47,7 +44,6 @@ class OutageMonitor {
   const LogicNodeList& logic_nodes_;
   std::vector<VoterSet> voter_sets_;
   const EdgeList& edges_;
-  bool had_quorum_ = true;
   std::vector<QuorumLoss> quorum_losses_;
   std::vector<FaultRecord> edge_failures_;
   /// For each edge, the index of its current failure.

@@ -69,7 +69,11 @@ Duration PeerLinks::enqueue_message(const SimulatedLogicNode& destination, ByteV
   }
   const Duration now = context_.scheduler.get_time();
   Duration& idle_time = idle_times_[destination.get_id()];
-  idle_time = std::max(idle_time, now) + (is_snapshot_chunk(message) ? chunk_time : Duration{});
+  idle_time = std::max(idle_time, now);
+  if (is_snapshot_chunk(message)) {
+    context_.trace.count_event("slow snapshot chunks");
+    idle_time += chunk_time;
+  }
   return idle_time - now;
 }
 

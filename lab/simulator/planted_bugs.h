@@ -4,14 +4,25 @@
 #include "edge/edge_settings.h"
 #include "history/records.h"
 #include "logic/logic_node.h"
-#include "protocol/planted_bugs.h"
 
 namespace twinrender {
+
+enum class PlantedBug : std::uint8_t {
+  none,
+  no_input_deduplication,
+  acknowledge_before_commit,  ///< PeerLinks plants it with forge_append_reply().
+  no_rejoin_gate,             ///< PeerLinks plants it with forge_position_reply().
+  old_disk_skips_gate,        ///< SimulatedIntactDiskRecord plants it.
+  no_epoch_check,
+  switch_to_older_tick,
+  no_lease_expiry,
+};
 
 inline constexpr auto planted_bug_names = std::to_array<std::pair<std::string_view, PlantedBug>>({
     {"no_input_deduplication", PlantedBug::no_input_deduplication},
     {"acknowledge_before_commit", PlantedBug::acknowledge_before_commit},
     {"no_rejoin_gate", PlantedBug::no_rejoin_gate},
+    {"old_disk_skips_gate", PlantedBug::old_disk_skips_gate},
     {"no_epoch_check", PlantedBug::no_epoch_check},
     {"switch_to_older_tick", PlantedBug::switch_to_older_tick},
     {"no_lease_expiry", PlantedBug::no_lease_expiry},

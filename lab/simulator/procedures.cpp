@@ -1,6 +1,8 @@
 #include "simulator/procedures.h"
 
 #include "logic/consensus/membership.h"
+#include "protocol/errors.h"
+#include "simulator/scenario_faults.h"
 
 namespace twinrender {
 namespace {
@@ -18,6 +20,23 @@ Step create_membership_step(SimulatedCluster& cluster, std::function<bool(const 
       return true;
     }
     leader->execute([&] { request_change(consensus, leader->read_clock()); });
+    return false;
+  };
+}
+
+/// Passes the leader to start_request, and then to is_done until that returns true. Starts again if that node stops.
+Step create_request_step(SimulatedCluster& cluster, std::function<void(LogicNode&)> start_request,
+                         std::function<bool(LogicNode&)> is_done) {
+  return [&cluster, start_request = std::move(start_request), is_done = std::move(is_done),
+          node = static_cast<SimulatedLogicNode*>(nullptr), crash_count = std::uint64_t{0}]() mutable {
+    if (node != nullptr && node->get_crash_count() == crash_count && !node->get_status().is_halted) {
+      return node->is_responsive() && is_done(node->get_node());
+    }
+    node = cluster.find_leader();
+    if (node != nullptr) {
+      crash_count = node->get_crash_count();
+      node->execute([&] { start_request(node->get_node()); });
+    }
     return false;
   };
 }
@@ -75,6 +94,55 @@ Procedure replace_voter(SimulatedCluster& cluster, SimulatedLogicNode& old_voter
           create_action_step([&cluster, old_id] { cluster.retire_logic_node(old_id); })};
 }
 
+Procedure roll_out_rules(SimulatedCluster& cluster, const Game& game) {
+  std::vector<Member> members = cluster.get_members();
+  std::ranges::stable_sort(members, {}, &Member::is_voter);
+  Procedure procedure;
+  for (const Member& member : members) {
+    SimulatedLogicNode& node = *cluster.get_logic_nodes()[member.id - 1];
+    procedure.push_back(create_action_step([&cluster, &node, &game] {
+      cluster.get_context().trace.log("{} gets rules_version={}", node.get_name(),
+                                      game.get_logic().get_rules_version());
+      node.install_game(game);
+      std::ignore = start_logic_fault(cluster, node, FaultAction::restart);
+    }));
+    procedure.emplace_back([&node, is_voter = member.is_voter] {
+      return node.runs_installed_game() && (!is_voter || node.get_status().is_caught_up);
+    });
+  }
+  procedure.emplace_back([&cluster, version = game.get_logic().get_rules_version()] {
+    SimulatedLogicNode* leader = cluster.find_leader();
+    return leader != nullptr && leader->get_node().get_replica_status().rules_version == version;
+  });
+  procedure.push_back(create_action_step([&cluster] { cluster.get_context().trace.count_event("rules rolled out"); }));
+  return procedure;
+}
+
+Step create_backup_step(SimulatedCluster& cluster, std::shared_ptr<Backup> backup) {
+  return create_request_step(cluster, &LogicNode::request_backup,
+                             [&cluster, result = std::move(backup)](LogicNode& node) {
+                               const std::optional<Backup> taken = node.take_backup();
+                               if (taken) {
+                                 cluster.get_context().trace.log("a backup of tick={} is taken", taken->tick);
+                                 *result = *taken;
+                               }
+                               return taken.has_value();
+                             });
+}
+
+Procedure restore_backup(SimulatedCluster& cluster, std::shared_ptr<const Backup> backup) {
+  const auto start_restore = [&cluster, backup](LogicNode& node) {
+    const auto refusal = node.start_restore(cluster.get_context().random(), *backup, encode_backup(*backup));
+    check_invariant(!refusal, "the restore is refused: {}", refusal.value_or(""));
+  };
+  Step request_step = create_request_step(cluster, start_restore, [](LogicNode& node) {
+    check_invariant(node.get_restore_progress().phase != RestorePhase::failed, "the restore has failed");
+    return false;
+  });
+  return {create_action_step([&cluster, backup] { cluster.expect_backup_restore(backup->tick); }),
+          [&cluster, request_step] { return !cluster.is_backup_restore_expected() || request_step(); }};
+}
+
 TierCopy take_cold_copy(SimulatedCluster& cluster) {
   cluster.get_context().trace.log("all disks are copied at tick={}", cluster.get_applied_tick());
   TierCopy copy{.tick = cluster.get_applied_tick()};
@@ -94,7 +162,7 @@ void restore_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration dow
     node->replace_disk(copy.disks.at(node->get_id()));
     cluster.schedule_at(cluster.get_time() + downtime, [&started = *node] { started.start(); });
   }
-  cluster.record_restore(copy.tick);
+  cluster.record_disk_restore(copy.tick);
 }
 
 }  // namespace twinrender

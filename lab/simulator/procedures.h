@@ -21,6 +21,13 @@ void append_steps(Procedure& procedure, Procedure steps);
 /// Adds a voter with a new id and an empty disk, then removes old_voter and switches it off.
 [[nodiscard]] Procedure replace_voter(SimulatedCluster& cluster, SimulatedLogicNode& old_voter);
 
+/// Installs game on the logic nodes and restarts one at a time, learners first. It ends when the new rules are active.
+[[nodiscard]] Procedure roll_out_rules(SimulatedCluster& cluster, const Game& game);
+
+/// Each asks the leader, and asks again if that node stops.
+[[nodiscard]] Step create_backup_step(SimulatedCluster& cluster, std::shared_ptr<Backup> backup);
+[[nodiscard]] Procedure restore_backup(SimulatedCluster& cluster, std::shared_ptr<const Backup> backup);
+
 /// The disks of all logic nodes, by node id, and a tick that they hold.
 struct TierCopy {
   std::map<NodeId, SimulatedDisk::Files> disks;

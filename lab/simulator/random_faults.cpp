@@ -7,6 +7,7 @@
 #include "protocol/time.h"
 #include "simulator/foreign_disk.h"
 #include "simulator/random_scenario.h"
+#include "simulator/tiny_game.h"
 
 namespace twinrender {
 namespace {
@@ -46,7 +47,17 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
                     &RandomFaults::disturb_player,
                     &RandomFaults::disturb_player,
                     &RandomFaults::replay_datagrams,
-                    &RandomFaults::fail_site_and_its_replacement};
+                    &RandomFaults::fail_site_and_its_replacement,
+                    &RandomFaults::restart_player,
+                    &RandomFaults::mount_foreign_disk,
+                    &RandomFaults::duplicate_site,
+                    &RandomFaults::block_leader_disk,
+                    &RandomFaults::slow_down_snapshot_link,
+                    &RandomFaults::diverge_replica,
+                    &RandomFaults::replace_voters,
+                    &RandomFaults::restore_cold_copy,
+                    &RandomFaults::restore_live_backup,
+                    &RandomFaults::upgrade_rules};
   // Each seed uses a few kinds only, so that many seeds have no outage that would excuse a long gap.
   std::ranges::shuffle(kinds, random_);
   kinds.resize(1 + random_() % 8);
@@ -167,6 +178,7 @@ void RandomFaults::mount_foreign_disk() {
 
 void RandomFaults::block_leader_disk() {
   if (SimulatedLogicNode* leader = cluster_.find_leader()) {
+    cluster_.get_context().trace.count_event("leader disks blocked");
     leader->set_disk_blocked(true);
     schedule_end(draw_duration(), [leader] { leader->set_disk_blocked(false); });
   }
@@ -228,12 +240,14 @@ void RandomFaults::replace_voters() {
 void RandomFaults::restore_cold_copy() {
   const auto copy = std::make_shared<TierCopy>();
   const auto has_all_data = [this] {
-    return data_loss_count_ == 0 && std::ranges::none_of(cluster_.get_logic_nodes(), [](const auto& node) {
+    return data_loss_count_ == 0 && cluster_.get_applied_tick() > abandoned_tick_ &&
+           std::ranges::none_of(cluster_.get_logic_nodes(), [](const auto& node) {
              return !node->is_retired() && (node->get_disk_contents() == DiskContents::foreign ||
                                             node->get_disk_contents() == DiskContents::corrupt);
            });
   };
   const auto restore_copy = [this, copy] {
+    abandoned_tick_ = cluster_.get_applied_tick();
     restore_disks(cluster_, *copy, draw_time(50ms, 1s));
     // One disk of the abandoned history would fork the restored one.
     disk_copies_.clear();
@@ -242,11 +256,25 @@ void RandomFaults::restore_cold_copy() {
                        create_delay_step(cluster_, draw_duration()), create_action_step(restore_copy)});
 }
 
+void RandomFaults::restore_live_backup() {
+  const auto backup = std::make_shared<Backup>();
+  Procedure procedure{create_backup_step(cluster_, backup), create_delay_step(cluster_, draw_duration())};
+  append_steps(procedure, restore_backup(cluster_, backup));
+  try_start_procedure(std::move(procedure));
+}
+
+void RandomFaults::upgrade_rules() {
+  const Game& game = cluster_.get_logic_nodes().back()->get_installed_game();
+  if (const std::uint32_t version = game.get_logic().get_rules_version(); version < tiny_rules_version_max) {
+    try_start_procedure(roll_out_rules(cluster_, get_tiny_game(version + 1)));
+  }
+}
+
 void RandomFaults::restart_logic_tier() {
   const Duration duration = draw_duration();
   for (const auto& node : cluster_.get_logic_nodes()) {
     crash_logic_node(*node);
-    schedule_end(draw_time(0s, duration), [&node] { node->start(); });
+    schedule_end(draw_time(0s, duration), [&started = *node] { started.start(); });
   }
   for (std::uint64_t count = random_() % 3; count > 0; --count) {
     try_lose_data(draw_logic_node());

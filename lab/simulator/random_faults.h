@@ -45,6 +45,8 @@ class RandomFaults {
   void diverge_replica();
   void replace_voters();
   void restore_cold_copy();
+  void restore_live_backup();
+  void upgrade_rules();
 
   void copy_disks();
   /// Kills the process of node or cuts its power.
@@ -82,6 +84,8 @@ class RandomFaults {
   std::vector<Duration> duplicate_end_times_;
   std::map<NodeId, std::vector<SimulatedDisk::Files>> disk_copies_;
   std::size_t data_loss_count_ = 0;
+  /// The last tick before the last restore of a cold copy. The checkers need disjoint ranges of rolled-back ticks.
+  Tick abandoned_tick_ = 0;
   bool is_procedure_running_ = false;
   bool is_replica_diverging_ = false;
 };

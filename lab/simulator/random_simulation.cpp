@@ -127,6 +127,7 @@ SimulationResult run_random_simulation(const SimulationSettings& settings) {
   }
   if (cluster) {
     result.trace_hash = cluster->get_context().trace.get_hash();
+    result.event_counts = cluster->get_context().trace.get_event_counts();
     result.simulated_s = to_seconds(cluster->get_time());
     result.quorum_loss_count = cluster->get_outages().get_quorum_losses().size();
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/planted_bugs.h"
+#include "simulator/trace.h"
 
 namespace twinrender {
 
@@ -30,6 +31,7 @@ struct SimulationResult {
   std::uint64_t recovery_count = 0;
   double recovery_max_ms = 0;
   std::uint64_t quorum_loss_count = 0;
+  EventCounts event_counts;
 };
 
 /// Plays a random scenario with random faults and the tiny game. Checks the promises throughout, and progress after

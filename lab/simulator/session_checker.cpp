@@ -11,7 +11,7 @@ void SessionChecker::add_process(std::string name, SessionId session_id) {
 }
 
 void SessionChecker::record_restore(Tick restored_tick, Tick last_tick) {
-  ledger_.roll_back(restored_tick);
+  ledger_.roll_back(restored_tick, last_tick);
   restores_.push_back({restored_tick, last_tick});
 }
 
@@ -99,8 +99,8 @@ void SessionChecker::check_acknowledgements(const Process& process, AppliedInput
 
 void SessionChecker::check_opening(const Process& process) const {
   const Restore* restore = find_restore(process.first_state_tick);
-  const std::optional<Tick> opening_tick = ledger_.get_session(process.session_id).opening_tick;
-  check_invariant(restore == nullptr || (opening_tick && *opening_tick <= restore->restored_tick) ||
+  const std::vector<Tick>& opening_ticks = ledger_.get_session(process.session_id).opening_ticks;
+  check_invariant(restore == nullptr || (!opening_ticks.empty() && opening_ticks.front() <= restore->restored_tick) ||
                       process.last_state_tick <= restore->last_tick,
                   "{} displayed state_tick={} after a restore rolled back the opening of its session", process.name,
                   process.last_state_tick);

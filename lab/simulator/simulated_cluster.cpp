@@ -143,6 +143,7 @@ Member SimulatedCluster::add_voter_node() {
   members_.push_back(create_member(logic_nodes_.size() + 1, true));
   outage_monitor_->set_voter_sets({old_voters, get_voter_set(members_)});
   add_logic_node(members_.back().id, false);
+  logic_nodes_.back()->install_game(logic_nodes_[members_.front().id - 1]->get_installed_game());
   distribute_members();
   logic_nodes_.back()->start();
   return members_.back();
@@ -158,6 +159,10 @@ void SimulatedCluster::retire_logic_node(NodeId id) {
   std::erase_if(members_, [&](const Member& member) { return member.id == id; });
   outage_monitor_->set_voter_sets({get_voter_set(members_)});
   distribute_members();
+  for (const auto& edge : edges_) {
+    edge->replace_feed_node(id, members_.back().id);
+  }
+  context_.trace.count_event("voters replaced");
   logic_nodes_.at(id - 1)->retire();
 }
 
@@ -175,6 +180,7 @@ void SimulatedCluster::create_edges() {
 
 SimulatedEdge& SimulatedCluster::start_duplicate_edge(const SimulatedEdge& edge) {
   context_.trace.log("{} gets a duplicate", edge.get_name());
+  context_.trace.count_event("duplicate edges");
   const Address address = create_address(AddressKind::duplicate_site, duplicate_edges_.size());
   return *duplicate_edges_.emplace_back(start_edge(get_index(scenario_.sites, edge.get_site().id), address));
 }
@@ -187,7 +193,7 @@ std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_ind
                         .poll_interval = scenario_.edge_poll_interval,
                         .is_admission_enabled = scenario_.is_admission_enabled,
                         .token_keys = {token_key_},
-                        .feed_node_count = std::min(logic_nodes_.size(), feed_node_count_max),
+                        .feed_node_count = std::min(members_.size(), feed_node_count_max),
                         .codec_name = scenario_.codec_name,
                         .render_extra_cost = site.render_extra_cost,
                         .render_serial_cost = site.render_serial_cost,
@@ -195,6 +201,11 @@ std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_ind
   plant_bug(options_.planted_bug, settings);
   if (options_.configure_edge) {
     options_.configure_edge(site_index, settings);
+  }
+  // The first site prefers the last node, so that a learner always feeds a site.
+  for (std::size_t feed_index = 0; feed_index < settings.feed_node_count; ++feed_index) {
+    settings.feed_node_ids.push_back(
+        members_.rbegin()[static_cast<int>((site_index + feed_index) % members_.size())].id);
   }
   const auto route_datagram = [this, site_index, address](const Address& destination, ByteView datagram) {
     const std::optional<std::size_t> player_index = find_index(AddressKind::player, destination);
@@ -206,13 +217,8 @@ std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_ind
   const Duration frame_cost = 1us * (context_.game.get_profile().expected_frame_cost_us + settings.render_extra_cost +
                                      settings.render_serial_cost);
   const NodeClock clock = draw_clock();
-  auto edge =
-      std::make_unique<SimulatedEdge>(context_, clock, allocate_endpoint(), settings, frame_cost, route_datagram);
-  // The first site prefers the last node, so that a learner always feeds a site.
-  for (std::size_t feed_index = 0; feed_index < settings.feed_node_count; ++feed_index) {
-    edge->add_feed_link(*logic_nodes_.rbegin()[static_cast<int>((site_index + feed_index) % logic_nodes_.size())],
-                        from_seconds(site.backhaul_ms / 1000));
-  }
+  auto edge = std::make_unique<SimulatedEdge>(context_, clock, allocate_endpoint(), settings, frame_cost,
+                                              route_datagram, logic_nodes_, from_seconds(site.backhaul_ms / 1000));
   edge->start();
   return edge;
 }
@@ -238,6 +244,13 @@ void SimulatedCluster::start_device(const SessionCredentials& credentials) {
   }
   const NodeClock clock = draw_clock();
   player_options.start_time = clock.read(context_.scheduler.get_time()) - get_time();
+  player_options.event_observer = [this, player_index,
+                                   observer = std::move(player_options.event_observer)](const ClientEvent& event) {
+    handle_client_event(player_index, event);
+    if (observer) {
+      observer(event);
+    }
+  };
   const auto route_datagram = [this, player_index](const Address& destination, ByteView datagram) {
     const std::size_t site_index = find_index(AddressKind::site, destination).value();
     if (can_pass({LinkDirection::uplink, player_index, site_index, datagram})) {
@@ -252,10 +265,10 @@ void SimulatedCluster::start_device(const SessionCredentials& credentials) {
 }
 
 void SimulatedCluster::handle_client_event(std::size_t player_index, const ClientEvent& event) {
-  if (std::holds_alternative<SessionExpired>(event)) {
-    context_.trace.log("{} ends with reason={}", scenario_.players[player_index].id,
-                       get_name(AttemptReason::session_closed));
-    if (session_checker_.record_session_end(player_index, AttemptReason::session_closed)) {
+  if (const auto* end = std::get_if<SessionExpired>(&event)) {
+    context_.trace.log("{} ends with reason={}", scenario_.players[player_index].id, get_name(end->reason));
+    context_.trace.count_event(get_name(end->reason));
+    if (session_checker_.record_session_end(player_index, end->reason)) {
       context_.scheduler.schedule_after({}, [this, player_index] { devices_[player_index]->leave(); });
     }
   }
@@ -268,15 +281,28 @@ SimulatedDevice& SimulatedCluster::restart_player(const SimulatedDevice& player)
   route = get_remaining_route(scenario_.players[player.get_player_index()], to_seconds(get_time()));
   route.id = fmt::format("{}.{}", route.id,
                          std::ranges::count(devices_, player.get_session_id(), &SimulatedDevice::get_session_id) + 1);
+  context_.trace.count_event("client restarts");
   start_device(player.get_credentials());
   return *devices_.back();
 }
 
-void SimulatedCluster::record_restore(Tick restored_tick) {
+void SimulatedCluster::record_disk_restore(Tick restored_tick) {
   context_.trace.log("the logic tier is restored from tick={} to tick={}", applied_tick_, restored_tick);
   ++context_.restore_count;
+  context_.trace.count_event("cold copies restored");
+  context_.ledger.rewind(restored_tick);
   invariant_checker_.record_restore(restored_tick);
   session_checker_.record_restore(restored_tick, std::exchange(applied_tick_, restored_tick));
+}
+
+void SimulatedCluster::record_backup_restore(Tick restore_tick) {
+  check_invariant(is_backup_restore_expected(), "tick={} has replaced the world without a request", restore_tick);
+  const Tick backup_tick = *std::exchange(expected_backup_tick_, std::nullopt);
+  context_.trace.log("the backup of tick={} is restored at tick={}", backup_tick, restore_tick);
+  context_.trace.count_event("backups restored");
+  backup_restore_tick_ = restore_tick;
+  invariant_checker_.record_restore(restore_tick - 1);
+  session_checker_.record_restore(backup_tick, restore_tick);
 }
 
 bool SimulatedCluster::can_pass(const RadioDatagram& datagram) {
@@ -289,10 +315,20 @@ bool SimulatedCluster::can_pass(const RadioDatagram& datagram) {
 }
 
 void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
-  if (node.get_divergence_tick() || node.get_disk_contents() == DiskContents::foreign) {
+  if (node.is_diverged()) {
+    if (invariant_checker_.record_diverged_state(get_time() / 1us, tick, node.get_node().compute_state_hash())) {
+      node.record_convergence();
+    }
+    return;
+  }
+  if (node.get_disk_contents() == DiskContents::foreign) {
     return;
   }
   applied_tick_ = std::max(applied_tick_, tick);
+  if (const Tick restore_tick = node.get_node().get_replica_status().last_restore_tick;
+      restore_tick > backup_restore_tick_) {
+    record_backup_restore(restore_tick);
+  }
   for (const auto& duplicate : duplicate_edges_) {
     check_invariant(
         std::ranges::count(node.get_node().get_sites(), duplicate->get_site().address, &SiteDescriptor::address) == 0,

@@ -83,7 +83,10 @@ class SimulatedCluster {
   /// Returns the newest tick that any logic node has applied.
   [[nodiscard]] Tick get_applied_tick() const { return applied_tick_; }
   /// Tells the checkers that the logic tier, which is stopped, continues from the state at restored_tick.
-  void record_restore(Tick restored_tick);
+  void record_disk_restore(Tick restored_tick);
+  /// Tells the checkers that the next restore through the log is of the state at backup_tick.
+  void expect_backup_restore(Tick backup_tick) { expected_backup_tick_ = backup_tick; }
+  [[nodiscard]] bool is_backup_restore_expected() const { return expected_backup_tick_.has_value(); }
 
   [[nodiscard]] const PlayerCounters& get_player_counters() const { return player_context_->counters; }
   /// Returns the player's finished attempts. A completed one appears 1 s after its switch.
@@ -111,6 +114,7 @@ class SimulatedCluster {
   void handle_client_event(std::size_t player_index, const ClientEvent& event);
   void repeat_action(Duration interval, Scheduler::Action action);
   void check_logic_state(SimulatedLogicNode& node, Tick tick);
+  void record_backup_restore(Tick restore_tick);
   void sample_site_loads();
   [[nodiscard]] bool can_pass(const RadioDatagram& datagram);
 
@@ -120,6 +124,8 @@ class SimulatedCluster {
   TokenKey token_key_;
   Duration start_time_{};
   Tick applied_tick_ = 0;
+  std::optional<Tick> expected_backup_tick_;
+  Tick backup_restore_tick_ = 0;  ///< Of the last entry that replaced the world.
   HistoryChecker history_checker_;
   InvariantChecker invariant_checker_;
   SessionChecker session_checker_;

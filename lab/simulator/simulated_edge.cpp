@@ -12,15 +12,17 @@ constexpr Duration batch_duration_max = 200us;
 }  // namespace
 
 SimulatedEdge::SimulatedEdge(SimulationContext& context, NodeClock clock, EndpointIndex endpoint, EdgeSettings settings,
-                             Duration frame_cost, DatagramHandler datagram_handler)
+                             Duration frame_cost, DatagramHandler datagram_handler, const LogicNodeList& logic_nodes,
+                             Duration backhaul_delay)
     : SimulatedServer(context, "edge:" + settings.site.id, clock, endpoint),
       settings_(std::move(settings)),
       frame_cost_(frame_cost),
       datagram_handler_(std::move(datagram_handler)),
-      random_(context.random()) {}
-
-void SimulatedEdge::add_feed_link(SimulatedLogicNode& logic_node, Duration delay) {
-  feed_links_.emplace_back(get_context(), *this, logic_node, feed_links_.size(), delay);
+      logic_nodes_(logic_nodes),
+      random_(context.random()) {
+  while (feed_links_.size() < settings_.feed_node_count + spare_feed_node_count) {
+    feed_links_.emplace_back(context, *this, feed_links_.size(), backhaul_delay);
+  }
 }
 
 void SimulatedEdge::throttle_feed(double kbit_per_s) {
@@ -36,6 +38,13 @@ void SimulatedEdge::handle_start() {
   const std::vector<DatagramSender*> senders(settings_.worker_count, this);
   MessageSender& feed_sender = *this;
   node_ = std::make_unique<EdgeNode>(now, settings_, get_context().game, senders, feed_sender, random_);
+  for (std::size_t index = 0; index < feed_links_.size(); ++index) {
+    SimulatedLogicNode* target =
+        index < settings_.feed_node_count ? logic_nodes_.at(settings_.feed_node_ids.at(index) - 1).get() : nullptr;
+    if (target != feed_links_[index].get_target()) {
+      feed_links_[index].set_target(target);
+    }
+  }
   const TimePoint first_poll_time = now + Duration(random_() % settings_.poll_interval.count());
   workers_.assign(settings_.worker_count, {first_poll_time, first_poll_time});
   set_timer(first_poll_time);
@@ -66,6 +75,7 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
     worker.socket.clear();
     if (worker_index == 0) {
       node_->poll(now, read_wall_clock_s());
+      follow_spare_targets();
     }
   }
   const std::size_t batch_size = std::max<std::int64_t>(1, batch_duration_max / std::max(frame_cost_, Duration(1)));
@@ -73,6 +83,17 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   const Duration busy_time = frame_cost_ * static_cast<std::int64_t>(frame_count);
   node_->record_busy_time(worker_index, busy_time);
   worker.wake_time = frame_count == batch_size ? now + busy_time : std::max(now + busy_time, worker.poll_time);
+}
+
+void SimulatedEdge::follow_spare_targets() {
+  for (std::size_t index = 0; index < spare_feed_node_count; ++index) {
+    const std::optional<FeedNode>& node = node_->get_feed().get_spare_targets()[index];
+    SimulatedLogicNode* target = node ? logic_nodes_.at(node->id - 1).get() : nullptr;
+    if (FeedLink& link = feed_links_[settings_.feed_node_count + index]; target != link.get_target()) {
+      get_context().trace.log("{}: spare link {} leads to node_id={}", get_name(), index, node ? node->id : 0);
+      link.set_target(target);
+    }
+  }
 }
 
 void SimulatedEdge::receive_datagram(const Address& source, ByteView datagram) {

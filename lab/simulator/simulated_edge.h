@@ -2,7 +2,7 @@
 
 #include "edge/edge_node.h"
 #include "simulator/feed_link.h"
-#include "simulator/simulated_server.h"
+#include "simulator/simulated_logic_node.h"
 
 namespace twinrender {
 
@@ -12,11 +12,16 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   /// Receives each datagram that the edge sends.
   using DatagramHandler = std::function<void(const Address& destination, ByteView datagram)>;
 
+  /// backhaul_delay applies in each direction between the edge and logic_nodes.
   SimulatedEdge(SimulationContext& context, NodeClock clock, EndpointIndex endpoint, EdgeSettings settings,
-                Duration frame_cost, DatagramHandler datagram_handler);
+                Duration frame_cost, DatagramHandler datagram_handler, const LogicNodeList& logic_nodes,
+                Duration backhaul_delay);
 
-  /// Adds the next feed node. Call it settings.feed_node_count times before the first start.
-  void add_feed_link(SimulatedLogicNode& logic_node, Duration delay);
+  /// Changes EdgeSettings::feed_node_ids, which the next start reads.
+  void replace_feed_node(NodeId old_id, NodeId new_id) {
+    std::ranges::replace(settings_.feed_node_ids, old_id, new_id);
+  }
+  /// The spare links come last.
   [[nodiscard]] std::deque<FeedLink>& get_feed_links() { return feed_links_; }
   /// Call it every few milliseconds.
   void supervise_feed_links() { std::ranges::for_each(feed_links_, &FeedLink::supervise); }
@@ -51,12 +56,14 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void handle_timer() override;
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   void send_message(ConnectionId connection_id, Bytes message) override;
+  void follow_spare_targets();
   void run_worker(std::size_t worker_index, TimePoint now);
 
   EdgeSettings settings_;
   Duration frame_cost_;
   bool is_feed_throttled_ = false;
   DatagramHandler datagram_handler_;
+  const LogicNodeList& logic_nodes_;
   SeededRandom random_;
   std::deque<FeedLink> feed_links_;
   std::vector<Worker> workers_;

@@ -5,7 +5,7 @@
 namespace twinrender {
 namespace {
 
-/// A diverged node must halt within this many entries.
+/// A diverged node must halt within this many entries, if the other voters are a quorum that can outvote it.
 constexpr std::uint64_t diverged_entry_count_max = 5 * ticks_per_second;
 
 }  // namespace
@@ -36,6 +36,7 @@ void SimulatedLogicNode::crash_on_expected_error(const auto& action) {
     stop_process(error, is_disk_full_ || disk_contents_ == DiskContents::corrupt);
   } catch (const InputError& error) {
     stop_process(error, disk_contents_ == DiskContents::foreign);
+    get_context().trace.count_event("foreign disks refused");
   }
 }
 
@@ -147,18 +148,25 @@ void SimulatedLogicNode::finish_event() {
 
 void SimulatedLogicNode::check_divergence(const ConsensusStatus& status, const ConsensusStatus& previous) {
   if (status.is_halted && !previous.is_halted) {
+    get_context().trace.count_event("diverged replicas halted");
     get_context().trace.log("{} halts", get_name());
   }
-  if (!get_divergence_tick()) {
+  if (!has_diverged()) {
     check_invariant(!status.is_halted, "{} has halted, but has not diverged", get_name());
-    agreed_index_ = status.applied_index;
+    diverged_entry_count_ = 0;
+    has_converged_ = false;
+  } else if (get_context().is_quorum_present && !has_converged_ && !status.is_halted &&
+             status.applied_index != previous.applied_index) {
+    check_invariant(++diverged_entry_count_ <= diverged_entry_count_max,
+                    "{} has applied more than {} entries since it diverged", get_name(), diverged_entry_count_max);
   }
-  check_invariant(status.is_halted || previous.applied_index <= agreed_index_ + diverged_entry_count_max,
-                  "{} has applied more than {} entries since it diverged", get_name(), diverged_entry_count_max);
 }
 
 void SimulatedLogicNode::send_to_peer(const Member& peer, Bytes message) {
-  peer_links_.send_message(*peers_.at(peer.id - 1), std::move(message));
+  // A foreign disk may name nodes that do not exist.
+  if (peer.id <= peers_.size()) {
+    peer_links_.send_message(*peers_[peer.id - 1], std::move(message));
+  }
 }
 
 void SimulatedLogicNode::handle_peer_message(NodeId sender_id, Bytes message) {

@@ -45,6 +45,8 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   /// These take effect at the next start.
   void set_seed_members(std::vector<Member> members) { settings_.consensus.seed_members = std::move(members); }
   void install_game(const Game& game) { installed_game_ = &game; }
+  [[nodiscard]] const Game& get_installed_game() const { return *installed_game_; }
+  [[nodiscard]] bool runs_installed_game() const { return game_ && &game_->get_game() == installed_game_; }
 
   /// Crashes the machine, which loses the IntactDiskRecord.
   void cut_power();
@@ -69,9 +71,10 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
 
   /// See ObservedGame. The divergence ends with the process, unless a snapshot holds it.
   void diverge_at_next_input();
-  [[nodiscard]] std::optional<Tick> get_divergence_tick() const {
-    return game_ ? game_->get_divergence_tick() : std::nullopt;
-  }
+  [[nodiscard]] bool has_diverged() const { return game_ && game_->has_diverged(); }
+  /// The state can equal the other nodes' again: after the avatar has left, a snapshot copy or a restore.
+  void record_convergence() { has_converged_ = true; }
+  [[nodiscard]] bool is_diverged() const { return has_diverged() && (!has_converged_ || observed_status_.is_halted); }
 
   // For PeerLinks.
   void handle_peer_message(NodeId sender_id, Bytes message);
@@ -109,7 +112,8 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   ConnectionId last_connection_id_ = 0;
   std::unique_ptr<LogicNode> node_;
   ConsensusStatus observed_status_;
-  std::uint64_t agreed_index_ = 0;  ///< The last applied index before a divergence.
+  std::uint64_t diverged_entry_count_ = 0;
+  bool has_converged_ = false;
 };
 
 }  // namespace twinrender

@@ -23,6 +23,8 @@ struct SimulationContext {
   ServerNetwork network;
   Trace trace;
   InputLedger ledger;
+  /// As of the last sample of the OutageMonitor.
+  bool is_quorum_present = true;
   /// A restore stops the whole logic tier, so no peer message outlasts it.
   std::size_t restore_count = 0;
   PlantedBug planted_bug = PlantedBug::none;

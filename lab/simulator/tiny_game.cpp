@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "protocol/errors.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -22,31 +23,58 @@ struct Move {
 };
 
 /// Every payload that is not a Move is a tap. A tap changes the nearby entities and leaves a marker that expires.
+/// Each version counts a tap differently. Entity::kind holds the version that the entity is meant for.
 class TinyLogic final : public GameLogic {
  public:
+  explicit TinyLogic(std::uint32_t version)
+      : version_(version), previous_rules_(version > 1 ? std::make_unique<TinyLogic>(version - 1) : nullptr) {}
+
   Entity open_session(World& /*world*/, SessionId /*session_id*/, ByteView join_payload) const override {
-    return {.position = decode_message<Move>(join_payload).value_or(Move{}).position};
+    return {.position = decode_message<Move>(join_payload).value_or(Move{}).position, .kind = version_};
   }
 
   void apply_input(World& world, SessionId session_id, ByteView payload) const override {
     Entity avatar = *world.find_entity(session_id);
+    check_version(avatar, version_);
     if (const std::optional<Move> move = decode_message<Move>(payload)) {
       avatar.position = move->position;
       world.put_entity(avatar);
       return;
     }
-    ++avatar.data[tap_count_index];
+    avatar.data[tap_count_index] += version_;
     world.put_entity(avatar);
     Entity target = *world.find_nearest(avatar.position, tap_range_cm, 3).back();
     ++target.data[hit_count_index];
     world.put_entity(target);
     const EntityId marker_id = game_entity_bit | session_id;
-    world.put_entity({.id = marker_id, .position = avatar.position});
+    world.put_entity({.id = marker_id, .position = avatar.position, .kind = version_});
     world.set_timer(marker_id, world.get_tick() + marker_lifetime_tick_count);
   }
 
   void handle_timer(World& world, EntityId id) const override { world.remove_entity(id); }
   void close_session(World& /*world*/, SessionId /*session_id*/) const override {}
+
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return version_; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override { return previous_rules_.get(); }
+
+  void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {
+    for (const EntityId id : entity_ids) {
+      Entity entity = *world.find_entity(id);
+      check_version(entity, version_ - 1);
+      entity.kind = version_;
+      world.put_entity(entity);
+    }
+  }
+
+ private:
+  /// Fails if the service skips or repeats a migration, or applies an entry under other rules.
+  static void check_version(const Entity& entity, std::uint32_t expected_version) {
+    check_invariant(entity.kind == expected_version, "entity id={} has rules_version={}, expected {}", entity.id,
+                    entity.kind, expected_version);
+  }
+
+  std::uint32_t version_;
+  std::unique_ptr<TinyLogic> previous_rules_;
 };
 
 /// Draws a gradient whose brightness follows the pose with a lag, and one pixel for the visible state.
@@ -95,6 +123,8 @@ class CopyCodec final : public FrameCodec {
 
 class TinyGame final : public Game {
  public:
+  explicit TinyGame(std::uint32_t rules_version) : logic_(rules_version) {}
+
   [[nodiscard]] const GameProfile& get_profile() const override { return profile_; }
   [[nodiscard]] const GameLogic& get_logic() const override { return logic_; }
 
@@ -124,9 +154,9 @@ class TinyGame final : public Game {
 
 }  // namespace
 
-const Game& get_tiny_game() {
-  static const TinyGame game;
-  return game;
+const Game& get_tiny_game(std::uint32_t rules_version) {
+  static const std::array<TinyGame, tiny_rules_version_max> games{TinyGame(1), TinyGame(2), TinyGame(3)};
+  return games.at(rules_version - 1);
 }
 
 }  // namespace twinrender

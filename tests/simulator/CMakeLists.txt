@@ -1,1 +1,1 @@
-twinrender_add_test(simulator twinrender_simulator)
+twinrender_add_test(simulator twinrender_simulator twinrender_lab_commands)

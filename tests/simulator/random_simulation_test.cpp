@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace twinrender {
 namespace {
 
@@ -39,6 +41,19 @@ TEST_P(PlantedBugs, are_detected) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBugs, testing::ValuesIn(planted_bug_names),
                          [](const auto& test) { return std::string(test.param.first); });
+
+TEST(RandomSimulation, reaches_every_rare_event) {
+  std::set<std::string> missing_events{"backups restored",         "client restarts",      "cold copies restored",
+                                       "diverged replicas halted", "duplicate edges",      "foreign disks refused",
+                                       "leader disks blocked",     "rules rolled out",     "session_replaced",
+                                       "session_rolled_back",      "slow snapshot chunks", "voters replaced"};
+  for (std::uint64_t seed = 1; seed <= 100 && !missing_events.empty(); ++seed) {
+    for (const auto& [name, count] : run_random_simulation({.seed = seed}).event_counts) {
+      missing_events.erase(name);
+    }
+  }
+  EXPECT_EQ(missing_events, std::set<std::string>{});
+}
 
 TEST(RandomSimulation, trace_depends_only_on_the_seed) {
   const std::vector<SimulationResult> results = run_random_simulations({.seed = 1}, 4, 2);

@@ -1,0 +1,93 @@
+// While a majority of the voters runs, the players see no outage.
+#include "simulator/procedures.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+class RunningMajority : public testing::Test {
+ protected:
+  RunningMajority() { cluster.advance_time(2s); }
+
+  SimulatedLogicNode& get_follower() { return *cluster.get_logic_nodes()[cluster.find_leader()->get_id() % 3]; }
+
+  void expect_no_outage() {
+    cluster.run_to_end();
+    EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+    EXPECT_TRUE(cluster.get_outages().get_quorum_losses().empty());
+  }
+
+  SimulatedCluster cluster{create_handover_scenario(), get_tiny_game(), {.snapshot_interval_entry_count = 30}};
+};
+
+TEST_F(RunningMajority, replaces_a_leader_whose_disk_is_blocked) {
+  SimulatedLogicNode* leader = cluster.find_leader();
+  leader->set_disk_blocked(true);
+  EXPECT_TRUE(cluster.run_until([&] { return !leader->get_status().is_ready_leader; }, 5s));
+  expect_no_outage();
+}
+
+TEST_F(RunningMajority, includes_a_voter_that_restarts_just_before_the_leader_dies) {
+  SimulatedLogicNode& follower = get_follower();
+  SimulatedLogicNode& leader = *cluster.find_leader();
+  follower.crash();
+  follower.start();
+  leader.cut_power();
+  expect_no_outage();
+}
+
+TEST_F(RunningMajority, copies_a_snapshot_over_a_slow_link) {
+  SimulatedLogicNode& follower = get_follower();
+  cluster.advance_time(5s);
+  follower.set_snapshot_chunk_time(450ms);
+  follower.replace_disk({});
+  follower.start();
+  const Duration start_time = cluster.get_time();
+  EXPECT_TRUE(cluster.run_until([&] { return follower.get_status().is_caught_up; }, 3s));
+  EXPECT_GE(cluster.get_time() - start_time, 450ms);
+  expect_no_outage();
+}
+
+TEST_F(RunningMajority, keeps_its_edges_while_all_voters_are_replaced) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(run_procedure(cluster, replace_voter(cluster, *cluster.get_logic_nodes()[index]), 3s));
+  }
+  EXPECT_GT(cluster.get_members().front().id, 3);
+  expect_no_outage();
+}
+
+TEST_F(RunningMajority, rolls_out_rules_with_a_migration) {
+  ASSERT_TRUE(run_procedure(cluster, roll_out_rules(cluster, get_tiny_game(2)), 5s));
+  expect_no_outage();
+  for (const auto& node : cluster.get_logic_nodes()) {
+    EXPECT_EQ(node->get_node().get_replica_status().rules_version, 2);
+  }
+}
+
+TEST_F(RunningMajority, halts_a_diverged_follower_or_leader_and_no_other_node) {
+  for (const bool is_leader : {false, true}) {
+    SimulatedLogicNode& node = is_leader ? *cluster.find_leader() : get_follower();
+    node.diverge_at_next_input();
+    ASSERT_TRUE(cluster.run_until([&] { return node.get_status().is_halted; }, 3s));
+    cluster.advance_time(1s);
+    node.crash();
+    node.start();
+    ASSERT_TRUE(cluster.run_until([&] { return node.get_status().is_caught_up; }, 1s));
+  }
+  expect_no_outage();
+}
+
+TEST_F(RunningMajority, lets_the_third_voter_decide_between_a_diverged_leader_and_a_follower) {
+  SimulatedLogicNode& leader = *cluster.find_leader();
+  SimulatedLogicNode& follower = get_follower();
+  follower.crash();
+  leader.diverge_at_next_input();
+  cluster.advance_time(5s);
+  follower.start();
+  EXPECT_TRUE(cluster.run_until([&] { return leader.get_status().is_halted; }, 3s));
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,59 @@
+#include "simulator/procedures.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+enum class RestoreMethod : std::uint8_t { backup, cold_copy };
+
+/// p1 taps throughout. p2 is suspended from before the copy until after the restore, so it loses nothing. p3 joins
+/// between the two, and p4 after both.
+class Restore : public testing::TestWithParam<RestoreMethod> {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_street(2, 22);
+    add_players(scenario, 4, 0, 20);
+    for (const auto& [player_index, join_s] : {std::pair(2, 9.0), std::pair(3, 15.0)}) {
+      scenario.players[player_index].waypoints.front().time_s = join_s;
+    }
+    return scenario;
+  }
+
+  void copy_and_restore(Duration restore_time) {
+    if (GetParam() == RestoreMethod::backup) {
+      const auto backup = std::make_shared<Backup>();
+      ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}, 6s));
+      cluster.advance_time(restore_time - cluster.get_time());
+      ASSERT_TRUE(run_procedure(cluster, restore_backup(cluster, backup), 1s));
+    } else {
+      const TierCopy copy = take_cold_copy(cluster);
+      cluster.advance_time(restore_time - cluster.get_time());
+      restore_disks(cluster, copy, 500ms);
+    }
+  }
+
+  std::optional<AttemptReason> get_end_reason(std::string_view player_id) {
+    return cluster.get_end_reason(cluster.get_player(player_id));
+  }
+
+  SimulatedCluster cluster{create_scenario(), get_tiny_game()};
+};
+
+TEST_P(Restore, ends_exactly_the_sessions_that_lost_something) {
+  cluster.advance_time(2s);
+  cluster.get_player("p2").suspend(10s);
+  cluster.advance_time(500ms);
+  copy_and_restore(11s);
+  cluster.run_to_end();
+
+  EXPECT_EQ(get_end_reason("p1"), AttemptReason::session_rolled_back);
+  EXPECT_EQ(get_end_reason("p2"), std::nullopt);
+  EXPECT_NE(get_end_reason("p3"), std::nullopt);
+  EXPECT_EQ(get_end_reason("p4"), std::nullopt);
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, Restore, testing::Values(RestoreMethod::backup, RestoreMethod::cold_copy));
+
+}  // namespace
+}  // namespace twinrender
