@@ -24,6 +24,10 @@ CONFIG_PATH = Path(__file__).resolve().parent.parent / ".clang-tidy"
 # The database has warning options that only GCC knows, and Clang reports a deprecation inside libstdc++ 12's
 # std::stable_sort. The build still fails on a deprecation in this project's code.
 EXTRA_FLAGS = ("-Wno-unknown-warning-option", "-Wno-deprecated-declarations", "-ferror-limit=0")
+# Path-sensitive and data-flow checks. They are off because they multiply the CPU time; run them with --analyzer before
+# a release. See journal/test-time.md. EnumCastOutOfRange reports the control bytes inside Abseil's hash tables, where
+# no NOLINT can be placed.
+SLOW_CHECKS = "clang-analyzer-*,-clang-analyzer-optin.core.EnumCastOutOfRange,performance-unnecessary-value-param"
 # The first line of a declaration at namespace scope, which clang-format does not indent.
 DECLARATION_PATTERN = re.compile(r"^(?!TEST|INSTANTIATE|template|namespace|static_assert)[\w\[][^=({\n]*?[ &*](\w+)"
                                  r"(?: final)?(?: ?[=({]| : )", re.MULTILINE)
@@ -122,14 +126,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build_directory", type=Path)
     parser.add_argument("path_patterns", nargs="*", help="lint only the paths that match one of these expressions")
-    parser.add_argument("--analyzer", action="store_true", help="also run the static analyzer, one source per unit")
+    parser.add_argument("--analyzer", action="store_true", help="also run the slow checks, one source per unit")
     arguments = parser.parse_intermixed_args()
     sources = load_sources(arguments.build_directory, arguments.path_patterns)
     if not sources:
         parser.error(f"no source matches path_patterns={arguments.path_patterns}")
-    # The analyzer multiplies the lint's CPU time, so turn it on before a release. See journal/test-time.md.
-    # EnumCastOutOfRange reports the control bytes inside Abseil's hash tables, where no NOLINT can be placed.
-    options = ["--checks=clang-analyzer-*,-clang-analyzer-optin.core.EnumCastOutOfRange"] if arguments.analyzer else []
+    options = [f"--checks={SLOW_CHECKS}"] if arguments.analyzer else []
     units = [[source] for source in sources] if arguments.analyzer else group_sources(sources)
 
     failure_count = run_count = 0

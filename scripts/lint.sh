@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages and runs the formatter's check and every linter.
 # The arguments limit clang-tidy to the paths that match one of these regular expressions, for example:
-# scripts/lint.sh src/edge/ tests/edge/. The option --analyzer adds the static analyzer.
+# scripts/lint.sh src/edge/ tests/edge/. The option --analyzer adds the slow checks.
 
 # shellcheck source=scripts/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
