@@ -37,6 +37,11 @@ and would break the second promise. Moving the restored log forward touches only
 to let the leader decide from an edge's message; a deposed leader would then take a newer history for a rollback and
 spread a higher clock epoch. A command in the log has no such case.
 
+The simulator found two faults in that first version, in 5 of 500 seeds. The restored log applied inputs at reused ticks
+before the report had committed; now a report accompanies the inputs, and the sequencer holds them. After a rollback of
+33 ticks the log passed the edges before they reconnected, under the same term and so the same clock epoch, and they kept
+a clock that was 0.5 s ahead; now an epoch has 16 random bits.
+
 ## Sites and incarnations
 
 A duplicate edge is told from a restarted one by the tick in the owner's renewal. Counting renewals would take a

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "logic/clock_epoch.h"
 #include "protocol/tick_clock.h"
 
 namespace twinrender {
@@ -39,10 +40,10 @@ class LogicClock {
     }
   }
 
-  /// For the leader. A clock below epoch_min continues under leader_epoch, at tick_min or later.
-  void enforce_floor(TimePoint now, std::uint64_t leader_epoch, std::uint64_t epoch_min, Tick tick_min) {
+  /// For the leader. A clock below generation_min continues under leader_epoch, at tick_min or later.
+  void enforce_floor(TimePoint now, std::uint64_t leader_epoch, std::uint64_t generation_min, Tick tick_min) {
     const Duration time_min = get_tick_duration(static_cast<std::int64_t>(tick_min));
-    if (const TickClockReading own = clock_.read(now); own.epoch < epoch_min) {
+    if (const TickClockReading own = clock_.read(now); get_clock_generation(own.epoch) < generation_min) {
       set_reading(now, {leader_epoch, std::max(own.tick_time, time_min)});
     }
   }

@@ -72,7 +72,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   /// Returns the epoch that this node's clock takes when it is set during leader_term_.
-  [[nodiscard]] std::uint64_t get_leader_epoch() const { return leader_term_ + state_.get_clock_floor().epoch_offset; }
+  [[nodiscard]] std::uint64_t get_leader_epoch() const {
+    return make_clock_epoch(leader_term_ + state_.get_clock_floor().generation_offset,
+                            static_cast<std::uint16_t>(extend_hash(0, settings_.consensus.random_seed)));
+  }
 
   void send_to_peer(const Member& peer, Bytes message) override { send(peer, EnvelopeKind::consensus, message); }
 
@@ -176,7 +179,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       accept_commands(encode_message(*command));
     }
     if (const ClockFloor& floor = state_.get_clock_floor(); sequencer_) {
-      clock_.enforce_floor(now_, get_leader_epoch(), floor.epoch_offset, floor.tick + prediction_tick_count_max + 1);
+      clock_.enforce_floor(now_, get_leader_epoch(), floor.generation_offset,
+                           floor.tick + prediction_tick_count_max + 1);
     }
     if (now_ >= get_seal_deadline()) {
       seal_entry();

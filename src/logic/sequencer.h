@@ -69,6 +69,8 @@ class Sequencer {
   const LogicState& state_;
   LoadLimits limits_;
   std::size_t offered_size_ = 0;
+  /// The highest tick that an edge has seen. A restored log repeats the ticks up to it, and inputs wait for later ones.
+  Tick reported_tick_ = 0;
   /// Parallel to the Command records in input_records_.
   std::deque<QueuedInput> queued_inputs_;
   Bytes input_records_;

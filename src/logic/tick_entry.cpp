@@ -1,5 +1,6 @@
 #include "logic/tick_entry.h"
 
+#include "logic/clock_epoch.h"
 #include "protocol/overloaded.h"
 #include "twinrender/game.h"
 
@@ -25,7 +26,7 @@ bool is_valid_command(const Command& command) {
                         },
                         [](const RemoveSiteCommand& removal) { return removal.site_id.size() <= site_id_size_max; },
                         [](const AdvanceClockCommand& advance) {
-                          return advance.tick < tick_max / 2 && advance.clock_epoch < tick_max;
+                          return advance.tick < tick_max / 2 && get_clock_generation(advance.clock_epoch) < tick_max;
                         },
                         [](const auto&) { return true; },
                     },

@@ -6,7 +6,7 @@ namespace twinrender {
 
 /// A reading of the leader's tick clock. The leader seals tick T when tick_time reaches get_tick_duration(T).
 struct TickClockReading {
-  /// The Raft term in which the clock was last set; 0 if the sender has no estimate. A higher epoch supersedes.
+  /// Identifies the last setting of the clock; 0 if the sender has no estimate. A higher epoch supersedes.
   std::uint64_t epoch = 0;
   Duration tick_time{};
 

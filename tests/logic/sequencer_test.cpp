@@ -27,6 +27,13 @@ class SequencerTest : public testing::Test, public LogicScript {
   Tick sealed_tick = 1;
 };
 
+TEST_F(SequencerTest, holds_inputs_during_the_ticks_that_a_restored_log_repeats) {
+  const AdvanceClockCommand report{.tick = sealed_tick + 2};
+  EXPECT_EQ(seal_commands({make_tap(1, 2), report}), encode_commands({report}));
+  EXPECT_EQ(seal_commands({}), Bytes{});
+  EXPECT_EQ(seal_commands({}), encode_commands({make_tap(1, 2)}));
+}
+
 TEST_F(SequencerTest, drops_repeats_that_are_applied_or_in_flight) {
   const AttachCommand attach{1, 2, 1, 20};
   EXPECT_EQ(seal_commands({make_tap(1, 1), make_tap(1, 3), make_tap(1, 2), make_tap(1, 2), make_tap(9, 1),

@@ -326,6 +326,11 @@ void FeedClient::send_requests(TimePoint now) {
   if (!command_target_id) {
     command_target_id = active_id_ ? active_id_ : candidate_id_;
   }
+  if (are_commands_due && !commands_.empty() && command_target_id &&
+      connections_[*command_target_id]->get_applied_tick() < published_tick_) {
+    // Keeps a restored log from applying these inputs at a tick that clients have displayed without them.
+    submit_command(AdvanceClockCommand{get_clock().get_epoch(), published_tick_});
+  }
   for (ConnectionId id = 0; id < connections_.size(); ++id) {
     const ByteView commands = are_commands_due && command_target_id == id ? ByteView(commands_) : ByteView{};
     const Duration ping_interval = is_healthy ? standby_ping_interval : unhealthy_ping_interval;

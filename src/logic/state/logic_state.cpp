@@ -1,5 +1,6 @@
 #include "logic/state/logic_state.h"
 
+#include "logic/clock_epoch.h"
 #include "protocol/overloaded.h"
 #include "world/state_hash.h"
 
@@ -219,7 +220,8 @@ void LogicState::apply_command(const RemoveSiteCommand& command) {
 /// The entry was sealed after the edge had seen the tick committed, so in one history its tick is higher.
 void LogicState::apply_command(const AdvanceClockCommand& command) {
   if (command.tick >= get_tick() || command.clock_epoch > clock_epoch_) {
-    clock_floor_ = {std::max({clock_floor_.epoch_offset, command.clock_epoch + 1, clock_epoch_ + 1}),
+    const std::uint64_t generation = get_clock_generation(std::max(command.clock_epoch, clock_epoch_));
+    clock_floor_ = {std::max(clock_floor_.generation_offset, generation + 1),
                     std::max(clock_floor_.tick, command.tick)};
   }
 }

@@ -32,11 +32,11 @@ struct TickEvents {
 
 /// What a leader's clock must exceed, since edges have seen it in a history that a restore discarded.
 struct ClockFloor {
-  /// A leader's clock epoch is its term plus this.
-  std::uint64_t epoch_offset = 0;
+  /// A leader's clock generation is its term plus this.
+  std::uint64_t generation_offset = 0;
   Tick tick = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.epoch_offset, self.tick); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.generation_offset, self.tick); }
 };
 
 /// The replicated state. It is a function of the log alone.
