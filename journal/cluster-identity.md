@@ -1,0 +1,26 @@
+# Cluster identity
+
+**Problem.** One voter on another cluster's directory with a higher term replaced the world on every voter within 2 s.
+Raft matches logs by term and index alone, and the rejoin gate copies the highest position that it hears.
+
+| Option | Result |
+| --- | --- |
+| Hash the seed members or the keys | Rejected by reasoning: a trial cluster with the same configuration gets the same id. |
+| Commit the id as a log entry | Rejected by reasoning: nodes without an id must then take part in Raft, and a lagging member looks like a foreign directory of format version 1. |
+| Derive the id from all voters' replies | Rejected by reasoning: a restart between two replies gives two ids. |
+| **One founder draws it before the gate** | Chosen. It costs an empty node one round trip and one sync. |
+
+The id is in every segment header and in `node-identity`, so one corrupt file does not lose it. That file also names the
+latest segment, which is how a single voter notices deleted segments.
+
+A founder that loses its disk could draw twice. A node therefore discards its replies whenever it tells a new start of a
+peer that it has no id. If a split happened anyway, the minority would exit and lose nothing.
+
+The migration records a fingerprint of each log, so a voter that crashes in the middle still recognizes its cluster. A
+learner that starts later cannot prove where its log is from and copies a new one.
+
+A foreign voter could count as an empty one in the others' gate, which would let a rebooted majority start without it.
+It counts as dead instead: beside one old disk, counting it would lose entries that waiting keeps.
+
+A first version also sent gate requests to a seed's configured address if the log had another. The transport has one
+dialer per node id and would have redialed with every request, so that was removed.
