@@ -38,7 +38,7 @@ std::string read_record(int directory_descriptor, const std::string& name) {
 int open_private_directory(const fs::path& directory) {
   ::mkdir(directory.c_str(), S_IRWXU);
   const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-  struct stat status {};
+  struct stat status{};
   if (::fstat(descriptor, &status) == 0 && status.st_uid == ::geteuid() && (status.st_mode & ACCESSPERMS) == S_IRWXU) {
     return descriptor;
   }
@@ -55,9 +55,10 @@ SharedMemoryDiskRecord::SharedMemoryDiskRecord(const fs::path& data_directory, c
     directory_descriptor_ = open_private_directory(record_directory);
   }
   if (directory_descriptor_ < 0) {
-    spdlog::warn("the boot id is unreadable, or {} is not a directory of this user with mode 0700; every start of this "
-                 "node takes the full rejoin gate",
-                 record_directory.string());
+    spdlog::warn(
+        "the boot id is unreadable, or {} is not a directory of this user with mode 0700; every start of this "
+        "node takes the full rejoin gate",
+        record_directory.string());
     return;
   }
   origin_ += fs::absolute(data_directory).lexically_normal().string() + '\0';

@@ -105,7 +105,7 @@ TEST(IntactDisk, disk_that_lacks_only_the_term_of_a_vote_takes_the_full_gate) {
 class SharedMemoryRecord : public testing::Test {
  protected:
   SharedMemoryRecord() { fs::create_directories(data_directory); }
-  ~SharedMemoryRecord() override { fs::remove_all(parent_directory); }
+  void TearDown() override { fs::remove_all(parent_directory); }
 
   SharedMemoryDiskRecord open_record() { return SharedMemoryDiskRecord(data_directory, parent_directory); }
 

@@ -15,11 +15,11 @@ class FaultInjector {
  public:
   FaultInjector(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug, NodeId learner_count_min = 0)
       : settings_({.seed = seed,
-                  .voter_count = voter_count,
-                  .learner_count = learner_count_min + seed % 2,
-                  .snapshot_interval_entry_count = 10 + seed % 7 * 40,
-                  .keeps_records = seed % 3 != 0,
-                  .planted_bug = planted_bug}),
+                   .voter_count = voter_count,
+                   .learner_count = learner_count_min + seed % 2,
+                   .snapshot_interval_entry_count = 10 + seed % 7 * 40,
+                   .keeps_records = seed % 3 != 0,
+                   .planted_bug = planted_bug}),
         cluster_(settings_),
         rollback_count_max_((voter_count - 1) / 2),
         extra_id_(voter_count + learner_count_min + 2) {}
@@ -207,7 +207,8 @@ class FaultInjector {
 };
 
 /// Returns an empty string if the seed passes.
-std::string find_failure(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug, NodeId learner_count_min = 0) {
+std::string find_failure(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug,
+                         NodeId learner_count_min = 0) {
   try {
     FaultInjector injector(seed, voter_count, planted_bug, learner_count_min);
     return injector.run_scenario() ? "" : "no progress:\n" + injector.describe_nodes();

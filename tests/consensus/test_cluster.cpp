@@ -20,7 +20,9 @@ std::uint64_t extend_hash(std::uint64_t hash, std::uint64_t entry_number) {
 }  // namespace
 
 TestCluster::Node::Node(TestCluster& owner, NodeId node_id)
-    : cluster(owner), disk([&owner] { return owner.now_; }, owner.random()), record(owner.settings_.planted_bug == ConsensusBug::record_confirms_any_disk) {
+    : cluster(owner),
+      disk([&owner] { return owner.now_; }, owner.random()),
+      record(owner.settings_.planted_bug == ConsensusBug::record_confirms_any_disk) {
   const ClusterSettings& common = cluster.settings_;
   settings = {.node_id = node_id,
               .should_bootstrap = true,
@@ -42,7 +44,8 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
   egress_idle_time = std::max(egress_idle_time, cluster.now_) + conditions.time_per_byte * std::ssize(message);
   Node& receiver = cluster.get_node(peer.id);
   if (peer.address != make_member(peer.id, true).address || !receiver.consensus ||
-      conditions.blocked_links.contains({settings.node_id, peer.id}) || draw(std::max(conditions.loss_percent, receiver.ingress.fault_percent))) {
+      conditions.blocked_links.contains({settings.node_id, peer.id}) ||
+      draw(std::max(conditions.loss_percent, receiver.ingress.fault_percent))) {
     if (cluster.settings_.planted_bug == ConsensusBug::acknowledge_before_commit) {
       if (std::optional<Bytes> reply = forge_append_reply(message)) {
         inbox.emplace(cluster.now_ + conditions.delay_min, std::pair(peer.id, std::move(*reply)));
@@ -50,14 +53,16 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
     }
     return;
   }
-  for (int count = draw(std::max(conditions.duplicate_percent, receiver.ingress.fault_percent)) ? 2 : 1; count > 0; --count) {
+  for (int count = draw(std::max(conditions.duplicate_percent, receiver.ingress.fault_percent)) ? 2 : 1; count > 0;
+       --count) {
     TimePoint time = egress_idle_time + conditions.delay_min +
                      Duration(cluster.random() % ((conditions.delay_max - conditions.delay_min).count() + 1));
     if (!conditions.can_reorder) {
       time = last_arrival_times[peer.id] = std::max(time, last_arrival_times[peer.id]);
     }
     if (const IngressConditions& link = receiver.ingress; link.time_per_byte != Duration{}) {
-      receiver.ingress_idle_time = std::max(receiver.ingress_idle_time, time) + link.time_per_byte * std::ssize(message);
+      receiver.ingress_idle_time =
+          std::max(receiver.ingress_idle_time, time) + link.time_per_byte * std::ssize(message);
       time = receiver.ingress_idle_time + link.delay;
     }
     receiver.inbox.emplace(time, std::pair(settings.node_id, message));

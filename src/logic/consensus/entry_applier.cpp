@@ -43,9 +43,9 @@ bool EntryApplier::advance_snapshot(TimePoint now) {
   }
   const LogIndex index = partial_snapshot_->description.position.index;
   // libraft must still know an entry when it is told that the entry is durable.
-  const std::uint64_t trailing_count =
-      std::max(std::min(trailing_entry_count_max, context_.settings.snapshot_interval_entry_count),
-               index - std::min(context_.copy_server.update_retained_index(now, index), context_.store.get_durable_index()));
+  const std::uint64_t trailing_count = std::max(
+      std::min(trailing_entry_count_max, context_.settings.snapshot_interval_entry_count),
+      index - std::min(context_.copy_server.update_retained_index(now, index), context_.store.get_durable_index()));
   context_.store.put_snapshot(partial_snapshot_->description, partial_snapshot_->builder.finish_file(), trailing_count);
   partial_snapshot_.reset();
   return true;

@@ -71,9 +71,9 @@ void LogCopier::start_request(TimePoint now) {
 void LogCopier::send_request(TimePoint now) {
   retry_time_ = never;
   if (get_state() == State::running) {
-    context_.channel.send_message(progress_.source_id,
-                                  CopyRequest{first_nonce_ + send_times_.size(), previous_index_,
-                                              progress_.snapshot_index, progress_.partial_snapshot.size()});
+    context_.channel.send_message(
+        progress_.source_id, CopyRequest{first_nonce_ + send_times_.size(), previous_index_, progress_.snapshot_index,
+                                         progress_.partial_snapshot.size()});
     // Each repetition draws another reply, which an unknown link may be too slow to carry.
     retry_time_ = now + progress_.retry_interval * (has_measured_link_ ? 1 : 1 << send_times_.size());
     send_times_.push_back(now);
@@ -81,8 +81,7 @@ void LogCopier::send_request(TimePoint now) {
 }
 
 void LogCopier::store_entries(const EntryBatch& batch, LogIndex commit_index) {
-  if (batch.entries.empty() || batch.previous.index != previous_index_ ||
-      !context_.log.has_position(batch.previous)) {
+  if (batch.entries.empty() || batch.previous.index != previous_index_ || !context_.log.has_position(batch.previous)) {
     has_failed_ = true;
     return;
   }

@@ -69,7 +69,9 @@ struct NodeIdentity {
   /// The fingerprints of the logs without an identity from which the cluster was migrated.
   std::vector<std::uint64_t> migrated_fingerprints;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.node_id, self.cluster_id, self.migrated_fingerprints); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.node_id, self.cluster_id, self.migrated_fingerprints);
+  }
 };
 
 struct SnapshotView {

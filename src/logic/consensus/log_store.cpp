@@ -133,7 +133,8 @@ void LogStore::load_entry(const EntryRecord& record) {
 DiskState LogStore::get_durable_state() const {
   // A copied snapshot can cover entries that are not durable. Too high a position only costs the full gate.
   const LogPosition position = log_.get_position(std::max(durable_index_, log_.get_base_index()));
-  return {identity_.cluster_id, identity_.node_id, durable_record_.term, durable_record_.counter, position.term, position.index};
+  return {identity_.cluster_id,    identity_.node_id, durable_record_.term,
+          durable_record_.counter, position.term,     position.index};
 }
 
 void LogStore::set_identity(const NodeIdentity& identity) {

@@ -5,8 +5,8 @@
 
 namespace twinrender {
 
-/// The identity, the term, the log and the snapshot. A change takes effect in memory at once, and becomes durable later.
-/// Votes are not stored: a node that starts in a term assumes that it has already voted in it.
+/// The identity, the term, the log and the snapshot. A change takes effect in memory at once, and becomes durable
+/// later. Votes are not stored: a node that starts in a term assumes that it has already voted in it.
 class LogStore {
  public:
   /// Loads the valid part of disk, and writes nothing. Throws InputError if the files have different identities.

@@ -14,7 +14,8 @@ inline constexpr std::size_t member_count_max = 64;
 [[nodiscard]] Membership get_voters(Membership members);
 [[nodiscard]] bool is_sole_voter(const Membership& members, NodeId id);
 [[nodiscard]] bool has_voter_majority(const Membership& members, const auto& is_counted) {
-  return 2 * std::ranges::count_if(members, [&](const Member& member) { return member.is_voter && is_counted(member.id); }) >
+  return 2 * std::ranges::count_if(members,
+                                   [&](const Member& member) { return member.is_voter && is_counted(member.id); }) >
          std::ranges::count_if(members, &Member::is_voter);
 }
 /// True while the uncommitted latest membership adds id to an even number of voters. With id, half of those would be a

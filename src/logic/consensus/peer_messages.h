@@ -167,9 +167,9 @@ struct RouteProbe {
   static void visit_fields(auto& self, auto& visit) { visit(self.route, self.receiver_index, self.timed_index); }
 };
 
-using PeerMessageBody =
-    std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest, PositionRequest,
-                 PositionReply, CopyRequest, CopyReply, RelayRequest, RelayedAppendRequest, RouteProbe, IdentityRequest, IdentityReply>;
+using PeerMessageBody = std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest,
+                                     PositionRequest, PositionReply, CopyRequest, CopyReply, RelayRequest,
+                                     RelayedAppendRequest, RouteProbe, IdentityRequest, IdentityReply>;
 
 struct PeerMessage {
   /// Lets a receiver reply whose membership does not include the sender yet.
@@ -179,7 +179,9 @@ struct PeerMessage {
   PeerMessageBody body;
   ClusterId cluster_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.sender_address, self.term, self.body, self.cluster_id); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.sender_address, self.term, self.body, self.cluster_id);
+  }
 };
 
 /// Returns nothing if message is malformed or contradicts itself.

@@ -41,8 +41,8 @@ Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context)
 void Recovery::start_first_gate(TimePoint now) {
   if (IntactDiskRecord* record = context_.settings.intact_disk_record) {
     const LogStore& store = context_.store;
-    context_.is_disk_intact =
-        record->confirm_state(store.get_durable_state()) && !store.has_lost_entries() && store.get_missing_files().empty();
+    context_.is_disk_intact = record->confirm_state(store.get_durable_state()) && !store.has_lost_entries() &&
+                              store.get_missing_files().empty();
     if (!context_.is_disk_intact) {
       record->erase_state(store.get_durable_state());
     }
@@ -79,7 +79,8 @@ void Recovery::handle_timeout(TimePoint now) {
 }
 
 TimePoint Recovery::get_deadline() const {
-  return std::min({resolver_ ? resolver_->get_deadline() : never, gate_ ? gate_->get_deadline() : never, copier_ ? copier_->get_deadline() : never});
+  return std::min({resolver_ ? resolver_->get_deadline() : never, gate_ ? gate_->get_deadline() : never,
+                   copier_ ? copier_->get_deadline() : never});
 }
 
 bool Recovery::advance_phase(TimePoint now) {

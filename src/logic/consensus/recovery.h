@@ -6,10 +6,12 @@
 
 namespace twinrender {
 
-/// A node while it stays out of Raft: it finds its cluster id, passes the rejoin gate, copies what it lacks and waits for its disk.
+/// A node while it stays out of Raft: it finds its cluster id, passes the rejoin gate, copies what it lacks and waits
+/// for its disk.
 class Recovery {
  public:
-  /// Throws InputError if the data belongs to another node, and DiskError if a sole voter has lost entries, since no peer can restore them.
+  /// Throws InputError if the data belongs to another node, and DiskError if a sole voter has lost entries, since no
+  /// peer can restore them.
   Recovery(TimePoint now, ConsensusContext& context);
 
   /// Leaves Raft to copy a peer's log. If the copy fails, the node may return with the log that it has.

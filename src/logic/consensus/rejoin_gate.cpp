@@ -94,7 +94,7 @@ std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
 
 GatePassage RejoinGate::get_passage(bool awaits_optional_replies) const {
   const PositionReply& best = get_best_reply().second;
-  const auto has_majority = [&](bool PositionReply::*flag) {
+  const auto has_majority = [&](bool PositionReply::* flag) {
     return has_voter_majority(best.members, [&](NodeId id) { return replies_.contains(id) && replies_.at(id).*flag; });
   };
   if (get_awaited_voter_ids().empty()) {

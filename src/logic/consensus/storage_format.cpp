@@ -113,7 +113,7 @@ std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
 Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
   const auto* entry_record = std::get_if<EntryRecord>(&record);
   Bytes output = start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size(),
- std::holds_alternative<SegmentHeader>(record) ? identity_version : first_version);
+                              std::holds_alternative<SegmentHeader>(record) ? identity_version : first_version);
   finish_record(number, output);
   return output;
 }
