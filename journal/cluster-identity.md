@@ -14,7 +14,9 @@ The id is in every segment header and in `node-identity`, so one corrupt file do
 latest segment, which is how a single voter notices deleted segments.
 
 A founder that loses its disk could draw twice. A node therefore discards its replies whenever it tells a new start of a
-peer that it has no id. If a split happened anyway, the minority would exit and lose nothing.
+peer that it has no id. The first version let a learner adopt the id from the founder alone, which the founder never
+asks about; one random seed found that split, and a learner now waits for a majority.
+If a split happened anyway, the minority would exit and lose nothing.
 
 The migration records a fingerprint of each log, so a voter that crashes in the middle still recognizes its cluster. A
 learner that starts later cannot prove where its log is from and copies a new one.

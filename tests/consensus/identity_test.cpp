@@ -47,13 +47,13 @@ TEST(ClusterIdentity, is_equal_on_all_members_and_survives_restarts_and_empty_di
 
 TEST(ClusterIdentity, stays_unique_if_the_founder_loses_its_disk_during_the_bootstrap) {
   for (const std::uint64_t seed : get_seed_range(300)) {
-    TestCluster cluster({.seed = seed});
+    TestCluster cluster({.seed = seed, .learner_count = 2});
     cluster.network = {.delay_max = 100ms, .duplicate_percent = 50, .can_reorder = true};
     ASSERT_TRUE(cluster.run_until([&] { return get_cluster_id(cluster, 1) != 0; }, 5s));
     cluster.run_for(Duration(cluster.random() % Duration(100ms).count()));
     cluster.restart_with_files(1, {});
     cluster.network = {};
-    ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s)) << "seed=" << seed;
+    ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3, 4, 5}, 2s)) << "seed=" << seed;
     expect_one_cluster_id(cluster);
   }
 }

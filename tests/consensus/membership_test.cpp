@@ -144,5 +144,21 @@ TEST(Membership, duplicate_seed_id_is_an_input_error) {
   EXPECT_THROW(cluster.start_node(1), InputError);
 }
 
+TEST(SettledRemoval, power_loss_of_all_nodes_does_not_wait_for_the_removed_voter) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    TestCluster cluster({.seed = seed, .voter_count = 4});
+    cluster.run_for(1s);
+    Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
+    const NodeId removed_id = cluster.get_leader_id() % 4 + 1;
+    cluster.network.loss_percent = 10;
+    ASSERT_FALSE(leader.remove_member(cluster.get_time(), removed_id));
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return leader.get_members().size() == 3 && leader.get_status().is_membership_settled; }, 1s));
+    cluster.restart_all_nodes();
+    cluster.stop_node(removed_id);
+    ASSERT_TRUE(cluster.wait_for_progress({removed_id % 4 + 1}, 2s)) << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -235,15 +235,17 @@ void Consensus::halt(TimePoint /*now*/) {
 ConsensusStatus Consensus::get_status() const {
   const Implementation& node = *implementation_;
   const LogPosition applied_position = node.applier.get_applied_position();
+  const RaftLeader* leader = node.get_ready_leader();
   return {.term = node.context.store.get_term(),
           .leader_id = node.participant ? node.participant->get_leader_id() : 0,
-          .is_ready_leader = node.get_ready_leader() != nullptr,
+          .is_ready_leader = leader != nullptr,
           .is_caught_up = node.participant && applied_position >= node.recovery.get_recovery_position(),
           .applied_index = applied_position.index,
           .last_index = node.context.log.get_last_index(),
           .malformed_message_count = node.malformed_message_count,
           .cluster_id = node.context.store.get_identity().cluster_id,
-          .is_halted = node.applier.is_halted()};
+          .is_halted = node.applier.is_halted(),
+          .is_membership_settled = leader != nullptr && leader->is_membership_settled()};
 }
 
 ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {

@@ -68,6 +68,9 @@ struct ConsensusStatus {
   std::uint64_t malformed_message_count = 0;
   ClusterId cluster_id = 0;  ///< Never changes once it is nonzero.
   bool is_halted = false;
+  /// This node leads, and a majority has durably stored that get_members() has committed. Until then a restart of all
+  /// nodes may wait for a voter that has just been removed.
+  bool is_membership_settled = false;
 };
 
 /// What let a node through the rejoin gate.

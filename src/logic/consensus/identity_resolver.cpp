@@ -118,7 +118,9 @@ bool IdentityResolver::is_established(TimePoint now, ClusterId cluster_id) const
       return false;
     }
   }
-  const bool is_unanimous = is_held_by_voter && context_.log.get_last_index() == 0 && has_all_replies(members);
+  // A founder that draws again asks only the voters, so a learner must wait until a majority holds the id.
+  const bool is_unanimous = is_held_by_voter && has_voter(members, settings.node_id) &&
+                            context_.log.get_last_index() == 0 && has_all_replies(members);
   return (is_unanimous || has_majority(members, cluster_id)) &&
          (has_all_replies(settings.seed_members) || now >= start_time_ + RejoinGate::optional_reply_timeout);
 }

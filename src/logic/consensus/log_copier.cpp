@@ -86,12 +86,13 @@ void LogCopier::store_entries(const EntryBatch& batch, LogIndex commit_index) {
     return;
   }
   for (const EntryView& entry : batch.entries) {
+    context_.store.advance_commit_index(std::min(commit_index, previous_index_));
     const LogIndex index = ++previous_index_;
     if (!context_.log.has_position({entry.term, index})) {
       context_.store.put_entry(index, entry);
     }
-    context_.store.advance_commit_index(std::min(commit_index, index));
   }
+  context_.store.advance_commit_index(std::min(commit_index, previous_index_));
 }
 
 void LogCopier::store_chunk(const SnapshotChunk& chunk) {

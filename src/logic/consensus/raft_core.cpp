@@ -248,6 +248,8 @@ void RaftCore::step(TimePoint now, raft_event event, LogIndex first_index, std::
   if ((update.flags & (RAFT_UPDATE_ENTRIES)) != 0) {
     raft_free(update.entries.batch->batch);
     for (LogIndex index = update.entries.index; index < update.entries.index + update.entries.n; ++index) {
+      // The entry's record stores the commit index that came with it.
+      store_.advance_commit_index(std::min<LogIndex>(raft_commit_index(raft_.get()), index - 1));
       // The only entry that the library makes itself is a new leader's barrier.
       store_.put_entry(index,
                        data.empty() ? EntryView{store_.get_term(), EntryKind::barrier} : data[index - first_index]);

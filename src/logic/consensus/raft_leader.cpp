@@ -118,11 +118,21 @@ void RaftLeader::send_commit_notices() {
     return;
   }
   announced_commit_index_ = log.get_commit_index();
+  if (const LogIndex index = log.get_membership_at(announced_commit_index_).index; index != membership_index_) {
+    membership_index_ = index;
+    settling_index_ = log.get_last_index() + 1;
+  }
   for (const Member& member : log.get_latest_members()) {
     if (member.id != context_.settings.node_id) {
       context_.channel.send_message(member.id, CommitNotice{log.get_position(announced_commit_index_)});
     }
   }
+}
+
+bool RaftLeader::is_membership_settled() const {
+  const MemoryLog& log = context_.log;
+  return log.get_membership_at(log.get_commit_index()).index == membership_index_ &&
+         log.get_commit_index() >= settling_index_;
 }
 
 LogIndex RaftLeader::get_learner_lag(TimePoint now) const {

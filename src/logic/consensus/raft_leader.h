@@ -30,6 +30,8 @@ class RaftLeader {
 
   /// Returns the index of this term's barrier.
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
+  /// See ConsensusStatus::is_membership_settled.
+  [[nodiscard]] bool is_membership_settled() const;
   /// See Consensus::get_learner_lag().
   [[nodiscard]] LogIndex get_learner_lag(TimePoint now) const;
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
@@ -58,6 +60,10 @@ class RaftLeader {
   std::vector<std::pair<NodeId, RelayRequest>> relay_requests_;
   LogIndex first_index_ = 0;
   LogIndex announced_commit_index_;
+  /// The committed membership's index, and the first entry that was appended after its commit. That entry's record
+  /// holds the commit index on every node.
+  LogIndex membership_index_ = 0;
+  LogIndex settling_index_ = 0;
   NodeId transferee_id_ = 0;
   TimePoint transfer_deadline_ = distant_past;
   TimePoint next_yield_time_ = distant_past;
