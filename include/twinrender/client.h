@@ -97,7 +97,7 @@ typedef enum twinrender_event_type {
   TWINRENDER_EVENT_JOIN_FINISHED = 2,
   TWINRENDER_EVENT_HANDOVER_FINISHED = 3,
   TWINRENDER_EVENT_RECOVERY_FINISHED = 4,
-  TWINRENDER_EVENT_JOIN_REFUSED = 5,     ///< reason. No site admits the player, and the client keeps trying.
+  TWINRENDER_EVENT_JOIN_REFUSED = 5,  ///< reason. No site admits the player, and the client keeps trying.
   /// reason. The handle has ended. After "session_closed", a new one needs new credentials. "session_replaced": another
   /// handle has resumed the session. "session_rolled_back": a restore has lost acknowledged inputs, and a new handle
   /// with the same credentials resumes the session from the restored state.

@@ -68,5 +68,18 @@ TEST(InputQueue, detects_a_state_that_contradicts_the_acknowledgements) {
   EXPECT_TRUE(is_rolled_back(51, 3, update_input_digest(reapplied_digest, 3, 51, payload)));
 }
 
+TEST(InputQueue, detects_a_state_that_contradicts_an_earlier_frame) {
+  InputQueue queue;
+  queue.push(Bytes{1});
+  queue.push(Bytes{2});
+  queue.record_frame({.state_tick = 20, .input_sequence = 1, .input_digest = 7});
+  EXPECT_FALSE(queue.is_rolled_back({.state_tick = 19}, {}));
+  EXPECT_TRUE(queue.is_rolled_back({.state_tick = 21}, {}));
+  EXPECT_TRUE(queue.is_rolled_back({.state_tick = 21, .input_sequence = 1, .input_digest = 8}, {}));
+  EXPECT_FALSE(queue.is_rolled_back({.first_acknowledged_sequence = 1, .acknowledged_ticks = {20, 21}}));
+  EXPECT_TRUE(queue.is_rolled_back({.first_acknowledged_sequence = 1, .acknowledged_ticks = {21}}));
+  EXPECT_TRUE(queue.is_rolled_back({.first_acknowledged_sequence = 1, .acknowledged_ticks = {19, 20}}));
+}
+
 }  // namespace
 }  // namespace twinrender

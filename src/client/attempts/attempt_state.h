@@ -24,6 +24,7 @@ struct Idle {
 struct Probing {
   TimePoint deadline;
   ProbeScheduler scheduler;
+  Duration previous_round_trip = Duration::max();
 };
 
 /// Waits until the presentation delay suits both sites, and sends the request at the deadline at the latest.

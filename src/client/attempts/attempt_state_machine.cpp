@@ -148,10 +148,14 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
   }
   state.deadline = now + selection_interval;
   const bool must_leave = source_->get_status().should_leave || source_->has_slow_feed();
+  is_handover_expected_ = false;
   if (!must_leave && !context_.link.can_carry_twin()) {
     return;
   }
-  if (std::optional<SiteDescriptor> site = context_.selector.propose_handover(now, must_leave)) {
+  std::optional<SiteDescriptor> site = context_.selector.propose_handover(now, must_leave);
+  // The next position may bring the handover forward, so the forecast reaches beyond freeze_window_lead.
+  is_handover_expected_ = site || context_.selector.propose_handover(now + settling_time, must_leave);
+  if (site) {
     ProbeScheduler scheduler(source_->get_round_trip());
     scheduler.set_sites({std::move(*site)}, context_.last_handshake_tag);
     state_ = Probing{now + step_timeout, std::move(scheduler)};
@@ -161,7 +165,12 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
 void AttemptStateMachine::advance(TimePoint now, Probing& state) {
   const Candidate& destination = state.scheduler.get_candidate(0);
   const std::optional<SiteStatus>& status = destination.status;
-  if (!status && now < state.deadline) {
+  // One probe may overstate the round trip. Before that costs a repeated refresh, it is measured while it falls.
+  if (destination.has_fresh_status(now) && context_.timeline.get_delay() < get_required_delay(destination) &&
+      destination.round_trip < std::exchange(state.previous_round_trip, destination.round_trip)) {
+    state.scheduler.expire_statuses();
+  }
+  if (!destination.has_fresh_status(now) && now < state.deadline) {
     state.scheduler.send_probes(now, 1, [&](const Candidate& site) { send_handshake(now, context_, site, {}); });
     return;
   }

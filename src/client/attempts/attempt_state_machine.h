@@ -43,6 +43,8 @@ class AttemptStateMachine {
   /// True from an attach request until the attempt's failure, or until its switch has settled.
   [[nodiscard]] bool is_in_attempt() const { return attempt_ || settling_; }
   [[nodiscard]] bool is_settling_join() const { return settling_ && settling_->summary.kind == AttemptKind::join; }
+  /// True from shortly before a handover's request, where its freeze window starts.
+  [[nodiscard]] bool is_handover_expected() const { return is_handover_expected_; }
   /// True while the twin's path loses far more than the source's. Its frames can match by chance, and a switch would
   /// then miss refreshes. Requires a twin.
   [[nodiscard]] bool is_twin_lossy() const;
@@ -110,6 +112,7 @@ class AttemptStateMachine {
   /// The freezes that may precede the next attempt within its window, by end time, with decreasing lengths.
   std::vector<std::pair<TimePoint, Duration>> recent_freezes_;
   bool is_near_boundary_ = false;
+  bool is_handover_expected_ = false;
 };
 
 }  // namespace twinrender

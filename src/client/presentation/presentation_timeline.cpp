@@ -59,7 +59,9 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
 
 void PresentationTimeline::lock_phase(TimePoint display_time) {
   const Duration offset = display_time - anchor_due_time_;
-  anchor_due_time_ += offset - refresh_interval_ * divide_down(offset + refresh_interval_ / 2, refresh_interval_);
+  // After a rate change the nearest refresh may have passed without a tick, so the due times move only later.
+  const Duration advance_max = std::exchange(has_rate_changed_, false) ? display_time_tolerance : refresh_interval_ / 2;
+  anchor_due_time_ += offset - refresh_interval_ * divide_down(offset + advance_max, refresh_interval_);
 }
 
 Duration PresentationTimeline::get_delay() const {

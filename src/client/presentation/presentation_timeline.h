@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "protocol/tick_clock.h"
 
 namespace twinrender {
@@ -13,7 +15,9 @@ class PresentationTimeline {
 
   explicit PresentationTimeline(Duration refresh_interval) : refresh_interval_(refresh_interval) {}
 
-  void set_refresh_interval(Duration refresh_interval) { refresh_interval_ = refresh_interval; }
+  void set_refresh_interval(Duration refresh_interval) {
+    has_rate_changed_ = std::exchange(refresh_interval_, refresh_interval) != refresh_interval || has_rate_changed_;
+  }
   void add_clock_reading(TimePoint now, const TickClockReading& reading, Duration path_delay);
   /// Follows the display's phase and the tick clock's drift. A correction repeats or skips a tick, so it is put off
   /// while should_defer_correction, as long as the error stays small.
@@ -58,6 +62,7 @@ class PresentationTimeline {
   void correct_delay(TimePoint display_time, Duration tolerance);
 
   Duration refresh_interval_;
+  bool has_rate_changed_ = false;  ///< Since the phase was last locked.
   TickClock clock_;
   std::uint64_t clock_epoch_ = 0;
   WindowedExtremum<Duration, std::greater<>> required_delays_{5s};

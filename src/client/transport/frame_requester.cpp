@@ -24,6 +24,7 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
             .latch_time = timeline.get_latch_time(),
             .stream_count = attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2U : 1U,
             .is_in_handover = attempts_.is_in_attempt() && !attempts_.is_settling_join(),
+            .is_handover_expected = attempts_.is_handover_expected(),
             .is_near_boundary = attempts_.is_near_boundary()});
   const Duration lead = plan.pose_lead;
 

@@ -50,6 +50,11 @@ void InputQueue::handle_acknowledgements(TimePoint now, const StreamStatus& stat
 }
 
 bool InputQueue::is_rolled_back(const FrameHeader& header, const StreamStatus& status) const {
+  if (header.state_tick >= frame_state_.tick &&
+      (header.input_sequence < frame_state_.sequence ||
+       (header.input_sequence == frame_state_.sequence && header.input_digest != frame_state_.digest))) {
+    return true;
+  }
   if (header.state_tick < acknowledged_tick_) {
     return false;
   }
@@ -64,6 +69,23 @@ bool InputQueue::is_rolled_back(const FrameHeader& header, const StreamStatus& s
     digest = update_input_digest(digest, sequence, status.acknowledged_ticks[index], *payload);
   }
   return sequence != header.input_sequence || digest != header.input_digest;
+}
+
+bool InputQueue::is_rolled_back(const StreamStatus& status) const {
+  InputSequence sequence = status.first_acknowledged_sequence;
+  for (const Tick tick : status.acknowledged_ticks) {
+    if (sequence > acknowledged_sequence_ && (sequence <= frame_state_.sequence) != (tick <= frame_state_.tick)) {
+      return true;
+    }
+    ++sequence;
+  }
+  return false;
+}
+
+void InputQueue::record_frame(const FrameHeader& header) {
+  if (header.state_tick > frame_state_.tick) {
+    frame_state_ = {header.state_tick, header.input_sequence, header.input_digest};
+  }
 }
 
 }  // namespace twinrender

@@ -15,17 +15,30 @@ class InputQueue {
   /// Sets the confirmed sequence of batch and as many pending inputs as fit. They point into the queue.
   void fill_batch(InputBatch& batch) const;
   void handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events);
-  /// True if the state of a frame, which came with status, contradicts the acknowledgements so far.
+  /// True if the state of a frame, which came with status, contradicts the acknowledgements or the frames so far.
   [[nodiscard]] bool is_rolled_back(const FrameHeader& header, const StreamStatus& status) const;
+  /// True if a new acknowledgement of status contradicts the frames so far.
+  [[nodiscard]] bool is_rolled_back(const StreamStatus& status) const;
+  /// Requires that header is not rolled back.
+  void record_frame(const FrameHeader& header);
 
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
 
  private:
+  /// The session's inputs at one state tick.
+  struct InputState {
+    Tick tick = 0;
+    InputSequence sequence = 0;
+    std::uint32_t digest = 0;
+  };
+
   std::deque<Bytes> pending_;
   InputSequence acknowledged_sequence_ = 0;
   /// The tick of that input, and the session's input digest after it.
   Tick acknowledged_tick_ = 0;
   std::uint32_t acknowledged_digest_ = 0;
+  /// Of the frame with the newest state, which may show inputs ahead of their acknowledgements.
+  InputState frame_state_;
   /// The ticks of the last inputs, indexed by sequence modulo size, to notice an edge that names another tick.
   std::array<Tick, acknowledgements_per_status_max> recent_ticks_{};
 };

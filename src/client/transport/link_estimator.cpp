@@ -82,7 +82,9 @@ RequestPlan LinkEstimator::plan_requests(TimePoint now, const StreamConditions& 
       is_lossy && may_resend && lead_max >= resendable_lead ? std::max(base_lead, lead_max - blackout_lead) : base_lead;
 
   // A loss and a handover each call for one more protection: first resends, which cost least, and then parity.
-  const int risk_count = (is_lossy ? 1 : 0) + (conditions.is_in_handover || blackout_lead > Duration{} ? 1 : 0);
+  const int risk_count =
+      (is_lossy ? 1 : 0) +
+      (conditions.is_in_handover || conditions.is_handover_expected || blackout_lead > Duration{} ? 1 : 0);
   const bool should_resend = may_resend && risk_count > 0 && lead + blackout_lead >= resendable_lead;
   const int parity_step_count = tuning_.is_adaptive_parity_enabled ? risk_count - (should_resend ? 1 : 0) : 0;
   const int preferred_parity_count = base_parity_count + parity_step_count * parity_step;

@@ -10,6 +10,7 @@ struct StreamConditions {
   Duration latch_time{};
   std::size_t stream_count = 1;
   bool is_in_handover = false;
+  bool is_handover_expected = false;
   bool is_near_boundary = false;
 };
 

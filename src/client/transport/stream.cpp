@@ -56,10 +56,12 @@ void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
   if (!status) {
     return;
   }
-  if (context_.inputs.is_rolled_back(frames_.find_frame(shard.tick, shard.tick)->header, *status)) {
+  const FrameHeader& header = frames_.find_frame(shard.tick, shard.tick)->header;
+  if (context_.inputs.is_rolled_back(header, *status)) {
     end_ = {AttemptReason::session_rolled_back};
     return;
   }
+  context_.inputs.record_frame(header);
   first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
   newest_tick_ = std::max(newest_tick_, shard.tick);
   context_.is_session_open = true;
@@ -67,6 +69,10 @@ void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
 }
 
 void Stream::handle_status(TimePoint now, const StreamStatus& status) {
+  if (context_.inputs.is_rolled_back(status)) {
+    end_ = {AttemptReason::session_rolled_back};
+    return;
+  }
   context_.is_session_open = context_.is_session_open || !status.acknowledged_ticks.empty();
   context_.inputs.handle_acknowledgements(now, status, context_.events);
   if (status.state_tick >= status_.state_tick) {
@@ -88,14 +94,16 @@ void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClo
   }
   round_trip_.add_sample(now, recent_round_trip_.get_value());
   const Duration queueing_delay = round_trip - get_round_trip();
-  queued_round_trip_count_ = queueing_delay > congested_queueing_delay ? queued_round_trip_count_ + 1 : 0;
+  // Right after a path has shortened, a round trip may consist of the old uplink and the new downlink.
+  const bool is_path_changing = now - path_change_time_ < path_change_time_max;
+  queued_round_trip_count_ =
+      queueing_delay > congested_queueing_delay && !is_path_changing ? queued_round_trip_count_ + 1 : 0;
   // A standing queue or a longer path is not jitter, and the least round trip follows it.
   if (!is_congested()) {
     context_.link.record_queueing_delay(queueing_delay);
   }
-  // Right after a path has shortened, a round trip consists of the old uplink and the new downlink. Half of it would
-  // overstate the downlink, and the clock keeps its earliest estimate for seconds.
-  const Duration path_delay = now - path_change_time_ < path_change_time_max ? Duration{} : get_round_trip() / 2;
+  // Half of a mixed round trip would overstate the downlink, and the clock keeps its earliest estimate for seconds.
+  const Duration path_delay = is_path_changing ? Duration{} : get_round_trip() / 2;
   context_.timeline.add_clock_reading(now, clock, path_delay);
 }
 
