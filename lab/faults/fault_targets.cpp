@@ -60,6 +60,15 @@ std::string format_edge_target(const Scenario& scenario, std::size_t site_index)
   return fmt::format("{}{}", edge_target_prefix, scenario.sites[site_index].id);
 }
 
+std::vector<double> list_stall_times_s(const NodeStall& stall, const Scenario& scenario) {
+  std::vector<double> times_s;
+  for (double time_s = stall.start_s; time_s < std::min(stall.end_s, scenario.duration_s);
+       time_s = stall.start_s + stall.period_s * static_cast<double>(times_s.size())) {
+    times_s.push_back(time_s);
+  }
+  return times_s;
+}
+
 std::optional<double> get_fault_duration_s(const Fault& fault) {
   const bool is_restart = fault.action == FaultAction::restart || is_data_loss(fault.action);
   return is_restart ? fault.duration_s.value_or(0) : fault.duration_s;

@@ -39,6 +39,9 @@ struct ResolvedTarget {
 /// Returns nothing if fault lasts for the rest of the run.
 [[nodiscard]] std::optional<double> get_fault_duration_s(const Fault& fault);
 
+/// Returns the start of each pause of stall within the scenario.
+[[nodiscard]] std::vector<double> list_stall_times_s(const NodeStall& stall, const Scenario& scenario);
+
 /// Returns the time of the copy that FaultAction::restart_old_disk restores.
 [[nodiscard]] inline double get_disk_copy_time_s(const Fault& fault) {
   return fault.at_s / 2;

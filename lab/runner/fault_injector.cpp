@@ -11,7 +11,10 @@ constexpr double poll_interval_s = 0.005;
 
 FaultInjector::FaultInjector(const Scenario& scenario, const LocalCluster& cluster, const ScenarioClock& clock,
                              Settings settings)
-    : scenario_(scenario), clock_(clock), settings_(std::move(settings)) {
+    : scenario_(scenario),
+      clock_(clock),
+      settings_(std::move(settings)),
+      pauses_(scenario.node_stalls.size(), {.action = FaultAction::pause}) {
   for (const auto& [logic_index, node] : cluster.get_logic_nodes()) {
     logic_nodes_.emplace(logic_index, *node);
   }
@@ -21,6 +24,14 @@ FaultInjector::FaultInjector(const Scenario& scenario, const LocalCluster& clust
   for (std::size_t fault_index = 0; fault_index < scenario.faults.size(); ++fault_index) {
     if (scenario.faults[fault_index].at_s >= settings_.first_time_s) {
       threads_.emplace_back([this, fault_index](const std::stop_token& stop) { run_fault(stop, fault_index); });
+    }
+  }
+  for (std::size_t stall_index = 0; stall_index < pauses_.size(); ++stall_index) {
+    const NodeStall& stall = scenario.node_stalls[stall_index];
+    NodeFaultsMap& nodes = stall.target == FaultTarget::edge_site ? edges_ : logic_nodes_;
+    if (nodes.contains(stall.target_index)) {
+      threads_.emplace_back([this, &stall, &node = nodes.at(stall.target_index), stall_index](
+                                const std::stop_token& stop) { run_stalls(stop, stall, node, pauses_[stall_index]); });
     }
   }
 }
@@ -52,6 +63,20 @@ void FaultInjector::run_fault(const std::stop_token& stop, std::size_t fault_ind
 } catch (const std::exception& error) {
   const std::scoped_lock lock(mutex_);
   failures_.push_back(fmt::format("fault {} of the scenario failed: {}", fault_index + 1, error.what()));
+}
+
+void FaultInjector::run_stalls(const std::stop_token& stop, const NodeStall& stall, NodeFaults& node,
+                               const Fault& pause) try {
+  for (const double time_s : list_stall_times_s(stall, scenario_)) {
+    if (time_s >= settings_.first_time_s && clock_.sleep_until(time_s, stop)) {
+      node.begin_fault(pause);
+      std::ignore = clock_.sleep_until(clock_.get_time_s() + stall.duration_s, stop);
+      node.end_fault(pause, {});
+    }
+  }
+} catch (const std::exception& error) {
+  const std::scoped_lock lock(mutex_);
+  failures_.push_back(fmt::format("a node stall of the scenario failed: {}", error.what()));
 }
 
 void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target) {

@@ -39,6 +39,8 @@ class FaultInjector final : private ClusterObserver {
   using NodeFaultsMap = std::map<std::size_t, NodeFaults>;
 
   void run_fault(const std::stop_token& stop, std::size_t fault_index);
+  /// A stall has no record.
+  void run_stalls(const std::stop_token& stop, const NodeStall& stall, NodeFaults& node, const Fault& pause);
   void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target);
   /// Returns false if the run stops before each node has caught up or has another fault.
   [[nodiscard]] bool wait_for_catch_up(const std::stop_token& stop, const Target& target) const;
@@ -52,6 +54,7 @@ class FaultInjector final : private ClusterObserver {
   const Scenario& scenario_;
   const ScenarioClock& clock_;
   Settings settings_;
+  std::vector<Fault> pauses_;  ///< By index into Scenario::node_stalls.
   NodeFaultsMap logic_nodes_;
   NodeFaultsMap edges_;
   std::mutex mutex_;  ///< For records_ and failures_.

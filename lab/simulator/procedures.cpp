@@ -91,7 +91,13 @@ Procedure replace_voter(SimulatedCluster& cluster, SimulatedLogicNode& old_voter
           create_membership_step(
               cluster, [old_id](const auto& members) { return find_member(members, old_id) == nullptr; },
               [old_id](Consensus& consensus, TimePoint now) { consensus.remove_member(now, old_id); }),
-          create_action_step([&cluster, old_id] { cluster.retire_logic_node(old_id); })};
+          create_action_step([&cluster, old_id] { cluster.retire_logic_node(old_id); }),
+          [&cluster, tick = std::optional<Tick>()]() mutable {
+            tick = tick.value_or(cluster.get_applied_tick());
+            return std::ranges::all_of(cluster.get_sites(), [&](const auto& edge) {
+              return !edge->is_running() || edge->get_statistics().state_tick > *tick;
+            });
+          }};
 }
 
 Procedure roll_out_rules(SimulatedCluster& cluster, const Game& game) {

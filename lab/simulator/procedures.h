@@ -18,7 +18,8 @@ void start_procedure(SimulatedCluster& cluster, Procedure procedure);
 [[nodiscard]] Step create_delay_step(SimulatedCluster& cluster, Duration delay);
 void append_steps(Procedure& procedure, Procedure steps);
 
-/// Adds a voter with a new id and an empty disk, then removes old_voter and switches it off.
+/// Adds a voter with a new id and an empty disk, then removes old_voter and switches it off. It ends when every running
+/// edge has received a later tick, and so the new membership.
 [[nodiscard]] Procedure replace_voter(SimulatedCluster& cluster, SimulatedLogicNode& old_voter);
 
 /// Installs game on the logic nodes and restarts one at a time, learners first. It ends when the new rules are active.

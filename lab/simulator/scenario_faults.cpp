@@ -199,6 +199,14 @@ void schedule_scenario_faults(SimulatedCluster& cluster, FaultRecordMap& records
   for (std::size_t fault_index = 0; fault_index < cluster.get_scenario().faults.size(); ++fault_index) {
     std::make_shared<ScenarioFault>(cluster, fault_index, records)->schedule_start();
   }
+  for (const NodeStall& stall : cluster.get_scenario().node_stalls) {
+    SimulatedServer& server = stall.target == FaultTarget::edge_site
+                                  ? static_cast<SimulatedServer&>(*cluster.get_sites()[stall.target_index])
+                                  : *cluster.get_logic_nodes()[stall.target_index];
+    for (const double time_s : list_stall_times_s(stall, cluster.get_scenario())) {
+      cluster.schedule_at(from_seconds(time_s), [&server, &stall] { server.stall(from_seconds(stall.duration_s)); });
+    }
+  }
 }
 
 }  // namespace twinrender

@@ -19,8 +19,8 @@ void request_membership(SimulatedCluster& cluster, const Member& member, bool sh
 /// Returns the source or the destination of a player's attempt that is in phase, or null if there is none.
 [[nodiscard]] SimulatedEdge* find_handover_site(SimulatedCluster& cluster, HandoverPhase phase, bool is_source);
 
-/// Schedules the faults of the cluster's scenario. One whose target does not exist yet waits for it.
-/// records must live as long as the cluster.
+/// Schedules the faults and node stalls of the cluster's scenario. A fault whose target does not exist yet waits for
+/// it. records must live as long as the cluster.
 void schedule_scenario_faults(SimulatedCluster& cluster, FaultRecordMap& records);
 
 }  // namespace twinrender

@@ -99,8 +99,8 @@ void SessionChecker::check_acknowledgements(const Process& process, AppliedInput
 
 void SessionChecker::check_opening(const Process& process) const {
   const Restore* restore = find_restore(process.first_state_tick);
-  const std::vector<Tick>& opening_ticks = ledger_.get_session(process.session_id).opening_ticks;
-  check_invariant(restore == nullptr || (!opening_ticks.empty() && opening_ticks.front() <= restore->restored_tick) ||
+  // A join may open the session again, which loses nothing unless an input was acknowledged.
+  check_invariant(restore == nullptr || !ledger_.get_session(process.session_id).opening_ticks.empty() ||
                       process.last_state_tick <= restore->last_tick,
                   "{} displayed state_tick={} after a restore rolled back the opening of its session", process.name,
                   process.last_state_tick);

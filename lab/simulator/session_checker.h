@@ -8,7 +8,8 @@ namespace twinrender {
 /// Compares what each client process sent and received with the InputLedger:
 /// - a session's applied inputs are a prefix of each of its processes' inputs, in the order of the processes' starts;
 /// - each acknowledged input is among them at the acknowledged tick, unless a restore rolled that tick back;
-/// - a process displays nothing of the world after its replacement, or after a restore that it lost anything in;
+/// - a process displays nothing of the world after its replacement, or after a restore that took an acknowledged input
+/// or its session;
 /// - no other process ends.
 class SessionChecker final : public HistorySink {
  public:

@@ -7,7 +7,8 @@ namespace twinrender {
 void SimulatedProcess::start() {
   if (!is_retired_ && !std::exchange(is_running_, true)) {
     context_.trace.log("{} starts", name_);
-    execute([this] { handle_start(); });
+    handle_start();
+    finish_event();
   }
 }
 
@@ -36,6 +37,18 @@ void SimulatedProcess::pause() {
 void SimulatedProcess::resume() {
   context_.trace.log("{} resumes", name_);
   is_paused_ = false;
+  execute_deferred_actions();
+}
+
+void SimulatedProcess::stall(Duration duration) {
+  ++stall_count_;
+  context_.scheduler.schedule_after(duration, [this] {
+    --stall_count_;
+    execute_deferred_actions();
+  });
+}
+
+void SimulatedProcess::execute_deferred_actions() {
   for (Scheduler::Action& action : std::exchange(deferred_actions_, {})) {
     execute(std::move(action));
   }

@@ -22,6 +22,8 @@ class SimulatedProcess {
   void crash();
   void pause();
   void resume();
+  /// Defers the events of the next duration like a pause, but the process still counts as responsive.
+  void stall(Duration duration);
   /// Crashes the process for good: start() no longer has an effect.
   void retire();
 
@@ -38,7 +40,7 @@ class SimulatedProcess {
   /// Runs action in the process now, or when it resumes.
   template <typename Action>
   void execute(Action&& action) {
-    if (is_paused_) {
+    if (is_paused_ || (is_running_ && stall_count_ > 0)) {
       deferred_actions_.emplace_back(std::forward<Action>(action));
     } else if (is_running_) {
       action();
@@ -59,12 +61,15 @@ class SimulatedProcess {
   [[nodiscard]] SimulationContext& get_context() const { return context_; }
 
  private:
+  void execute_deferred_actions();
+
   SimulationContext& context_;
   std::string name_;
   NodeClock clock_;
   bool is_running_ = false;
   bool is_paused_ = false;
   bool is_retired_ = false;
+  int stall_count_ = 0;
   std::uint64_t crash_count_ = 0;
   std::optional<Duration> timer_time_;
   std::vector<Scheduler::Action> deferred_actions_;

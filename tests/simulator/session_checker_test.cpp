@@ -134,9 +134,10 @@ TEST_F(SessionCheckerTest, requires_the_end_of_a_session_that_lost_its_opening) 
   display_frame(1, 21);
   checker.record_restore(15, 30);
   EXPECT_FALSE(has_violation());
-  ledger.record_opening(writer_id, 40, session_id + 1);
   display_frame(1, 41);
   EXPECT_TRUE(has_violation());
+  ledger.record_opening(writer_id, 40, session_id + 1);
+  EXPECT_FALSE(has_violation());
 }
 
 }  // namespace

@@ -30,6 +30,18 @@ TEST(SimulatedCluster, longest_poll_interval_neither_freezes_nor_predicts) {
   EXPECT_EQ(evaluation.get_figure("predicted_frames_percent"), 0);
 }
 
+TEST(SimulatedCluster, node_stalls_cause_missed_refreshes_that_no_fault_explains) {
+  Scenario scenario = create_street(1, 6);
+  add_player(scenario, 0, 0);
+  scenario.node_stalls = {{FaultTarget::edge_site, 0, 1, 4, 1, 0.06}};
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.run_to_end();
+
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_GT(evaluation.get_figure("missed_refreshes_percent"), 1);
+  EXPECT_EQ(evaluation.get_figure("recovery_count"), 0);
+}
+
 TEST(SimulatedCluster, injects_every_kind_of_scenario_fault) {
   Scenario scenario = create_street(3, 30);
   add_player(scenario, 80, 530);
