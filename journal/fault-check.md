@@ -68,6 +68,13 @@ A different model ran each round, added scenarios and reviewed the previous roun
 | `one_player` | Two of its faults waited for overlaps that the limit on attempts prevents | Accepted, but the longer route is less strict. The original still exits with 1. |
 | A drain past two lossy sites | It was not wrong | Restored, beside the case of three |
 
+Those scenarios were never part of the test suite, and two replacements were looser than their originals. `tests/faults` now
+has all three in virtual time. The busiest site fails with exactly enough room elsewhere. The first input after an outage
+has 2 s, and each later one 200 ms beyond its turn at 120 inputs per second, which removes the 1.5 s of slack. One player
+keeps the short route, with one run per fault, so that no fault waits for an overlap. All passed without a product
+change. They were rebuilt from the descriptions above, and nobody else has reviewed them yet. The extension of fault
+records (fix 6 below) is removed.
+
 Left from the reviews: `twin_lossy` has no growing backoff (455 cancellations for 100 players); one lost probe lets a claim
 lapse; discarded datagrams in an overloaded load generator count as loss and trigger the fast probes; and a player's own
 orphaned reservation can block it for 1 s.
