@@ -1,6 +1,10 @@
 # Debian's interpreter, since it has the module of python3-selenium.
 find_program(TWINRENDER_PYTHON python3 HINTS /usr/bin REQUIRED)
 
+add_executable(modified_node modified_node.cpp)
+target_link_libraries(modified_node PRIVATE twinrender_program twinrender_creatures)
+set(environment TWINRENDER_PROGRAM=$<TARGET_FILE:twinrender> TWINRENDER_MODIFIED_PROGRAM=$<TARGET_FILE:modified_node>)
+
 # Registers each unittest method of each *_test.py as a test of its own.
 file(GLOB test_paths CONFIGURE_DEPENDS *_test.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${test_paths})
@@ -10,6 +14,6 @@ foreach(test_path ${test_paths})
     string(REGEX MATCH "test_[a-z0-9_]+" method ${definition})
     add_test(NAME operations.${method} COMMAND ${TWINRENDER_PYTHON} -B ${test_path} -k *.${method})
     set_tests_properties(operations.${method} PROPERTIES
-      ENVIRONMENT TWINRENDER_PROGRAM=$<TARGET_FILE:twinrender> PROCESSORS 2 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
+      ENVIRONMENT "${environment}" PROCESSORS 2 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
   endforeach()
 endforeach()

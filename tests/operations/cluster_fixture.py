@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 PROGRAM = os.environ["TWINRENDER_PROGRAM"]
-TIMEOUT_S = 120  # Only a hung program reaches it.
+TIMEOUT_S = int(os.environ.get("TWINRENDER_TEST_TIMEOUT_S", 120))  # Only a hung program reaches it.
 SITE_SPACING_DEGREES = 0.002
 HOSTILE_SITE_IDS = ["<script>alert(1)</script>", "</script>", "=1+1"]
 
@@ -28,11 +28,14 @@ def wait_until(condition: Callable[[], Any]) -> Any:
     return result
 
 
+def open_url(request: str | urllib.request.Request) -> bytes:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=TIMEOUT_S) as response:
+        return bytes(response.read())
+
+
 def request_api(dashboard_url: str, path: str, body: bytes | None = None) -> Any:
     base_url, token = dashboard_url.split("#")
-    request = urllib.request.Request(base_url + path, body, {"Authorization": f"Bearer {token}"})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=TIMEOUT_S) as response:
-        return json.load(response)
+    return json.loads(open_url(urllib.request.Request(base_url + path, body, {"Authorization": f"Bearer {token}"})))
 
 
 class ClusterFixture(unittest.TestCase):
@@ -99,6 +102,14 @@ class ClusterFixture(unittest.TestCase):
         """Returns the status of each reachable node by id. kind is "logic" or "edges"."""
         nodes = json.loads(self.run_command("status", "--json", expected_statuses=(0, 1)))[kind]
         return {node["id"]: node["status"] for node in nodes if node["is_reachable"]}
+
+    def get_leader_status(self) -> Any:
+        return wait_until(lambda: next(
+            (status for status in self.get_statuses("logic").values() if status["consensus"]["is_ready_leader"]), None))
+
+    def run_on_leader(self, *arguments: object) -> None:
+        """Repeats the command, since a slow machine may cause elections."""
+        wait_until(lambda: "error:" not in self.run_command(*arguments, expected_statuses=(0, 1)))
 
     def wait_for_players(self, site_id: str, player_count: int = 2) -> None:
         """Waits until the site streams to that many players."""

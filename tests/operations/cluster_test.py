@@ -3,20 +3,11 @@
 import shutil
 import socket
 import unittest
-from typing import Any
 
 from cluster_fixture import SITE_SPACING_DEGREES, ClusterFixture, request_api, wait_until
 
 
 class ClusterTest(ClusterFixture):
-    def get_leader_status(self) -> Any:
-        return wait_until(lambda: next(
-            (status for status in self.get_statuses("logic").values() if status["consensus"]["is_ready_leader"]), None))
-
-    def run_on_leader(self, *arguments: object) -> None:
-        """Repeats the command, since a slow machine may cause elections."""
-        wait_until(lambda: "error:" not in self.run_command(*arguments, expected_statuses=(0, 1)))
-
     def list_member_ids(self) -> list[int]:
         return sorted(member["id"] for member in self.get_leader_status()["members"])
 

@@ -1,0 +1,83 @@
+// The program with the stand-in game, and with the changes that these environment variables select:
+//   TEST_RULES=undeclared   A tap scores 10 more points, under the same rules version.
+//   TEST_RULES=declared     The same change as rules version 2.
+//   TEST_SYNC_BLOCK_PATH    fdatasync blocks while this file exists.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "creatures/creatures_game.h"
+#include "creatures/entities.h"
+#include "twinrender/command_line.h"
+
+namespace twinrender {
+namespace {
+
+std::string get_variable(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing changes the environment
+  return value != nullptr ? value : "";
+}
+
+class BonusRules final : public GameLogic {
+ public:
+  explicit BonusRules(const GameLogic& base) : base_(base) {}
+
+  Entity open_session(World& world, SessionId session_id, ByteView join_payload) const override {
+    return base_.open_session(world, session_id, join_payload);
+  }
+  void apply_input(World& world, SessionId session_id, ByteView payload) const override {
+    const std::uint32_t tap_count = creatures::get_player_data(*world.find_entity(session_id)).tap_count;
+    base_.apply_input(world, session_id, payload);
+    Entity player = *world.find_entity(session_id);
+    creatures::PlayerData data = creatures::get_player_data(player);
+    data.score += 10 * (data.tap_count - tap_count);
+    creatures::set_player_data(player, data);
+    world.put_entity(player);
+  }
+  void handle_timer(World& world, EntityId id) const override { base_.handle_timer(world, id); }
+  void close_session(World& world, SessionId session_id) const override { base_.close_session(world, session_id); }
+
+ private:
+  const GameLogic& base_;
+};
+
+class BonusGame final : public Game {
+ public:
+  [[nodiscard]] const GameProfile& get_profile() const override { return base_->get_profile(); }
+  [[nodiscard]] const GameLogic& get_logic() const override {
+    return mode_ == "undeclared" ? bonus_rules_ : base_->get_logic();
+  }
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
+    return base_->create_renderer(settings);
+  }
+  [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
+    return base_->create_codec(name);
+  }
+  [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
+    return base_->encode_move(position, velocity);
+  }
+  [[nodiscard]] Bytes encode_tap(const ViewPose& pose) const override { return base_->encode_tap(pose); }
+
+ private:
+  std::string mode_ = get_variable("TEST_RULES");
+  std::unique_ptr<Game> base_ = create_creatures_game();
+  BonusRules bonus_rules_{base_->get_logic()};
+};
+
+}  // namespace
+}  // namespace twinrender
+
+// Takes precedence over the C library's function.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the library's name is reserved
+extern "C" int fdatasync(int descriptor) {
+  static const std::string block_path = twinrender::get_variable("TEST_SYNC_BLOCK_PATH");
+  while (access(block_path.c_str(), F_OK) == 0) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+int main(int argc, char** argv) {
+  return twinrender::run_command_line(argc, argv, twinrender::BonusGame());
+}
