@@ -27,6 +27,7 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_keys_commands(app, context);
   add_status_command(app, context);
   add_operator_commands(app, context);
+  add_backup_commands(app, context);
 }
 
 int report_error(const std::exception& error, int exit_status) {

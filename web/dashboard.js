@@ -134,6 +134,7 @@ function createLogicRow(node) {
   return node.error ? [node.id, createBadge("unreachable", "failure"), node.error] : [
     node.id, node.is_ready ? createBadge("ready", "success") : createBadge("not ready", "warning"), node.role,
     node.consensus.term, formatNumber(node.statistics.applied_tick), node.statistics.subscribed_edge_count,
+    `${node.replica.rules_version} of ${node.replica.rules_version_max}`,
     formatSecondsAsMs(node.consensus.is_ready_leader ? node.commit_latency.p99 : null)];
 }
 
@@ -148,7 +149,8 @@ function createAttemptRow(attempt) {
 
 function drawConditions() {
   const createRows = (kind, nodes) => nodes.flatMap((node) => (node.conditions ?? []).map((condition) => [
-    `${kind}:${node.id}`, createBadge(condition.code, condition.is_failure ? "failure" : "warning"), condition.message]));
+    `${kind}:${node.id}`, createBadge(condition.code, condition.is_failure ? "failure" : "warning"),
+    condition.message]));
   const rows = [...createRows("logic", cluster.logic_nodes), ...createRows("edge", cluster.sites)];
   getElement("conditions-card").hidden = rows.length === 0;
   drawTable(getElement("conditions"), ["Node", "Condition", "Details"], rows);
@@ -161,7 +163,7 @@ function drawCluster() {
   drawConditions();
   drawSites();
   drawClusterCharts();
-  drawTable(getElement("logic"), ["Node", "State", "Role", "Term", "Tick", "Edges", "Commit p99"],
+  drawTable(getElement("logic"), ["Node", "State", "Role", "Term", "Tick", "Edges", "Rules", "Commit p99"],
     cluster.logic_nodes.map(createLogicRow));
   drawTable(getElement("attempts"),
     ["Time", "Kind", "From", "To", "Outcome", "Reason", "Freeze", "Switch after", "SSIM", "Session"],

@@ -18,6 +18,7 @@ struct CommandContext {
   int exit_status = 0;
 };
 
+void add_backup_commands(CLI::App& app, CommandContext& context);
 void add_client_settings_command(CLI::App& app, CommandContext& context);
 void add_dashboard_command(CLI::App& app, CommandContext& context);
 /// extension is the NodeExtension of both node programs.

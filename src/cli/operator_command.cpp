@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "cli/config_option.h"
+#include "cli/timeout_option.h"
 #include "daemon/cluster_admin.h"
 #include "protocol/errors.h"
 
@@ -9,17 +10,6 @@ namespace twinrender {
 namespace {
 
 constexpr Duration progress_interval = 250ms;
-
-const CLI::Option* add_timeout_option(CLI::App& command, int default_s) {
-  return command.add_option("--timeout", "Fail after this time")
-      ->type_name("SECONDS")
-      ->check(CLI::Range(0.0, 1e6).description(""))
-      ->default_val(default_s);
-}
-
-Duration get_timeout(const CLI::Option* option) {
-  return from_seconds(option->as<double>());
-}
 
 void drain_site(const ClusterAdmin& admin, const EdgeConfig& edge, double sessions_per_s, Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;

@@ -5,6 +5,7 @@
 
 #include "cli/config_option.h"
 #include "daemon/cluster_admin.h"
+#include "daemon/node_conditions.h"
 #include "daemon/status_json.h"
 
 namespace twinrender {
@@ -124,6 +125,10 @@ bool print_status(const ClusterConfig& config, bool is_json) {
     print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS"}, config.edges,
                   edges);
     print_conditions(logic_nodes, edges);
+    if (const std::optional<LogicStatus> leader = find_leader(logic_nodes)) {
+      fmt::print("\nrules_version={}\ncluster_id={}\n", leader->replica.rules_version,
+                 format_cluster_id(leader->consensus.cluster_id));
+    }
   }
   const auto is_healthy = [](const auto& reply) { return reply.status && !has_failure(reply.status->conditions); };
   return std::ranges::all_of(logic_nodes, is_healthy) && std::ranges::all_of(edges, is_healthy);

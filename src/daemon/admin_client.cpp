@@ -3,6 +3,7 @@
 #include <httplib.h>
 
 #include "daemon/admin_paths.h"
+#include "daemon/admin_requests.h"
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
@@ -33,7 +34,8 @@ Status parse_status(const std::string& address, const std::string& body, const c
 AdminClient::AdminClient(std::string address, std::string secret, Duration timeout)
     : address_(std::move(address)), secret_(std::move(secret)), timeout_(timeout) {}
 
-std::string AdminClient::send_request(const char* path, const std::optional<std::string>& body) const {
+std::string AdminClient::send_request(const std::string& path, std::optional<std::string_view> body,
+                                      const char* content_type) const {
   const auto [host, port] = split_address(address_);
   httplib::Client client(host, port);
   client.set_connection_timeout(timeout_);
@@ -41,7 +43,7 @@ std::string AdminClient::send_request(const char* path, const std::optional<std:
   client.set_write_timeout(timeout_);
   client.set_tcp_nodelay(true);
   client.set_bearer_token_auth(secret_);
-  const httplib::Result result = body ? client.Post(path, *body, "application/json") : client.Get(path);
+  httplib::Result result = body ? client.Post(path, body->data(), body->size(), content_type) : client.Get(path);
   if (!result) {
     throw AdminError(fmt::format("{} is unreachable: {}", address_,
                                  result.error() == httplib::Error::Read ? "no reply" : "cannot connect"));
@@ -49,7 +51,7 @@ std::string AdminClient::send_request(const char* path, const std::optional<std:
   if (result->status != 200) {
     throw AdminError(fmt::format("{} refused {} with status {}: {}", address_, path, result->status, result->body));
   }
-  return result->body;
+  return std::move(result->body);
 }
 
 void AdminClient::send_command(const char* path, const json& body) const {
@@ -83,6 +85,19 @@ void AdminClient::remove_member(NodeId id) const {
 
 void AdminClient::remove_site(const std::string& site_id) const {
   send_command(admin_paths::remove_site, {{"site_id", site_id}});
+}
+
+Bytes AdminClient::fetch_backup() const {
+  const std::string file = AdminClient(address_, secret_, timeout_ + backup_timeout).send_request(admin_paths::backup);
+  return {file.begin(), file.end()};
+}
+
+void AdminClient::start_restore(const RestoreOptions& options, ByteView file) const {
+  std::ignore = AdminClient(address_, secret_, timeout_ + backup_timeout)
+                    .send_request(fmt::format("{}?restore_id={}&allow_other_cluster={}", admin_paths::restore,
+                                              options.restore_id, options.allows_other_cluster),
+                                  std::string_view(reinterpret_cast<const char*>(file.data()), file.size()),
+                                  "application/octet-stream");
 }
 
 EdgeStatus AdminClient::get_edge_status() const {

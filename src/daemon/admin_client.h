@@ -7,6 +7,8 @@
 
 namespace twinrender {
 
+struct RestoreOptions;
+
 /// The node did not answer, or refused the request. The message names the address and the cause.
 class AdminError : public std::runtime_error {
  public:
@@ -32,6 +34,10 @@ class AdminClient {
   void remove_member(NodeId id) const;
   /// The command may be lost. Repeat it until LogicStatus::sites shows the result.
   void remove_site(const std::string& site_id) const;
+  /// Returns the backup file, after up to backup_timeout.
+  [[nodiscard]] Bytes fetch_backup() const;
+  /// Repeat it until ReplicaStatus::last_restore_id shows the result.
+  void start_restore(const RestoreOptions& options, ByteView file) const;
 
   // Edges.
   [[nodiscard]] EdgeStatus get_edge_status() const;
@@ -46,7 +52,8 @@ class AdminClient {
 
  private:
   /// Sends GET, or POST if there is a body. Returns the reply's body.
-  [[nodiscard]] std::string send_request(const char* path, const std::optional<std::string>& body = {}) const;
+  [[nodiscard]] std::string send_request(const std::string& path, std::optional<std::string_view> body = {},
+                                         const char* content_type = "application/json") const;
 
   std::string address_;
   std::string secret_;

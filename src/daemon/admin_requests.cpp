@@ -1,5 +1,7 @@
 #include "daemon/admin_requests.h"
 
+#include <absl/strings/numbers.h>
+
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
@@ -12,6 +14,14 @@ using nlohmann::json;
 constexpr double sessions_per_s_max = 1e6;
 
 }  // namespace
+
+RestoreOptions parse_restore_options(const std::string& restore_id, const std::string& allow_other_cluster) {
+  RestoreOptions options{.allows_other_cluster = allow_other_cluster == "true"};
+  if (!absl::SimpleAtoi(restore_id, &options.restore_id) || options.restore_id == 0) {
+    throw InputError("restore_id must be a positive 64-bit integer");
+  }
+  return options;
+}
 
 json parse_request_body(const std::string& text) {
   return text.empty() ? json::object() : json::parse(text);

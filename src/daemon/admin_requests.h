@@ -4,8 +4,24 @@
 #include <nlohmann/json.hpp>
 
 #include "logic/consensus/consensus.h"
+#include "runtime/tls/connection.h"
 
 namespace twinrender {
+
+/// A snapshot must fit into one message between logic nodes.
+inline constexpr std::size_t backup_size_max = logic_message_size_max;
+/// A node waits this long for the log to verify a backup's state.
+inline constexpr Duration backup_timeout = 30s;
+
+/// The query parameters of a restore.
+struct RestoreOptions {
+  /// Random and nonzero. A repeated request with the same value restores only once.
+  std::uint64_t restore_id = 0;
+  bool allows_other_cluster = false;
+};
+
+[[nodiscard]] RestoreOptions parse_restore_options(const std::string& restore_id,
+                                                   const std::string& allow_other_cluster);
 
 /// An empty text is an empty object.
 [[nodiscard]] nlohmann::json parse_request_body(const std::string& text);

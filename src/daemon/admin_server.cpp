@@ -3,7 +3,6 @@
 #include <httplib.h>
 
 #include "daemon/admin_paths.h"
-#include "daemon/admin_requests.h"
 #include "daemon/status_json.h"
 
 namespace twinrender {
@@ -14,6 +13,21 @@ using httplib::Response;
 
 /// A backup or a restore occupies one for seconds.
 constexpr std::size_t thread_count = 4;
+
+void add_backup_routes(httplib::Server& server, const AdminRoutes& routes) {
+  server.Get(admin_paths::backup, [create_backup = routes.create_backup](const Request&, Response& response) {
+    const Bytes file = create_backup();
+    response.set_content(reinterpret_cast<const char*>(file.data()), file.size(), "application/octet-stream");
+  });
+  add_post_route(
+      server, admin_paths::restore,
+      [start_restore = routes.start_restore](const Request& request, const std::string& body, Response&) {
+        start_restore(parse_restore_options(request.get_param_value("restore_id"),
+                                            request.get_param_value("allow_other_cluster")),
+                      Bytes(body.begin(), body.end()));
+      },
+      backup_size_max);
+}
 
 void add_routes(httplib::Server& server, const AdminRoutes& routes) {
   server.Get(admin_paths::liveness, [is_ready = routes.is_ready](const Request&, Response& response) {
@@ -31,8 +45,12 @@ void add_routes(httplib::Server& server, const AdminRoutes& routes) {
     response.set_content(format_json(get_status()), "application/json");
   });
   for (const auto& command : routes.commands) {
-    add_post_route(server, command.first,
-                   [run = command.second](const std::string& body, Response&) { run(parse_request_body(body)); });
+    add_post_route(server, command.first, [run = command.second](const Request&, const std::string& body, Response&) {
+      run(parse_request_body(body));
+    });
+  }
+  if (routes.create_backup) {
+    add_backup_routes(server, routes);
   }
 }
 

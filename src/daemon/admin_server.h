@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "daemon/admin_requests.h"
 #include "daemon/http_server.h"
 
 namespace twinrender {
@@ -18,6 +19,9 @@ struct AdminRoutes {
   std::function<std::string()> format_metrics;
   std::function<nlohmann::json()> get_status;
   AdminCommands commands;
+  /// Only a logic node has these two. They return and take a backup file.
+  std::function<Bytes()> create_backup;
+  std::function<void(const RestoreOptions&, Bytes)> start_restore;
 };
 
 /// Serves a node's admin API.

@@ -129,12 +129,18 @@ LogicReplies ClusterAdmin::query_logic_nodes() const {
                                         [&](const LogicConfig& node) { return query_logic_node(node); });
 }
 
-LogicStatus ClusterAdmin::query_leader() const {
-  const LogicReplies replies = query_logic_nodes();
-  if (std::optional<LogicStatus> leader = find_leader(replies)) {
-    return *std::move(leader);
+LogicStatus ClusterAdmin::query_leader(Duration timeout) const {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const LogicReplies replies = query_logic_nodes();
+    if (std::optional<LogicStatus> leader = find_leader(replies)) {
+      return *std::move(leader);
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw AdminError(describe_missing_leader(replies));
+    }
+    std::this_thread::sleep_for(repeat_interval);
   }
-  throw AdminError(describe_missing_leader(replies));
 }
 
 bool ClusterAdmin::repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,

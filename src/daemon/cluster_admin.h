@@ -38,8 +38,8 @@ class ClusterAdmin {
   [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const;
   [[nodiscard]] LogicReplies query_logic_nodes() const;
 
-  /// Throws AdminError if no reachable node leads.
-  [[nodiscard]] LogicStatus query_leader() const;
+  /// Throws AdminError if no reachable node leads within timeout.
+  [[nodiscard]] LogicStatus query_leader(Duration timeout = {}) const;
   /// Repeats command on the current leader until is_done holds for its status. Returns false if it held from the start.
   /// Throws AdminError if the leader refuses command, or after timeout. That error names timeout_cause if there is a
   /// leader.

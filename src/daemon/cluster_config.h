@@ -34,7 +34,7 @@ struct LogicConfig : NodeConfig {
 };
 
 struct EdgeConfig : NodeConfig {
-  /// The daemon derives site.address, token_keys, feed_node_count and preferred_feed_index.
+  /// The daemon derives site.address, token_keys, feed_node_count, feed_node_ids and preferred_feed_index.
   EdgeSettings settings;
   /// The logic nodes that may feed this edge, the preferred one first.
   std::vector<NodeId> feed_node_ids;

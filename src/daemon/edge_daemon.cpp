@@ -7,6 +7,7 @@
 #include "daemon/event_loop_call.h"
 #include "daemon/feed_network.h"
 #include "daemon/keys.h"
+#include "daemon/node_conditions.h"
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "daemon/worker_loop.h"
@@ -32,6 +33,7 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
   settings.token_keys = load_token_keys(cluster.keys_directory);
   settings.feed_node_count = config.feed_node_ids.size();
   settings.preferred_feed_index = 0;
+  settings.feed_node_ids = config.feed_node_ids;
   return settings;
 }
 
@@ -62,6 +64,7 @@ class EdgeDaemon {
         hooks_(extension({cluster, &config, local_node_, log_})),
         signals_(local_node_.io_context, SIGTERM, SIGINT, SIGHUP),
         workers_(open_workers(config, hooks_)),
+        feed_network_(local_node_, log_),
         node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
@@ -69,7 +72,7 @@ class EdgeDaemon {
 
   void run() {
     log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
-    feed_network_.connect_to_feed_nodes(cluster_, config_, local_node_, node_.get_feed(), log_);
+    feed_network_.connect_to_feed_nodes(cluster_, config_, node_.get_feed());
     wait_for_signal();
     std::vector<std::jthread> threads;
     for (std::size_t index = 1; index < workers_.size(); ++index) {
@@ -90,8 +93,13 @@ class EdgeDaemon {
     local_node_.io_context.poll();
     const TimePoint now = Clock::now();
     node_.poll(now, get_unix_time<std::chrono::seconds>());
+    feed_network_.follow_spare_targets();
+    if (node_.get_site_registration().ownership == SiteOwnership::duplicate) {
+      throw InputError(describe_site_conflict(get_status()));
+    }
     if (now >= report_time_) {
       send_report(now);
+      log_condition_changes(get_status().conditions, logged_conditions_, log_);
     }
     if (stop_deadline_ && (now >= *stop_deadline_ || node_.get_statistics().instance_count == 0)) {
       stop_source_.request_stop();
@@ -143,6 +151,20 @@ class EdgeDaemon {
     return ids;
   }
 
+  /// Omits the fields that other threads maintain.
+  EdgeStatus get_status() {
+    EdgeStatus status{.site = settings_.site,
+                      .cluster_name = cluster_.name,
+                      .statistics = node_.get_statistics(),
+                      .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
+                      .cluster_id = node_.get_feed().get_cluster_choice().get_cluster_id().value_or(0),
+                      .foreign_feed_nodes = feed_network_.list_foreign_nodes(),
+                      .token_key_ids = get_token_key_ids(),
+                      .last_expiring_tokens = node_.get_last_expiring_tokens()};
+    status.conditions = list_conditions(status);
+    return status;
+  }
+
   // The remaining functions run on the threads of the log and the admin server.
 
   void reload_keys() {
@@ -158,14 +180,7 @@ class EdgeDaemon {
   }
 
   EdgeStatus fetch_status() {
-    EdgeStatus status = call_on_event_loop(local_node_, [this] {
-      return EdgeStatus{.site = settings_.site,
-                        .cluster_name = cluster_.name,
-                        .statistics = node_.get_statistics(),
-                        .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
-                        .token_key_ids = get_token_key_ids(),
-                        .last_expiring_tokens = node_.get_last_expiring_tokens()};
-    });
+    EdgeStatus status = call_on_event_loop(local_node_, [this] { return get_status(); });
     status.cpu_seconds = get_cpu_seconds();
     for (const WorkerLoop& worker : workers_) {
       status.dropped_datagram_count += worker.count_dropped_datagrams();
@@ -209,6 +224,7 @@ class EdgeDaemon {
   SystemRandom random_;
   EdgeNode node_;
   TimePoint report_time_;
+  NodeConditions logged_conditions_;
   std::optional<TimePoint> stop_deadline_;
   std::stop_source stop_source_;
   AdminServer admin_server_;

@@ -4,30 +4,55 @@ namespace twinrender {
 
 using Clock = std::chrono::steady_clock;
 
-void FeedNetwork::connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, LocalNode& local_node,
-                                        FeedClient& receiver, EventLog& log) {
-  for (const NodeId node_id : config.feed_node_ids) {
-    const ConnectionId index = dialers_.size();
-    const std::string& address = cluster.get_logic_node(node_id).address;
-    Dialer::Callbacks callbacks{
-        .handle_open =
-            [&receiver, &log, index, node_id](Connection&) {
-              log.log_event("feed_node_connected", {{"node_id", node_id}});
-              receiver.handle_connect(Clock::now(), index);
-            },
-        .handle_message = [&receiver,
-                           index](ByteView message) { receiver.handle_message(Clock::now(), index, message); },
-        .handle_close = [&receiver, index](Connection&) { receiver.handle_disconnect(Clock::now(), index); },
-        .handle_failure =
-            [&log, node_id, address](const std::string& reason) {
-              log.log_event("feed_node_unreachable", {{"node_id", node_id}, {"address", address}, {"cause", reason}});
-            }};
-    dialers_.emplace_back(std::make_shared<Dialer>(local_node, node_id, address, std::move(callbacks)))->start();
+void FeedNetwork::connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, FeedClient& receiver) {
+  receiver_ = &receiver;
+  slots_.resize(config.feed_node_ids.size() + spare_feed_node_count);
+  for (ConnectionId index = 0; index < config.feed_node_ids.size(); ++index) {
+    const LogicConfig& node = cluster.get_logic_node(config.feed_node_ids[index]);
+    set_target(index, FeedNode{node.id, node.address});
   }
 }
 
+void FeedNetwork::follow_spare_targets() {
+  ConnectionId connection_id = slots_.size() - spare_feed_node_count;
+  for (const std::optional<FeedNode>& target : receiver_->get_spare_targets()) {
+    set_target(connection_id++, target);
+  }
+}
+
+void FeedNetwork::set_target(ConnectionId connection_id, const std::optional<FeedNode>& target) {
+  Slot& slot = slots_[connection_id];
+  if (slot.target == target) {
+    return;
+  }
+  if (slot.dialer) {
+    slot.dialer->stop();
+  }
+  slot = {target};
+  if (!target) {
+    return;
+  }
+  Dialer::Callbacks callbacks{
+      .handle_open =
+          [this, connection_id](Connection& connection) {
+            log_.log_event("feed_node_connected", {{"node_id", connection.get_peer_node_id()}});
+            receiver_->handle_connect(Clock::now(), connection_id);
+          },
+      .handle_message =
+          [this, connection_id](ByteView message) { receiver_->handle_message(Clock::now(), connection_id, message); },
+      .handle_close = [this, connection_id](Connection&) { receiver_->handle_disconnect(Clock::now(), connection_id); },
+      .handle_failure =
+          [this, node = *target](const std::string& reason) {
+            log_.log_event("feed_node_unreachable",
+                           {{"node_id", node.id}, {"address", node.address}, {"cause", reason}});
+          }};
+  slot.dialer = std::make_shared<Dialer>(local_node_, target->id, target->address, std::move(callbacks));
+  slot.dialer->start();
+}
+
 void FeedNetwork::send_message(ConnectionId connection_id, Bytes message) {
-  if (Connection* connection = dialers_.at(connection_id)->find_connection()) {
+  const std::shared_ptr<Dialer>& dialer = slots_.at(connection_id).dialer;
+  if (Connection* connection = dialer ? dialer->find_connection() : nullptr) {
     // The event loop's next turn is a whole poll interval away.
     connection->send_message_now(std::move(message));
   }
@@ -35,12 +60,22 @@ void FeedNetwork::send_message(ConnectionId connection_id, Bytes message) {
 
 std::vector<NodeId> FeedNetwork::get_connected_node_ids() const {
   std::vector<NodeId> ids;
-  for (const auto& dialer : dialers_) {
-    if (const Connection* connection = dialer->find_connection()) {
+  for (const auto& [target, dialer] : slots_) {
+    if (const Connection* connection = dialer ? dialer->find_connection() : nullptr) {
       ids.push_back(connection->get_peer_node_id());
     }
   }
   return ids;
+}
+
+std::map<NodeId, ClusterId> FeedNetwork::list_foreign_nodes() const {
+  std::map<NodeId, ClusterId> nodes;
+  for (const auto& [connection_id, cluster_id] : receiver_->get_cluster_choice().list_foreign_nodes()) {
+    if (const std::optional<FeedNode>& target = slots_.at(connection_id).target) {
+      nodes[target->id] = cluster_id;
+    }
+  }
+  return nodes;
 }
 
 }  // namespace twinrender

@@ -7,16 +7,33 @@
 
 namespace twinrender {
 
-/// An edge's connections to its feed nodes. A ConnectionId is an index into EdgeConfig::feed_node_ids.
+/// An edge's connections to its feed nodes. The first ConnectionIds are the indexes into EdgeConfig::feed_node_ids,
+/// and the FeedClient's spare connections follow.
 class FeedNetwork final : public MessageSender {
  public:
-  void connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, LocalNode& local_node,
-                             FeedClient& receiver, EventLog& log);
+  FeedNetwork(LocalNode& local_node, EventLog& log) : local_node_(local_node), log_(log) {}
+
+  void connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, FeedClient& receiver);
+  /// Call it after each FeedClient::poll().
+  void follow_spare_targets();
   void send_message(ConnectionId connection_id, Bytes message) override;
+
   [[nodiscard]] std::vector<NodeId> get_connected_node_ids() const;
+  /// Returns the cluster of each current target that serves another cluster than the edge's.
+  [[nodiscard]] std::map<NodeId, ClusterId> list_foreign_nodes() const;
 
  private:
-  std::vector<std::shared_ptr<Dialer>> dialers_;
+  struct Slot {
+    std::optional<FeedNode> target;
+    std::shared_ptr<Dialer> dialer;  ///< Null without a target.
+  };
+
+  void set_target(ConnectionId connection_id, const std::optional<FeedNode>& target);
+
+  LocalNode& local_node_;
+  EventLog& log_;
+  FeedClient* receiver_ = nullptr;
+  std::vector<Slot> slots_;
 };
 
 }  // namespace twinrender

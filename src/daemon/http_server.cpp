@@ -47,7 +47,7 @@ void set_reply(Response& response, int status, const std::string& text) {
 }
 
 void add_post_route(httplib::Server& server, const std::string& path,
-                    std::function<void(std::string, Response&)> handler, std::size_t size_max) {
+                    std::function<void(const Request&, const std::string&, Response&)> handler, std::size_t size_max) {
   server.Post(path, [handler = std::move(handler), size_max](const Request& request, Response& response,
                                                              const httplib::ContentReader& read_content) {
     std::string body;
@@ -62,7 +62,7 @@ void add_post_route(httplib::Server& server, const std::string& path,
     } else if (!is_complete) {
       set_reply(response, 400, "the body is incomplete or has an unsupported encoding");
     } else {
-      handler(std::move(body), response);
+      handler(request, body, response);
     }
   });
 }

@@ -10,6 +10,7 @@
 
 namespace httplib {
 class Server;
+struct Request;
 struct Response;
 }  // namespace httplib
 
@@ -32,7 +33,7 @@ inline constexpr std::size_t request_body_size_max = 64U << 10U;
 
 /// Adds a POST endpoint whose body has at most size_max bytes, in any transfer and content encoding.
 void add_post_route(httplib::Server& server, const std::string& path,
-                    std::function<void(std::string body, httplib::Response&)> handler,
+                    std::function<void(const httplib::Request&, const std::string& body, httplib::Response&)> handler,
                     std::size_t size_max = request_body_size_max);
 
 /// Serves HTTP from construction to destruction. Its threads sleep between requests. A handler's InputError or JSON

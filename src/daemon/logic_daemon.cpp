@@ -4,6 +4,7 @@
 
 #include "daemon/admin_paths.h"
 #include "daemon/admin_requests.h"
+#include "daemon/backup_service.h"
 #include "daemon/daemons.h"
 #include "daemon/event_loop_call.h"
 #include "daemon/keys.h"
@@ -81,6 +82,7 @@ class LogicDaemon {
         disk_record_(config.data_directory),
         node_(Clock::now(), make_settings(cluster, config, should_bootstrap, disk_record_), game, disk_, *network_,
               *network_),
+        backup_service_(local_node_, node_, log_),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
     network_->set_receiver(node_);
   }
@@ -142,6 +144,12 @@ class LogicDaemon {
                                        {"term", status.consensus.term},
                                        {"is_ready", status.is_ready}});
     }
+    if (std::exchange(logged_rules_version_, status.replica.rules_version) != status.replica.rules_version) {
+      log_.log_event("rules_activated", {{"rules_version", logged_rules_version_}});
+    }
+    if (std::exchange(logged_restore_tick_, status.replica.last_restore_tick) != status.replica.last_restore_tick) {
+      log_.log_event("world_restored", {{"tick", logged_restore_tick_}});
+    }
     log_condition_changes(std::move(status.conditions), logged_conditions_, log_);
     if (consensus.get_members() != logged_members_) {
       logged_members_ = consensus.get_members();
@@ -177,6 +185,7 @@ class LogicDaemon {
                        .role = std::string(get_role()),
                        .consensus = consensus.get_status(),
                        .diagnostics = consensus.get_diagnostics(Clock::now()),
+                       .replica = node_.get_replica_status(),
                        .statistics = node_.get_statistics(),
                        .members = consensus.get_members()};
     status.conditions = list_conditions(status);
@@ -224,7 +233,9 @@ class LogicDaemon {
         .is_ready = [this] { return call_on_event_loop(local_node_, [this] { return get_status().is_ready; }); },
         .format_metrics = [this] { return metrics_.format_metrics(fetch_status()); },
         .get_status = [this] { return json(fetch_status()); },
-        .commands = hooks_.commands};
+        .commands = hooks_.commands,
+        .create_backup = [this] { return backup_service_.create_backup(); },
+        .start_restore = std::bind_front(&BackupService::start_restore, &backup_service_)};
     routes.commands[admin_paths::add_member] = [this](const json& body) {
       const Member member = parse_member(body);
       change_membership([member](Consensus& consensus) { return consensus.add_member(Clock::now(), member); });
@@ -254,11 +265,14 @@ class LogicDaemon {
   FileDisk disk_;
   SharedMemoryDiskRecord disk_record_;
   LogicNode node_;
+  BackupService backup_service_;
   LogicMetrics metrics_;
   std::deque<Duration> commit_latencies_;
   std::tuple<std::string_view, NodeId, bool> logged_state_;
   std::vector<Member> logged_members_;
   NodeConditions logged_conditions_;
+  RulesVersion logged_rules_version_ = 0;
+  Tick logged_restore_tick_ = 0;
   AdminServer admin_server_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "runtime/address_text.h"
+
 namespace twinrender {
 namespace {
 
@@ -29,24 +31,80 @@ std::string describe_damaged_files(const LogicStatus& status) {
                              fmt::join(names, ", "));
 }
 
-std::string describe_foreign_peers(const LogicStatus& status) {
+std::string describe_foreign_nodes(const std::map<NodeId, ClusterId>& nodes, ClusterId own_id, const char* remedy) {
   std::string text;
-  for (const auto& [node_id, cluster_id] : status.diagnostics.foreign_peers) {
-    text += fmt::format("node {} has cluster_id={}, ", node_id, format_cluster_id(cluster_id));
+  for (const auto& [node_id, cluster_id] : nodes) {
+    text += fmt::format("logic node {} has cluster_id={}, ", node_id, format_cluster_id(cluster_id));
   }
   return text.empty() ? ""
-                      : fmt::format("{}and this node has cluster_id={}. Check the data_directory and address of both",
-                                    text, format_cluster_id(status.consensus.cluster_id));
+                      : fmt::format("{}and this node has cluster_id={}. {}", text, format_cluster_id(own_id), remedy);
 }
 
-constexpr std::array<ConditionType<LogicStatus>, 4> logic_condition_types{{
+std::string describe_foreign_peers(const LogicStatus& status) {
+  return describe_foreign_nodes(status.diagnostics.foreign_peers, status.consensus.cluster_id,
+                                "Check the data_directory and address of both");
+}
+
+std::string describe_divergence(const LogicStatus& status) {
+  const std::optional<ReplicaHalt>& halt = status.replica.halt;
+  if (!halt || halt->cause != HaltCause::diverged) {
+    return "";
+  }
+  return fmt::format(
+      "halted: at tick={} the log has state_hash={:016x}, and this node computed {:016x} under rules_version={}. Its "
+      "rules have changed without a new version, or are not deterministic. Restart it with the build that wrote the "
+      "log, and if it halts again, with an empty data directory",
+      halt->tick, halt->committed_hash, halt->own_hash, halt->rules_version);
+}
+
+std::string describe_missing_rules(const LogicStatus& status) {
+  const std::optional<ReplicaHalt>& halt = status.replica.halt;
+  if (!halt || halt->cause != HaltCause::missing_rules) {
+    return "";
+  }
+  return fmt::format(
+      "halted: at tick={} the log needs rules_version={}, which this build (newest version {}) lacks. Restart it with "
+      "a build that has those rules",
+      halt->tick, halt->rules_version, status.replica.rules_version_max);
+}
+
+std::string describe_rules_rollout(const LogicStatus& status) {
+  const ReplicaStatus& replica = status.replica;
+  const std::vector<NodeId>& ids = replica.rules_awaited_member_ids;
+  if (replica.halt || replica.rules_version == 0 ||
+      (replica.rules_version_max <= replica.rules_version && ids.empty())) {
+    return "";
+  }
+  return fmt::format("rules_version={} is active, and this node's newest is {}. Newer rules wait for {}",
+                     replica.rules_version, replica.rules_version_max,
+                     ids.empty() ? "all members to have them" : fmt::format("member {}", fmt::join(ids, ", ")));
+}
+
+std::string describe_foreign_feed_nodes(const EdgeStatus& status) {
+  return describe_foreign_nodes(status.foreign_feed_nodes, status.cluster_id,
+                                "It takes no feed from there. If the cluster was created anew, restart this edge");
+}
+
+std::string describe_lost_site(const EdgeStatus& status) {
+  return status.statistics.site_registration.ownership == SiteOwnership::lost
+             ? describe_site_conflict(status) + ". Stop one of them. This edge takes the site back when the other stops"
+             : "";
+}
+
+constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>({
+    {"diverged", true, describe_divergence},
+    {"missing_rules", true, describe_missing_rules},
     {"awaiting_voters", true, describe_awaited_voters},
     {"disk_blocked", true, describe_blocked_disk},
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},
-}};
+    {"rules_rollout", false, describe_rules_rollout},
+});
 
-constexpr std::array<ConditionType<EdgeStatus>, 0> edge_condition_types{};
+constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
+    {"site_lost", true, describe_lost_site},
+    {"foreign_feed_nodes", false, describe_foreign_feed_nodes},
+});
 
 }  // namespace
 
@@ -70,6 +128,12 @@ void log_condition_changes(NodeConditions conditions, NodeConditions& logged_con
     }
   }
   logged_conditions = std::move(conditions);
+}
+
+std::string describe_site_conflict(const EdgeStatus& status) {
+  return fmt::format("site_id={:?} belongs to the running edge at {}, and this edge is at {}", status.site.id,
+                     format_address(status.statistics.site_registration.owner.value_or(SiteDescriptor{}).address),
+                     format_address(status.site.address));
 }
 
 std::string format_cluster_id(ClusterId id) {

@@ -33,6 +33,8 @@ struct ConditionType {
 /// Logs the differences from logged_conditions, and then replaces them.
 void log_condition_changes(NodeConditions conditions, NodeConditions& logged_conditions, EventLog& log);
 
+/// Names the addresses of this edge and of the one that holds its site.
+[[nodiscard]] std::string describe_site_conflict(const EdgeStatus& status);
 [[nodiscard]] std::string format_cluster_id(ClusterId id);
 
 }  // namespace twinrender

@@ -43,6 +43,7 @@ struct LogicStatus {
   NodeConditions conditions;
   ConsensusStatus consensus;
   ConsensusDiagnostics diagnostics;
+  ReplicaStatus replica;
   LogicStatistics statistics;
   CommitLatency commit_latency;
   std::vector<Member> members;
@@ -63,6 +64,10 @@ struct EdgeStatus {
   EdgeStatistics statistics;
   std::uint64_t dropped_datagram_count = 0;  ///< By the UDP sockets, in either direction.
   std::vector<NodeId> connected_feed_node_ids;
+  /// That of most feed nodes at the edge's start, or 0 before their answers.
+  ClusterId cluster_id = 0;
+  /// The cluster of each feed node that has another one.
+  std::map<NodeId, ClusterId> foreign_feed_nodes;
   std::vector<std::uint32_t> token_key_ids;
   /// For each token key, the token that expires last of those that clients have presented.
   std::vector<SessionToken> last_expiring_tokens;

@@ -124,6 +124,8 @@ void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
     NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(TWINRENDER_READ_FIELD, __VA_ARGS__))                      \
   }
 
+NLOHMANN_JSON_SERIALIZE_ENUM(HaltCause,
+                             {{HaltCause::diverged, "diverged"}, {HaltCause::missing_rules, "missing_rules"}})
 TWINRENDER_DEFINE_JSON(GeoPosition, latitude, longitude)
 TWINRENDER_DEFINE_JSON(SiteDescriptor, id, position, address)
 TWINRENDER_DEFINE_JSON(Member, id, address, is_voter)
@@ -132,18 +134,22 @@ TWINRENDER_DEFINE_JSON(NodeCondition, code, message, is_failure)
 TWINRENDER_DEFINE_JSON(ConsensusStatus, term, leader_id, is_ready_leader, is_caught_up, applied_index, last_index,
                        cluster_id, is_halted)
 TWINRENDER_DEFINE_JSON(ConsensusDiagnostics, awaited_voter_ids, damaged_files, is_disk_blocked)
+TWINRENDER_DEFINE_JSON(Checkpoint, tick, state_hash)
+TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash)
+TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, rules_awaited_member_ids, verified_checkpoint,
+                       halt, restore_count, last_restore_id, last_restore_tick)
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, conditions, consensus, diagnostics,
-                       statistics, commit_latency, members, sites)
+                       replica, statistics, commit_latency, members, sites)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draining, are_migrations_paused,
                        instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count, capacity,
                        rendered_frame_count, predicted_frame_count, retransmitted_frame_count, sent_byte_count,
                        rejected_datagram_count, rate_limited_input_count, admitted_count, refused_count, feed)
 TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
-TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cpu_seconds, utilization, conditions, statistics,
+TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, utilization, conditions, statistics,
                        dropped_datagram_count, connected_feed_node_ids, token_key_ids, last_expiring_tokens,
                        recent_attempts, handover_freeze_counts)
 

@@ -54,7 +54,7 @@ void Dashboard::add_routes(httplib::Server& server) {
     const Tick known_pair_tick = parse_known_pair_tick(request.get_param_value("known_pair_tick"));
     response.set_content(format_json(player_->watch_state(known_pair_tick)), json_type);
   });
-  add_post_route(server, "/api/tap", [this](const std::string& body, Response& response) {
+  add_post_route(server, "/api/tap", [this](const Request&, const std::string& body, Response& response) {
     player_->queue_tap(parse_tap_position(body));
     response.set_content("{}", json_type);
   });

@@ -19,7 +19,16 @@ std::string get_variable(const char* name) {
   return value != nullptr ? value : "";
 }
 
-class BonusRules final : public GameLogic {
+/// Scores the player's taps after the first paid_tap_count.
+void add_bonus(World& world, EntityId player_id, std::uint32_t paid_tap_count) {
+  Entity player = *world.find_entity(player_id);
+  creatures::PlayerData data = creatures::get_player_data(player);
+  data.score += 10 * (data.tap_count - paid_tap_count);
+  creatures::set_player_data(player, data);
+  world.put_entity(player);
+}
+
+class BonusRules : public GameLogic {
  public:
   explicit BonusRules(const GameLogic& base) : base_(base) {}
 
@@ -29,23 +38,38 @@ class BonusRules final : public GameLogic {
   void apply_input(World& world, SessionId session_id, ByteView payload) const override {
     const std::uint32_t tap_count = creatures::get_player_data(*world.find_entity(session_id)).tap_count;
     base_.apply_input(world, session_id, payload);
-    Entity player = *world.find_entity(session_id);
-    creatures::PlayerData data = creatures::get_player_data(player);
-    data.score += 10 * (data.tap_count - tap_count);
-    creatures::set_player_data(player, data);
-    world.put_entity(player);
+    add_bonus(world, session_id, tap_count);
   }
   void handle_timer(World& world, EntityId id) const override { base_.handle_timer(world, id); }
   void close_session(World& world, SessionId session_id) const override { base_.close_session(world, session_id); }
 
- private:
+ protected:
   const GameLogic& base_;
+};
+
+class DeclaredBonusRules final : public BonusRules {
+ public:
+  using BonusRules::BonusRules;
+
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return base_.get_rules_version() + 1; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override { return &base_; }
+  /// Pays the bonus for the earlier taps.
+  void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {
+    for (const EntityId id : entity_ids) {
+      if ((id & game_entity_bit) == 0) {
+        add_bonus(world, id, 0);
+      }
+    }
+  }
 };
 
 class BonusGame final : public Game {
  public:
   [[nodiscard]] const GameProfile& get_profile() const override { return base_->get_profile(); }
   [[nodiscard]] const GameLogic& get_logic() const override {
+    if (mode_ == "declared") {
+      return declared_rules_;
+    }
     return mode_ == "undeclared" ? bonus_rules_ : base_->get_logic();
   }
   [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
@@ -63,6 +87,7 @@ class BonusGame final : public Game {
   std::string mode_ = get_variable("TEST_RULES");
   std::unique_ptr<Game> base_ = create_creatures_game();
   BonusRules bonus_rules_{base_->get_logic()};
+  DeclaredBonusRules declared_rules_{base_->get_logic()};
 };
 
 }  // namespace

@@ -36,6 +36,7 @@ class ProcessFixture(ClusterFixture):
 
         tables = ['keys_directory = "keys"\n']
         tables += [f'[[logic]]\nid = {node_id}\ndata_directory = "data/{node_id}"\n{format_addresses(node_id)}'
+                   "snapshot_interval_entry_count = 1_000_000\n"  # A restart replays the whole log.
                    for node_id in logic_ids]
         tables += [f'[[edge]]\nsite_id = "{site_id}"\nlatitude = 0\nlongitude = {index * SITE_SPACING_DEGREES}\n'
                    f"{format_addresses(site_id)}" for index, site_id in enumerate(self.site_ids)]

@@ -1,0 +1,121 @@
+// The commands backup and restore.
+#include <absl/cleanup/cleanup.h>
+
+#include "cli/config_option.h"
+#include "cli/timeout_option.h"
+#include "config/input_file.h"
+#include "daemon/backup_service.h"
+#include "daemon/cluster_admin.h"
+#include "daemon/node_conditions.h"
+#include "runtime/descriptor.h"
+#include "runtime/system_random.h"
+
+namespace twinrender {
+namespace {
+
+namespace fs = std::filesystem;
+
+void check_new_file(const fs::path& path) {
+  if (fs::exists(fs::symlink_status(path))) {
+    throw InputError(fmt::format("{} exists, and nothing was changed. Choose another name", path.string()));
+  }
+}
+
+/// The file appears only when it is complete and durable, and only its owner can read it.
+void write_backup_file(const fs::path& path, ByteView contents, bool should_replace) {
+  const fs::path temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), SystemRandom().draw<std::uint32_t>());
+  const Descriptor file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, 0600);
+  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  file.write_contents({reinterpret_cast<const char*>(contents.data()), contents.size()});
+  if (should_replace) {
+    fs::rename(temporary_path, path);
+  } else {
+    fs::create_hard_link(temporary_path, path);  // Fails if path has appeared meanwhile.
+  }
+  Descriptor(fs::absolute(path).parent_path(), O_RDONLY).sync_to_disk();
+}
+
+void save_backup(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout) {
+  if (!should_replace) {
+    check_new_file(path);
+  }
+  Bytes file;
+  admin.repeat_on_leader([&](const AdminClient& client) { file = client.fetch_backup(); },
+                         [&](const LogicStatus&) { return !file.empty(); }, timeout, "no backup has completed");
+  const Backup backup = decode_backup(file);
+  write_backup_file(path, file, should_replace);
+  fmt::print("{} holds tick {} of cluster {}: {} sessions, rules version {}, {} bytes\n", path.string(), backup.tick,
+             format_cluster_id(backup.cluster_id), backup.session_count, backup.rules_version, file.size());
+  std::fflush(stdout);
+}
+
+/// Returns the tick at which the world was replaced.
+Tick submit_restore(const ClusterAdmin& admin, const RestoreOptions& options, ByteView file, Duration timeout) {
+  std::optional<std::uint64_t> restore_count;
+  std::optional<std::uint64_t> submitted_term;
+  LogicStatus leader;
+  admin.repeat_on_leader(
+      [&](const AdminClient& client) {
+        // The node repeats the parts by itself, so only a new leader needs the file again.
+        if (submitted_term != leader.consensus.term) {
+          client.start_restore(options, file);
+          submitted_term = leader.consensus.term;
+        }
+      },
+      [&](const LogicStatus& status) {
+        leader = status;
+        restore_count = restore_count.value_or(status.replica.restore_count);
+        return status.replica.restore_count > *restore_count;
+      },
+      timeout, "the restore has not completed. It may still take effect: watch the logs for world_restored");
+  if (leader.replica.last_restore_id != options.restore_id) {
+    throw std::runtime_error("the log refused the backup, or another restore completed first");
+  }
+  return leader.replica.last_restore_tick;
+}
+
+void restore_backup(const ClusterAdmin& admin, const fs::path& path, fs::path save_path, bool allows_other_cluster,
+                    Duration timeout) {
+  std::ifstream stream = open_input_file(path, backup_size_max);
+  const Bytes file(std::istreambuf_iterator<char>(stream), {});
+  const Backup backup = decode_backup(file);
+  const LogicStatus leader = admin.query_leader(timeout);
+  if (const auto mismatch = find_cluster_mismatch(backup, leader.consensus.cluster_id, leader.statistics);
+      mismatch && !allows_other_cluster) {
+    throw InputError(fmt::format("{}: {}", path.string(), *mismatch));
+  }
+  if (save_path.empty()) {
+    save_path = fmt::format("{}.replaced-{}", path.string(), leader.statistics.applied_tick);
+  }
+  save_backup(admin, save_path, false, timeout);
+  const Tick tick =
+      submit_restore(admin, {SystemRandom().draw<std::uint64_t>() | 1U, allows_other_cluster}, file, timeout);
+  fmt::print("the world of tick {} is restored at tick {}\n", backup.tick, tick);
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
+  CLI::App* backup = app.add_subcommand("backup", "Save the world of a running cluster to a file");
+  set_config_callback(*backup, [path = backup->add_option("file", "The new file")->required(),
+                                force = backup->add_flag("--force")->description("Replace the file if it exists"),
+                                timeout = add_timeout_option(*backup, 60)](const ClusterConfig& config) {
+    save_backup(ClusterAdmin(config), path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
+  });
+
+  CLI::App* restore = app.add_subcommand("restore", "Save the world of a running cluster, and replace it by a backup");
+  const CLI::Option* path = restore->add_option("file", "The backup")->required();
+  const CLI::Option* save_path =
+      restore->add_option("--save", "The new file for the current world; default: FILE.replaced-TICK")
+          ->type_name("FILE");
+  const CLI::Option* allows_other_cluster =
+      restore->add_flag("--allow-other-cluster")
+          ->description("Accept another cluster's backup although this world is not empty");
+  const CLI::Option* timeout = add_timeout_option(*restore, 300);
+  set_config_callback(*restore, [=](const ClusterConfig& config) {
+    restore_backup(ClusterAdmin(config), path->as<std::string>(), save_path->as<std::string>(),
+                   allows_other_cluster->as<bool>(), get_timeout(timeout));
+  });
+}
+
+}  // namespace twinrender

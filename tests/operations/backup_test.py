@@ -1,0 +1,118 @@
+"""The commands backup and restore, and the restore of a cold copy, while the edges keep running."""
+
+import re
+import shutil
+import unittest
+
+from cluster_fixture import TIMEOUT_S, wait_until
+from process_fixture import ProcessFixture
+
+
+class BackupTest(ProcessFixture):
+    def setUp(self) -> None:
+        super().setUp()
+        self.backup_path = self.directory / "world.backup"
+
+    def wait_for_sessions(self, session_count: int) -> None:
+        wait_until(lambda: self.get_leader_status()["statistics"]["session_count"] == session_count)
+
+    def test_a_restore_replaces_the_world_and_can_be_undone(self) -> None:
+        self.start_cluster()
+        first_players = self.start_players()
+        self.wait_for_sessions(2)
+        self.assertIn("2 sessions", self.run_command("backup", self.backup_path))
+        self.assertEqual(self.backup_path.stat().st_mode & 0o777, 0o600)
+        second_players = self.start_players()
+        self.wait_for_sessions(4)
+        self.kill_processes(first_players, second_players)
+
+        output = self.run_command("restore", self.backup_path)
+        self.assertIn(f"restored at tick {self.get_leader_status()['replica']['last_restore_tick']}\n", output)
+        self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 2)
+        [saved_path] = self.directory.glob("world.backup.*")
+        self.run_command("restore", saved_path)
+        self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 4)
+        self.wait_for_service(self.start_players())
+
+    def test_a_restore_survives_the_loss_of_the_leader(self) -> None:
+        self.start_cluster()
+        self.run_command("backup", self.backup_path)
+        restore = self.start_command("restore", self.backup_path)
+        assert restore.stdout
+        restore.stdout.readline()  # The current world is saved, and the upload begins.
+        self.kill_processes(self.get_leader_status()["id"])
+        self.assertEqual(restore.wait(TIMEOUT_S), 0)
+        self.assertEqual(self.get_leader_status()["replica"]["restore_count"], 1)
+        self.wait_for_service(self.start_players())
+
+    def test_files_are_neither_replaced_nor_restored_when_damaged(self) -> None:
+        self.start_cluster([1])
+        self.backup_path.write_text("notes")
+        self.assertIn("exists", self.run_command("backup", self.backup_path, expected_statuses=(2,)))
+        self.assertIn("no twinrender backup", self.run_command("restore", self.backup_path, expected_statuses=(2,)))
+        self.assertEqual(self.backup_path.read_text(), "notes")
+        self.run_command("backup", self.backup_path, "--force")
+        contents = self.backup_path.read_bytes()
+        self.run_command("restore", self.backup_path, "--save", self.backup_path, expected_statuses=(2,))
+        self.assertEqual(self.backup_path.read_bytes(), contents)
+        for damaged in (contents[:-1], contents[:-1] + bytes([contents[-1] ^ 1])):
+            self.backup_path.write_bytes(damaged)
+            self.assertIn("corrupt", self.run_command("restore", self.backup_path, expected_statuses=(2,)))
+        self.assertEqual(self.get_leader_status()["replica"]["restore_count"], 0)
+        self.assertEqual(list(self.directory.glob("world.backup?*")), [])
+
+    def test_another_cluster_takes_a_backup_only_if_its_world_is_empty(self) -> None:
+        self.start_cluster([1])
+        players = self.start_players()
+        self.wait_for_sessions(2)
+        [old_id] = re.findall("cluster ([0-9a-f]{16})", self.run_command("backup", self.backup_path))
+        self.kill_processes(1, players)
+        shutil.rmtree(self.get_data_directory(1))
+        self.start_node(1, "--bootstrap")
+        self.wait_until_ready(1)
+        new_id = f"{self.get_leader_status()['consensus']['cluster_id']:016x}"
+        self.assertRegex(self.wait_for_condition("a", "foreign_feed_nodes"), f"{new_id}.*{old_id}")
+
+        self.run_command("restore", self.backup_path)
+        self.assertEqual(self.get_statistic(1, "session_count"), 2)
+        self.assertRegex(self.run_command("restore", self.backup_path, expected_statuses=(2,)), f"{old_id}.*{new_id}")
+        self.run_command("restore", self.backup_path, "--allow-other-cluster")
+        self.kill_processes(*self.site_ids)
+        for site_id in self.site_ids:
+            self.start_node(site_id)
+        self.wait_for_service(self.start_players())
+
+    def test_edges_resynchronize_after_a_cold_copy_is_restored(self) -> None:
+        def restart_tier(source_name: str, destination_name: str) -> None:
+            self.kill_processes(1, 2, 3)
+            shutil.rmtree(self.cluster_directory / destination_name, ignore_errors=True)
+            shutil.copytree(self.cluster_directory / source_name, self.cluster_directory / destination_name)
+            for node_id in (1, 2, 3):
+                self.start_node(node_id)
+            self.wait_until_ready(1, 2, 3)
+
+        # This backup moves the discarded history two days ahead, so the tick cannot catch up with the edges by itself.
+        self.write_config([1])
+        self.config_path.write_text("first_tick = 10_000_000\n" + self.config_path.read_text())
+        self.run_command("keys", "generate")
+        self.start_node(1, "--bootstrap")
+        self.run_command("backup", self.backup_path)
+        self.kill_processes(1)
+        shutil.rmtree(self.get_data_directory(1))
+
+        self.start_cluster()
+        restart_tier("data", "copy")
+        self.run_command("restore", self.backup_path)
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(players)
+        edge_tick = self.get_statistic("a", "state_tick")
+        self.assertGreater(edge_tick, 10_000_000)
+        restart_tier("copy", "data")
+        self.wait_for_service(self.start_players())
+        self.assertGreater(self.get_statistic("a", "state_tick"), edge_tick)
+        self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 2)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,88 @@
+"""A change of the game's rules never forks the world."""
+
+import unittest
+
+from cluster_fixture import wait_until
+from process_fixture import ProcessFixture
+
+
+class RulesTest(ProcessFixture):
+    def setUp(self) -> None:
+        super().setUp()
+        self.start_cluster()
+        self.players = self.start_players()
+        wait_until(lambda: self.get_leader_status()["statistics"]["applied_input_count"] > 20)
+        self.wait_for_one_world(1, 2, 3)
+
+    def restart_node(self, node_id: int, rules: str) -> None:
+        self.processes[node_id].terminate()
+        wait_until(lambda: self.processes[node_id].poll() is not None)
+        self.start_node(node_id, TEST_RULES=rules)
+
+    def wait_for_one_world(self, *node_ids: int) -> None:
+        """Waits until the nodes have verified the same state hash for a tick after this call."""
+        tick = self.get_leader_status()["statistics"]["applied_tick"]
+
+        def have_equal_checkpoints() -> bool:
+            statuses = self.get_statuses("logic")
+            first, *others = (statuses[node_id]["replica"]["verified_checkpoint"] for node_id in node_ids)
+            return first["tick"] > tick and all(other == first for other in others)
+
+        wait_until(have_equal_checkpoints)
+
+    def expect_divergence(self, node_id: int) -> None:
+        message = self.wait_for_condition(node_id, "diverged")
+        halt = self.get_node_status(node_id)["replica"]["halt"]
+        self.assertNotEqual(halt["own_hash"], halt["committed_hash"])
+        for expected in (f"tick={halt['tick']} ", f"{halt['own_hash']:016x}", f"{halt['committed_hash']:016x}"):
+            self.assertIn(expected, message)
+        self.assertFalse(self.is_ready(node_id))
+        self.assertEqual(self.get_statistic(node_id, "subscribed_edge_count"), 0)
+
+    def test_an_undeclared_change_halts_the_restarted_node(self) -> None:
+        self.restart_node(3, "undeclared")
+        self.expect_divergence(3)
+        self.assertRegex(self.run_command("status", expected_statuses=(1,)), r"\n3 +not ready")
+        self.wait_for_service(self.players)
+        self.wait_for_one_world(1, 2)
+
+        self.restart_node(3, "")
+        self.wait_until_ready(3)
+        self.wait_for_one_world(1, 2, 3)
+
+    def test_an_undeclared_change_halts_all_nodes_after_a_full_stop(self) -> None:
+        self.kill_processes(1, 2, 3)
+        for node_id in (1, 2, 3):
+            self.start_node(node_id, TEST_RULES="undeclared")
+        for node_id in (1, 2, 3):
+            self.expect_divergence(node_id)
+
+        for node_id in (1, 2, 3):
+            self.restart_node(node_id, "")
+        self.wait_until_ready(1, 2, 3)
+        self.wait_for_one_world(1, 2, 3)
+        self.wait_for_service(self.players)
+
+    def test_declared_rules_activate_once_every_member_has_them(self) -> None:
+        for node_id in (1, 2):
+            self.restart_node(node_id, "declared")
+            self.wait_until_ready(1, 2, 3)
+        wait_until(lambda: self.get_leader_status()["replica"]["rules_awaited_member_ids"] == [3])
+        wait_until(lambda: "wait for member 3" in self.run_command("status", expected_statuses=(0, 1)))
+        self.assertIn("twinrender_logic_rules_version 1\n", self.get_metrics(1))
+        self.assertIn("twinrender_logic_rules_version_max 2\n", self.get_metrics(1))
+
+        self.restart_node(3, "declared")
+        wait_until(lambda: "rules_version=2\n" in self.run_command("status", expected_statuses=(0, 1)))
+        self.wait_for_one_world(1, 2, 3)
+        self.wait_for_service(self.players)
+
+        self.restart_node(3, "")
+        self.assertIn("rules_version=2", self.wait_for_condition(3, "missing_rules"))
+        self.restart_node(3, "declared")
+        self.wait_until_ready(3)
+        self.wait_for_one_world(1, 2, 3)
+
+
+if __name__ == "__main__":
+    unittest.main()
