@@ -57,6 +57,13 @@ std::string describe_divergence(const LogicStatus& status) {
       halt->tick, halt->committed_hash, halt->own_hash, halt->rules_version);
 }
 
+std::string describe_dispute(const LogicStatus& status) {
+  return status.replica.is_disputed && !status.replica.halt ? "this node's state hash differs from the leader's, and "
+                                                              "no majority decides. It serves no edge meanwhile. "
+                                                              "Start all voters, and check that they run the same build"
+                                                            : "";
+}
+
 std::string describe_missing_rules(const LogicStatus& status) {
   const std::optional<ReplicaHalt>& halt = status.replica.halt;
   if (!halt || halt->cause != HaltCause::missing_rules) {
@@ -93,6 +100,7 @@ std::string describe_lost_site(const EdgeStatus& status) {
 
 constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>({
     {"diverged", true, describe_divergence},
+    {"disputed", true, describe_dispute},
     {"missing_rules", true, describe_missing_rules},
     {"awaiting_voters", true, describe_awaited_voters},
     {"disk_blocked", true, describe_blocked_disk},

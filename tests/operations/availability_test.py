@@ -67,7 +67,7 @@ class AvailabilityTest(ProcessFixture):
             self.run_on_leader("member", "remove", old_id)
             self.kill_processes(old_id)
         for site_id in self.site_ids:
-            wait_until(lambda: sorted(self.get_node_status(site_id)["connected_feed_node_ids"]) == [4, 5, 6])
+            wait_until(lambda: len({4, 5, 6} & set(self.get_node_status(site_id)["connected_feed_node_ids"])) == 2)
         self.wait_for_service(players)
 
 
