@@ -19,7 +19,7 @@ from typing import Any
 NODE_IDS = (1, 2, 3)
 TIMEOUT_S = 60
 FIGURE_NAMES = ("handover_count", "freeze_p99_ms", "freeze_p999_ms", "freeze_max_ms", "freeze_nothing_excluded_p99_ms",
-                "freeze_with_late_decodes_p99_ms", "missed_refresh_percent", "ungated_switch_count", "tap_count",
+                "missed_refreshes_percent", "predicted_frames_percent", "ungated_switch_count", "tap_count",
                 "tap_latency_p99_ms")
 
 
