@@ -68,7 +68,7 @@ Tick submit_restore(const ClusterAdmin& admin, const RestoreOptions& options, By
         return status.replica.restore_count > *restore_count;
       },
       timeout, "the restore has not completed. It may still take effect: watch the logs for world_restored");
-  if (leader.replica.last_restore_id != options.restore_id) {
+  if (leader.replica.last_restore_id != options.restore_id || leader.replica.last_restore_tick == 0) {
     throw std::runtime_error("the log refused the backup, or another restore completed first");
   }
   return leader.replica.last_restore_tick;

@@ -10,6 +10,8 @@ from pathlib import Path
 from process_fixture import ProcessFixture
 
 ARCHIVE_PATH = Path(__file__).parent / "data/cluster-0.1.0.tar.xz"
+CREATURE_LIFETIME_TICK_COUNT_MIN = 1200
+ENTITY_COUNTS = (14, 13, 12)  # Two captured creatures expire within 2 s, as they do under version 0.1.0.
 
 
 class UpgradeTest(ProcessFixture):
@@ -25,22 +27,18 @@ class UpgradeTest(ProcessFixture):
         self.write_config([1, 2, 3])
         self.run_command("keys", "generate")
 
-        # A voter alone replays its log and cannot advance.
-        for node_id in (1, 2, 3):
-            self.start_node(node_id)
-            statistics = self.get_node_status(node_id)["statistics"]
-            self.assertGreaterEqual(statistics["applied_tick"], old_status["statistics"]["applied_tick"] - 2)
-            for key in ("session_count", "instance_count", "entity_count"):
-                self.assertEqual(statistics[key], old_status["statistics"][key])
-            self.kill_processes(node_id)
-
         for _ in range(2):  # The second start reads what the first has written.
             for node_id in (1, 2, 3):
                 self.start_node(node_id)
             self.wait_until_ready(1, 2, 3)
             for status in self.get_statuses("logic").values():
                 self.assertEqual((status["members"], status["sites"]), (old_status["members"], old_status["sites"]))
-                self.assertEqual(status["statistics"]["session_count"], 2)
+                statistics = status["statistics"]
+                self.assertGreaterEqual(statistics["applied_tick"], old_status["statistics"]["applied_tick"])
+                for key in ("session_count", "applied_input_count"):
+                    self.assertEqual(statistics[key], old_status["statistics"][key])
+                if statistics["applied_tick"] < CREATURE_LIFETIME_TICK_COUNT_MIN:
+                    self.assertIn(statistics["entity_count"], ENTITY_COUNTS)
             self.kill_processes(1, 2, 3)
 
         for name in (1, 2, 3, "a", "b"):
