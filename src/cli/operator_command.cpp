@@ -87,7 +87,10 @@ void add_member_command(CLI::App& app) {
     const Member member = config.get_logic_node(id->as<NodeId>()).get_member();
     ClusterAdmin(config).repeat_on_leader(
         [&](const AdminClient& client) { client.add_member(member); },
-        [&](const LogicStatus& leader) { return std::ranges::count(leader.members, member) > 0; }, get_timeout(timeout),
+        [&](const LogicStatus& leader) {
+          return std::ranges::count(leader.members, member) > 0 && leader.consensus.is_membership_settled;
+        },
+        get_timeout(timeout),
         fmt::format("node {} has not caught up, and may remain a learner; check that it runs at {}", member.id,
                     member.address));
     fmt::print("node {} is a {}\n", member.id, member.is_voter ? "voter" : "learner");
@@ -97,10 +100,15 @@ void add_member_command(CLI::App& app) {
   set_config_callback(*remove, [id = remove->add_option("id", "The node's id")->required(),
                                 timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
     const auto node_id = id->as<NodeId>();
-    const bool is_removed = ClusterAdmin(config).repeat_on_leader(
-        [&](const AdminClient& client) { client.remove_member(node_id); },
-        [&](const LogicStatus& leader) { return std::ranges::count(leader.members, node_id, &Member::id) == 0; },
-        get_timeout(timeout));
+    bool is_removed = false;
+    ClusterAdmin(config).repeat_on_leader([&](const AdminClient& client) { client.remove_member(node_id); },
+                                          [&](const LogicStatus& leader) {
+                                            const bool is_member =
+                                                std::ranges::count(leader.members, node_id, &Member::id) > 0;
+                                            is_removed = is_removed || is_member;
+                                            return !is_member && leader.consensus.is_membership_settled;
+                                          },
+                                          get_timeout(timeout));
     fmt::print("node {} {}\n", node_id, is_removed ? "is removed" : "was not a member, so nothing changed");
   });
 }

@@ -121,14 +121,14 @@ bool print_status(const ClusterConfig& config, bool is_json) {
   } else {
     print_replies({"LOGIC", "STATE", "ROLE", "TERM", "TICK", "SESSIONS", "EDGES", "COMMIT P99"}, config.logic_nodes,
                   logic_nodes);
+    if (const std::optional<LogicStatus> leader = find_leader(logic_nodes)) {
+      fmt::print("rules_version={}\ncluster_id={}\n", leader->replica.rules_version,
+                 format_cluster_id(leader->consensus.cluster_id));
+    }
     fmt::print("\n");
     print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS"}, config.edges,
                   edges);
     print_conditions(logic_nodes, edges);
-    if (const std::optional<LogicStatus> leader = find_leader(logic_nodes)) {
-      fmt::print("\nrules_version={}\ncluster_id={}\n", leader->replica.rules_version,
-                 format_cluster_id(leader->consensus.cluster_id));
-    }
   }
   const auto is_healthy = [](const auto& reply) { return reply.status && !has_failure(reply.status->conditions); };
   return std::ranges::all_of(logic_nodes, is_healthy) && std::ranges::all_of(edges, is_healthy);
