@@ -20,6 +20,7 @@ class InputLedger {
   struct SessionRecord {
     std::vector<Tick> opening_ticks;
     std::vector<Input> inputs;
+    std::vector<Tick> discarded_input_ticks;
   };
 
   [[nodiscard]] WriterId create_writer_id() { return ++last_writer_id_; }
@@ -40,6 +41,11 @@ class InputLedger {
   void roll_back(Tick restored_tick, Tick last_tick) {
     const auto is_discarded = [&](Tick tick) { return restored_tick < tick && tick <= last_tick; };
     for (auto& [session_id, session] : sessions_) {
+      for (const Input& input : session.inputs) {
+        if (is_discarded(input.tick)) {
+          session.discarded_input_ticks.push_back(input.tick);
+        }
+      }
       std::erase_if(session.inputs, [&](const Input& input) { return is_discarded(input.tick); });
       std::erase_if(session.opening_ticks, is_discarded);
     }

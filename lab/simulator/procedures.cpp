@@ -17,7 +17,7 @@ Step create_membership_step(SimulatedCluster& cluster, std::function<bool(const 
     }
     Consensus& consensus = leader->get_node().get_consensus();
     if (is_done(consensus.get_members())) {
-      return true;
+      return consensus.get_status().is_membership_settled;
     }
     leader->execute([&] { request_change(consensus, leader->read_clock()); });
     return false;

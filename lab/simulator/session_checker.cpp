@@ -5,6 +5,12 @@
 #include "protocol/errors.h"
 
 namespace twinrender {
+namespace {
+
+/// How far a received frame may be ahead of the displayed one.
+constexpr Tick buffered_tick_count_max = 16;
+
+}  // namespace
 
 void SessionChecker::add_process(std::string name, SessionId session_id) {
   processes_.push_back({.name = std::move(name), .session_id = session_id, .first_restore_index = restores_.size()});
@@ -43,7 +49,6 @@ void SessionChecker::record_frame(std::size_t player_index, const FrameRecord& f
   Process& process = processes_.at(player_index);
   process.first_state_tick = process.first_state_tick == 0 ? frame.state_tick : process.first_state_tick;
   process.last_state_tick = frame.state_tick;
-  process.displayed_sequence = std::max(process.displayed_sequence, frame.input_sequence);
 }
 
 void SessionChecker::check_sessions() const {
@@ -61,7 +66,7 @@ void SessionChecker::check_sessions() const {
       check_acknowledgements(*processes[index], (*parts)[index]);
       check_opening(*processes[index]);
       check_replacement(*processes[index], successors);
-      check_end(*processes[index], (*parts)[index], !successors.empty());
+      check_end(*processes[index], !successors.empty());
     }
   }
 }
@@ -115,14 +120,17 @@ void SessionChecker::check_replacement(const Process& process, Processes success
   }
 }
 
-void SessionChecker::check_end(const Process& process, AppliedInputs inputs, bool has_successor) const {
+void SessionChecker::check_end(const Process& process, bool has_successor) const {
   if (!process.end_reason || (process.end_reason == AttemptReason::session_replaced && has_successor)) {
     return;
   }
-  const std::size_t known_count = std::max<std::size_t>(process.acknowledged_ticks.size(), process.displayed_sequence);
+  // The client learns of an applied input from its acknowledgement, or from a frame that may still be in its buffer.
+  const Tick known_tick = std::max(process.acknowledged_ticks.empty() ? 0 : process.acknowledged_ticks.back(),
+                                   process.last_state_tick + buffered_tick_count_max);
   const auto has_lost_state = [&](const Restore& restore) {
     const bool has_lost_input =
-        known_count > inputs.size() || (known_count > 0 && inputs[known_count - 1].tick > restore.restored_tick);
+        std::ranges::any_of(ledger_.get_session(process.session_id).discarded_input_ticks,
+                            [&](Tick tick) { return restore.has_rolled_back(tick) && tick <= known_tick; });
     // Only a frame proves that the process's attach was in the restored state.
     return has_lost_input || process.first_state_tick == 0 || process.first_state_tick > restore.restored_tick;
   };

@@ -45,7 +45,6 @@ class SessionChecker final : public HistorySink {
     /// Of the displayed frames, or 0.
     Tick first_state_tick = 0;
     Tick last_state_tick = 0;
-    InputSequence displayed_sequence = 0;
     std::optional<AttemptReason> end_reason;
     /// The restores with indexes in this range happened while the process ran.
     std::size_t first_restore_index = 0;
@@ -66,7 +65,7 @@ class SessionChecker final : public HistorySink {
   void check_acknowledgements(const Process& process, AppliedInputs inputs) const;
   void check_opening(const Process& process) const;
   void check_replacement(const Process& process, Processes successors) const;
-  void check_end(const Process& process, AppliedInputs inputs, bool has_successor) const;
+  void check_end(const Process& process, bool has_successor) const;
   [[nodiscard]] const Restore* find_restore(Tick rolled_back_tick) const;
 
   InputLedger& ledger_;
