@@ -124,6 +124,18 @@ TEST(NodeIdentity, files_of_two_clusters_are_refused) {
   EXPECT_THROW(cluster.restart_with_files(1, files), InputError);
 }
 
+TEST(NodeIdentity, is_recovered_from_the_peers_if_every_copy_is_corrupt) {
+  TestCluster cluster({});
+  cluster.run_for(3s);
+  SimulatedDisk::Files files = cluster.get_node(1).disk.get_files();
+  for (auto& [name, data] : files) {
+    data.front() ^= name == snapshot_file_name ? 0U : 1U;
+  }
+  cluster.restart_with_files(1, files);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+  expect_one_cluster_id(cluster);
+}
+
 SimulatedDisk::Files read_fixture(const std::string& name) {
   SimulatedDisk::Files files;
   for (const auto& entry : std::filesystem::directory_iterator(FIXTURE_DIRECTORY "/version-1/" + name)) {

@@ -92,8 +92,11 @@ std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimeP
 IdentityResolver::Result IdentityResolver::adopt_identity(const NodeIdentity& peer_identity) const {
   const NodeId node_id = context_.settings.node_id;
   const bool has_log = context_.log.get_last_index() != 0;
-  if (has_log && (has_voter(context_.log.get_latest_members(), node_id) ||
-                  has_voter(get_best_position(peer_identity.cluster_id).members, node_id))) {
+  // Like any corrupt data, a log whose every copy of the identity is damaged is replaced from the peers.
+  const bool is_identity_damaged = std::ranges::count(context_.store.get_damaged_files(), identity_file_name) > 0;
+  if (has_log && !is_identity_damaged &&
+      (has_voter(context_.log.get_latest_members(), node_id) ||
+       has_voter(get_best_position(peer_identity.cluster_id).members, node_id))) {
     throw InputError(
         fmt::format("the data directory of node {} has no cluster id and took no part in the migration of cluster "
                     "{:016x}, to which its peers belong; move it away and start the node with an empty one",

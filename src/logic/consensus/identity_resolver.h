@@ -13,7 +13,7 @@ class IdentityResolver {
  public:
   struct Result {
     NodeIdentity identity;
-    /// This learner's log took no part in the migration, so nothing proves that it belongs to the cluster.
+    /// Nothing proves that the log belongs to the cluster: it is a late learner's, or its identity is damaged.
     bool must_discard_log = false;
   };
 
