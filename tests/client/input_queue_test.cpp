@@ -79,6 +79,8 @@ TEST(InputQueue, detects_a_state_that_contradicts_an_earlier_frame) {
   EXPECT_FALSE(queue.is_rolled_back({.first_acknowledged_sequence = 1, .acknowledged_ticks = {20, 21}}));
   EXPECT_TRUE(queue.is_rolled_back({.first_acknowledged_sequence = 1, .acknowledged_ticks = {21}}));
   EXPECT_TRUE(queue.is_rolled_back({.first_acknowledged_sequence = 1, .acknowledged_ticks = {19, 20}}));
+  queue.record_frame({.state_tick = 30, .input_sequence = 2});
+  EXPECT_TRUE(queue.is_rolled_back({.first_acknowledged_sequence = 2, .acknowledged_ticks = {20}}));
 }
 
 }  // namespace

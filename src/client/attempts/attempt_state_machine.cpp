@@ -153,8 +153,7 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
     return;
   }
   std::optional<SiteDescriptor> site = context_.selector.propose_handover(now, must_leave);
-  // The next position may bring the handover forward, so the forecast reaches beyond freeze_window_lead.
-  is_handover_expected_ = site || context_.selector.propose_handover(now + settling_time, must_leave);
+  is_handover_expected_ = site || context_.selector.is_leaving_cell(now);
   if (site) {
     ProbeScheduler scheduler(source_->get_round_trip());
     scheduler.set_sites({std::move(*site)}, context_.last_handshake_tag);

@@ -149,6 +149,13 @@ SiteList SiteSelector::rank_sites(std::size_t count_max) const {
   return ranked_sites;
 }
 
+bool SiteSelector::is_leaving_cell(TimePoint now) const {
+  const PlanePosition position = predict_trajectory(now).at_horizon;
+  return serving_site_position_ && std::ranges::any_of(nearby_sites_.get_sites(), [&](const NearbySite& site) {
+           return get_squared_length(site.position - position) < get_squared_length(*serving_site_position_ - position);
+         });
+}
+
 bool SiteSelector::is_near_boundary(TimePoint now) const {
   const PlanePosition position = filter_.predict_position(now);
   double nearest_m = std::numeric_limits<double>::infinity();

@@ -58,6 +58,8 @@ class SiteSelector {
   /// Returns up to count_max sites, best first and regardless of penalties, for a join or a recovery. It is empty
   /// before the first position.
   [[nodiscard]] SiteList rank_sites(std::size_t count_max) const;
+  /// True if the player is heading out of the serving site's cell, which precedes a proposal by a second or more.
+  [[nodiscard]] bool is_leaving_cell(TimePoint now) const;
   /// True if the two nearest sites are about equally far away.
   [[nodiscard]] bool is_near_boundary(TimePoint now) const;
 

@@ -74,7 +74,10 @@ bool InputQueue::is_rolled_back(const FrameHeader& header, const StreamStatus& s
 bool InputQueue::is_rolled_back(const StreamStatus& status) const {
   InputSequence sequence = status.first_acknowledged_sequence;
   for (const Tick tick : status.acknowledged_ticks) {
-    if (sequence > acknowledged_sequence_ && (sequence <= frame_state_.sequence) != (tick <= frame_state_.tick)) {
+    const auto contradicts = [&](const InputState& state) {
+      return (sequence <= state.sequence) != (tick <= state.tick);
+    };
+    if (sequence > acknowledged_sequence_ && (contradicts(frame_state_) || contradicts(previous_frame_state_))) {
       return true;
     }
     ++sequence;
@@ -84,6 +87,7 @@ bool InputQueue::is_rolled_back(const StreamStatus& status) const {
 
 void InputQueue::record_frame(const FrameHeader& header) {
   if (header.state_tick > frame_state_.tick) {
+    previous_frame_state_ = header.input_sequence > frame_state_.sequence ? frame_state_ : previous_frame_state_;
     frame_state_ = {header.state_tick, header.input_sequence, header.input_digest};
   }
 }

@@ -39,6 +39,8 @@ class InputQueue {
   std::uint32_t acknowledged_digest_ = 0;
   /// Of the frame with the newest state, which may show inputs ahead of their acknowledgements.
   InputState frame_state_;
+  /// The newest one with fewer inputs than frame_state_.
+  InputState previous_frame_state_;
   /// The ticks of the last inputs, indexed by sequence modulo size, to notice an edge that names another tick.
   std::array<Tick, acknowledgements_per_status_max> recent_ticks_{};
 };
