@@ -72,7 +72,7 @@ DeliveryTrace::DeliveryTrace(const std::filesystem::path& path) {
       throw InputError(fmt::format("{}:{}: expected a whole number of milliseconds from {} to {}", path.string(),
                                    line_number, minimum_ms, maximum_ms));
     }
-    times_.push_back(time_ms * 1ms);
+    times_.emplace_back(time_ms * 1ms);
   }
   if (times_.empty() || times_.back() == Duration{}) {
     throw InputError(fmt::format("{}: expected at least one delivery time above 0", path.string()));

@@ -6,7 +6,6 @@
 namespace twinrender {
 namespace {
 
-
 using enum FaultTarget;
 
 TEST(ScenarioFaults, overlapping_faults_keep_every_promise) {
@@ -15,7 +14,10 @@ TEST(ScenarioFaults, overlapping_faults_keep_every_promise) {
   scenario.warmup_s = 1;
   add_player(scenario, 0, 0);
   add_player(scenario, street_site_spacing_m, street_site_spacing_m);
-  scenario.faults = {{1, FaultAction::pause, edge_site, 0, 1}, {1.2, FaultAction::kill, edge_site, 0, 0.3}, {2, FaultAction::restart_old_disk, logic_node, 1, 0.2}, {3, FaultAction::kill, logic_all, 0, 0.2}};
+  scenario.faults = {{1, FaultAction::pause, edge_site, 0, 1},
+                     {1.2, FaultAction::kill, edge_site, 0, 0.3},
+                     {2, FaultAction::restart_old_disk, logic_node, 1, 0.2},
+                     {3, FaultAction::kill, logic_all, 0, 0.2}};
   const Evaluation evaluation = run_scenario(scenario);
   EXPECT_TRUE(have_promises_held(evaluation));
   EXPECT_EQ(evaluation.get_figure("recovery_count"), 1);
@@ -25,7 +27,8 @@ TEST(ScenarioFaults, overlapping_faults_keep_every_promise) {
 TEST(ScenarioFaults, one_player_on_a_short_route_survives_each_fault_of_its_overlap) {
   for (const FaultAction action : {FaultAction::kill, FaultAction::pause, FaultAction::isolate}) {
     for (const FaultTarget target : {handover_source, handover_destination}) {
-      SCOPED_TRACE(fmt::format("action={} is_source={}", get_enum_name(fault_action_names, action), target == handover_source));
+      SCOPED_TRACE(
+          fmt::format("action={} is_source={}", get_enum_name(fault_action_names, action), target == handover_source));
       Scenario scenario = create_riders(1);
       scenario.link = {};
       scenario.faults = {{1, action, target, 0, 1}};
@@ -54,10 +57,12 @@ TEST(ScenarioFaults, the_busiest_site_fails_with_exactly_enough_room_elsewhere) 
 
 /// Records when each of one player's inputs was created and acknowledged.
 struct InputLog final : HistorySink {
-  void record_input(std::size_t /*player_index*/, InputSequence /*sequence*/, InputKind /*kind*/, ByteView /*payload*/, std::int64_t created_us) override {
+  void record_input(std::size_t /*player_index*/, InputSequence /*sequence*/, InputKind /*kind*/, ByteView /*payload*/,
+                    std::int64_t created_us) override {
     created_times_us.push_back(created_us);
   }
-  void record_acknowledgement(std::size_t /*player_index*/, InputSequence /*sequence*/, Tick /*tick*/, std::int64_t ack_us) override {
+  void record_acknowledgement(std::size_t /*player_index*/, InputSequence /*sequence*/, Tick /*tick*/,
+                              std::int64_t ack_us) override {
     acknowledged_times_us.push_back(ack_us);
   }
   void record_frame(std::size_t /*player_index*/, const FrameRecord& /*frame*/) override {}
@@ -79,7 +84,9 @@ TEST(ScenarioFaults, a_tap_backlog_after_an_outage_drains_at_the_rate_limit) {
   Scenario scenario = create_street(1, 24);
   scenario.link = {};
   add_player(scenario, 0, 0).taps = {{1, 20, 60}};
-  scenario.link_events = {{.start_s = to_seconds(outage_start_us * 1us), .end_s = to_seconds(outage_end_us * 1us), .overrides = {{&LinkParameters::loss_percent, 100}}}};
+  scenario.link_events = {{.start_s = to_seconds(outage_start_us * 1us),
+                           .end_s = to_seconds(outage_end_us * 1us),
+                           .overrides = {{&LinkParameters::loss_percent, 100}}}};
   InputLog log;
   EXPECT_TRUE(have_promises_held(run_scenario(scenario, get_tiny_game(), {.history = &log})));
 
@@ -87,7 +94,8 @@ TEST(ScenarioFaults, a_tap_backlog_after_an_outage_drains_at_the_rate_limit) {
   ASSERT_GT(log.acknowledged_times_us.end() - first, 1000);
   EXPECT_LE(*first, outage_end_us + 2 * second_us);
   std::int64_t service_us = *first;
-  for (std::size_t index = first - log.acknowledged_times_us.begin(); index < log.acknowledged_times_us.size(); ++index) {
+  for (std::size_t index = first - log.acknowledged_times_us.begin(); index < log.acknowledged_times_us.size();
+       ++index) {
     service_us = std::max(service_us + input_interval_us, log.created_times_us[index]);
     ASSERT_LE(log.acknowledged_times_us[index], service_us + latency_max_us) << "sequence=" << index + 1;
   }

@@ -155,6 +155,25 @@ TEST_F(RunCommandTest, a_repeated_or_interrupted_run_destroys_nothing) {
   EXPECT_EQ(wait_for_exit(start_program({"check", get_path("out")})), 0) << read_log();
 }
 
+TEST_F(RunCommandTest, loadgen_moves_only_its_own_earlier_files) {
+  const std::unique_ptr<ChildProcess> run = start_run_with_paused_edge();
+  write_scenario(1);
+  for (const char* name : {"summaries/x.bin", "history/frames-x-7.csv", "history/frames-x-y-0.csv"}) {
+    write_text_file(get_path("own") + "/" + name, "earlier");
+  }
+  const std::string start_unix_us = std::to_string(ScenarioClock::get_unix_time_us());
+  ASSERT_EQ(wait_for_exit(start_program({"loadgen", "--scenario", get_path("scenario.toml"), "--config",
+                                         get_path("out/run-cluster/cluster.toml"), "--output", get_path("own"),
+                                         "--name=x", "--history", "--start-unix-us", start_unix_us})),
+            0)
+      << read_log();
+  for (const char* name :
+       {"previous-1/summaries/x.bin", "previous-1/history/frames-x-7.csv", "history/frames-x-y-0.csv"}) {
+    EXPECT_EQ(read_last_lines(get_path("own") + "/" + name, 1), "earlier") << name;
+  }
+  EXPECT_TRUE(fs::exists(get_path("own/summaries/x.bin")));
+}
+
 TEST_F(RunCommandTest, sigint_stops_every_process) {
   const std::unique_ptr<ChildProcess> run = start_run_with_paused_edge();
   run->send_signal(SIGINT);
