@@ -42,7 +42,8 @@ sending altogether, which gave 0.
 
 The detector changed in three ways for slow backhauls. A stream that is ahead of the requests, because the presentation
 delay has risen, is not silent. A feed delay above 120 ms starts an ordinary handover instead of a recovery. A lead
-counts from 10 ticks instead of 4, and its timeout includes the source's feed delay.
+counts from 10 ticks instead of 4, and its timeout includes the source's feed delay. The switches that real processes made
+at 75 to 120 ms of backhaul did not reproduce in the simulator with the old detector, so only the handover's gain is shown.
 
 ## Tests that held by chance
 
