@@ -16,6 +16,14 @@ std::string describe_awaited_voters(const LogicStatus& status) {
                            fmt::join(ids, ", "));
 }
 
+std::string describe_missing_membership(const LogicStatus& status) {
+  return status.members.empty() && status.diagnostics.awaited_voter_ids.empty() && !status.replica.halt
+             ? "this node knows no membership yet. It waits for a running member, or for `member add`. Start the "
+               "voters "
+               "with --bootstrap only if the whole cluster is new"
+             : "";
+}
+
 std::string describe_blocked_disk(const LogicStatus& status) {
   return status.diagnostics.is_disk_blocked
              ? "a write to the log does not complete. Check the disk of data_directory; the node recovers with it"
@@ -88,8 +96,9 @@ std::string describe_rules_rollout(const LogicStatus& status) {
 }
 
 std::string describe_foreign_feed_nodes(const EdgeStatus& status) {
-  return describe_foreign_nodes(status.foreign_feed_nodes, status.cluster_id,
-                                "It takes no feed from there. If the cluster was created anew, restart this edge");
+  return describe_foreign_nodes(
+      status.foreign_feed_nodes, status.cluster_id,
+      "It takes no feed from there. If the cluster was created anew, restore its backup or restart this edge");
 }
 
 std::string describe_lost_site(const EdgeStatus& status) {
@@ -104,6 +113,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"missing_rules", true, describe_missing_rules},
     {"awaiting_voters", true, describe_awaited_voters},
     {"disk_blocked", true, describe_blocked_disk},
+    {"no_membership", false, describe_missing_membership},
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},
     {"rules_rollout", false, describe_rules_rollout},

@@ -77,10 +77,8 @@ class BackupTest(ProcessFixture):
         self.assertEqual(self.get_statistic(1, "session_count"), 2)
         self.assertRegex(self.run_command("restore", self.backup_path, expected_statuses=(2,)), f"{old_id}.*{new_id}")
         self.run_command("restore", self.backup_path, "--allow-other-cluster")
-        self.kill_processes(*self.site_ids)
-        for site_id in self.site_ids:
-            self.start_node(site_id)
         self.wait_for_service(self.start_players())
+        self.assertEqual(self.get_node_status("a")["conditions"], [])
 
     def test_edges_resynchronize_after_a_cold_copy_is_restored(self) -> None:
         def restart_tier(source_name: str, destination_name: str) -> None:

@@ -44,6 +44,9 @@ class BonusRules : public GameLogic {
   void close_session(World& world, SessionId session_id) const override { base_.close_session(world, session_id); }
 
  protected:
+  [[nodiscard]] const GameLogic& get_base() const { return base_; }
+
+ private:
   const GameLogic& base_;
 };
 
@@ -51,8 +54,8 @@ class DeclaredBonusRules final : public BonusRules {
  public:
   using BonusRules::BonusRules;
 
-  [[nodiscard]] std::uint32_t get_rules_version() const override { return base_.get_rules_version() + 1; }
-  [[nodiscard]] const GameLogic* get_previous_rules() const override { return &base_; }
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return get_base().get_rules_version() + 1; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override { return &get_base(); }
   /// Pays the bonus for the earlier taps.
   void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {
     for (const EntityId id : entity_ids) {

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import shutil
 import unittest
 import urllib.error
 from typing import Any
@@ -57,6 +58,16 @@ class PagesTest(ClusterFixture):
         dashboard.terminate()
         self.assertEqual(dashboard.wait(TIMEOUT_S), 0)
         self.wait_for_text("#error", "unreachable")
+
+    def test_dashboard_shows_conditions(self) -> None:
+        self.write_scenario(["a"], "logic_voters = 3")
+        self.create_cluster()
+        self.stop_nodes()
+        shutil.rmtree(self.cluster_directory / "data")
+        self.run_program("cluster", "up", self.cluster_directory, "--timeout", 1, expected_statuses=(1,))
+        self.open_page(self.start_dashboard("--no-demo-player")[1])
+        self.wait_for_text("#conditions", "knows no membership")
+        self.check_page()
 
     def test_dashboard_follows_the_configuration_up_to_300_sites(self) -> None:
         self.write_scenario(["running"])

@@ -7,7 +7,7 @@ import tarfile
 import unittest
 from pathlib import Path
 
-from process_fixture import ProcessFixture
+from process_fixture import NodeName, ProcessFixture
 
 ARCHIVE_PATH = Path(__file__).parent / "data/cluster-0.1.0.tar.xz"
 CREATURE_LIFETIME_TICK_COUNT_MIN = 1200
@@ -41,9 +41,10 @@ class UpgradeTest(ProcessFixture):
                     self.assertIn(statistics["entity_count"], ENTITY_COUNTS)
             self.kill_processes(1, 2, 3)
 
-        for name in (1, 2, 3, "a", "b"):
+        names: list[NodeName] = [1, 2, 3, "a", "b"]
+        for name in names:
             self.start_node(name)
-        self.wait_until_ready(1, 2, 3, "a", "b")
+        self.wait_until_ready(*names)
         self.wait_for_service(self.start_players())
         cluster_ids = {status["consensus"]["cluster_id"] for status in self.get_statuses("logic").values()}
         self.assertEqual(len(cluster_ids), 1)
