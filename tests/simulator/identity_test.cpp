@@ -1,4 +1,5 @@
 // A second client process, a foreign disk and a second edge each meet a running cluster.
+#include "protocol/errors.h"
 #include "simulator/foreign_disk.h"
 #include "support/simulated_street.h"
 
@@ -62,6 +63,13 @@ TEST_F(Identity, live_site_keeps_its_entry_against_a_duplicate) {
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 7s));
   EXPECT_EQ(std::ranges::count(cluster.find_leader()->get_node().get_sites(), site.get_site()), 1);
   EXPECT_TRUE(have_promises_held(finish_run()));
+}
+
+TEST_F(Identity, cluster_notices_a_second_edge_that_takes_over_the_entry) {
+  SimulatedEdge& site = cluster.get_site("s3");
+  site.crash();
+  cluster.start_duplicate_edge(site);
+  EXPECT_THROW(cluster.advance_time(5s), InvariantError);
 }
 
 }  // namespace
