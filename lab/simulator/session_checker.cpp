@@ -1,6 +1,7 @@
 #include "simulator/session_checker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/errors.h"
 
@@ -19,6 +20,13 @@ void SessionChecker::add_process(std::string name, SessionId session_id) {
 void SessionChecker::record_restore(Tick restored_tick, Tick last_tick) {
   ledger_.roll_back(restored_tick, last_tick);
   restores_.push_back({restored_tick, last_tick});
+}
+
+void SessionChecker::record_applied_tick(Tick tick) {
+  if (!restores_.empty() && tick > restores_.back().last_tick &&
+      !std::exchange(restores_.back().has_later_tick, true)) {
+    restores_.back().last_tick = tick - 1;
+  }
 }
 
 bool SessionChecker::record_session_end(std::size_t player_index, AttemptReason reason) {

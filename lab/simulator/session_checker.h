@@ -19,6 +19,8 @@ class SessionChecker final : public HistorySink {
   void add_process(std::string name, SessionId session_id);
   /// The logic tier had applied last_tick, and now continues from restored_tick.
   void record_restore(Tick restored_tick, Tick last_tick);
+  /// The ticks that the log skips after a restore's last_tick show the state before them, and so count as rolled back.
+  void record_applied_tick(Tick tick);
   /// Returns whether the process is owed no more service, provided that check_sessions() accepts the end.
   [[nodiscard]] bool record_session_end(std::size_t player_index, AttemptReason reason);
   [[nodiscard]] std::optional<AttemptReason> get_end_reason(std::size_t player_index) const {
@@ -53,6 +55,7 @@ class SessionChecker final : public HistorySink {
   struct Restore {
     Tick restored_tick = 0;
     Tick last_tick = 0;
+    bool has_later_tick = false;
 
     [[nodiscard]] bool has_rolled_back(Tick tick) const { return restored_tick < tick && tick <= last_tick; }
   };

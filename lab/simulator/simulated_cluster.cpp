@@ -315,19 +315,20 @@ bool SimulatedCluster::can_pass(const RadioDatagram& datagram) {
 }
 
 void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
+  if (node.get_disk_contents() == DiskContents::foreign) {
+    return;
+  }
+  applied_tick_ = std::max(applied_tick_, tick);
+  session_checker_.record_applied_tick(tick);
+  if (const Tick restore_tick = node.get_node().get_replica_status().last_restore_tick;
+      restore_tick > backup_restore_tick_) {
+    record_backup_restore(restore_tick);
+  }
   if (node.is_diverged()) {
     if (invariant_checker_.record_diverged_state(get_time() / 1us, tick, node.get_node().compute_state_hash())) {
       node.record_convergence();
     }
     return;
-  }
-  if (node.get_disk_contents() == DiskContents::foreign) {
-    return;
-  }
-  applied_tick_ = std::max(applied_tick_, tick);
-  if (const Tick restore_tick = node.get_node().get_replica_status().last_restore_tick;
-      restore_tick > backup_restore_tick_) {
-    record_backup_restore(restore_tick);
   }
   for (const auto& duplicate : duplicate_edges_) {
     check_invariant(
