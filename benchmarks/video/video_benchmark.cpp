@@ -13,6 +13,11 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+/// For the estimate of wire bytes with one parity shard: a typical header and status, and the rest of a datagram.
+constexpr std::size_t frame_prefix_size = 90;
+constexpr std::size_t shard_overhead_size = 55;
+constexpr std::size_t shard_size_max = 1200 - shard_overhead_size;
+
 double get_seconds_since(Clock::time_point start) {
   return std::chrono::duration<double>(Clock::now() - start).count();
 }
@@ -41,15 +46,19 @@ void measure_edge_encode(benchmark::State& state, const char* codec_name, bool s
   const Tick age = std::max<Tick>(state.range(1), 1);
   std::size_t frame_count = 0;
   double byte_count = 0;
+  double wire_byte_count = 0;
+  double single_datagram_count = 0;
   const auto run_frame = [&] {
     const std::size_t index = frame_count % sessions.size();
     const Tick tick = 1 + frame_count++ / sessions.size();
     Session& session = sessions[index];
     Scene scene = scripts[index % scripts.size()].get_scene(1 + tick % script_tick_count);
     scene.pose.yaw += creatures::hash_integer(index);
+    const Session& next_session = sessions[(index + 1) % sessions.size()];
+    next_session.renderer->prefetch();
     Clock::time_point start = Clock::now();
     if (should_prefetch) {
-      session.encoder->prefetch();
+      next_session.encoder->prefetch();
     }
     const double prefetch_s = get_seconds_since(start);
     session.renderer->render(scene, frame);
@@ -62,16 +71,22 @@ void measure_edge_encode(benchmark::State& state, const char* codec_name, bool s
     const double encode_s = get_seconds_since(start);
     session.feedback_by_tick[tick % 16] = {tick, result.link.slot_index == 0 ? long_term_tick : tick};
     byte_count += result.size;
+    const std::size_t payload_size = frame_prefix_size + result.size;
+    const std::size_t shard_count = (payload_size + shard_size_max - 1) / shard_size_max;
+    wire_byte_count += (shard_count + 1) * ((payload_size + shard_count - 1) / shard_count + shard_overhead_size);
+    single_datagram_count += shard_count == 1 ? 1 : 0;
     return prefetch_s + encode_s;
   };
   while (frame_count < 60 * sessions.size()) {
     run_frame();
   }
-  byte_count = 0;
+  byte_count = wire_byte_count = single_datagram_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
     state.SetIterationTime(run_frame());
   }
   state.counters["bytes"] = byte_count / state.iterations();
+  state.counters["wire_bytes"] = wire_byte_count / state.iterations();
+  state.counters["one_datagram"] = single_datagram_count / state.iterations();
 }
 
 // The first argument of the following is the frame scale.

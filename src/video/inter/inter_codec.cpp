@@ -1,5 +1,6 @@
 #include "video/inter/inter_codec.h"
 
+#include "protocol/prefetch.h"
 #include "video/inter/picture_coder.h"
 #include "video/inter/reference_selector.h"
 
@@ -34,9 +35,8 @@ class InterEncoder final : public StreamEncoder {
   explicit InterEncoder(PictureCoder& coder) : coder_(coder) {}
 
   void prefetch() const override {
-    for (std::size_t offset = 0; offset < previous_samples_.size(); offset += cache_line_size) {
-      __builtin_prefetch(&previous_samples_[offset], 0, 2);
-    }
+    prefetch_object(*this);
+    prefetch_span(previous_samples_);
   }
 
   EncodedFrame encode(const EncoderInput& input, MutableByteView encoded) override {

@@ -107,16 +107,22 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
   const std::size_t vote_count = twinrender::pack_nonzero({levels.data(), size}, masks.data(), levels.data());
   twinrender::pack_nonzero({changes.data(), size}, masks.data(), changes.data());
 
-  // Boyer and Moore's majority vote, per level.
-  std::array<std::uint16_t, tone_table_size> leads{};
-  std::fill_n(tone_table, tone_table_size, 0);
-  for (std::size_t index = 0; index < vote_count; ++index) {
-    const std::uint8_t level = levels[index];
-    const std::uint8_t change = changes[index] - change_bias;
-    const std::uint16_t lead = leads[level];
-    const std::uint8_t candidate = tone_table[level] + (lead == 0) * (change - tone_table[level]);
-    tone_table[level] = candidate;
-    leads[level] = lead + 2 * (candidate == change) - 1;
+  // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
+  // for an earlier store.
+  alignas(vector_size_max) std::array<std::array<std::uint8_t, tone_table_size>, 3> tables{};
+  for (std::size_t index = 0; index + tables.size() <= vote_count; index += tables.size()) {
+    tables[0][levels[index]] = changes[index];
+    tables[1][levels[index + 1]] = changes[index + 1];
+    tables[2][levels[index + 2]] = changes[index + 2];
+  }
+  for (std::size_t level = 0; level < tone_table_size; level += hn::Lanes(bytes)) {
+    const auto first = hn::Load(bytes, &tables[0][level]);
+    const auto second = hn::Load(bytes, &tables[1][level]);
+    const auto third = hn::Load(bytes, &tables[2][level]);
+    const auto median = hn::Max(hn::Min(first, second), hn::Min(hn::Max(first, second), third));
+    const auto change = hn::IfThenElse(hn::Eq(median, hn::Zero(bytes)), hn::Max(hn::Max(first, second), third), median);
+    hn::StoreU(hn::IfThenZeroElse(hn::Eq(change, hn::Zero(bytes)), hn::Sub(change, hn::Set(bytes, change_bias))), bytes,
+               tone_table + level);
   }
 }
 
@@ -190,31 +196,54 @@ HWY_INLINE void pack_modes(const std::uint8_t* costs, std::size_t count, std::ui
   }
 }
 
-void compute_inter_residuals(const PlaneBuffers& buffers, const std::uint8_t* samples) {
+/// Writes the cheapest residuals of the vector at index, and their costs.
+template <typename Tag>
+HWY_INLINE void select_modes(Tag tag, const PlaneBuffers& buffers, const VerticalPrediction& above,
+                             const std::uint8_t* samples, std::size_t index, std::uint8_t* group_costs) {
+  const hn::Rebind<std::uint8_t, hn::Repartition<std::uint64_t, Tag>> cost_tag;
+  const auto current = hn::LoadU(tag, samples + index);
+  const auto predicted = hn::LoadU(tag, buffers.prediction + index);
+  const auto vertical = hn::Sub(current, above.load(tag, samples, index));
+  auto residuals = hn::Sub(current, predicted);
+  auto costs = estimate_costs<Mode::shifted>(tag, residuals);
+  try_mode<Mode::spatial>(tag, subtract_left_neighbors(tag, vertical), residuals, costs);
+  try_mode<Mode::unshifted>(tag, hn::Sub(current, hn::LoadU(tag, buffers.reference + index)), residuals, costs);
+  try_mode<Mode::vertical>(tag, hn::Sub(vertical, hn::Sub(predicted, above.load(tag, buffers.prediction, index))),
+                           residuals, costs);
+  hn::StoreU(residuals, tag, buffers.residuals + index);
+  hn::StoreU(hn::TruncateTo(cost_tag, costs), cost_tag, group_costs);
+}
+
+void compute_inter_residuals(const PlaneBuffers& plane, const std::uint8_t* samples) {
   constexpr std::size_t chunk_size = 16384;
+  const PlaneBuffers buffers = plane;  // Stores of samples cannot alias a local copy.
+  const VerticalPrediction above(buffers.size.width);
   const std::size_t sample_count = buffers.size.get_sample_count();
-  alignas(vector_size_max) std::array<std::uint8_t, chunk_size / 8 + vector_size_max> chunk_costs;
+  alignas(vector_size_max) std::array<std::uint8_t, chunk_size / 8 + vector_size_max> costs;
+  std::array<std::uint16_t, chunk_size / 16> inexact_offsets;
   for (std::size_t start = 0; start < sample_count; start += chunk_size) {
     const std::size_t size = std::min(chunk_size, sample_count - start);
-    visit_vectors(size, [=, above = VerticalPrediction(buffers.size.width), group_costs = chunk_costs.data()](
-                            auto tag, std::size_t offset) HWY_ATTR {
-      const hn::Rebind<std::uint8_t, hn::Repartition<std::uint64_t, decltype(tag)>> cost_tag;
+    std::fill_n(costs.begin(), size / 8 + vector_size_max, 0);
+    // Most vectors are predicted exactly. Listing the others avoids a branch that would be mispredicted.
+    std::size_t inexact_count = 0;
+    std::size_t offset = 0;
+    for (; offset + hn::Lanes(bytes) <= size; offset += hn::Lanes(bytes)) {
       const std::size_t index = start + offset;
-      const auto current = hn::LoadU(tag, samples + index);
-      const auto predicted = hn::LoadU(tag, buffers.prediction + index);
-      const auto vertical = hn::Sub(current, above.load(tag, samples, index));
-      auto residuals = hn::Sub(current, predicted);
-      auto costs = estimate_costs<Mode::shifted>(tag, residuals);
-      try_mode<Mode::spatial>(tag, subtract_left_neighbors(tag, vertical), residuals, costs);
-      try_mode<Mode::unshifted>(tag, hn::Sub(current, hn::LoadU(tag, buffers.reference + index)), residuals, costs);
-      try_mode<Mode::vertical>(tag, hn::Sub(vertical, hn::Sub(predicted, above.load(tag, buffers.prediction, index))),
-                               residuals, costs);
-      hn::StoreU(residuals, tag, buffers.residuals + index);
-      hn::StoreU(current, tag, buffers.retained + index);
-      hn::StoreU(hn::TruncateTo(cost_tag, costs), cost_tag, group_costs + offset / 8);
+      const auto is_exact = hn::Eq(hn::LoadU(bytes, samples + index), hn::LoadU(bytes, buffers.prediction + index));
+      hn::StoreU(hn::Zero(bytes), bytes, buffers.residuals + index);
+      inexact_offsets[inexact_count] = offset;
+      inexact_count += hn::AllTrue(bytes, is_exact) ? 0 : 1;
+    }
+    for (const std::size_t inexact_offset : std::span(inexact_offsets).first(inexact_count)) {
+      select_modes(bytes, buffers, above, samples, start + inexact_offset, &costs[inexact_offset / 8]);
+    }
+    for (; offset < size; offset += hn::Lanes(tile)) {
+      select_modes(tile, buffers, above, samples, start + offset, &costs[offset / 8]);
+    }
+    visit_vectors(size, [=](auto tag, std::size_t index) HWY_ATTR {
+      hn::StoreU(hn::LoadU(tag, samples + start + index), tag, buffers.retained + start + index);
     });
-    std::fill_n(&chunk_costs[size / 8], vector_size_max, 0);
-    pack_modes(chunk_costs.data(), size / 8, buffers.modes + start / vector_size_max);
+    pack_modes(costs.data(), size / 8, buffers.modes + start / vector_size_max);
   }
 }
 

@@ -27,7 +27,7 @@ inline constexpr std::size_t tone_table_size = 256;
 /// Accesses up to vector_size_max bytes past the end of both planes.
 void shift_plane(PlaneSize size, const std::uint8_t* reference, Shift shift, std::uint8_t* prediction);
 
-/// Sets each level of tone_table to the majority change from prediction to samples in flat areas of that level.
+/// Sets each level of tone_table to a typical change from prediction to samples in flat areas of that level.
 void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::uint8_t* tone_table);
 void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction);
 
