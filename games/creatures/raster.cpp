@@ -16,10 +16,9 @@ namespace hn = hwy::HWY_NAMESPACE;
 using ByteTag = hn::CappedTag<std::uint8_t, frame_width / 2>;
 using ByteVector = hn::Vec<ByteTag>;
 constexpr ByteTag bytes;
-constexpr int lane_count = hn::MaxLanes(bytes);
 
 HWY_INLINE void copy_row(const std::uint8_t* source, int width, std::uint8_t* destination) {
-  for (int column = 0; column < width; column += lane_count) {
+  for (int column = 0; column < width; column += hn::Lanes(bytes)) {
     hn::StoreU(hn::LoadU(bytes, source + column), bytes, destination + column);
   }
 }
@@ -39,11 +38,11 @@ void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame)
     copy_row(&panorama.luma[row][left], frame_width, frame);
   }
   for (; row < top + frame_height; ++row, frame += frame_width) {
-    for (int column = 0; column < frame_width; column += lane_count) {
-      const ByteVector east = hn::LoadU(bytes, &panorama.ground_east[row][left + column]) + eye_east;
-      const ByteVector north = hn::LoadU(bytes, &panorama.ground_north[row][left + column]) + eye_north;
-      const ByteVector tile_types = look_up(Panorama::east_tile_codes, hn::ShiftRight<4>(east)) ^
-                                    look_up(Panorama::north_tile_codes, hn::ShiftRight<4>(north));
+    for (int column = 0; column < frame_width; column += hn::Lanes(bytes)) {
+      const ByteVector east = hn::Add(hn::LoadU(bytes, &panorama.ground_east[row][left + column]), eye_east);
+      const ByteVector north = hn::Add(hn::LoadU(bytes, &panorama.ground_north[row][left + column]), eye_north);
+      const ByteVector tile_types = hn::Xor(look_up(Panorama::east_tile_codes, hn::ShiftRight<4>(east)),
+                                            look_up(Panorama::north_tile_codes, hn::ShiftRight<4>(north)));
       hn::StoreU(look_up(panorama.tile_lumas[row], tile_types), bytes, frame + column);
     }
   }
@@ -65,7 +64,7 @@ void sort_sprites(std::span<const Sprite> sprites, Sprite* sorted) {
   for (std::size_t index = 0; index < sprites.size(); ++index) {
     std::size_t rank = 0;
     for (std::size_t other = 0; other < sprites.size(); other += hn::Lanes(key_tag)) {
-      rank += hn::CountTrue(key_tag, hn::LoadU(key_tag, &keys[other]) < hn::Set(key_tag, keys[index]));
+      rank += hn::CountTrue(key_tag, hn::Lt(hn::LoadU(key_tag, &keys[other]), hn::Set(key_tag, keys[index])));
     }
     sorted[rank] = sprites[index];
   }
@@ -84,13 +83,14 @@ HWY_INLINE void draw_indices(const std::uint8_t* indices, int left, int top, int
     const auto row_indices = hn::LoadU(
         row_tag,
         indices + (SpriteImage::first_row_offset + (row - top) * SpriteImage::row_stride + clipped_left - left));
-    const auto is_transparent = row_indices == hn::Zero(row_tag);
+    const auto is_transparent = hn::Eq(row_indices, hn::Zero(row_tag));
     std::uint8_t* pixels = planes + row * width + clipped_left;
-    for (const auto palette : {palettes...}) {
+    const auto draw_row = [&](auto palette) HWY_ATTR {
       const auto colors = hn::TableLookupBytes(palette, row_indices);
       hn::StoreU(hn::IfThenElse(is_transparent, hn::LoadU(row_tag, pixels), colors), row_tag, pixels);
       pixels += chroma_size;
-    }
+    };
+    (draw_row(palettes), ...);
   }
 }
 
@@ -112,17 +112,22 @@ void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {
 constexpr ShuffleTable retained_differences{0, 0, 1, 2, 3, 3, 4, 5, 6, 6, 7, 8, 9, 9, 10, 11};
 static_assert(history_difference_max < retained_differences.size());
 
-HWY_INLINE ByteVector map_tones(ByteVector luma, ToneCurve curve) {
-  constexpr hn::Repartition<std::uint16_t, ByteTag> words;
+constexpr hn::Repartition<std::uint16_t, ByteTag> words;
+using WordVector = hn::Vec<decltype(words)>;
+
+/// Maps the high byte of each word, whose low byte is 0, to the low byte of the result.
+HWY_INLINE WordVector map_high_bytes(WordVector luma, ToneCurve curve) {
   constexpr hn::RebindToSigned<decltype(words)> signed_words;
-  std::array halves{hn::ShiftLeft<8>(hn::BitCast(words, luma)), hn::BitCast(words, luma) & hn::Set(words, 0xff00)};
-  for (auto& half : halves) {
-    const auto gain_loss =
-        hn::MulHigh(hn::BitCast(signed_words, hn::ShiftRight<1>(half)), hn::Set(signed_words, 2 * curve.curvature));
-    const auto scaled = hn::MulHigh(half, hn::Set(words, curve.gain) - hn::BitCast(words, gain_loss));
-    half = hn::Min(hn::ShiftRight<6>(scaled + hn::Set(words, 32)), hn::Set(words, 255));
-  }
-  return hn::BitCast(bytes, halves[0] | hn::ShiftLeft<8>(halves[1]));
+  const auto gain_loss =
+      hn::MulHigh(hn::BitCast(signed_words, hn::ShiftRight<1>(luma)), hn::Set(signed_words, 2 * curve.curvature));
+  const auto scaled = hn::MulHigh(luma, hn::Sub(hn::Set(words, curve.gain), hn::BitCast(words, gain_loss)));
+  return hn::Min(hn::ShiftRight<6>(hn::Add(scaled, hn::Set(words, 32))), hn::Set(words, 255));
+}
+
+HWY_INLINE ByteVector map_tones(ByteVector luma, ToneCurve curve) {
+  const WordVector low = map_high_bytes(hn::ShiftLeft<8>(hn::BitCast(words, luma)), curve);
+  const WordVector high = map_high_bytes(hn::And(hn::BitCast(words, luma), hn::Set(words, 0xff00)), curve);
+  return hn::BitCast(bytes, hn::Or(low, hn::ShiftLeft<8>(high)));
 }
 
 #if HWY_TARGET == HWY_AVX3_DL
@@ -131,7 +136,7 @@ class ToneMap {
  public:
   explicit ToneMap(ToneCurve curve) {
     for (std::size_t index = 0; index < table_.size(); ++index) {
-      table_[index] = map_tones(hn::Iota(bytes, index * lane_count), curve);
+      table_[index] = map_tones(hn::Iota(bytes, index * hn::Lanes(bytes)), curve);
     }
   }
 
@@ -156,13 +161,13 @@ void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t*
   const ToneMap tone_map{curve};
   std::array<std::uint8_t, frame_width> limits{};
   std::fill(limits.begin() + valid_begin, limits.begin() + valid_end, history_difference_max);
-  for (std::size_t index = 0; index < luma_size; index += lane_count) {
+  for (std::size_t index = 0; index < luma_size; index += hn::Lanes(bytes)) {
     const ByteVector limit = hn::LoadU(bytes, &limits[index % frame_width]);
     const ByteVector previous = hn::LoadU(bytes, history + index);
     const ByteVector current = hn::LoadU(bytes, frame + index);
-    const ByteVector blended = current +
-                               look_up(retained_differences, hn::Min(hn::SaturatedSub(previous, current), limit)) -
-                               look_up(retained_differences, hn::Min(hn::SaturatedSub(current, previous), limit));
+    const ByteVector excess = look_up(retained_differences, hn::Min(hn::SaturatedSub(previous, current), limit));
+    const ByteVector deficit = look_up(retained_differences, hn::Min(hn::SaturatedSub(current, previous), limit));
+    const ByteVector blended = hn::Sub(hn::Add(current, excess), deficit);
     hn::StoreU(blended, bytes, history + index);
     hn::StoreU(tone_map.apply(blended), bytes, frame + index);
   }
@@ -170,7 +175,7 @@ void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t*
 
 void map_luma(ToneCurve curve, MutableByteView luma) {
   const ToneMap tone_map{curve};
-  for (std::size_t index = 0; index < luma.size(); index += lane_count) {
+  for (std::size_t index = 0; index < luma.size(); index += hn::Lanes(bytes)) {
     hn::StoreU(tone_map.apply(hn::LoadU(bytes, &luma[index])), bytes, &luma[index]);
   }
 }

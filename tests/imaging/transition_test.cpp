@@ -85,5 +85,27 @@ TEST(Transition, transparent_pixels_do_not_dilute_the_flicker) {
   }
 }
 
+TEST(Transition, block_offsets_hide_a_local_difference_up_to_their_limit) {
+  const Bytes twin = create_noise_frame(opaque_format, 1, 60, 180);
+  const auto measure_flicker = [&](int difference, float block_offset_max) {
+    Bytes source = twin;
+    for (std::size_t index = 0; index < 64; ++index) {
+      source[index / 8 * opaque_format.width + index % 8] += difference;
+    }
+    Transition transition(opaque_format, source, twin, true, block_offset_max);
+    Bytes frame;
+    for (Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
+      frame = twin;
+      transition.apply(ticks_after, frame);
+    }
+    EXPECT_EQ(frame, twin);
+    EXPECT_NEAR(transition.get_flicker(), transition.predict_flicker(), 0.1);
+    return transition.get_flicker();
+  };
+  EXPECT_GT(measure_flicker(5, 0), 1.5);
+  EXPECT_LT(measure_flicker(5, 6), 0.4);
+  EXPECT_GT(measure_flicker(10, 6), 1.5);
+}
+
 }  // namespace
 }  // namespace twinrender

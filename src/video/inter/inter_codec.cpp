@@ -43,6 +43,13 @@ class InterEncoder final : public StreamEncoder {
     const FrameLink link = selector_.select_link(input.tick, input.control);
     const ReferenceFrame* reference = slots_.find_frame(link.reference_tick);
     ReferenceFrame& retained = slots_.allocate_slot(link.slot_index, coder_);
+    // The processor drops part of an earlier burst of prefetches, and the searches read out of order.
+    if (reference != nullptr) {
+      prefetch_span(ByteView(reference->samples));
+    }
+    if (reference != &retained) {
+      prefetch_span(ByteView(retained.samples));
+    }
     const std::size_t size =
         coder_.encode(input.frame, input.pose, reference != nullptr ? reference->samples.data() : nullptr,
                       reference != nullptr ? reference->pose : input.pose, retained.samples.data(), encoded);
