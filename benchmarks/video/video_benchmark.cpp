@@ -73,7 +73,8 @@ void measure_edge_encode(benchmark::State& state, const char* codec_name, bool s
     byte_count += result.size;
     const std::size_t payload_size = frame_prefix_size + result.size;
     const std::size_t shard_count = (payload_size + shard_size_max - 1) / shard_size_max;
-    wire_byte_count += (shard_count + 1) * ((payload_size + shard_count - 1) / shard_count + shard_overhead_size);
+    const std::size_t shard_size = (payload_size + shard_count - 1) / shard_count;
+    wire_byte_count += (shard_count + 1) * (shard_size + shard_overhead_size);
     single_datagram_count += shard_count == 1 ? 1 : 0;
     return prefetch_s + encode_s;
   };
