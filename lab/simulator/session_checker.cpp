@@ -139,8 +139,14 @@ void SessionChecker::check_end(const Process& process, bool has_successor) const
     const bool has_lost_input =
         std::ranges::any_of(ledger_.get_session(process.session_id).discarded_input_ticks,
                             [&](Tick tick) { return restore.has_rolled_back(tick) && tick <= known_tick; });
+    // A cold copy can hold an entry that the abandoned history replaced. A new leader's ticks start beyond these.
+    const bool has_revived_input =
+        std::ranges::any_of(ledger_.get_session(process.session_id).inputs, [&](const InputLedger::Input& input) {
+          return restore.has_rolled_back(input.tick) && input.tick <= restore.restored_tick + prediction_tick_count_max;
+        });
     // Only a frame proves that the process's attach was in the restored state.
-    return has_lost_input || process.first_state_tick == 0 || process.first_state_tick > restore.restored_tick;
+    return has_lost_input || has_revived_input || process.first_state_tick == 0 ||
+           process.first_state_tick > restore.restored_tick;
   };
   check_invariant(std::any_of(restores_.begin() + process.first_restore_index,
                               restores_.begin() + process.end_restore_index, has_lost_state),
