@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "consensus/seed_range.h"
 #include "consensus/test_cluster.h"
 #include "protocol/errors.h"
 
@@ -108,6 +109,32 @@ TEST_F(InterruptedPromotion, loses_nothing_if_the_new_voter_could_lead_a_forgetf
   cluster.isolate_node(leader_id);
   cluster.run_for(1s);
   expect_progress_after_empty_disk(follower_id);
+}
+
+// The leader of a forgotten term would otherwise have left entries on the new voter that the next one mistakes for its
+// own.
+TEST(Membership, provisional_voter_elects_no_leader_whose_term_one_disk_can_forget) {
+  for (const std::uint64_t seed : get_seed_range(50)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster({.seed = seed, .voter_count = 2, .learner_count = 1});
+    cluster.run_for(1s);
+    const NodeId leader_id = cluster.get_leader_id();
+    const NodeId follower_id = 3 - leader_id;
+    const auto run_without = [&](std::initializer_list<NodeId> ids, Duration duration) {
+      std::ranges::for_each(ids, [&](NodeId id) { cluster.isolate_node(id); });
+      cluster.run_for(duration);
+      cluster.network = {};
+    };
+    cluster.isolate_node(follower_id);
+    ASSERT_EQ(cluster.get_node(leader_id).consensus->add_member(cluster.get_time(), TestCluster::make_member(3, true)),
+              std::nullopt);
+    run_without({follower_id}, 5ms);
+    run_without({follower_id, 3}, 400ms);
+    run_without({follower_id}, 1s);
+    cluster.restart_with_files(leader_id, {});
+    run_without({3}, 1s + Duration(cluster.random() % Duration(100ms).count()));
+    EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
+  }
 }
 
 TEST(Membership, disk_from_the_time_of_one_voter_does_not_lead_the_grown_cluster) {

@@ -19,7 +19,8 @@ inline constexpr std::size_t member_count_max = 64;
          std::ranges::count_if(members, &Member::is_voter);
 }
 /// True while the uncommitted latest membership adds id to an even number of voters. With id, half of those would be a
-/// majority, and could all forget the promotion that the rejoin gate needs to know. So id neither counts nor campaigns.
+/// majority, and could all forget the promotion that the rejoin gate needs to know. So id does not campaign,
+/// and neither its acknowledgements nor its votes count.
 [[nodiscard]] bool is_provisional_voter(const MemoryLog& log, NodeId id);
 /// Inserts member in order of id, or replaces the member that has its id.
 void put_member(Membership& members, const Member& member);

@@ -56,7 +56,7 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
                  [&](RouteProbe& probe) { handle_route_probe(probe); },
                  [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
                  [&](VoteReply& reply) {
-                   if (reply.nonce == nonce_) {
+                   if (reply.nonce == nonce_ && !is_provisional_voter(context_.log, sender_id)) {
                      core_.receive_message(now, sender_id, term, reply);
                    }
                  },
