@@ -92,6 +92,21 @@ TEST_P(ForeignDisk, is_refused_untouched_and_harms_nobody) {
 INSTANTIATE_TEST_SUITE_P(All, ForeignDisk,
                          testing::Combine(testing::Values(3, 5), testing::Values(0, 5), testing::Bool()));
 
+TEST(ClusterIdentity, single_voters_foreign_disk_is_refused_however_late_the_peers_reply) {
+  TestCluster foreign({.seed = 2, .voter_count = 1});
+  foreign.run_for(1s);
+  const SimulatedDisk::Files files = foreign.get_node(1).disk.get_files();
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  cluster.isolate_node(1);
+  cluster.restart_with_foreign_files(1, files);
+  cluster.run_for(2s);
+  cluster.network = {};
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr(format_cluster_id(get_cluster_id(foreign, 1))));
+  EXPECT_EQ(cluster.get_node(1).disk.get_files(), files);
+}
+
 TEST(ClusterIdentity, empty_disk_does_not_adopt_a_foreign_minority) {
   TestCluster foreign({.seed = 2, .voter_count = 5});
   foreign.run_for(3s);

@@ -137,6 +137,23 @@ TEST(Membership, provisional_voter_elects_no_leader_whose_term_one_disk_can_forg
   }
 }
 
+TEST(Membership, disk_from_the_time_of_one_voter_awaits_the_configured_voters) {
+  TestCluster cluster({.voter_count = 1, .learner_count = 2, .keeps_records = true});
+  cluster.run_for(1s);
+  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
+  for (const NodeId id : {2, 3}) {
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, true), 2s));
+    cluster.get_node(1).settings.seed_members.at(id - 1).is_voter = true;
+  }
+  cluster.isolate_node(1);
+  cluster.restart_with_files(1, old_files);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_node(1).consensus->get_diagnostics(cluster.get_time()).awaited_voter_ids,
+            (std::vector<NodeId>{2, 3}));
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+}
+
 TEST(Membership, disk_from_the_time_of_one_voter_does_not_lead_the_grown_cluster) {
   TestCluster cluster({.voter_count = 1, .learner_count = 2});
   cluster.run_for(1s);

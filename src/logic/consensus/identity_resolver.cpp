@@ -137,7 +137,7 @@ bool IdentityResolver::is_founder(TimePoint now) const {
   const auto has_id = [&](const Member& member) {
     return member.is_voter && replies_.contains(member.id) && replies_.at(member.id).identity.cluster_id != 0;
   };
-  if (!has_all_replies(voters) || std::ranges::any_of(voters, has_id) ||
+  if (!has_all_replies(get_required_voters(settings, best)) || std::ranges::any_of(voters, has_id) ||
       std::ranges::any_of(settings.seed_members, has_id)) {
     return false;
   }
@@ -152,10 +152,8 @@ bool IdentityResolver::is_founder(TimePoint now) const {
 }
 
 std::vector<NodeId> IdentityResolver::get_awaited_voter_ids() const {
-  const PositionReply& best = get_best_position(0);
   std::vector<NodeId> ids;
-  for (const Member& voter :
-       get_voters(best.last_position.index == 0 ? context_.settings.seed_members : best.members)) {
+  for (const Member& voter : get_required_voters(context_.settings, get_best_position(0))) {
     if (!replies_.contains(voter.id)) {
       ids.push_back(voter.id);
     }

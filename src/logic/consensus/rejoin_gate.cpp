@@ -24,6 +24,17 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   return reply;
 }
 
+Membership get_required_voters(const ConsensusSettings& settings, const PositionReply& best) {
+  Membership voters = best.last_position.index == 0 ? Membership{} : get_voters(best.members);
+  if (voters.size() <= 1) {
+    // Such a log names no peer that could reveal it as old or foreign, so the seed voters must reply.
+    for (const Member& voter : get_voters(settings.seed_members)) {
+      put_member(voters, voter);
+    }
+  }
+  return voters;
+}
+
 void check_seed_members(const ConsensusSettings& settings, NodeId sender_id, const PositionReply& reply) {
   if (has_voter(settings.seed_members, sender_id) && reply.members != settings.seed_members) {
     throw InputError(fmt::format("cannot bootstrap: nodes {} and {} are configured with different members",
@@ -113,8 +124,7 @@ GatePassage RejoinGate::get_passage(bool awaits_optional_replies) const {
 }
 
 std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {
-  const PositionReply& best = get_best_reply().second;
-  Membership voters = get_voters(best.last_position.index == 0 ? context_.settings.seed_members : best.members);
+  Membership voters = get_required_voters(context_.settings, get_best_reply().second);
   std::erase_if(voters, [this](const Member& voter) { return voter.id == context_.settings.node_id; });
   const bool requires_current_round = std::ranges::any_of(voters, [this](const Member& voter) {
     return replies_.contains(voter.id) && !replies_.at(voter.id).has_recovered;

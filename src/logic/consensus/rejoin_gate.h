@@ -70,6 +70,8 @@ class RejoinGate {
 };
 
 [[nodiscard]] PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce);
+/// Returns the voters that a node must hear if best is the most up-to-date log.
+[[nodiscard]] Membership get_required_voters(const ConsensusSettings& settings, const PositionReply& best);
 /// Throws InputError if the empty sender is a seed voter and has other seed members.
 void check_seed_members(const ConsensusSettings& settings, NodeId sender_id, const PositionReply& reply);
 
