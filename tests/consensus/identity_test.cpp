@@ -207,6 +207,18 @@ TEST(Migration, migrated_cluster_refuses_a_foreign_version_1_directory_and_accep
   EXPECT_TRUE(cluster.wait_for_progress({3}, 1s));
 }
 
+TEST(Migration, learner_does_not_delete_a_version_1_directory_that_lists_it_differently_or_not_at_all) {
+  for (const NodeId id : {4, 5}) {
+    TestCluster cluster({.learner_count = 2});
+    cluster.run_for(1s);
+    cluster.get_node(id).settings.seed_members.at(3).address = "other:1";
+    cluster.restart_with_foreign_files(id, read_fixture("node-1"));
+    cluster.run_for(1s);
+    EXPECT_THAT(cluster.get_node(id).refusal, HasSubstr("took no part in the migration")) << "id=" << id;
+    EXPECT_EQ(cluster.get_node(id).disk.get_files(), read_fixture("node-1"));
+  }
+}
+
 // Release ff23b87 stops at a record whose version is not 1.
 TEST(Migration, new_segments_start_with_a_version_2_record) {
   constexpr std::size_t version_offset = 12;

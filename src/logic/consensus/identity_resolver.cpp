@@ -94,9 +94,13 @@ IdentityResolver::Result IdentityResolver::adopt_identity(const NodeIdentity& pe
   const bool has_log = context_.log.get_last_index() != 0;
   // Like any corrupt data, a log whose every copy of the identity is damaged is replaced from the peers.
   const bool is_identity_damaged = std::ranges::count(context_.store.get_damaged_files(), identity_file_name) > 0;
-  if (has_log && !is_identity_damaged &&
-      (has_voter(context_.log.get_latest_members(), node_id) ||
-       has_voter(get_best_position(peer_identity.cluster_id).members, node_id))) {
+  // A log that does not list this node as a learner, at its configured address, may be another cluster's only copy.
+  const Member* listed = find_member(context_.log.get_latest_members(), node_id);
+  const Member* configured = find_member(context_.settings.seed_members, node_id);
+  const bool is_learners_copy = listed != nullptr && !listed->is_voter &&
+                                (configured == nullptr || configured->address == listed->address) &&
+                                !has_voter(get_best_position(peer_identity.cluster_id).members, node_id);
+  if (has_log && !is_identity_damaged && !is_learners_copy) {
     throw InputError(
         fmt::format("the data directory of node {} has no cluster id and took no part in the migration of cluster "
                     "{:016x}, to which its peers belong; move it away and start the node with an empty one",

@@ -23,7 +23,8 @@ class IdentityResolver {
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const { return next_request_time_; }
 
-  /// Throws InputError if the cluster has an id and this voter's log took no part in the migration.
+  /// Throws InputError if the cluster has an id and this node's log, unless a learner's own, took no part in the
+  /// migration.
   [[nodiscard]] std::optional<Result> resolve_identity(TimePoint now);
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
 
