@@ -14,6 +14,9 @@ constexpr std::int64_t logged_gap_us_min = 25'000;
 
 void InvariantChecker::check_state(std::string_view node_name, Tick tick, std::uint64_t state_hash,
                                    const SessionTable& sessions) {
+  if (transient_states_.contains({tick, state_hash})) {
+    return;
+  }
   const std::uint64_t expected_hash = state_hashes_.try_emplace(tick, state_hash).first->second;
   check_invariant(state_hash == expected_hash, "{} has state_hash={:x} at tick={}, but another node had {:x}",
                   node_name, state_hash, tick, expected_hash);
@@ -30,11 +33,14 @@ void InvariantChecker::check_state(std::string_view node_name, Tick tick, std::u
 
 bool InvariantChecker::record_diverged_state(std::int64_t time_us, Tick tick, std::uint64_t state_hash) {
   divergence_us_ = time_us;
-  const auto [previous_tick, previous_hash] = std::exchange(previous_diverged_state_, {tick, state_hash});
-  const auto expected = state_hashes_.find(previous_tick);
-  const bool has_converged = expected != state_hashes_.end() && expected->second == previous_hash;
+  // A leader applies a tick before the nodes with which it is compared.
+  const bool has_converged = !diverged_states_.empty() && state_hashes_.contains(diverged_states_.back().first) &&
+                             state_hashes_.at(diverged_states_.back().first) == diverged_states_.back().second;
   if (has_converged) {
-    previous_diverged_state_ = {};
+    transient_states_.insert(diverged_states_.begin(), diverged_states_.end() - 1);
+    diverged_states_.clear();
+  } else {
+    diverged_states_.emplace_back(tick, state_hash);
   }
   return has_converged;
 }

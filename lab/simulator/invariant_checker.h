@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "history/records.h"
 #include "logic/state/session_table.h"
@@ -23,6 +24,8 @@ class InvariantChecker final : public HistorySink {
   void check_state(std::string_view node_name, Tick tick, std::uint64_t state_hash, const SessionTable& sessions);
   /// Discards what it knows about the ticks after restored_tick.
   void record_restore(Tick restored_tick);
+  /// Starts a new series of record_diverged_state() calls.
+  void discard_diverged_states() { diverged_states_.clear(); }
   /// Takes the place of check_state() for a diverged node. Twins may differ while such a node feeds an edge. Returns
   /// whether one of its states has equalled another node's.
   [[nodiscard]] bool record_diverged_state(std::int64_t time_us, Tick tick, std::uint64_t state_hash);
@@ -58,8 +61,10 @@ class InvariantChecker final : public HistorySink {
   std::map<Tick, std::uint64_t> state_hashes_;
   Tick newest_tick_ = 0;
   std::optional<std::int64_t> divergence_us_;
-  /// A leader applies a tick before the nodes with which it is compared.
-  std::pair<Tick, std::uint64_t> previous_diverged_state_;
+  /// Ticks and state hashes of a diverged node.
+  std::vector<std::pair<Tick, std::uint64_t>> diverged_states_;
+  /// Those that led back to the common state. The log then verifies their snapshots, which other nodes may replay from.
+  std::set<std::pair<Tick, std::uint64_t>> transient_states_;
 };
 
 }  // namespace twinrender

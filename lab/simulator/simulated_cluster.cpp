@@ -325,6 +325,9 @@ void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
     record_backup_restore(restore_tick);
   }
   if (node.is_diverged()) {
+    if (const std::pair run(node.get_id(), node.get_crash_count()); std::exchange(diverged_run_, run) != run) {
+      invariant_checker_.discard_diverged_states();
+    }
     if (invariant_checker_.record_diverged_state(get_time() / 1us, tick, node.get_node().compute_state_hash())) {
       node.record_convergence();
     }

@@ -124,6 +124,7 @@ class SimulatedCluster {
   TokenKey token_key_;
   Duration start_time_{};
   Tick applied_tick_ = 0;
+  std::pair<NodeId, std::uint64_t> diverged_run_;  ///< The id and crash count of the last diverged node.
   std::optional<Tick> expected_backup_tick_;
   Tick backup_restore_tick_ = 0;  ///< Of the last entry that replaced the world.
   HistoryChecker history_checker_;
