@@ -13,9 +13,9 @@
 namespace twinrender {
 namespace {
 
-constexpr Tick warmup_tick_count = 300;
+constexpr TickCount warmup_tick_count = 300;
 constexpr int measured_tick_count = 600;
-constexpr BootId fed_edge_count = 150;
+constexpr std::uint64_t fed_edge_count = 150;
 constexpr std::size_t retained_version_count = 16;
 
 double read_cpu_time_us() {
@@ -50,7 +50,7 @@ struct WarmCity {
 
   Bytes generate_commands() {
     Bytes records;
-    for (BootId edge_index = 0; edge_index < size.edge_count; ++edge_index) {
+    for (std::uint64_t edge_index = 0; edge_index < size.edge_count; ++edge_index) {
       if (logic.get_tick() < SyntheticCity::join_tick_count) {
         generator.append_joins(edge_index, logic.get_tick(), records);
       } else {
@@ -74,7 +74,7 @@ struct WarmCity {
 /// A node that leads and also feeds the 150 edges around the center.
 void run_logic_tick(benchmark::State& state) {
   WarmCity city(state);
-  const BootId first_edge = city.generator.get_central_edge() - fed_edge_count / 2;
+  const std::uint64_t first_edge = city.generator.get_central_edge().get_value() - fed_edge_count / 2;
   const auto take_updates = [&] {
     std::size_t size = 0;
     for (BootId boot_id = first_edge; boot_id < first_edge + fed_edge_count; ++boot_id) {

@@ -40,7 +40,7 @@ std::int64_t play_players(const Scenario& scenario, std::size_t first_player_ind
   std::minstd_rand random(first_player_index + 1);
   std::vector<FrameRecord> frames(players_per_checker);
   std::int64_t frame_count = 0;
-  for (Tick tick = 1; tick < static_cast<Tick>(scenario.duration_s) * ticks_per_second; ++tick) {
+  for (TickCount tick = 1; tick < static_cast<TickCount>(scenario.duration_s) * ticks_per_second; ++tick) {
     for (std::size_t offset = 0; offset < players_per_checker; ++offset) {
       const std::size_t player_index = first_player_index + offset;
       FrameRecord& frame = frames[offset];
@@ -54,7 +54,7 @@ std::int64_t play_players(const Scenario& scenario, std::size_t first_player_ind
         frame.input_digest = update_input_digest(frame.input_digest, frame.input_sequence, tick, payload);
       }
       if (tick == 1 || draw == 0) {
-        const std::string& site_id = scenario.sites[(player_index + frame.stream_epoch++) % site_count].id;
+        const std::string& site_id = scenario.sites[(player_index + frame.stream_epoch++.get_value()) % site_count].id;
         if (tick > 1) {
           sink.record_handover(player_index, {AttemptKind::handover,
                                               std::string(frame.site_id),

@@ -39,9 +39,9 @@ inline void set_player_data(Entity& player, const PlayerData& data) {
 inline constexpr std::int32_t coordinate_max_cm = 1'000'000'000;
 
 /// An entity that gets no move input stops after this many ticks.
-inline constexpr Tick extrapolation_tick_count_max = 2 * ticks_per_second;
+inline constexpr api::Tick extrapolation_tick_count_max = 2 * ticks_per_second;
 
-inline WorldPosition extrapolate_position(const Entity& entity, Tick tick) {
+inline WorldPosition extrapolate_position(const Entity& entity, api::Tick tick) {
   constexpr int tick_rate = ticks_per_second;
   const int elapsed = std::min(tick - std::min(tick, entity.position_tick), extrapolation_tick_count_max);
   return {entity.position.east_cm + entity.velocity.east_cm_per_s * elapsed / tick_rate,

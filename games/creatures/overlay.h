@@ -5,6 +5,6 @@
 namespace twinrender::creatures {
 
 /// Draws the score and the animated reticle on a tone-mapped frame.
-void draw_overlay(Tick tick, std::uint32_t score, std::uint8_t* frame);
+void draw_overlay(api::Tick tick, std::uint32_t score, std::uint8_t* frame);
 
 }  // namespace twinrender::creatures

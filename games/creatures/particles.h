@@ -16,7 +16,7 @@ class Particles {
 
   /// Starts a burst for each tap that player names for the first time.
   void add_taps(const PlayerData& player);
-  [[nodiscard]] std::span<const Sprite> project(Tick tick, const Camera& camera, Sprites& storage) const;
+  [[nodiscard]] std::span<const Sprite> project(api::Tick tick, const Camera& camera, Sprites& storage) const;
 
  private:
   struct Burst {

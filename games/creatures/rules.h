@@ -12,11 +12,11 @@ namespace twinrender::creatures {
 /// captures the creature of the cell ahead of the player if it is in view. A malformed payload has no effect.
 class Rules final : public GameLogic {
  public:
-  Entity open_session(World& world, SessionId session_id, ByteView join_payload) const override;
-  void apply_input(World& world, SessionId session_id, ByteView payload) const override;
-  [[nodiscard]] EntityId predict_input_target(const Entity& avatar, Tick tick, ByteView payload) const override;
+  Entity open_session(World& world, api::SessionId session_id, ByteView join_payload) const override;
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override;
+  [[nodiscard]] EntityId predict_input_target(const Entity& avatar, api::Tick tick, ByteView payload) const override;
   void handle_timer(World& world, EntityId id) const override { world.remove_entity(id); }
-  void close_session(World& /*world*/, SessionId /*session_id*/) const override {}
+  void close_session(World& /*world*/, api::SessionId /*session_id*/) const override {}
 };
 
 }  // namespace twinrender::creatures

@@ -35,7 +35,7 @@ struct Entity {
   WorldPosition position;
   WorldVelocity velocity;
   std::uint32_t kind = 0;
-  Tick position_tick = 0;  ///< When the entity was at position. A renderer extrapolates from it with velocity.
+  api::Tick position_tick = 0;  ///< When the entity was at position. A renderer extrapolates from it with velocity.
   std::array<std::uint8_t, 32> data{};
 
   bool operator==(const Entity&) const = default;
@@ -47,7 +47,7 @@ class World {
  public:
   virtual ~World() = default;
 
-  [[nodiscard]] virtual Tick get_tick() const = 0;
+  [[nodiscard]] virtual api::Tick get_tick() const = 0;
   [[nodiscard]] virtual const Entity* find_entity(EntityId id) const = 0;
   /// Returns up to count_max entities within range_cm of center, ordered by distance, then by id.
   [[nodiscard]] virtual std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
@@ -57,7 +57,7 @@ class World {
   /// Has no effect on an avatar, which lasts as long as its session.
   virtual void remove_entity(EntityId id) = 0;
   /// Replaces the entity's timer. GameLogic::handle_timer runs once, in the first later log entry at or after tick.
-  virtual void set_timer(EntityId id, Tick tick) = 0;
+  virtual void set_timer(EntityId id, api::Tick tick) = 0;
 };
 
 /// The game rules. Every logic node runs them, so they are deterministic, keep no state outside World and do not
@@ -67,17 +67,17 @@ class GameLogic {
   virtual ~GameLogic() = default;
 
   /// Returns the new session's avatar. The service sets its id and adds it to the world.
-  virtual Entity open_session(World& world, SessionId session_id, ByteView join_payload) const = 0;
-  virtual void apply_input(World& world, SessionId session_id, ByteView payload) const = 0;
+  virtual Entity open_session(World& world, api::SessionId session_id, ByteView join_payload) const = 0;
+  virtual void apply_input(World& world, api::SessionId session_id, ByteView payload) const = 0;
   /// Optional. Returns the entity other than the avatar that apply_input() will probably read, or 0, so that the
   /// service can prefetch it. It is called a few inputs ahead. A wrong answer only costs time.
-  [[nodiscard]] virtual EntityId predict_input_target(const Entity& /*avatar*/, Tick /*tick*/,
+  [[nodiscard]] virtual EntityId predict_input_target(const Entity& /*avatar*/, api::Tick /*tick*/,
                                                       ByteView /*payload*/) const {
     return 0;
   }
   virtual void handle_timer(World& world, EntityId id) const = 0;
   /// The service removes the avatar afterwards.
-  virtual void close_session(World& world, SessionId session_id) const = 0;
+  virtual void close_session(World& world, api::SessionId session_id) const = 0;
 
   /// At least 1. Raise it with every change that can alter a result, and keep the earlier rules in
   /// get_previous_rules(). The log records the version under which each entry is applied.
@@ -91,8 +91,8 @@ class GameLogic {
 
 /// The input of one frame. It depends only on logical state and pose, so it is equal on both twins.
 struct Scene {
-  Tick tick = 0;
-  Tick state_tick = 0;  ///< Last committed tick applied. The frame is predicted if it is below tick.
+  api::Tick tick = 0;
+  api::Tick state_tick = 0;  ///< Last committed tick applied. The frame is predicted if it is below tick.
   ViewPose pose;
   const Entity* avatar = nullptr;
   /// The nearest entities in view range, without the avatar, in unspecified order.

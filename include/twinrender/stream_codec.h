@@ -13,9 +13,9 @@ inline constexpr std::size_t reference_slot_count = 5;
 
 /// A frame's dependencies. A tick of 0 names no frame.
 struct FrameLink {
-  Tick tick = 0;
-  Tick previous_tick = 0;       ///< The frame that the encoder wrote before this one.
-  Tick reference_tick = 0;      ///< The frame that must be in a slot to decode this one. 0 for a keyframe.
+  api::Tick tick = 0;
+  api::Tick previous_tick = 0;       ///< The frame that the encoder wrote before this one.
+  api::Tick reference_tick = 0;      ///< The frame that must be in a slot to decode this one. 0 for a keyframe.
   std::uint8_t slot_index = 0;  ///< The slot whose frame this one replaces.
 
   bool operator==(const FrameLink&) const = default;
@@ -23,10 +23,10 @@ struct FrameLink {
 
 /// The newest frame of each kind, or 0. No value ever decreases, so feedback may be lost, repeated or reordered.
 struct DecoderFeedback {
-  Tick decoded_tick = 0;
-  Tick long_term_tick = 0;  ///< Decoded into a long-term slot.
-  Tick blocked_tick = 0;    ///< Received while its reference was missing.
-  Tick failed_tick = 0;     ///< Rejected by the decoder, which then needs a keyframe.
+  api::Tick decoded_tick = 0;
+  api::Tick long_term_tick = 0;  ///< Decoded into a long-term slot.
+  api::Tick blocked_tick = 0;    ///< Received while its reference was missing.
+  api::Tick failed_tick = 0;     ///< Rejected by the decoder, which then needs a keyframe.
 
   bool operator==(const DecoderFeedback&) const = default;
 };
@@ -41,7 +41,7 @@ struct EncoderControl {
 };
 
 struct EncoderInput {
-  Tick tick = 0;  ///< Above that of the previous input.
+  api::Tick tick = 0;  ///< Above that of the previous input.
   ViewPose pose;  ///< A motion hint. A wrong one only costs bytes.
   ByteView frame;
   EncoderControl control;

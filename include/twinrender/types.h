@@ -10,9 +10,10 @@ using Bytes = std::vector<std::uint8_t>;
 using ByteView = std::span<const std::uint8_t>;
 using MutableByteView = std::span<std::uint8_t>;
 
+namespace api {
+
 /// Logical time in units of 1/60 s. Tick 0 precedes every log entry.
 using Tick = std::uint64_t;
-inline constexpr std::int64_t ticks_per_second = 60;
 
 /// Nonzero, with the top bit clear. It is also the EntityId of the session's avatar.
 using SessionId = std::uint64_t;
@@ -23,6 +24,17 @@ using InputSequence = std::uint64_t;
 /// Identifies one render instance of a session, starting at 1. Every attach request takes a higher value.
 using StreamEpoch = std::uint32_t;
 
+}  // namespace api
+
+// The service itself gives these names to types that do not convert into each other.
+#ifndef TWINRENDER_DISTINCT_INTEGERS
+using api::InputSequence;
+using api::SessionId;
+using api::StreamEpoch;
+using api::Tick;
+#endif
+
+inline constexpr std::int64_t ticks_per_second = 60;
 inline constexpr std::size_t input_payload_size_max = 128;
 
 /// Head pose. It travels from client to edge, is never acknowledged and never changes logical state.

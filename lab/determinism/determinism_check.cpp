@@ -121,7 +121,7 @@ std::optional<Divergence> find_divergence(const ChecksumList& first, const Check
 void write_checksums(const ChecksumList& checksums, const std::filesystem::path& path) {
   std::ofstream file(path);
   file << file_header << '\n';
-  for (Tick tick = 0; const TickChecksums& row : checksums) {
+  for (api::Tick tick = 0; const TickChecksums& row : checksums) {
     file << fmt::format("{} {:016x} {:016x} {:016x}\n", ++tick, row.inputs, row.state, row.frames);
   }
   if (!file.flush()) {
@@ -139,7 +139,7 @@ ChecksumList read_checksums(const std::filesystem::path& path) {
   while (std::getline(file, line)) {
     TickChecksums& row = checksums.emplace_back();
     std::istringstream fields(line);
-    if (Tick tick = 0;
+    if (api::Tick tick = 0;
         !(fields >> tick >> std::hex >> row.inputs >> row.state >> row.frames) || tick != checksums.size()) {
       throw InputError(fmt::format("{}:{}: expected tick {} and three hexadecimal checksums", path.string(),
                                    checksums.size() + 1, checksums.size()));

@@ -8,7 +8,7 @@
 namespace twinrender {
 namespace {
 
-constexpr Tick move_interval_tick_count = count_ticks(move_interval);
+constexpr TickCount move_interval_tick_count = count_ticks(move_interval);
 constexpr double plaza_radius_m = 40;
 constexpr double waypoint_interval_s = 10;
 
@@ -92,7 +92,7 @@ void InputStream::append_commands(std::size_t player_index, Bytes& commands) {
 }
 
 ViewPose InputStream::get_pose(Player& player) const {
-  return player.head.get_pose(TimePoint(get_tick_duration(tick_)));
+  return player.head.get_pose(TimePoint(get_tick_duration(static_cast<std::int64_t>(tick_))));
 }
 
 }  // namespace twinrender

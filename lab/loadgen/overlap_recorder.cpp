@@ -4,7 +4,7 @@ namespace twinrender {
 namespace {
 
 /// The followed attempt has ended if it reports no refresh for this many ticks.
-constexpr Tick silent_tick_count_max = 12;
+constexpr TickCount silent_tick_count_max = 12;
 constexpr std::size_t row_count_max = 512;
 
 Bytes copy_frame(ByteView frame) {

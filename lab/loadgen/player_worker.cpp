@@ -35,7 +35,7 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
       context_(settings.scenario, settings.game, settings.sites, history),
       player_indexes_(std::move(player_indexes)),
       // Random, since a cluster never reopens a closed session.
-      first_session_id_((SystemRandom().draw<SessionId>() >> 2U) + 1),
+      first_session_id_((SystemRandom().draw<api::SessionId>() >> 2U) + 1),
       relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
       timers_(player_indexes_.size(), Clock::now()) {
   context_.read_wall_clock = Clock::now;
@@ -114,11 +114,11 @@ void PlayerWorker::remove_players(TimePoint now) {
 
 void PlayerWorker::handle_datagram(const Address& source, ByteView datagram) {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-  if (!header || header->session_id - first_session_id_ >= players_.size()) {
+  if (!header || header->session_id.get_value() - first_session_id_ >= players_.size()) {
     ++context_.counters.discarded_datagram_count;
     return;
   }
-  const std::uint32_t slot_index = header->session_id - first_session_id_;
+  const std::uint32_t slot_index = header->session_id.get_value() - first_session_id_;
   if (SimulatedPlayer* player = players_[slot_index].get()) {
     // The clock is read after the datagram, so a late worker makes it arrive later and never earlier.
     player->handle_datagram(Clock::now(), source, datagram);

@@ -67,7 +67,7 @@ class PlayerWorker {
   PlayerContext context_;
   /// In order of joining. A slot index is a position in it, and a session's id is first_session_id_ plus that index.
   std::vector<std::size_t> player_indexes_;
-  SessionId first_session_id_;
+  api::SessionId first_session_id_;
   std::unique_ptr<RelayClient> relay_;
   std::deque<SharedSocket> sockets_;
   /// Grows as players join. An element is null once its player has finished.

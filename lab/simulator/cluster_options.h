@@ -19,7 +19,7 @@ struct ClusterOptions {
   std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
   std::uint32_t entry_size_limit_min = LogicSettings{}.entry_size_limit_min;
   /// The invariants of the logic tier are checked at multiples of this. Each check reads the whole state.
-  Tick state_check_interval = 1;
+  TickCount state_check_interval = 1;
   /// Called once for each site and each player, with its index in the scenario.
   std::function<void(std::size_t, EdgeSettings&)> configure_edge;
   std::function<void(std::size_t, PlayerOptions&)> configure_player;

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 

@@ -55,7 +55,7 @@ void InvariantChecker::record_restore(Tick restored_tick) {
 }
 
 void InvariantChecker::check_instances(Tick tick, const Session& session) {
-  Player& player = players_.at(session.id - 1);
+  Player& player = players_.at(session.id.get_value() - 1);
   std::vector<StreamEpoch> epochs;
   std::ranges::transform(session.instances, std::back_inserter(epochs), &Instance::epoch);
   check_invariant(epochs.size() <= 2, "session_id={} has more than two instances at tick={}: epochs={}", session.id,
@@ -66,7 +66,7 @@ void InvariantChecker::check_instances(Tick tick, const Session& session) {
   if (player.live_epochs == epochs) {
     return;
   }
-  trace_.log("{}: the log has epochs={} at tick={}", scenario_.players[session.id - 1].id, epochs, tick);
+  trace_.log("{}: the log has epochs={} at tick={}", scenario_.players[session.id.get_value() - 1].id, epochs, tick);
   const StreamEpoch highest_epoch = player.highest_epoch;
   for (const StreamEpoch epoch : epochs) {
     check_invariant(epoch > highest_epoch || std::ranges::count(player.live_epochs, epoch) > 0,

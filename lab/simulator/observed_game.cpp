@@ -11,12 +11,12 @@ class ObservedGame::ObservedRules final : public GameLogic {
     }
   }
 
-  Entity open_session(World& world, SessionId session_id, ByteView join_payload) const override {
+  Entity open_session(World& world, api::SessionId session_id, ByteView join_payload) const override {
     game_.ledger_.record_opening(game_.writer_id_, world.get_tick(), session_id);
     return rules_.open_session(world, session_id, join_payload);
   }
 
-  void apply_input(World& world, SessionId session_id, ByteView payload) const override {
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
     game_.ledger_.record_input(game_.writer_id_, world.get_tick(), session_id, payload);
     rules_.apply_input(world, session_id, payload);
     if (game_.should_diverge_ && !game_.has_diverged_) {
@@ -27,11 +27,11 @@ class ObservedGame::ObservedRules final : public GameLogic {
     }
   }
 
-  [[nodiscard]] EntityId predict_input_target(const Entity& avatar, Tick tick, ByteView payload) const override {
+  [[nodiscard]] EntityId predict_input_target(const Entity& avatar, api::Tick tick, ByteView payload) const override {
     return rules_.predict_input_target(avatar, tick, payload);
   }
   void handle_timer(World& world, EntityId id) const override { rules_.handle_timer(world, id); }
-  void close_session(World& world, SessionId session_id) const override { rules_.close_session(world, session_id); }
+  void close_session(World& world, api::SessionId session_id) const override { rules_.close_session(world, session_id); }
   [[nodiscard]] std::uint32_t get_rules_version() const override { return rules_.get_rules_version(); }
   [[nodiscard]] const GameLogic* get_previous_rules() const override { return previous_rules_.get(); }
   void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {

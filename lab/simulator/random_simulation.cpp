@@ -94,7 +94,7 @@ void add_figures(const Evaluation& evaluation, SimulationResult& result) {
 ClusterOptions draw_options(const SimulationSettings& settings, SeededRandom& random) {
   return {.planted_bug = settings.planted_bug,
           .clock_drift_ppm_max = random.draw_bernoulli(0.3) ? 200.0 : 20.0,
-          .first_tick = random.draw_bernoulli(0.2) ? (Tick{1} << 32U) - random() % 900 : 1,
+          .first_tick = random.draw_bernoulli(0.2) ? (TickCount{1} << 32U) - random() % 900 : 1,
           .snapshot_interval_entry_count = 20 + random() % 600,
           .entry_size_limit_min =
               random.draw_bernoulli(0.3) ? small_entry_size_limit : LogicSettings{}.entry_size_limit_min,

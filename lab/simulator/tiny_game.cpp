@@ -11,7 +11,7 @@ namespace {
 
 constexpr FrameFormat frame_format{16, 8};
 constexpr std::int32_t tap_range_cm = 10'000;
-constexpr Tick marker_lifetime_tick_count = 45;
+constexpr TickCount marker_lifetime_tick_count = 45;
 /// Indexes of Entity::data.
 constexpr std::size_t tap_count_index = 0;
 constexpr std::size_t hit_count_index = 1;
@@ -29,11 +29,11 @@ class TinyLogic final : public GameLogic {
   explicit TinyLogic(std::uint32_t version)
       : version_(version), previous_rules_(version > 1 ? std::make_unique<TinyLogic>(version - 1) : nullptr) {}
 
-  Entity open_session(World& /*world*/, SessionId /*session_id*/, ByteView join_payload) const override {
+  Entity open_session(World& /*world*/, api::SessionId /*session_id*/, ByteView join_payload) const override {
     return {.position = decode_message<Move>(join_payload).value_or(Move{}).position, .kind = version_};
   }
 
-  void apply_input(World& world, SessionId session_id, ByteView payload) const override {
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
     Entity avatar = *world.find_entity(session_id);
     check_version(avatar, version_);
     if (const std::optional<Move> move = decode_message<Move>(payload)) {
@@ -52,7 +52,7 @@ class TinyLogic final : public GameLogic {
   }
 
   void handle_timer(World& world, EntityId id) const override { world.remove_entity(id); }
-  void close_session(World& /*world*/, SessionId /*session_id*/) const override {}
+  void close_session(World& /*world*/, api::SessionId /*session_id*/) const override {}
 
   [[nodiscard]] std::uint32_t get_rules_version() const override { return version_; }
   [[nodiscard]] const GameLogic* get_previous_rules() const override { return previous_rules_.get(); }

@@ -11,7 +11,7 @@
 namespace twinrender {
 namespace {
 
-constexpr SessionId session_id_max = game_entity_bit - 1;
+constexpr api::SessionId session_id_max = game_entity_bit - 1;
 constexpr int default_token_lifetime_s = 86'400;
 
 /// Makes every edge reload its keys. Throws AdminError unless each then holds key_id exactly if is_expected.
@@ -87,14 +87,14 @@ void add_token_command(CLI::App& app) {
                         ->add_subcommand("issue", "Print one client's credentials in hexadecimal");
   const CLI::Option* session = issue->add_option("--session", "The session id; default: random")
                                    ->type_name("N")
-                                   ->check(CLI::Range(SessionId{1}, session_id_max).description(""));
+                                   ->check(CLI::Range(api::SessionId{1}, session_id_max).description(""));
   const CLI::Option* lifetime = issue->add_option("--lifetime", "The time until the token expires")
                                     ->type_name("SECONDS")
                                     ->check(CLI::Range(1, std::numeric_limits<int>::max()).description(""))
                                     ->default_val(default_token_lifetime_s);
   set_config_callback(*issue, [=](const ClusterConfig& config) {
     const SessionId session_id =
-        session->empty() ? SystemRandom().draw<SessionId>() % session_id_max + 1 : session->as<SessionId>();
+        session->empty() ? SystemRandom().draw<api::SessionId>() % session_id_max + 1 : session->as<api::SessionId>();
     const SessionCredentials credentials = issue_credentials(load_token_keys(config.keys_directory).front(), session_id,
                                                              std::time(nullptr) + lifetime->as<int>());
     fmt::print("{:02x}\n", fmt::join(encode_message(credentials), ""));

@@ -8,7 +8,7 @@
 namespace twinrender {
 
 Tick parse_known_pair_tick(std::string_view text) {
-  Tick tick = 0;
+  api::Tick tick = 0;
   std::from_chars(text.begin(), text.end(), tick);
   return tick;
 }

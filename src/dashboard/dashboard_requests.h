@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 

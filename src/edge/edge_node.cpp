@@ -17,7 +17,7 @@ constexpr Duration busy_time_max = 100ms;
 EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
                    std::span<DatagramSender* const> datagram_senders, MessageSender& feed_sender, RandomSource& random)
     : settings_(std::move(settings)),
-      boot_id_(random.draw<BootId>() | 1U),
+      boot_id_(random.draw<std::uint64_t>() | 1U),
       feed_({boot_id_, settings_.feed_node_count, settings_.preferred_feed_index,
              settings_.defect == hidden_state_defect, settings_.poll_interval, settings_.feed_node_ids},
             game.get_profile(), feed_sender),

@@ -4,23 +4,23 @@ namespace twinrender {
 namespace {
 
 /// An instance stops sending this many ticks after its last pose, so that a client notices a broken uplink.
-constexpr Tick unrequested_tick_count_max = 12;
+constexpr TickCount unrequested_tick_count_max = 12;
 /// The client's downlink margin lets a frame that leaves this late still arrive in time.
 constexpr Duration lateness_max = 12ms;
 /// When the path shortens or the client asks for more margin, the deadlines advance, but the refreshes do not.
 constexpr Duration advanced_lateness_max = 60ms;
 /// A state that would still trail by this many ticks at the deadline has stalled, so waiting only loses margin.
-constexpr Tick stalled_state_tick_count = 3;
+constexpr TickCount stalled_state_tick_count = 3;
 constexpr Duration render_budget_max = 1s;
 /// Bounds the distance of a tick from the first one of its timeline, so that time arithmetic cannot overflow.
-constexpr Tick timeline_tick_count_max = Tick{1} << 32U;
+constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
 }  // namespace
 
 bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval) const {
   return now + poll_interval / 2 >= deadline ||
          (has_pose && (state_tick >= tick ||
-                       tick - state_tick >= stalled_state_tick_count + static_cast<Tick>(count_ticks(deadline - now))));
+                       tick - state_tick >= stalled_state_tick_count + static_cast<TickCount>(count_ticks(deadline - now))));
 }
 
 void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval) {
@@ -52,7 +52,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     entry = {update.tick, update.pose};
   }
   newest_pose_tick_ = std::max(newest_pose_tick_, update.tick);
-  next_tick_ = std::max(next_tick_, newest_pose_tick_ - std::min<Tick>(newest_pose_tick_, poses_.size() - 1));
+  next_tick_ = std::max(next_tick_, subtract_saturated(newest_pose_tick_, poses_.size() - 1));
 }
 
 TimePoint FrameSchedule::get_deadline(Tick tick) const {

@@ -157,7 +157,7 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
   // block all earlier ticks, since none is rendered after a later one.
   const TickClock& clock = context_.view->clock;
   if (client_clock_epoch_ != static_cast<std::uint8_t>(clock.get_epoch()) &&
-      std::cmp_greater(tick, count_ticks(clock.read(now).tick_time))) {
+      std::cmp_greater(tick.get_value(), count_ticks(clock.read(now).tick_time))) {
     return false;
   }
   const std::optional<StateAtTick> state = context_.view->find_state(tick);

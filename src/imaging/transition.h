@@ -21,7 +21,7 @@ class Transition {
   /// Returns the flicker that the transition will show if the scene stands still.
   [[nodiscard]] float predict_flicker() const;
   /// Turns the twin's frame, ticks_after >= 1 ticks after the pair, into the displayed frame.
-  void apply(Tick ticks_after, MutableByteView frame);
+  void apply(api::Tick ticks_after, MutableByteView frame);
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Returns the largest flicker of the frames so far. Above 1 is visible.
   [[nodiscard]] float get_flicker() const { return flicker_; }
@@ -31,15 +31,15 @@ class Transition {
   using BlockMeans = std::vector<float>;
 
   /// Flicker is the change of displayed luma minus twin luma within this many ticks.
-  static constexpr Tick flicker_window_tick_count = 3;
+  static constexpr api::Tick flicker_window_tick_count = 3;
 
   void fit_correction(ByteView source, ByteView twin);
   void add_correction(float weight, MutableByteView frame) const;
-  [[nodiscard]] float get_weight(Tick ticks_after) const;
+  [[nodiscard]] float get_weight(api::Tick ticks_after) const;
   [[nodiscard]] float measure_flicker(const BlockMeans& earlier, const BlockMeans& later) const;
 
   FrameFormat format_;
-  Tick blend_tick_count_;
+  api::Tick blend_tick_count_;
   float gain_ = 0;
   float offset_ = 0;
   float coverage_ = 1;        ///< Mean opacity of the twin's frame of the pair.
@@ -48,7 +48,7 @@ class Transition {
   BlockMeans pair_correction_;
   /// Displayed luma minus twin luma at the most recent ticks, indexed by ticks_after modulo the size.
   std::array<BlockMeans, flicker_window_tick_count> residuals_;
-  Tick last_ticks_after_ = 0;
+  api::Tick last_ticks_after_ = 0;
   float flicker_ = 0;
   bool is_finished_ = false;
 };

@@ -14,7 +14,7 @@ constexpr Duration timely_seal_delay = tick_period / 2;
 /// A learner gets an entry one hop later than a follower, and is busier.
 constexpr std::int64_t learner_lag_allowance = 2;
 /// A short stall of a thread or a disk is no congestion: a delay must last, and skipped ticks must recur.
-constexpr Tick delayed_tick_count_max = 3;
+constexpr TickCount delayed_tick_count_max = 3;
 constexpr double skip_rate_max = 0.12;
 constexpr double skip_rate_tick_count = 20;
 /// Factors per tick.
@@ -24,10 +24,10 @@ constexpr double unused_size_decay = 0.998;
 constexpr double size_increase = 1.02;
 constexpr double slow_size_increase = 1.003;
 /// For this long after a congestion, the limit rises slowly above this share of the one at which the congestion began.
-constexpr Tick congestion_memory_tick_count = 3 * ticks_per_second;
+constexpr TickCount congestion_memory_tick_count = 3 * ticks_per_second;
 constexpr double near_limit_share = 0.7;
 /// Congested ticks that are further apart belong to different congestions.
-constexpr Tick congestion_gap_tick_count = 6;
+constexpr TickCount congestion_gap_tick_count = 6;
 
 /// Deferral starts when this many full entries are queued.
 constexpr double queued_entry_count_max = 4;

@@ -34,7 +34,7 @@ class LoadController {
   double size_limit_;
   double admitted_share_;
   Tick ticks_since_congestion_;
-  Tick delayed_tick_count_ = 0;
+  TickCount delayed_tick_count_ = 0;
   double skip_rate_ = 0;  ///< A moving average of the seals that skip a tick.
   /// The size limit at the start of the last congestion, and the longest delay in it.
   double congested_limit_ = 0;

@@ -14,7 +14,7 @@ bool is_valid_command(const Command& command) {
                                  input.sequence - input.confirmed_sequence <= pending_input_count_max;
                         },
                         [](const AttachCommand& attach) {
-                          return attach.session_id != 0 && (attach.session_id & game_entity_bit) == 0 &&
+                          return attach.session_id != 0 && (attach.session_id.get_value() & game_entity_bit) == 0 &&
                                  attach.epoch > attach.source_epoch &&
                                  (attach.join_payload || !attach.replaced_incarnation_id) &&
                                  (!attach.join_payload || attach.join_payload->size() <= input_payload_size_max);

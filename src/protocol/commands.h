@@ -9,12 +9,9 @@
 #include "protocol/incarnation.h"
 #include "protocol/site.h"
 #include "protocol/wire.h"
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
-
-/// Random for each start of an edge process, so that a restarted edge revives no instance.
-using BootId = std::uint64_t;
 
 /// Bounds a session's inputs that are unacknowledged at the client, and so the ticks that the logic tier retains.
 inline constexpr std::size_t pending_input_count_max = 256;

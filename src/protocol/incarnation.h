@@ -2,12 +2,10 @@
 // previous one's instances and restarts the session's input sequence and digest.
 #pragma once
 
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 
-/// Random for each client process.
-using IncarnationId = std::uint64_t;
 /// Counts a session's incarnations from 0. It identifies the incarnation of an input in one byte.
 using IncarnationNumber = std::uint32_t;
 

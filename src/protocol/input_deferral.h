@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/seeded_random.h"
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 

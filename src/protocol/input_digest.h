@@ -1,6 +1,6 @@
 #pragma once
 
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 

@@ -16,7 +16,7 @@ inline constexpr std::size_t parity_count_max = 8;
 /// A resend has this many shards more than the frame has data shards, since a burst of losses may still be going on.
 inline constexpr std::size_t resend_extra_shard_count = 8;
 inline constexpr std::size_t pose_history_count_max = 60;
-inline constexpr Tick pose_history_stride = 2;
+inline constexpr TickCount pose_history_stride = 2;
 
 /// What an instance is to its client.
 enum class StreamRole : std::uint8_t {

@@ -14,7 +14,7 @@ struct TickClockReading {
 };
 
 /// About 36 years. A larger tick from the network is malformed, since it could overflow time arithmetic.
-inline constexpr Tick tick_max = Tick{1} << 36U;
+inline constexpr TickCount tick_max = TickCount{1} << 36U;
 
 [[nodiscard]] inline bool is_valid_reading(const TickClockReading& reading) {
   return reading.tick_time >= 0s && reading.tick_time <= get_tick_duration(tick_max);

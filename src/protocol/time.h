@@ -4,7 +4,7 @@
 #include <chrono>
 #include <cmath>
 
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 
@@ -49,6 +49,6 @@ inline constexpr Duration default_edge_poll_interval = 4ms;
 inline constexpr std::int64_t edge_poll_interval_max_ms = 8;
 
 /// A frame's tick exceeds its state tick by at most this.
-inline constexpr Tick prediction_tick_count_max = 30;
+inline constexpr TickCount prediction_tick_count_max = 30;
 
 }  // namespace twinrender

@@ -15,7 +15,7 @@ SessionCredentials issue_credentials(const TokenKey& key, SessionId session_id, 
 std::optional<SecretKey> derive_session_key(std::span<const TokenKey> keys, const SessionToken& token,
                                             std::int64_t now_unix_s) {
   const auto key = std::ranges::find(keys, token.key_id, &TokenKey::id);
-  const bool is_session_id_valid = token.session_id != 0 && (token.session_id & game_entity_bit) == 0;
+  const bool is_session_id_valid = token.session_id != 0 && (token.session_id.get_value() & game_entity_bit) == 0;
   if (key == keys.end() || !is_session_id_valid || now_unix_s >= token.expiry_unix_s) {
     return std::nullopt;
   }

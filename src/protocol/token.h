@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 

@@ -15,7 +15,7 @@
 #include <variant>
 
 #include "protocol/time.h"
-#include "twinrender/types.h"
+#include "protocol/identifiers.h"
 
 namespace twinrender {
 

@@ -22,14 +22,14 @@ class ChainDecoder {
   /// frame holds a picture only if the result is DecodeResult::decoded. link may hold any values.
   [[nodiscard]] DecodeResult decode(const FrameLink& link, ByteView encoded, MutableByteView frame);
   /// Frames up to tick can no longer be displayed, so they delay only the frames that reference them.
-  void expire_through(Tick tick) { expired_tick_ = std::max(expired_tick_, tick); }
+  void expire_through(api::Tick tick) { expired_tick_ = std::max(expired_tick_, tick); }
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return feedback_; }
 
  private:
   std::unique_ptr<StreamDecoder> decoder_;
-  std::array<Tick, reference_slot_count> slot_ticks_{};
+  std::array<api::Tick, reference_slot_count> slot_ticks_{};
   DecoderFeedback feedback_;
-  Tick expired_tick_ = 0;
+  api::Tick expired_tick_ = 0;
 };
 
 }  // namespace twinrender

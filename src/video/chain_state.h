@@ -33,20 +33,20 @@ class ChainState {
     return feedback_.blocked_tick >= chain_start_tick_ && feedback_.blocked_tick > feedback_.decoded_tick;
   }
   /// True if the long-term frame of tick will not be acknowledged, or is behind a loss.
-  [[nodiscard]] bool is_long_term_frame_lost(Tick tick) const {
+  [[nodiscard]] bool is_long_term_frame_lost(api::Tick tick) const {
     return tick != feedback_.long_term_tick && tick <= std::max(feedback_.decoded_tick, feedback_.blocked_tick);
   }
 
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return feedback_; }
-  [[nodiscard]] Tick get_previous_tick() const { return previous_tick_; }
-  [[nodiscard]] Tick get_keyframe_tick() const { return keyframe_tick_; }
-  [[nodiscard]] Tick get_chain_start_tick() const { return chain_start_tick_; }
+  [[nodiscard]] api::Tick get_previous_tick() const { return previous_tick_; }
+  [[nodiscard]] api::Tick get_keyframe_tick() const { return keyframe_tick_; }
+  [[nodiscard]] api::Tick get_chain_start_tick() const { return chain_start_tick_; }
 
  private:
   DecoderFeedback feedback_;
-  Tick previous_tick_ = 0;
-  Tick keyframe_tick_ = 0;
-  Tick chain_start_tick_ = 0;
+  api::Tick previous_tick_ = 0;
+  api::Tick keyframe_tick_ = 0;
+  api::Tick chain_start_tick_ = 0;
 };
 
 }  // namespace twinrender

@@ -15,7 +15,7 @@ class SimilarityGateTest : public testing::Test {
   void compare_ticks(int count, const std::function<void(FrameHeader&, Bytes&)>& change_twin = {}) {
     for (int index = 0; index < count; ++index) {
       ++tick;
-      const FrameHeader source{.tick = tick, .state_tick = tick, .state_hash = tick * 7};
+      const FrameHeader source{.tick = tick, .state_tick = tick, .state_hash = tick.get_value() * 7};
       FrameHeader twin = source;
       Bytes twin_pixels = pixels;
       if (change_twin) {
@@ -49,7 +49,7 @@ TEST_F(SimilarityGateTest, a_missing_tick_restarts_the_count) {
 TEST_F(SimilarityGateTest, another_pose_state_tick_or_image_restarts_the_count) {
   const std::array<std::function<void(FrameHeader&, Bytes&)>, 3> changes{
       [](FrameHeader& header, Bytes&) { header.pose.pose.yaw = 1; },
-      [](FrameHeader& header, Bytes&) { header.state_hash = --header.state_tick; },
+      [](FrameHeader& header, Bytes&) { header.state_hash = header.state_tick -= 1; },
       [](FrameHeader&, Bytes& image) { std::ranges::fill(image, 0); }};
   for (const auto& change : changes) {
     compare_ticks(6);

@@ -136,7 +136,7 @@ TEST(Guards, fail_one_by_one) {
   test.inputs[20].created_us -= 71'000;
   for (std::int64_t index = 100; index < 112; ++index) {
     test.get_frame(index).pose_us -= 21'000;
-    --test.get_frame(index).state_tick;
+    test.get_frame(index).state_tick -= 1;
   }
   EXPECT_THAT(get_failed_guards(test), ElementsAre("tap_latency_p99_ms", "pose_age_p99_ms", "predicted_frames_percent",
                                                    "missed_refreshes_percent", "handover_completed_percent",

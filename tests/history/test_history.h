@@ -22,7 +22,7 @@ constexpr std::int64_t get_refresh_us(std::int64_t refresh_index) {
 /// For 20 s, player p taps twice a second and sees each tap 50 ms later. It moves from site a to site b, requests a
 /// twin at 5.5 s and switches at 6 s. Refresh i shows tick i + tick_offset.
 struct TestHistory {
-  static constexpr Tick tick_offset = 1000;
+  static constexpr TickCount tick_offset = 1000;
   static constexpr std::int64_t first_refresh_index = 6;
   static constexpr std::int64_t switch_refresh_index = 360;
   static constexpr std::array<std::uint8_t, 3> payload{0x00, 0xAB, 0x0F};

@@ -15,7 +15,7 @@ class LogicNodeTest : public testing::Test, public FeedCluster {
   }
 
   /// Repeats the next input until it commits, like an edge.
-  void commit_taps(InputSequence tap_count) {
+  void commit_taps(std::uint64_t tap_count) {
     const InputSequence last_sequence = get_sequence() + tap_count;
     for (int attempt = 0; attempt < 1000 && get_sequence() < last_sequence; ++attempt) {
       client.submit_command(make_tap(1, get_sequence() + 1, get_sequence()));

@@ -114,7 +114,7 @@ TEST_F(LogicStateTest, state_shrinks_back_after_sessions_expire) {
 TEST_F(LogicStateTest, restored_snapshot_continues_identically) {
   for (SessionId id = 100; id < 400; ++id) {
     apply_commands({make_join(id, id % 7, {static_cast<std::int32_t>(id % 40) * -999, 0}), make_tap(id, 1),
-                    CloseCommand{id - id % 3 * 10, 1}, RegisterSiteCommand{{std::to_string(id % 5)}}});
+                    CloseCommand{id.get_value() - id % 3 * 10, 1}, RegisterSiteCommand{{std::to_string(id % 5)}}});
   }
   LogicScript copy;
   copy.apply_commands({make_join(9999, 3)});

@@ -6,7 +6,7 @@
 namespace twinrender {
 namespace {
 
-constexpr SessionId session_count = 1000;
+constexpr std::uint64_t session_count = 1000;
 constexpr std::size_t payload_size = 100;
 /// With two followers, this carries 100 KB per tick. One input of every session per tick is 113 KB.
 constexpr Duration time_per_byte = 83ns;
@@ -30,7 +30,7 @@ class OverloadTest : public testing::Test, public FeedCluster {
   }
 
   /// Every session creates input_count inputs per tick, and forwards them as an edge does.
-  void run_ticks(int tick_count, InputSequence input_count) {
+  void run_ticks(int tick_count, std::uint64_t input_count) {
     for (int tick = 0; tick < tick_count; ++tick) {
       for (auto& [session_id, sender] : senders) {
         sender.created_sequence += input_count;
@@ -81,7 +81,7 @@ TEST_F(OverloadTest, leader_keeps_its_ticks_and_shares_the_capacity_among_sessio
   EXPECT_LT(std::ranges::max(latencies), 100ms);
   // The links carry 885 inputs per tick.
   EXPECT_GT(get_statistics().applied_input_count - input_count, 180U * 750);
-  const InputSequence mean_sequence = get_statistics().applied_input_count / session_count;
+  const std::uint64_t mean_sequence = get_statistics().applied_input_count / session_count;
   for (const auto& [session_id, sender] : senders) {
     EXPECT_GT(sender.committed_sequence, mean_sequence / 3) << "session_id=" << session_id;
   }

@@ -137,7 +137,7 @@ TEST_F(RestoreTest, edge_cannot_submit_an_operators_command) {
   commit_tap();
   client.submit_command(RestorePartCommand{.is_last = true, .data = encode_backup(backup)});
   client.submit_command(RemoveSiteCommand{"site"});
-  client.submit_command(RegisterSiteCommand{{"other"}, boot_id + 1});
+  client.submit_command(RegisterSiteCommand{{"other"}, boot_id.get_value() + 1});
   run_for(1s);
   EXPECT_EQ(get_score(), 2U);
   EXPECT_EQ(*sites, SiteList{{"site"}});

@@ -27,7 +27,7 @@ TEST(Token, every_key_of_a_rotation_is_accepted_until_expiry) {
 TEST(Token, unknown_key_and_invalid_session_id_are_rejected) {
   EXPECT_EQ(derive_session_key(keys, {8, 1, expiry_unix_s}, 0), std::nullopt);
   EXPECT_EQ(derive_session_key(keys, {7, 0, expiry_unix_s}, 0), std::nullopt);
-  EXPECT_EQ(derive_session_key(keys, {7, SessionId{1} << 63U, expiry_unix_s}, 0), std::nullopt);
+  EXPECT_EQ(derive_session_key(keys, {7, api::SessionId{1} << 63U, expiry_unix_s}, 0), std::nullopt);
 }
 
 TEST(Token, changed_field_derives_another_key) {

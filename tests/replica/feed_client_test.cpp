@@ -40,7 +40,7 @@ class FeedClientTest : public testing::Test, public FeedCluster {
 };
 
 TEST_F(FeedClientTest, commands_cost_one_message_per_tick) {
-  constexpr InputSequence input_count = 250;
+  constexpr std::uint64_t input_count = 250;
   constexpr std::uint64_t ping_count = 4;
   const std::uint64_t message_count = nodes[0]->uplink.message_count;
   for (InputSequence sequence = 1; sequence <= input_count; ++sequence) {

@@ -17,7 +17,7 @@ namespace {
 /// Feeds the replicas of several edges straight from a LogicState.
 class ReplicaSet : public LogicScript {
  public:
-  static constexpr BootId edge_count = 3;
+  static constexpr std::uint64_t edge_count = 3;
 
   explicit ReplicaSet(std::int32_t view_range_cm = 15'000) : LogicScript(view_range_cm) {
     apply_commands({});
@@ -103,7 +103,7 @@ class RandomCity : public ReplicaSet {
   }
 
  private:
-  static constexpr SessionId session_id_max = 400;
+  static constexpr std::uint64_t session_id_max = 400;
 
   static std::vector<Entity> find_visible(std::vector<Entity> entities, const Entity& avatar) {
     std::erase(entities, avatar);

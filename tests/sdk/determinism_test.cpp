@@ -34,7 +34,7 @@ TEST(Determinism, the_stand_in_game_is_deterministic_and_its_checksums_change) {
 TEST(Determinism, finds_the_first_tick_at_which_logic_reads_a_global_counter) {
   ModifiedGame game;
   std::uint32_t counter = 0;
-  Tick first_tick = 0;
+  api::Tick first_tick = 0;
   game.input_hook = [&](World& world, SessionId session_id) {
     if (world.get_tick() >= 130) {
       first_tick = counter == 0 ? world.get_tick() : first_tick;
@@ -47,7 +47,7 @@ TEST(Determinism, finds_the_first_tick_at_which_logic_reads_a_global_counter) {
 
 TEST(Determinism, finds_state_outside_the_world_that_replicas_in_lockstep_would_share) {
   ModifiedGame game;
-  std::array<Tick, 2> recent_input_ticks{};
+  std::array<api::Tick, 2> recent_input_ticks{};
   game.input_hook = [&](World& world, SessionId session_id) {
     if (recent_input_ticks[1] != world.get_tick()) {
       recent_input_ticks = {recent_input_ticks[1], world.get_tick()};

@@ -44,15 +44,15 @@ class ModifiedGame final : public Game, private GameLogic {
     std::unique_ptr<Renderer> base;
   };
 
-  Entity open_session(World& world, SessionId session_id, ByteView join_payload) const override {
+  Entity open_session(World& world, api::SessionId session_id, ByteView join_payload) const override {
     return base_.get_logic().open_session(world, session_id, join_payload);
   }
-  void apply_input(World& world, SessionId session_id, ByteView payload) const override {
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
     base_.get_logic().apply_input(world, session_id, payload);
     input_hook(world, session_id);
   }
   void handle_timer(World& world, EntityId id) const override { base_.get_logic().handle_timer(world, id); }
-  void close_session(World& /*world*/, SessionId /*session_id*/) const override {}
+  void close_session(World& /*world*/, api::SessionId /*session_id*/) const override {}
 
   const Game& base_ = get_tiny_game();
 };

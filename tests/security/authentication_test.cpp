@@ -61,7 +61,7 @@ TEST_F(Authentication, replayed_forged_and_misdirected_packets_apply_no_input) {
   forged.back() ^= 1U;
   expect_rejection(forged);
   Bytes misdirected = datagram;
-  misdirected[worker_index_offset + 1] = other_credentials.token.session_id;
+  misdirected[worker_index_offset + 1] = other_credentials.token.session_id.get_value();
   expect_rejection(misdirected);
   cluster.run_for(100ms);
   EXPECT_EQ(cluster.get_logic().get_statistics().applied_input_count, 0U);

@@ -140,7 +140,7 @@ TEST_F(Incarnations, an_uncommitted_incarnation_neither_sees_nor_affects_the_cur
   EXPECT_EQ(count_submitted<InputCommand>() + count_submitted<DetachCommand>(), 0U);
   send_message(old_stream, create_update());
   EXPECT_FALSE(receive_messages<FrameShard>(old_stream, 100ms).empty());
-  EXPECT_FALSE(get_refusal(create_join(new_incarnation + 1, 3, old_incarnation)).resume_hint);
+  EXPECT_FALSE(get_refusal(create_join(new_incarnation.get_value() + 1, 3, old_incarnation)).resume_hint);
 }
 
 TEST_F(Incarnations, a_replaced_process_learns_it_and_cannot_end_its_successor) {

@@ -19,8 +19,8 @@ TEST_F(SessionLimits, only_a_validated_address_claims_the_headroom) {
 
 struct EpochPattern {
   const char* name;
-  StreamEpoch (*get_epoch)(StreamEpoch index);
-  StreamEpoch (*get_source_epoch)(StreamEpoch index);
+  api::StreamEpoch (*get_epoch)(api::StreamEpoch index);
+  api::StreamEpoch (*get_source_epoch)(api::StreamEpoch index);
 };
 
 class InstanceLimit : public SecurityFixture, public testing::WithParamInterface<EpochPattern> {};
@@ -28,7 +28,7 @@ class InstanceLimit : public SecurityFixture, public testing::WithParamInterface
 TEST_P(InstanceLimit, one_token_keeps_at_most_two_instances_on_all_edges) {
   cluster.intercept_packet = [&](const Packet&) { EXPECT_LE(cluster.get_logic().get_statistics().instance_count, 2U); };
   std::vector<OpenStream> streams;
-  for (StreamEpoch index = 0; index < edge_count; ++index) {
+  for (api::StreamEpoch index = 0; index < edge_count; ++index) {
     const AttachRequest request =
         create_attach(credentials, GetParam().get_epoch(index), GetParam().get_source_epoch(index), index);
     streams.push_back(open_stream(credentials, request, index));
@@ -45,14 +45,14 @@ TEST_P(InstanceLimit, one_token_keeps_at_most_two_instances_on_all_edges) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Epochs, InstanceLimit,
-                         testing::Values(EpochPattern{"chain", [](StreamEpoch index) { return index + 1; },
-                                                      [](StreamEpoch index) { return index; }},
-                                         EpochPattern{"one_source", [](StreamEpoch index) { return index + 1; },
-                                                      [](StreamEpoch index) { return std::min(index, 1U); }},
-                                         EpochPattern{"equal", [](StreamEpoch) { return 1U; },
-                                                      [](StreamEpoch) { return 0U; }},
-                                         EpochPattern{"descending", [](StreamEpoch index) { return 9 - index; },
-                                                      [](StreamEpoch) { return 0U; }}),
+                         testing::Values(EpochPattern{"chain", [](api::StreamEpoch index) { return index + 1; },
+                                                      [](api::StreamEpoch index) { return index; }},
+                                         EpochPattern{"one_source", [](api::StreamEpoch index) { return index + 1; },
+                                                      [](api::StreamEpoch index) { return std::min(index, 1U); }},
+                                         EpochPattern{"equal", [](api::StreamEpoch) { return 1U; },
+                                                      [](api::StreamEpoch) { return 0U; }},
+                                         EpochPattern{"descending", [](api::StreamEpoch index) { return 9 - index; },
+                                                      [](api::StreamEpoch) { return 0U; }}),
                          [](const auto& parameter) { return parameter.param.name; });
 
 TEST_F(SessionLimits, delayed_attach_does_not_reopen_a_closed_session) {
@@ -85,7 +85,7 @@ TEST_F(SessionLimits, flood_of_attaches_is_rate_limited) {
 
 TEST_F(SessionLimits, flood_of_attempt_reports_is_rate_limited) {
   OpenStream stream = join_session(credentials);
-  for (StreamEpoch epoch = 1; epoch <= 1000; ++epoch) {
+  for (api::StreamEpoch epoch = 1; epoch <= 1000; ++epoch) {
     send_datagram(stream.seal_message(AttemptSummary{.epoch = epoch}));
   }
   cluster.run_step();

@@ -129,14 +129,14 @@ TEST_F(SessionCheckerTest, requires_the_end_of_a_session_that_lost_an_acknowledg
 }
 
 TEST_F(SessionCheckerTest, requires_the_end_of_a_session_that_lost_its_opening) {
-  checker.add_process("p2", session_id + 1);
-  ledger.record_opening(writer_id, 20, session_id + 1);
+  checker.add_process("p2", session_id.get_value() + 1);
+  ledger.record_opening(writer_id, 20, session_id.get_value() + 1);
   display_frame(1, 21);
   checker.record_restore(15, 30);
   EXPECT_FALSE(has_violation());
   display_frame(1, 41);
   EXPECT_TRUE(has_violation());
-  ledger.record_opening(writer_id, 40, session_id + 1);
+  ledger.record_opening(writer_id, 40, session_id.get_value() + 1);
   EXPECT_FALSE(has_violation());
 }
 

@@ -28,7 +28,7 @@ class LogicScript {
       : game(view_range_cm), state(game.get_profile(), game, epoch_order) {}
 
   /// Applies one entry, tick_count ticks after the last.
-  const TickEvents& apply_commands(const std::vector<Command>& commands, Tick tick_count = 1) {
+  const TickEvents& apply_commands(const std::vector<Command>& commands, TickCount tick_count = 1) {
     records_ = encode_commands(commands);
     return state.apply_entry({.tick = state.get_tick() + tick_count, .clock_epoch = 1, .commands = records_});
   }

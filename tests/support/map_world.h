@@ -12,16 +12,16 @@ class MapWorld final : public World {
  public:
   explicit MapWorld(const GameLogic& logic) : logic_(logic) {}
 
-  void open_session(SessionId session_id, ByteView join_payload) {
+  void open_session(api::SessionId session_id, ByteView join_payload) {
     Entity avatar = logic_.open_session(*this, session_id, join_payload);
     avatar.id = session_id;
     put_entity(avatar);
   }
 
-  void apply_input(SessionId session_id, ByteView payload) { logic_.apply_input(*this, session_id, payload); }
+  void apply_input(api::SessionId session_id, ByteView payload) { logic_.apply_input(*this, session_id, payload); }
 
   /// Moves to tick and runs the timers that are due.
-  void advance_to(Tick tick) {
+  void advance_to(api::Tick tick) {
     tick_ = tick;
     for (const auto& [id, due_tick] : std::map(timers_)) {
       if (due_tick <= tick) {
@@ -32,7 +32,7 @@ class MapWorld final : public World {
   }
 
   [[nodiscard]] const std::map<EntityId, Entity>& get_entities() const { return entities_; }
-  [[nodiscard]] Tick get_tick() const override { return tick_; }
+  [[nodiscard]] api::Tick get_tick() const override { return tick_; }
 
   [[nodiscard]] const Entity* find_entity(EntityId id) const override {
     const auto entry = entities_.find(id);
@@ -60,13 +60,13 @@ class MapWorld final : public World {
 
   void put_entity(const Entity& entity) override { entities_[entity.id] = entity; }
   void remove_entity(EntityId id) override { entities_.erase(id); }
-  void set_timer(EntityId id, Tick tick) override { timers_[id] = tick; }
+  void set_timer(EntityId id, api::Tick tick) override { timers_[id] = tick; }
 
  private:
   const GameLogic& logic_;
-  Tick tick_ = 0;
+  api::Tick tick_ = 0;
   std::map<EntityId, Entity> entities_;
-  std::map<EntityId, Tick> timers_;
+  std::map<EntityId, api::Tick> timers_;
 };
 
 }  // namespace twinrender

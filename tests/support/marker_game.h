@@ -9,7 +9,7 @@ namespace twinrender {
 /// marker entity at the avatar for marker_tick_count ticks.
 class MarkerGame : public Game, public GameLogic {
  public:
-  static constexpr Tick marker_tick_count = 20;
+  static constexpr TickCount marker_tick_count = 20;
 
   explicit MarkerGame(std::int32_t view_range_cm = 15'000) : profile_{.view_range_cm = view_range_cm} {}
 
@@ -26,11 +26,11 @@ class MarkerGame : public Game, public GameLogic {
   }
   [[nodiscard]] Bytes encode_tap(const ViewPose&) const override { return {1}; }
 
-  Entity open_session(World&, SessionId, ByteView join_payload) const override {
+  Entity open_session(World&, api::SessionId, ByteView join_payload) const override {
     return {.position = decode_position(join_payload).value_or(WorldPosition{})};
   }
 
-  void apply_input(World& world, SessionId session_id, ByteView payload) const override {
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
     Entity avatar = *world.find_entity(session_id);
     if (const std::optional<WorldPosition> position = decode_position(payload)) {
       avatar.position = *position;
@@ -43,7 +43,7 @@ class MarkerGame : public Game, public GameLogic {
   }
 
   void handle_timer(World& world, EntityId id) const override { world.remove_entity(id); }
-  void close_session(World&, SessionId) const override {}
+  void close_session(World&, api::SessionId) const override {}
 
   /// Changing it is an undeclared change of the rules.
   std::uint32_t points_per_tap = 1;

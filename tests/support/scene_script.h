@@ -32,7 +32,7 @@ inline constexpr std::array all_surroundings{street, tram, crowd};
 class SceneScript {
  public:
   /// The player taps at random, and at forced_tap_tick.
-  SceneScript(std::uint32_t seed, const Surroundings& surroundings, Tick tick_count, Tick forced_tap_tick = 0)
+  SceneScript(std::uint32_t seed, const Surroundings& surroundings, api::Tick tick_count, api::Tick forced_tap_tick = 0)
       : random_(seed), steps_(tick_count + 1) {
     script_poses(seed % 4 == 0);
     const Game& game = get_creatures_game();
@@ -41,7 +41,7 @@ class SceneScript {
     for (const Entity& player : players) {
       world.open_session(player.id, game.encode_move(player.position, player.velocity));
     }
-    for (Tick tick = 1; tick <= tick_count; ++tick) {
+    for (api::Tick tick = 1; tick <= tick_count; ++tick) {
       world.advance_to(tick);
       move_players(players, world);
       if (draw_integer(0, ticks_per_second - 1) < surroundings.taps_per_s || tick == forced_tap_tick) {
@@ -51,7 +51,7 @@ class SceneScript {
     }
   }
 
-  [[nodiscard]] Scene get_scene(Tick tick) const {
+  [[nodiscard]] Scene get_scene(api::Tick tick) const {
     const Step& step = steps_.at(tick);
     return {tick, tick, step.pose, &step.entities.front(), std::span(step.pointers).subspan(1)};
   }
@@ -106,7 +106,7 @@ class SceneScript {
     }
   }
 
-  static void record_step(const World& world, SessionId session_id, Step& step) {
+  static void record_step(const World& world, api::SessionId session_id, Step& step) {
     const GameProfile& profile = get_creatures_game().get_profile();
     const Entity* avatar = world.find_entity(session_id);
     step.entities.push_back(*avatar);

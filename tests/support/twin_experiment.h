@@ -15,8 +15,8 @@ inline constexpr std::array gate_defects{"missing_sprite", "missed_tap", "one_ti
                                          "exposure",       "chroma",     "half_resolution"};
 
 struct WarmUp {
-  Tick replay_tick_count = 120;
-  Tick live_tick_count = get_creatures_game().get_profile().warmup_tick_count;
+  api::Tick replay_tick_count = 120;
+  api::Tick live_tick_count = get_creatures_game().get_profile().warmup_tick_count;
 };
 inline const WarmUp no_warm_up{0, 0};
 
@@ -29,7 +29,7 @@ struct Gate {
 
 /// Consecutive frames of a twin and their scores against the source.
 struct TwinRun {
-  Tick first_tick = 0;
+  api::Tick first_tick = 0;
   std::vector<Bytes> frames;
   std::vector<SimilarityScores> scores;
 
@@ -49,17 +49,17 @@ struct TwinRun {
 /// A source that has been rendering for seconds, against which twins on another site run.
 class TwinExperiment {
  public:
-  static constexpr Tick twin_start_tick = 240;
-  static constexpr Tick timeout_tick_count = 180;
-  static constexpr Tick blend_tick_count = 17;
+  static constexpr api::Tick twin_start_tick = 240;
+  static constexpr api::Tick timeout_tick_count = 180;
+  static constexpr api::Tick blend_tick_count = 17;
   /// A defect must be detected in a window of this many ticks, which begins with a tap.
-  static constexpr Tick defect_window_tick_count = 20;
-  static constexpr Tick defect_start_tick = twin_start_tick + timeout_tick_count - defect_window_tick_count;
+  static constexpr api::Tick defect_window_tick_count = 20;
+  static constexpr api::Tick defect_start_tick = twin_start_tick + timeout_tick_count - defect_window_tick_count;
 
   TwinExperiment(std::uint32_t seed, const Surroundings& surroundings)
       : seed_(seed), script_(seed, surroundings, last_tick, defect_start_tick), source_frames_(last_tick + 1) {
     const auto source = get_creatures_game().create_renderer({.site_id = "source-" + std::to_string(seed)});
-    for (Tick tick = 1; tick <= last_tick; ++tick) {
+    for (api::Tick tick = 1; tick <= last_tick; ++tick) {
       if (tick < twin_start_tick - 30) {
         source->advance(script_.get_scene(tick));
       } else {
@@ -73,18 +73,18 @@ class TwinExperiment {
   /// Warms a twin up as an edge does. Its next tick is twin_start_tick + warm_up.live_tick_count.
   [[nodiscard]] std::unique_ptr<Renderer> start_twin(const WarmUp& warm_up, const std::string& defect = "") const {
     auto twin = get_creatures_game().create_renderer({.site_id = "twin-" + std::to_string(seed_), .defect = defect});
-    for (Tick tick = twin_start_tick - warm_up.replay_tick_count; tick < twin_start_tick; ++tick) {
+    for (api::Tick tick = twin_start_tick - warm_up.replay_tick_count; tick < twin_start_tick; ++tick) {
       twin->advance({tick, tick, script_.get_scene(tick - tick % 2).pose, script_.get_scene(twin_start_tick).avatar});
     }
-    for (Tick age = 0; age < warm_up.live_tick_count; ++age) {
+    for (api::Tick age = 0; age < warm_up.live_tick_count; ++age) {
       twin->advance(script_.get_scene(twin_start_tick + age));
     }
     return twin;
   }
 
-  [[nodiscard]] TwinRun run_twin(Renderer& twin, Tick first_tick, Tick frame_count) const {
+  [[nodiscard]] TwinRun run_twin(Renderer& twin, api::Tick first_tick, api::Tick frame_count) const {
     TwinRun run{first_tick};
-    for (Tick tick = first_tick; tick < first_tick + frame_count; ++tick) {
+    for (api::Tick tick = first_tick; tick < first_tick + frame_count; ++tick) {
       run.frames.push_back(render_frame(twin, script_.get_scene(tick)));
       run.scores.push_back(compare_frames(get_format(), source_frames_.at(tick), run.frames.back()));
     }
@@ -92,14 +92,14 @@ class TwinExperiment {
   }
 
   /// Runs a new twin for frame_count frames after its warm-up.
-  [[nodiscard]] TwinRun run_handover(const WarmUp& warm_up, Tick frame_count) const {
+  [[nodiscard]] TwinRun run_handover(const WarmUp& warm_up, api::Tick frame_count) const {
     return run_twin(*start_twin(warm_up), twin_start_tick + warm_up.live_tick_count, frame_count);
   }
 
   /// Runs a twin whose local state has converged through the defect window, so that only defect can make it differ.
   [[nodiscard]] TwinRun run_defect(const std::string& defect) const {
-    constexpr Tick lead_tick_count = 12;
-    constexpr Tick first_tick = defect_start_tick - lead_tick_count;
+    constexpr api::Tick lead_tick_count = 12;
+    constexpr api::Tick first_tick = defect_start_tick - lead_tick_count;
     const auto twin = start_twin({.live_tick_count = first_tick - twin_start_tick}, defect);
     std::ignore = run_twin(*twin, first_tick, lead_tick_count);
     return run_twin(*twin, defect_start_tick, defect_window_tick_count);
@@ -109,7 +109,7 @@ class TwinExperiment {
   [[nodiscard]] Transition run_transition(const TwinRun& run, std::size_t frame_count, bool should_blend) const {
     const std::size_t index = frame_count - 1;
     Transition transition(get_format(), source_frames_.at(run.first_tick + index), run.frames.at(index), should_blend);
-    for (Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
+    for (api::Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
       Bytes frame = run.frames.at(index + ticks_after);
       transition.apply(ticks_after, frame);
     }
@@ -119,7 +119,7 @@ class TwinExperiment {
   static const FrameFormat& get_format() { return get_creatures_game().get_profile().frame_format; }
 
  private:
-  static constexpr Tick last_tick = twin_start_tick + timeout_tick_count + blend_tick_count;
+  static constexpr api::Tick last_tick = twin_start_tick + timeout_tick_count + blend_tick_count;
 
   std::uint32_t seed_;
   SceneScript script_;

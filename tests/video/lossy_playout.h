@@ -10,16 +10,16 @@
 namespace twinrender {
 
 struct PlayoutSettings {
-  Tick tick_count = 600;
+  api::Tick tick_count = 600;
   /// Feedback that the client sends after frame T arrives applies to frame T + round_trip_tick_count.
-  Tick round_trip_tick_count = 1;
+  api::Tick round_trip_tick_count = 1;
   /// A frame is displayed this many ticks after its first transmission would arrive.
-  Tick slack_tick_count = 1;
+  api::Tick slack_tick_count = 1;
   /// A lost frame is then sent once more, a round trip after a later frame has arrived.
   bool should_resend = false;
   EncoderControl control;
   /// Whether the link drops everything, in both directions, during a tick.
-  std::function<bool(Tick)> is_lost;
+  std::function<bool(api::Tick)> is_lost;
 };
 
 struct PlayoutResult {
@@ -29,7 +29,7 @@ struct PlayoutResult {
   std::size_t byte_count = 0;
   /// Frames that differ from the output of a decoder that lost nothing, or from a lossless codec's input.
   std::size_t wrong_frame_count = 0;
-  Tick last_decoded_tick = 0;
+  api::Tick last_decoded_tick = 0;
   std::vector<VideoPacket> decoded_packets;
 };
 
@@ -37,13 +37,13 @@ inline PlayoutResult play_clip(std::string_view codec_name, const VideoClip& cli
   VideoStream stream(codec_name, clip.format);
   const std::unique_ptr<StreamDecoder> complete_decoder = stream.decoder_codec->create_decoder();
   PlayoutResult result;
-  std::map<Tick, Bytes> expected_pictures;
-  std::map<Tick, DecoderFeedback> feedback_by_arrival;
-  std::multimap<Tick, VideoPacket> packets_by_arrival;
-  std::map<Tick, VideoPacket> received_packets;
+  std::map<api::Tick, Bytes> expected_pictures;
+  std::map<api::Tick, DecoderFeedback> feedback_by_arrival;
+  std::multimap<api::Tick, VideoPacket> packets_by_arrival;
+  std::map<api::Tick, VideoPacket> received_packets;
   std::vector<VideoPacket> lost_packets;
   std::size_t displayed_count = 0;
-  for (Tick now = 1; now <= settings.tick_count; ++now) {
+  for (api::Tick now = 1; now <= settings.tick_count; ++now) {
     stream.encoder->handle_feedback(feedback_by_arrival[now]);
     const EncoderInput input = clip.get_input(now, settings.control);
     const VideoPacket packet = stream.encode_frame(input);

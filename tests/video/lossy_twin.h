@@ -9,15 +9,15 @@ namespace twinrender {
 
 struct LossyHandover {
   /// Twin frames until the gate opened. Empty if it did not.
-  std::optional<Tick> frame_count;
+  std::optional<api::Tick> frame_count;
   float flicker = 0;
 };
 
 /// A source that has streamed for a second, against which twins on another site run.
 class LossyTwinExperiment {
  public:
-  static constexpr Tick timeout_tick_count = 60;
-  static constexpr Tick required_match_count = 6;
+  static constexpr api::Tick timeout_tick_count = 60;
+  static constexpr api::Tick required_match_count = 6;
 
   LossyTwinExperiment(std::uint32_t seed, const Surroundings& surroundings, std::uint32_t frame_scale)
       : seed_(seed),
@@ -25,7 +25,7 @@ class LossyTwinExperiment {
         format_(game_->get_profile().frame_format),
         script_(seed, surroundings, end_tick + TwinExperiment::blend_tick_count, twin_start_tick) {
     const auto source = game_->create_renderer({.site_id = "source-" + std::to_string(seed)});
-    for (Tick tick = 1; tick < end_tick; ++tick) {
+    for (api::Tick tick = 1; tick < end_tick; ++tick) {
       if (tick < source_start_tick) {
         source->advance(script_.get_scene(tick));
       } else {
@@ -38,7 +38,7 @@ class LossyTwinExperiment {
   [[nodiscard]] std::vector<SignatureScores> score_twin(const std::string& defect) const {
     const auto twin = start_twin(defect);
     std::vector<SignatureScores> scores;
-    for (Tick tick = twin_start_tick; scores.size() < TwinExperiment::defect_window_tick_count; ++tick) {
+    for (api::Tick tick = twin_start_tick; scores.size() < TwinExperiment::defect_window_tick_count; ++tick) {
       scores.push_back(compare_with_source(tick, render_tick(*twin, tick)));
     }
     return scores;
@@ -54,11 +54,11 @@ class LossyTwinExperiment {
     VideoStream source_stream("h264", format_);
     VideoStream twin_stream("h264", format_);
     const auto twin = start_twin(defect);
-    const auto transmit = [&](VideoStream& stream, Tick tick, const Bytes& frame) {
+    const auto transmit = [&](VideoStream& stream, api::Tick tick, const Bytes& frame) {
       stream.transmit_frame({tick, {}, frame, {bitrate_kbit_per_s}});
     };
-    Tick match_count = 0;
-    for (Tick tick = source_start_tick; tick < twin_start_tick + timeout_tick_count; ++tick) {
+    api::Tick match_count = 0;
+    for (api::Tick tick = source_start_tick; tick < twin_start_tick + timeout_tick_count; ++tick) {
       transmit(source_stream, tick, source_frames_.at(tick));
       if (tick < twin_start_tick) {
         continue;
@@ -71,7 +71,7 @@ class LossyTwinExperiment {
       }
       if (Transition transition(format_, source_stream.picture, twin_stream.picture, true, lossy_block_offset_max);
           transition.predict_flicker() <= 1) {
-        for (Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
+        for (api::Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
           transmit(twin_stream, tick + ticks_after, render_tick(*twin, tick + ticks_after));
           transition.apply(ticks_after, twin_stream.picture);
         }
@@ -82,11 +82,11 @@ class LossyTwinExperiment {
   }
 
  private:
-  static constexpr Tick twin_start_tick = 240;
-  static constexpr Tick source_start_tick = twin_start_tick - 60;
-  static constexpr Tick end_tick = twin_start_tick + timeout_tick_count;
+  static constexpr api::Tick twin_start_tick = 240;
+  static constexpr api::Tick source_start_tick = twin_start_tick - 60;
+  static constexpr api::Tick end_tick = twin_start_tick + timeout_tick_count;
 
-  [[nodiscard]] Bytes render_tick(Renderer& renderer, Tick tick) const {
+  [[nodiscard]] Bytes render_tick(Renderer& renderer, api::Tick tick) const {
     Bytes frame(format_.get_frame_size());
     renderer.render(script_.get_scene(tick), frame);
     return frame;
@@ -95,9 +95,9 @@ class LossyTwinExperiment {
   /// Warms a twin up as an edge does.
   [[nodiscard]] std::unique_ptr<Renderer> start_twin(const std::string& defect) const {
     const WarmUp warm_up;
-    const Tick live_tick = twin_start_tick - warm_up.live_tick_count;
+    const api::Tick live_tick = twin_start_tick - warm_up.live_tick_count;
     auto twin = game_->create_renderer({.site_id = "twin-" + std::to_string(seed_), .defect = defect});
-    for (Tick tick = live_tick - warm_up.replay_tick_count; tick < twin_start_tick - 1; ++tick) {
+    for (api::Tick tick = live_tick - warm_up.replay_tick_count; tick < twin_start_tick - 1; ++tick) {
       twin->advance(tick < live_tick ? Scene{tick, tick, script_.get_scene(tick - tick % 2).pose,
                                              script_.get_scene(live_tick).avatar}
                                      : script_.get_scene(tick));
@@ -107,7 +107,7 @@ class LossyTwinExperiment {
     return twin;
   }
 
-  [[nodiscard]] SignatureScores compare_with_source(Tick tick, const Bytes& frame) const {
+  [[nodiscard]] SignatureScores compare_with_source(api::Tick tick, const Bytes& frame) const {
     return compare_signatures(format_, compute_signature(format_, source_frames_.at(tick)),
                               compute_signature(format_, frame));
   }
@@ -116,7 +116,7 @@ class LossyTwinExperiment {
   std::unique_ptr<Game> game_;
   FrameFormat format_;
   SceneScript script_;
-  std::map<Tick, Bytes> source_frames_;
+  std::map<api::Tick, Bytes> source_frames_;
 };
 
 }  // namespace twinrender

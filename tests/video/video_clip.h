@@ -13,7 +13,7 @@ struct VideoClip {
   std::vector<ViewPose> poses;
 
   /// Ticks start at 1. Beyond its end, the clip plays backwards and forwards.
-  [[nodiscard]] EncoderInput get_input(Tick tick, const EncoderControl& control = {}) const {
+  [[nodiscard]] EncoderInput get_input(api::Tick tick, const EncoderControl& control = {}) const {
     const std::size_t phase = (tick - 1) % (2 * frames.size() - 2);
     const std::size_t index = std::min(phase, 2 * frames.size() - 2 - phase);
     return {tick, poses[index], frames[index], control};
@@ -21,14 +21,14 @@ struct VideoClip {
 };
 
 /// The clip starts once exposure has adapted.
-inline VideoClip render_clip(std::uint32_t seed, const Surroundings& surroundings, Tick frame_count,
+inline VideoClip render_clip(std::uint32_t seed, const Surroundings& surroundings, api::Tick frame_count,
                              std::uint32_t frame_scale = 1) {
-  constexpr Tick warmup_tick_count = 100;
+  constexpr api::Tick warmup_tick_count = 100;
   const std::unique_ptr<Game> game = get_creatures_game().create_scaled_game(frame_scale);
   const std::unique_ptr<Renderer> renderer = game->create_renderer({});
   const SceneScript script(seed, surroundings, warmup_tick_count + frame_count);
   VideoClip clip{game->get_profile().frame_format};
-  for (Tick tick = 1; tick <= warmup_tick_count + frame_count; ++tick) {
+  for (api::Tick tick = 1; tick <= warmup_tick_count + frame_count; ++tick) {
     const Scene scene = script.get_scene(tick);
     if (tick <= warmup_tick_count) {
       renderer->advance(scene);

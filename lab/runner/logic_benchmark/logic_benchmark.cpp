@@ -182,7 +182,7 @@ class LogicBenchmark {
     for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
       driver_results_.push_back(std::async(std::launch::async, [=, this] {
         SyntheticEdges edges(config_, profile_, city_, phase_);
-        for (BootId index = thread_index; index < size_.edge_count; index += thread_count) {
+        for (std::uint64_t index = thread_index; index < size_.edge_count; index += thread_count) {
           edges.add_edge(index, config_.get_logic_node(feed_node_ids[index % feed_node_ids.size()]));
         }
         return edges.drive_edges(stop_source_.get_token());

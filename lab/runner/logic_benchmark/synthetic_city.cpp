@@ -12,14 +12,14 @@ constexpr std::int32_t site_spacing_cm = 35'000;
 constexpr std::int32_t crowd_radius_cm = 15'000;
 constexpr std::size_t tram_player_count = 40;
 constexpr std::int32_t moves_per_second = 2;
-constexpr Tick move_interval = ticks_per_second / moves_per_second;
+constexpr TickCount move_interval = ticks_per_second / moves_per_second;
 /// Along each axis.
 constexpr std::int32_t tram_speed_max_cm_per_s = 800;
 constexpr std::int32_t walking_speed_max_cm_per_s = 150;
 constexpr std::int32_t crowd_speed_max_cm_per_s = 20;
 constexpr std::uint64_t crowd_taps_per_second = 8;
 /// As in an edge's InputForwarder.
-constexpr Tick retry_tick_count = 5;
+constexpr TickCount retry_tick_count = 5;
 constexpr int retry_count_max = 3;
 
 }  // namespace
@@ -68,16 +68,16 @@ BootId SyntheticCity::get_edge(std::uint32_t site_index) const {
   return site_index * players_by_edge_.size() / sites_per_row_ / sites_per_row_;
 }
 
-void SyntheticCity::append_joins(BootId edge_index, Tick tick, Bytes& records) const {
+void SyntheticCity::append_joins(std::uint64_t edge_index, Tick tick, Bytes& records) const {
   for (const Player& player : players_by_edge_[edge_index]) {
-    if ((player.session_id + tick) % join_tick_count == 0) {
+    if ((tick + player.session_id.get_value()) % join_tick_count == 0) {
       WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, 0, get_edge(player.site_index),
                                                 game_.encode_move(player.position, player.velocity)}));
     }
   }
 }
 
-CommandCounts SyntheticCity::append_commands(BootId edge_index, Tick tick, Bytes& records,
+CommandCounts SyntheticCity::append_commands(std::uint64_t edge_index, Tick tick, Bytes& records,
                                              DeferredShare deferred_share) {
   SeededRandom random(tick, edge_index);
   CommandCounts counts;

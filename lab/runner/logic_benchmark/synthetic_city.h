@@ -32,8 +32,8 @@ struct CommandCounts {
 
 /// What the feed has shown of a session. Any edge's thread may write it.
 struct CommittedProgress {
-  std::atomic<InputSequence> sequence = 0;
-  std::atomic<StreamEpoch> epoch = 0;
+  std::atomic<InputSequence> sequence;
+  std::atomic<StreamEpoch> epoch;
 };
 
 /// Generates the commands of a city whose sites lie on a square lattice. An edge's BootId is its index.
@@ -48,14 +48,14 @@ struct CommittedProgress {
 class SyntheticCity {
  public:
   /// Any this many consecutive ticks of append_joins() cover all players.
-  static constexpr Tick join_tick_count = 2 * ticks_per_second;
+  static constexpr TickCount join_tick_count = 2 * ticks_per_second;
 
   /// If is_lossless, every command counts as committed at once.
   SyntheticCity(const Game& game, const CitySize& size, bool is_lossless = true);
 
   /// Both append Command records. A repeated join has no effect.
-  void append_joins(BootId edge_index, Tick tick, Bytes& records) const;
-  CommandCounts append_commands(BootId edge_index, Tick tick, Bytes& records, DeferredShare deferred_share = 0);
+  void append_joins(std::uint64_t edge_index, Tick tick, Bytes& records) const;
+  CommandCounts append_commands(std::uint64_t edge_index, Tick tick, Bytes& records, DeferredShare deferred_share = 0);
   [[nodiscard]] CommittedProgress& get_progress(SessionId session_id) {
     return progress_[progress_indexes_.at(session_id)];
   }

@@ -9,7 +9,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Tick ping_interval = ticks_per_second / 4;
+constexpr TickCount ping_interval = ticks_per_second / 4;
 /// The earliest that a real edge sends its batch before a seal.
 constexpr Duration command_lead_time = 7ms;
 
@@ -41,7 +41,7 @@ SyntheticEdges::SyntheticEdges(const ClusterConfig& cluster, const GameProfile& 
       phase_(phase),
       local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name) {}
 
-void SyntheticEdges::add_edge(BootId edge_index, const LogicConfig& feed_node) {
+void SyntheticEdges::add_edge(std::uint64_t edge_index, const LogicConfig& feed_node) {
   Edge& edge = edges_.emplace_back(Edge{.index = edge_index});
   edge.dialer = std::make_shared<Dialer>(
       local_node_, feed_node.id, feed_node.address,

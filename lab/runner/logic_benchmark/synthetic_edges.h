@@ -38,7 +38,7 @@ class SyntheticEdges {
   SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
                  const std::atomic<BenchmarkPhase>& phase);
 
-  void add_edge(BootId edge_index, const LogicConfig& feed_node);
+  void add_edge(std::uint64_t edge_index, const LogicConfig& feed_node);
   /// Returns once stop_token is set.
   DriverStatistics drive_edges(const std::stop_token& stop_token);
 
@@ -49,7 +49,7 @@ class SyntheticEdges {
   };
 
   struct Edge {
-    BootId index = 0;
+    std::uint64_t index = 0;
     std::shared_ptr<Dialer> dialer;
     std::uint64_t received_update_count = 0;
     DeferredShare deferred_share = 0;

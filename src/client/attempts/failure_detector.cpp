@@ -8,7 +8,7 @@ namespace twinrender {
 namespace {
 
 /// Exceeds slow_feed_delay, so that a usable feed never trails by this much.
-constexpr Tick lead_tick_count_min = 10;
+constexpr TickCount lead_tick_count_min = 10;
 /// Bounds the spread of the times at which edges reconnect after a logic outage.
 constexpr Duration reconnect_spread_max = 1s;
 

@@ -4,7 +4,7 @@ namespace twinrender {
 namespace {
 
 /// An older frame, such as one queued while the application was suspended, is not displayed.
-constexpr Tick frame_age_tick_count_max = 12;
+constexpr TickCount frame_age_tick_count_max = 12;
 /// A repeated tick extends the frame before it, which must not be the last one of a handover.
 constexpr Duration correction_guard_time = get_tick_duration(3);
 
@@ -69,7 +69,7 @@ const ReceivedFrame* Presenter::find_displayable_frame(Stream* stream, Tick due_
   if (stream == nullptr) {
     return nullptr;
   }
-  const Tick first_tick = std::max(displayed_tick_ + 1, due_tick - std::min(due_tick, frame_age_tick_count_max));
+  const Tick first_tick = std::max(displayed_tick_ + 1, subtract_saturated(due_tick, frame_age_tick_count_max));
   const ReceivedFrame* frame = stream->get_frames().find_frame(first_tick, due_tick);
   return frame != nullptr && frame->header.state_tick >= displayed_state_tick_ ? frame : nullptr;
 }

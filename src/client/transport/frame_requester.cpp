@@ -4,12 +4,12 @@ namespace twinrender {
 namespace {
 
 /// A frame is requested again only if one at most this many ticks older has arrived.
-constexpr Tick resend_gap_tick_count = 2;
+constexpr TickCount resend_gap_tick_count = 2;
 /// After a stall the client names at most this many overdue ticks.
-constexpr Tick backlog_tick_count_max = 4;
+constexpr TickCount backlog_tick_count_max = 4;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
-constexpr Tick correction_tick_count_max = 12;
-constexpr Tick pose_history_interval_tick_count = 3;
+constexpr TickCount correction_tick_count_max = 12;
+constexpr TickCount pose_history_interval_tick_count = 3;
 
 }  // namespace
 
@@ -36,8 +36,8 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   }
   // Ticks that can no longer reach their refresh are skipped, but the newest one is always requested.
   const Tick expired_tick =
-      std::max(timeline.get_tick_at_deadline(now + round_trip), due_tick - std::min(due_tick, backlog_tick_count_max));
-  requested_tick = std::max(requested_tick, std::min(expired_tick, due_tick - std::min<Tick>(due_tick, 1)));
+      std::max(timeline.get_tick_at_deadline(now + round_trip), subtract_saturated(due_tick, backlog_tick_count_max));
+  requested_tick = std::max(requested_tick, std::min(expired_tick, subtract_saturated(due_tick, 1)));
   while (requested_tick < due_tick) {
     ++requested_tick;
     send_updates(now, plan);
@@ -103,7 +103,7 @@ TimePoint FrameRequester::request_resends(TimePoint now, const RequestPlan& plan
   const Duration lead = *plan.resend_lead;
   const Tick tick = context_.timeline.get_tick_at_deadline(now + lead);
   if (std::exchange(resend_checked_tick_, tick) != tick) {
-    const Tick gap_tick_count = resend_gap_tick_count + count_ticks(context_.settings.tuning.handover_extra_lead);
+    const TickCount gap_tick_count = resend_gap_tick_count + count_ticks(context_.settings.tuning.handover_extra_lead);
     for (Stream* stream : attempts_.get_streams()) {
       // If the previous frames are missing too, the stream is stalled, and resends would only add to its load.
       // While the downlink still delivers, the frame is queued rather than lost, and a resend would delay the next one.

@@ -23,7 +23,7 @@ constexpr Duration stopped_node_silence = 100ms;
 /// The edge returns to its preferred node when that has been healthy for one to two times this, by its boot id.
 constexpr Duration return_delay_min = 5s;
 /// A pong is as old as the ping interval, so a healthy standby's applied tick trails by up to this many ticks.
-constexpr Tick standby_lag_max = count_ticks(standby_ping_interval) + 5;
+constexpr TickCount standby_lag_max = count_ticks(standby_ping_interval) + 5;
 
 constexpr Duration history_report_interval = 100ms;
 
@@ -294,7 +294,7 @@ void FeedClient::end_subscription(ConnectionId connection_id) {
 /// preferred node and continues from an index that depends on the boot id, which spreads a failed node's edges.
 std::optional<ConnectionId> FeedClient::find_most_advanced(TimePoint now,
                                                            std::optional<ConnectionId> excluded_id) const {
-  constexpr Tick lead_min = 3;
+  constexpr TickCount lead_min = 3;
   const std::size_t offset = extend_hash(0, settings_.boot_id) % settings_.feed_node_count;
   std::optional<ConnectionId> best_id;
   for (std::size_t step = 0; step <= connections_.size(); ++step) {

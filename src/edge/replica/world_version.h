@@ -84,7 +84,7 @@ class WorldVersion {
   Tick previous_tick_ = 0;
   absl::flat_hash_map<CellKey, CellSlot> cells_;
   /// Ascending, and parallel to sessions_.
-  std::vector<SessionId> session_ids_;
+  std::vector<EntityId> session_ids_;
   std::vector<SessionView> sessions_;
 };
 

@@ -5,7 +5,7 @@ namespace {
 
 /// Half of the least entry size limit, so that handovers and inputs continue.
 constexpr std::size_t part_size = 32U << 10U;
-constexpr Tick retry_tick_count = 12;
+constexpr TickCount retry_tick_count = 12;
 
 }  // namespace
 

@@ -26,10 +26,6 @@ std::uint64_t compute_squared_distance(WorldPosition first, WorldPosition second
 
 }  // namespace
 
-void EntityStore::prefetch_entities(std::span<const EntityId> ids) const {
-  entities_.prefetch_records(ids);
-}
-
 std::vector<EntityId> EntityStore::list_entity_ids() const {
   std::vector<EntityId> ids(get_entity_count());
   std::ranges::transform(entities_.get_records(), ids.begin(), &Entity::id);
@@ -173,9 +169,9 @@ void EntityStore::remove_from_cell(CellKey key, EntityId id) {
   changes_.push_back({key, id});
 }
 
-void EntityStore::set_timer(EntityId id, Tick tick) {
+void EntityStore::set_timer(EntityId id, api::Tick tick) {
   cancel_timer(id);
-  const Tick due_tick = std::max(tick, tick_ + 1);
+  const Tick due_tick = std::max<Tick>(tick, tick_ + 1);
   hash_ += hash_timer(id, due_tick);
   timers_.insert({id, due_tick});
   timer_queue_.emplace(due_tick, id);

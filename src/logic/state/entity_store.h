@@ -23,7 +23,7 @@ class EntityStore final : public World {
  public:
   explicit EntityStore(std::int32_t view_range_cm) : grid_(view_range_cm) {}
 
-  [[nodiscard]] Tick get_tick() const override { return tick_; }
+  [[nodiscard]] api::Tick get_tick() const override { return tick_; }
   [[nodiscard]] const Entity* find_entity(EntityId id) const override { return entities_.find(id); }
   [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
                                                         std::size_t count_max) const override;
@@ -31,7 +31,7 @@ class EntityStore final : public World {
   void put_entity(const Entity& entity) override;
   /// Also cancels the entity's timer.
   void remove_entity(EntityId id) override;
-  void set_timer(EntityId id, Tick tick) override;
+  void set_timer(EntityId id, api::Tick tick) override;
 
   /// Discards the record of the previous tick's changes.
   void begin_tick(Tick tick);
@@ -41,7 +41,7 @@ class EntityStore final : public World {
   void store_entity(Entity entity);
   void erase_entity(EntityId id);
 
-  void prefetch_entities(std::span<const EntityId> ids) const;
+  void prefetch_entities(const std::ranges::range auto& ids) const { entities_.prefetch_records(ids); }
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
   [[nodiscard]] std::size_t get_entity_count() const { return entities_.get_records().size(); }
   /// Returns every id in ascending order.

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <cstdint>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -54,7 +55,7 @@ class IdTable {
   }
 
   /// Starts loading the records of the ids that are present. The cache misses of each loop overlap.
-  [[gnu::always_inline]] void prefetch_records(std::span<const std::uint64_t> ids) const {
+  [[gnu::always_inline]] void prefetch_records(const std::ranges::range auto& ids) const {
     for (const std::uint64_t id : ids) {
       __builtin_prefetch(&slots_[wrap_index(compute_hash(id))]);
     }

@@ -8,7 +8,7 @@
 namespace twinrender {
 
 /// The first entry in each block of this many ticks is a checkpoint.
-inline constexpr Tick checkpoint_tick_interval = 16;
+inline constexpr TickCount checkpoint_tick_interval = 16;
 /// About one minute.
 inline constexpr std::size_t checkpoint_count_max = 256;
 
@@ -17,7 +17,7 @@ class CheckpointHistory {
  public:
   /// Call it after each entry.
   void record_state(const LogicState& state) {
-    if (state.get_tick() / checkpoint_tick_interval != state.get_previous_tick() / checkpoint_tick_interval) {
+    if (state.get_tick().get_value() / checkpoint_tick_interval != state.get_previous_tick().get_value() / checkpoint_tick_interval) {
       checkpoints_.push_back({state.get_tick(), state.get_hash()});
       if (checkpoints_.size() > checkpoint_count_max) {
         checkpoints_.pop_front();

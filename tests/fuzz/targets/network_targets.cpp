@@ -58,7 +58,7 @@ class NetworkScript {
       }
     };
     if (channel == Channel::uplink) {
-      other_player_.emplace(cluster_, fuzzed_session_id + 1000);
+      other_player_.emplace(cluster_, fuzzed_session_id.get_value() + 1000);
     }
   }
 

@@ -14,7 +14,7 @@ bool decode_records(std::string_view codec_name, ByteView input) {
   const Bytes signature = compute_signature(format, stream.picture);
   std::ignore = compare_signatures(format, signature, input.first(std::min(input.size(), signature.size())));
   bool is_accepted = !input.empty();
-  for (Tick tick = 1; input.size() >= record_header_size; ++tick) {
+  for (api::Tick tick = 1; input.size() >= record_header_size; ++tick) {
     const FrameLink link{tick, tick - input[0], tick - input[1], input[2]};
     const std::size_t size = std::min<std::size_t>(input[3] | input[4] << 8U, input.size() - record_header_size);
     const ByteView encoded = input.subspan(record_header_size, size);
@@ -29,7 +29,7 @@ std::vector<Bytes> create_records(std::string_view codec_name) {
   VideoStream stream(codec_name, format);
   Bytes frame(format.get_frame_size());
   Bytes records;
-  for (Tick tick = 1; tick <= 10; ++tick) {
+  for (api::Tick tick = 1; tick <= 10; ++tick) {
     for (std::size_t index = 0; index < frame.size(); ++index) {
       frame[index] = (index % format.width + tick) / 8 * 40 + tick / 3;
     }
