@@ -14,9 +14,9 @@ inline constexpr std::size_t reference_slot_count = 5;
 /// A frame's dependencies. A tick of 0 names no frame.
 struct FrameLink {
   api::Tick tick = 0;
-  api::Tick previous_tick = 0;       ///< The frame that the encoder wrote before this one.
-  api::Tick reference_tick = 0;      ///< The frame that must be in a slot to decode this one. 0 for a keyframe.
-  std::uint8_t slot_index = 0;  ///< The slot whose frame this one replaces.
+  api::Tick previous_tick = 0;   ///< The frame that the encoder wrote before this one.
+  api::Tick reference_tick = 0;  ///< The frame that must be in a slot to decode this one. 0 for a keyframe.
+  std::uint8_t slot_index = 0;   ///< The slot whose frame this one replaces.
 
   bool operator==(const FrameLink&) const = default;
 };
@@ -42,7 +42,7 @@ struct EncoderControl {
 
 struct EncoderInput {
   api::Tick tick = 0;  ///< Above that of the previous input.
-  ViewPose pose;  ///< A motion hint. A wrong one only costs bytes.
+  ViewPose pose;       ///< A motion hint. A wrong one only costs bytes.
   ByteView frame;
   EncoderControl control;
 };

@@ -33,7 +33,7 @@ class CsvWriter {
  private:
   template <typename Field>
   void append_field(const Field& field) {
-    if constexpr (std::is_arithmetic_v<Field>) {
+    if constexpr (std::numeric_limits<std::decay_t<Field>>::is_specialized) {
       fmt::format_to(fmt::appender(row_), FMT_COMPILE("{}"), field);
     } else if constexpr (std::is_convertible_v<Field, std::string_view>) {
       append_text(field);

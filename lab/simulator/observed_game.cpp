@@ -31,7 +31,9 @@ class ObservedGame::ObservedRules final : public GameLogic {
     return rules_.predict_input_target(avatar, tick, payload);
   }
   void handle_timer(World& world, EntityId id) const override { rules_.handle_timer(world, id); }
-  void close_session(World& world, api::SessionId session_id) const override { rules_.close_session(world, session_id); }
+  void close_session(World& world, api::SessionId session_id) const override {
+    rules_.close_session(world, session_id);
+  }
   [[nodiscard]] std::uint32_t get_rules_version() const override { return rules_.get_rules_version(); }
   [[nodiscard]] const GameLogic* get_previous_rules() const override { return previous_rules_.get(); }
   void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {

@@ -19,8 +19,9 @@ constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
 bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval) const {
   return now + poll_interval / 2 >= deadline ||
-         (has_pose && (state_tick >= tick ||
-                       tick - state_tick >= stalled_state_tick_count + static_cast<TickCount>(count_ticks(deadline - now))));
+         (has_pose &&
+          (state_tick >= tick ||
+           tick - state_tick >= stalled_state_tick_count + static_cast<TickCount>(count_ticks(deadline - now))));
 }
 
 void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval) {

@@ -6,10 +6,10 @@
 #include <variant>
 
 #include "protocol/handover.h"
+#include "protocol/identifiers.h"
 #include "protocol/incarnation.h"
 #include "protocol/site.h"
 #include "protocol/wire.h"
-#include "protocol/identifiers.h"
 
 namespace twinrender {
 

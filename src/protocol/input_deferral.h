@@ -1,8 +1,8 @@
 // Backpressure from an overloaded logic tier to the edges. docs/feed.md describes it.
 #pragma once
 
-#include "protocol/seeded_random.h"
 #include "protocol/identifiers.h"
+#include "protocol/seeded_random.h"
 
 namespace twinrender {
 

@@ -14,8 +14,8 @@
 #include <type_traits>
 #include <variant>
 
-#include "protocol/time.h"
 #include "protocol/identifiers.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 

@@ -82,5 +82,20 @@ TEST(EntityStore, game_neither_creates_nor_removes_avatars) {
   EXPECT_NE(store.find_entity(1), nullptr);
 }
 
+TEST(EntityStoreSnapshot, keeps_overdue_timers_in_their_order) {
+  EntityStore store(15'000);
+  store.set_timer(game_entity_bit | 1U, 20);
+  store.set_timer(game_entity_bit | 2U, 10);
+  store.begin_tick(30);
+  Bytes snapshot;
+  WireWriter writer(snapshot);
+  store.save(writer);
+  EntityStore copy(15'000);
+  WireReader reader(snapshot);
+  ASSERT_TRUE(copy.load(reader));
+  EXPECT_EQ(copy.get_hash(), store.get_hash());
+  EXPECT_EQ(copy.take_due_timer(), game_entity_bit | 2U);
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -32,16 +32,16 @@ class BonusRules : public GameLogic {
  public:
   explicit BonusRules(const GameLogic& base) : base_(base) {}
 
-  Entity open_session(World& world, SessionId session_id, ByteView join_payload) const override {
+  Entity open_session(World& world, api::SessionId session_id, ByteView join_payload) const override {
     return base_.open_session(world, session_id, join_payload);
   }
-  void apply_input(World& world, SessionId session_id, ByteView payload) const override {
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
     const std::uint32_t tap_count = creatures::get_player_data(*world.find_entity(session_id)).tap_count;
     base_.apply_input(world, session_id, payload);
     add_bonus(world, session_id, tap_count);
   }
   void handle_timer(World& world, EntityId id) const override { base_.handle_timer(world, id); }
-  void close_session(World& world, SessionId session_id) const override { base_.close_session(world, session_id); }
+  void close_session(World& world, api::SessionId session_id) const override { base_.close_session(world, session_id); }
 
  protected:
   [[nodiscard]] const GameLogic& get_base() const { return base_; }

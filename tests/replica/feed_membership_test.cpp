@@ -42,7 +42,7 @@ class SpareFeedNodesTest : public testing::Test {
         connections[index].reset();
         if (std::ranges::count(live_ids, index < 3 ? index + 1 : spare_ids[index - 3]) > 0) {
           FeedConnection& connection = connections[index].emplace(now);
-          ASSERT_TRUE(connection.handle_pong(now, {connection.take_request(now, 1s, false)->ping_time.value()}));
+          ASSERT_TRUE(connection.handle_pong(now, {connection.take_request(now, 1s, false)->ping_time.value(), {}, 1}));
         }
       }
       std::ignore = spares.update_targets(now, connections, {});
@@ -62,7 +62,7 @@ class SpareFeedNodesTest : public testing::Test {
   std::array<std::optional<FeedConnection>, 3 + spare_feed_node_count> connections;
 };
 
-TEST_F(SpareFeedNodesTest, are_used_only_while_fewer_than_two_configured_members_answer) {
+TEST_F(SpareFeedNodesTest, are_used_only_while_fewer_than_two_configured_members_advance) {
   run_nodes({2, 3, 4}, {1, 2, 3, 4}, 2s);
   EXPECT_THAT(get_spare_ids(), Each(0));
   run_nodes({2, 3, 4}, {3, 4}, 50ms);

@@ -64,7 +64,9 @@ bool FeedConnection::handle_update(TimePoint now, const FeedUpdate& update, cons
 
 void FeedConnection::record_response(TimePoint now, const TickClockReading& clock, Tick applied_tick) {
   receive_time_ = now;
-  applied_tick_ = applied_tick;
+  if (std::exchange(applied_tick_, applied_tick) < applied_tick) {
+    progress_time_ = now;
+  }
   clock_.add_reading(now, clock, 0s);
 }
 

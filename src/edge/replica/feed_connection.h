@@ -35,7 +35,8 @@ class FeedConnection {
   /// Returns the applied tick that the node had reported before its last pong.
   [[nodiscard]] Tick get_earlier_applied_tick() const { return earlier_applied_tick_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
-  [[nodiscard]] bool has_answered() const { return pong_count_ > 0; }
+  /// Returns when the node last reported a higher applied tick.
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   /// Returns 0 before the first pong.
   [[nodiscard]] Duration get_path_delay() const;
   /// Returns true if the node answers pings in time, which proves both directions of the connection.
@@ -55,6 +56,7 @@ class FeedConnection {
   std::uint64_t acknowledged_update_count_ = 0;
 
   TimePoint receive_time_;
+  TimePoint progress_time_ = distant_past;
   TimePoint request_time_ = distant_past;
   TimePoint ping_time_ = distant_past;
   TimePoint unanswered_ping_time_ = never;

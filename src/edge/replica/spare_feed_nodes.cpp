@@ -8,10 +8,10 @@ namespace {
 /// Covers a TLS handshake and a ping at the longest supported round trip.
 constexpr Duration connect_timeout = 1s;
 /// Two ping intervals of a standby.
-constexpr Duration silence_max = 500ms;
+constexpr Duration stall_duration_max = 500ms;
 
-bool is_answering(TimePoint now, const std::optional<FeedConnection>& connection) {
-  return connection && connection->has_answered() && now - connection->get_receive_time() <= silence_max;
+bool is_advancing(TimePoint now, const std::optional<FeedConnection>& connection) {
+  return connection && now - connection->get_progress_time() <= stall_duration_max;
 }
 
 }  // namespace
@@ -28,7 +28,7 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
   }
   std::size_t usable_count = 0;
   for (ConnectionId id = 0; id < configured_ids_.size(); ++id) {
-    usable_count += is_answering(now, connections[id]) && is_member(configured_ids_[id]) ? 1 : 0;
+    usable_count += is_advancing(now, connections[id]) && is_member(configured_ids_[id]) ? 1 : 0;
   }
   for (std::size_t index = 0; index < targets_.size(); ++index) {
     const ConnectionId id = configured_ids_.size() + index;
@@ -36,7 +36,7 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
     // An edge that is configured with one node, which works, gets no standby.
     const bool is_needed = usable_count < configured_ids_.size() && usable_count + index < spare_feed_node_count;
     const bool is_working = target && std::ranges::count(members_, *target) > 0 &&
-                            (is_answering(now, connections[id]) || now - target_times_[index] < connect_timeout);
+                            (is_advancing(now, connections[id]) || now - target_times_[index] < connect_timeout);
     if (!is_needed && std::ranges::count(subscribed_ids, id) == 0) {
       target.reset();
     } else if (!is_working) {

@@ -9,7 +9,7 @@ namespace twinrender {
 inline constexpr std::size_t spare_feed_node_count = 2;
 using SpareFeedTargets = std::array<std::optional<FeedNode>, spare_feed_node_count>;
 
-/// Makes an edge follow the membership. While fewer than two of its configured feed nodes are members that answer, it
+/// Makes an edge follow the membership. While fewer than two of its configured feed nodes are members that advance, it
 /// chooses other members for its spare connections, whose ids follow the configured ones.
 class SpareFeedNodes {
  public:

@@ -170,11 +170,15 @@ void EntityStore::remove_from_cell(CellKey key, EntityId id) {
 }
 
 void EntityStore::set_timer(EntityId id, api::Tick tick) {
-  cancel_timer(id);
-  const Tick due_tick = std::max<Tick>(tick, tick_ + 1);
-  hash_ += hash_timer(id, due_tick);
-  timers_.insert({id, due_tick});
-  timer_queue_.emplace(due_tick, id);
+  store_timer({id, std::max<Tick>(tick, tick_ + 1)});
+}
+
+/// Keeps a tick that has passed, as the timers of a restored world have.
+void EntityStore::store_timer(Timer timer) {
+  cancel_timer(timer.id);
+  hash_ += hash_timer(timer.id, timer.tick);
+  timers_.insert(timer);
+  timer_queue_.emplace(timer.tick, timer.id);
 }
 
 void EntityStore::cancel_timer(EntityId id) {
@@ -229,7 +233,7 @@ bool EntityStore::load(WireReader& reader) {
   }
   changes_ = {};
   for (const Timer& timer : *timers) {
-    set_timer(timer.id, timer.tick);
+    store_timer(timer);
   }
   return get_entity_count() == entities->size();
 }

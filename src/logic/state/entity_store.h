@@ -77,6 +77,7 @@ class EntityStore final : public World {
   void remove_from_cell(CellKey key, EntityId id);
   /// Returns null if the cell is empty.
   [[nodiscard]] const Cell* load_query_cell(CellKey key) const;
+  void store_timer(Timer timer);
   void cancel_timer(EntityId id);
   [[nodiscard]] std::vector<const Entity*> collect_candidates(WorldPosition center, std::int32_t range_cm,
                                                               std::size_t count_max) const;

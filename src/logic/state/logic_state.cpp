@@ -72,7 +72,8 @@ void LogicState::prefetch_inputs(const InputPreview& inputs) const {
   absl::InlinedVector<EntityId, command_batch_size> target_ids;
   for (std::size_t index = 0; index < inputs.session_ids.size(); ++index) {
     const SessionId session_id = inputs.session_ids[index];
-    if (const Entity* avatar = (session_id.get_value() & game_entity_bit) == 0 ? entities_.find_entity(session_id) : nullptr) {
+    if (const Entity* avatar =
+            (session_id.get_value() & game_entity_bit) == 0 ? entities_.find_entity(session_id) : nullptr) {
       target_ids.push_back(logic_->predict_input_target(*avatar, get_tick(), inputs.payloads[index]));
     }
   }

@@ -17,7 +17,8 @@ class CheckpointHistory {
  public:
   /// Call it after each entry.
   void record_state(const LogicState& state) {
-    if (state.get_tick().get_value() / checkpoint_tick_interval != state.get_previous_tick().get_value() / checkpoint_tick_interval) {
+    if (state.get_tick().get_value() / checkpoint_tick_interval !=
+        state.get_previous_tick().get_value() / checkpoint_tick_interval) {
       checkpoints_.push_back({state.get_tick(), state.get_hash()});
       if (checkpoints_.size() > checkpoint_count_max) {
         checkpoints_.pop_front();
