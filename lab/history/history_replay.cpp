@@ -24,7 +24,7 @@ class TableReplayer {
         get_columns(reader, "player_id", "sequence", "kind", "payload_hex", "created_us", "ack_us", "ack_tick");
     while (reader.read_row()) {
       const std::size_t player_index = get_player_index(reader, player_id);
-      const auto sequence = reader.get_number<InputSequence>(sequence_column);
+      const auto sequence = reader.get_number<api::InputSequence>(sequence_column);
       if (const std::optional<std::int64_t> time_us = find_time_us(reader, created_us)) {
         sink_.record_input(player_index, sequence, get_enum<InputKind>(reader, kind, input_kind_names),
                            get_hex_bytes(reader, payload_hex), *time_us);
@@ -45,8 +45,8 @@ class TableReplayer {
       sink_.record_frame(
           get_player_index(reader, player_id),
           {get_time_us(reader, display_us), get_time_us(reader, received_us), get_time_us(reader, pose_us),
-           reader.get_number<Tick>(tick), reader.get_number<Tick>(state_tick), reader.get_text(site_id),
-           reader.get_number<StreamEpoch>(epoch), reader.get_number<InputSequence>(sequence),
+           reader.get_number<api::Tick>(tick), reader.get_number<api::Tick>(state_tick), reader.get_text(site_id),
+           reader.get_number<api::StreamEpoch>(epoch), reader.get_number<api::InputSequence>(sequence),
            reader.get_number<std::uint32_t>(digest), find_time_us(reader, decoded_us),
            reader.find_number(view_error_deg, 0.0, 180.0)});
     }

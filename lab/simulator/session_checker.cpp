@@ -9,7 +9,7 @@ namespace twinrender {
 namespace {
 
 /// How far a received frame may be ahead of the displayed one.
-constexpr Tick buffered_tick_count_max = 16;
+constexpr TickCount buffered_tick_count_max = 16;
 
 }  // namespace
 

@@ -1,6 +1,7 @@
 #include "logic/verification/replica_reports.h"
 
 #include <algorithm>
+#include <set>
 
 #include "logic/verification/checkpoint_history.h"
 
@@ -54,13 +55,16 @@ RulesVersion ReplicaReports::get_version_max(TimePoint now, NodeId node_id) cons
 
 RulesVersion ReplicaReports::choose_rules_version(TimePoint now, std::span<const Member> members,
                                                   RulesVersion current_version) const {
-  std::optional<RulesVersion> version;
+  std::set<RulesVersion> versions;
   for (const Member& member : members) {
-    if (const RulesVersion version_max = get_version_max(now, member.id); version_max != 0 || current_version != 0) {
-      version = std::min(version.value_or(version_max), version_max);
-    }
+    versions.insert(get_version_max(now, member.id));
   }
-  return std::max(version.value_or(0), current_version);
+  if (current_version == 0) {
+    versions.erase(0);
+    return versions.empty() ? 0 : *versions.begin();
+  }
+  // A build with a higher version may lack a lower one, such as that of a withdrawn rollout.
+  return versions.size() == 1 ? std::max(*versions.begin(), current_version) : current_version;
 }
 
 std::vector<NodeId> ReplicaReports::list_awaited_members(TimePoint now, std::span<const Member> members,

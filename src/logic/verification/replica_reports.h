@@ -14,7 +14,7 @@ class ReplicaReports {
   /// Returns the newest checkpoint, not returned before, on which a majority of the voters agree, so that a diverged
   /// leader cannot halt the others. If all voters have reported and no majority agrees, leader_id's hash decides.
   [[nodiscard]] std::optional<Checkpoint> take_checkpoint(std::span<const Member> members, NodeId leader_id);
-  /// Returns the newest version that every member contains, and at least current_version. A new cluster, whose
+  /// Returns every member's newest version if they are equal, and at least current_version. A new cluster, whose
   /// current_version is 0, does not wait for members that have not reported.
   [[nodiscard]] RulesVersion choose_rules_version(TimePoint now, std::span<const Member> members,
                                                   RulesVersion current_version) const;
