@@ -29,7 +29,7 @@ class TableReplayer {
         sink_.record_input(player_index, sequence, get_enum<InputKind>(reader, kind, input_kind_names),
                            get_hex_bytes(reader, payload_hex), *time_us);
       }
-      if (const std::optional<Tick> tick = reader.find_number<Tick>(ack_tick)) {
+      if (const std::optional<Tick> tick = reader.find_number<api::Tick>(ack_tick)) {
         sink_.record_acknowledgement(player_index, sequence, *tick, get_time_us(reader, ack_us));
       }
     }

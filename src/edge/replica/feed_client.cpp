@@ -103,7 +103,7 @@ void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const Fe
     start_candidate(now, preferred_id);
   }
   if (connections_[connection_id]->handle_pong(now, pong)) {
-    timing_.update_clock(now, connections_);
+    timing_.update_clock(now, connections_, published_tick_);
   } else {
     ++statistics_.malformed_message_count;
   }
@@ -116,7 +116,7 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     end_subscription(connection_id);
     return;
   }
-  timing_.update_clock(now, connections_);
+  timing_.update_clock(now, connections_, published_tick_);
   if (update.is_snapshot) {
     ++statistics_.snapshot_count;
   } else if (active_id_ == connection_id) {

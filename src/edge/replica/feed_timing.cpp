@@ -4,6 +4,8 @@ namespace twinrender {
 namespace {
 
 constexpr Duration clock_source_timeout = 1s;
+/// The path delays between the leader and the edge.
+constexpr Duration clock_lag_max = 250ms;
 constexpr Duration lateness_max = 40ms;
 /// A typical delay above the path delay plus this is itself lateness, so a slow node does not become the norm.
 constexpr Duration commit_delay_max = 30ms;
@@ -12,7 +14,8 @@ constexpr std::size_t median_interval = 8;
 
 }  // namespace
 
-void FeedTiming::update_clock(TimePoint now, std::span<const std::optional<FeedConnection>> connections) {
+void FeedTiming::update_clock(TimePoint now, std::span<const std::optional<FeedConnection>> connections,
+                              Tick published_tick) {
   TickClockReading best_reading{.epoch = std::max<std::uint64_t>(clock_.get_epoch(), 1)};
   Duration best_path_delay = Duration::max();
   for (const std::optional<FeedConnection>& connection : connections) {
@@ -20,6 +23,10 @@ void FeedTiming::update_clock(TimePoint now, std::span<const std::optional<FeedC
       continue;
     }
     const TickClockReading reading = connection->read_clock(now, clock_.get_epoch());
+    // A clock behind a committed tick is that of a restored log, which the leader is about to advance.
+    if (reading.tick_time + clock_lag_max < get_tick_duration(static_cast<std::int64_t>(published_tick))) {
+      continue;
+    }
     if (reading.epoch > best_reading.epoch ||
         (reading.epoch == best_reading.epoch && connection->get_path_delay() < best_path_delay)) {
       best_reading = reading;

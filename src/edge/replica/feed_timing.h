@@ -10,7 +10,7 @@ namespace twinrender {
 class FeedTiming {
  public:
   /// Follows the live connection with the highest clock epoch and, among those, the shortest path.
-  void update_clock(TimePoint now, std::span<const std::optional<FeedConnection>> connections);
+  void update_clock(TimePoint now, std::span<const std::optional<FeedConnection>> connections, Tick published_tick);
   void record_arrival(TimePoint now, Tick tick);
 
   [[nodiscard]] const TickClock& get_clock() const { return clock_; }
