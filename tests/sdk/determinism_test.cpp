@@ -17,9 +17,9 @@ DeterminismResult check_game(const Game& game, std::uint64_t seed = 1) {
   return check_determinism(game, create_plaza_scenario(seed, 8, 5), 2);
 }
 
-void set_avatar_kind(World& world, SessionId session_id, std::uint32_t kind) {
+void set_avatar_data(World& world, SessionId session_id, std::uint32_t value) {
   Entity avatar = *world.find_entity(session_id);
-  avatar.kind = kind;
+  std::memcpy(&avatar.data[avatar.data.size() - sizeof value], &value, sizeof value);
   world.put_entity(avatar);
 }
 
@@ -38,7 +38,7 @@ TEST(Determinism, finds_the_first_tick_at_which_logic_reads_a_global_counter) {
   game.input_hook = [&](World& world, SessionId session_id) {
     if (world.get_tick() >= 130) {
       first_tick = counter == 0 ? world.get_tick() : first_tick;
-      set_avatar_kind(world, session_id, ++counter);
+      set_avatar_data(world, session_id, ++counter);
     }
   };
   const DeterminismResult result = check_game(game);
@@ -52,7 +52,7 @@ TEST(Determinism, finds_state_outside_the_world_that_replicas_in_lockstep_would_
     if (recent_input_ticks[1] != world.get_tick()) {
       recent_input_ticks = {recent_input_ticks[1], world.get_tick()};
     }
-    set_avatar_kind(world, session_id, recent_input_ticks[0]);
+    set_avatar_data(world, session_id, recent_input_ticks[0]);
   };
   EXPECT_EQ(check_game(game).divergence.value_or(Divergence{}).part, "state");
 }
