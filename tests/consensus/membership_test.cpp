@@ -137,6 +137,37 @@ TEST(Membership, provisional_voter_elects_no_leader_whose_term_one_disk_can_forg
   }
 }
 
+TEST(Membership, provisional_voter_commits_no_entry_from_before_its_promotion) {
+  // The learner acknowledges those entries before or after the promotion.
+  for (const Duration learner_latency : {1ms, 40ms}) {
+    TestCluster cluster({.voter_count = 2, .learner_count = 1});
+    cluster.get_node(3).disk.set_latency(learner_latency, learner_latency);
+    cluster.run_for(1s);
+    const NodeId leader_id = cluster.get_leader_id();
+    cluster.isolate_node(3 - leader_id);
+    cluster.run_for(40ms);
+    ASSERT_EQ(cluster.get_node(leader_id).consensus->add_member(cluster.get_time(), TestCluster::make_member(3, true)),
+              std::nullopt);
+    cluster.run_for(200ms);
+    cluster.network = {};
+    cluster.isolate_node(3);
+    cluster.restart_with_files(leader_id, {});
+    cluster.run_for(2s);
+    cluster.network = {};
+    EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
+  }
+}
+
+TEST(Membership, learner_that_is_always_ahead_of_two_slow_voters_is_promoted) {
+  TestCluster cluster({.voter_count = 2, .learner_count = 1});
+  for (const NodeId id : {1, 2}) {
+    cluster.get_node(id).disk.set_latency(50ms, 60ms);
+  }
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 3s));
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.add_member(TestCluster::make_member(3, true), 1s));
+}
+
 TEST(Membership, disk_from_the_time_of_one_voter_awaits_the_configured_voters) {
   TestCluster cluster({.voter_count = 1, .learner_count = 2, .keeps_records = true});
   cluster.run_for(1s);

@@ -54,8 +54,11 @@ void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, Append
       send_entries(now, sender_id, {index, index, true});
       return;
     }
-    if (const MemoryLog& log = context_.log; is_provisional_voter(log, sender_id)) {
-      reply.last_index = std::min(reply.last_index, log.get_membership_at(log.get_last_index()).index - 1);
+    if (const MemoryLog& log = context_.log;
+        is_provisional_voter(log, sender_id) ||
+        (sender_id == promotion_candidate_id_ && !has_voter(log.get_latest_members(), sender_id))) {
+      // The library counts a new voter's match index for every entry, also for those before its promotion.
+      reply.last_index = std::min(reply.last_index, log.get_commit_index());
     }
     reply.last_index = std::max(reply.last_index, match_index);
   }
@@ -188,6 +191,12 @@ std::optional<std::string> RaftLeader::promote_member(TimePoint now, const Membe
   if (!is_responsive(now, member.id) ||
       core_.get_match_index(member.id) + promotion_lag_max < context_.log.get_commit_index()) {
     return std::nullopt;
+  }
+  if (get_voters(members).size() % 2 == 0) {
+    promotion_candidate_id_ = member.id;
+    if (core_.get_match_index(member.id) > context_.log.get_commit_index()) {
+      return std::nullopt;
+    }
   }
   put_member(members, member);
   return submit_membership(now, members);

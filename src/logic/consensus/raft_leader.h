@@ -64,6 +64,8 @@ class RaftLeader {
   /// holds the commit index on every node.
   LogIndex membership_index_ = 0;
   LogIndex settling_index_ = 0;
+  /// The learner that is about to become a provisional voter. Its match index no longer passes the commit index.
+  NodeId promotion_candidate_id_ = 0;
   NodeId transferee_id_ = 0;
   TimePoint transfer_deadline_ = distant_past;
   TimePoint next_yield_time_ = distant_past;
