@@ -10,10 +10,11 @@ constexpr Duration retry_interval = 100ms;
 }  // namespace
 
 std::optional<RegisterSiteCommand> SiteRegistrar::take_command(TimePoint now, Tick state_tick) {
-  const bool is_pending = registration_.ownership == SiteOwnership::pending;
+  const bool is_pending = registration_.ownership == SiteOwnership::pending || is_answer_pending_;
   if (registration_.ownership != SiteOwnership::duplicate && state_tick != 0 &&
       now - submit_time_ >= (is_pending ? retry_interval : renewal_interval)) {
     submit_time_ = now;
+    is_answer_pending_ = true;
     return RegisterSiteCommand{site_, boot_id_, state_tick};
   }
   return std::nullopt;
@@ -23,6 +24,7 @@ void SiteRegistrar::handle_lease(const SiteLease& lease, Tick entry_tick) {
   if (registration_.ownership == SiteOwnership::duplicate) {
     return;
   }
+  is_answer_pending_ = false;
   registration_.owner = lease.owner.site;
   if (lease.owner.boot_id == boot_id_) {
     registration_.ownership = lease.is_removed ? SiteOwnership::removed : SiteOwnership::owned;

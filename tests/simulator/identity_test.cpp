@@ -65,6 +65,18 @@ TEST_F(Identity, live_site_keeps_its_entry_against_a_duplicate) {
   EXPECT_TRUE(have_promises_held(finish_run()));
 }
 
+TEST(SiteRegistrar, repeats_a_renewal_until_the_log_answers) {
+  SiteRegistrar registrar({.id = "s1"}, 1);
+  const TimePoint start_time(1s);
+  const SiteLease lease{registrar.take_command(start_time, 1).value()};
+  registrar.handle_lease(lease, 2);
+  EXPECT_FALSE(registrar.take_command(start_time + 100ms, 3));
+  EXPECT_TRUE(registrar.take_command(start_time + 500ms, 3));
+  EXPECT_TRUE(registrar.take_command(start_time + 600ms, 3));
+  registrar.handle_lease(lease, 4);
+  EXPECT_FALSE(registrar.take_command(start_time + 700ms, 5));
+}
+
 TEST_F(Identity, cluster_notices_a_second_edge_that_takes_over_the_entry) {
   SimulatedEdge& site = cluster.get_site("s3");
   site.crash();

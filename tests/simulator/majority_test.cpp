@@ -1,5 +1,6 @@
 // While a majority of the voters runs, the players see no outage.
 #include "simulator/procedures.h"
+#include "simulator/scenario_faults.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -54,6 +55,54 @@ TEST_F(RunningMajority, keeps_its_edges_while_all_voters_are_replaced) {
   }
   EXPECT_GT(cluster.get_members().front().id, 3);
   expect_no_outage();
+}
+
+/// The edges' only remaining configured nodes are the learners.
+class ReplacedVoters : public testing::Test {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_street(3, 14);
+    add_player(scenario, 0, 0);
+    add_player(scenario, 600, 600);
+    scenario.logic_learners = 2;
+    return scenario;
+  }
+
+  void replace_all_voters() {
+    for (std::size_t index = 0; index < 3; ++index) {
+      ASSERT_TRUE(run_procedure(cluster, replace_voter(cluster, *cluster.get_logic_nodes()[index]), 3s));
+    }
+  }
+
+  SimulatedCluster cluster{create_scenario(), get_tiny_game()};
+};
+
+TEST_F(ReplacedVoters, are_found_when_the_learners_lose_the_leader) {
+  replace_all_voters();
+  cluster.advance_time(3s);
+  const EndpointIndex leader = cluster.find_leader()->get_endpoint();
+  for (const std::size_t index : {3, 4}) {
+    cluster.get_context().network.block(cluster.get_logic_nodes()[index]->get_endpoint(), leader);
+  }
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
+TEST_F(ReplacedVoters, are_not_forgotten_for_the_membership_of_stale_learners) {
+  for (const NodeId id : {4, 5}) {
+    request_membership(cluster, cluster.get_members()[id - 1], false);
+    cluster.advance_time(200ms);
+  }
+  replace_all_voters();
+  for (int count = 0; count < 3; ++count) {
+    cluster.advance_time(2s);
+    SimulatedLogicNode& leader = *cluster.find_leader();
+    leader.crash();
+    cluster.advance_time(500ms);
+    leader.start();
+  }
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
 TEST_F(RunningMajority, rolls_out_rules_with_a_migration) {

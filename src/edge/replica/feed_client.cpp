@@ -123,7 +123,8 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     timing_.record_arrival(now, update.tick);
   }
   if (active_id_ == connection_id || candidate_id_ == connection_id) {
-    if (!update.members.empty()) {
+    // A node that is behind, such as a removed learner, may name members that have been replaced.
+    if (!update.members.empty() && update.tick >= published_tick_) {
       spare_nodes_.set_members(update.members);
     }
     if (update.site_lease) {
