@@ -24,6 +24,13 @@ class FaultInjector {
         rollback_count_max_((voter_count - 1) / 2),
         extra_id_(voter_count + learner_count_min + 2) {}
 
+  /// Lets half of an even number of voters roll back, which is a minority once one more is promoted, and partitions the
+  /// cluster during promotions.
+  void enable_promotion_faults() {
+    rollback_count_max_ = settings_.voter_count / 2;
+    has_promotion_faults_ = true;
+  }
+
   /// Returns whether all nodes apply new entries within 5 s after the last fault.
   bool run_scenario() {
     for (int step = 0; step < 80; ++step) {
@@ -79,9 +86,19 @@ class FaultInjector {
         [&] { transfer_leadership(); }};
     if (draw_number(4) == 0) {
       end_faults();
+    } else if (has_promotion_faults_ && draw_number(8) == 0) {
+      interrupt_promotion();
     } else {
       faults[draw_number(faults.size())]();
     }
+  }
+
+  void interrupt_promotion() {
+    for (const Duration limit : {30ms, 4ms}) {
+      change_membership();
+      cluster_.run_for(draw_duration(limit));
+    }
+    cluster_.isolate_node(pick_node());
   }
 
   void halt_node(NodeId id) {
@@ -122,7 +139,7 @@ class FaultInjector {
   /// The worst case for the gate: the nodes that lag and the one that forgets form a majority.
   void roll_back_beside_lagging_minority() {
     end_faults();
-    const NodeId voter_count = 2 * rollback_count_max_ + 1;
+    const NodeId voter_count = std::min<NodeId>(2 * rollback_count_max_ + 1, settings_.voter_count);
     const NodeId first_id = draw_number(voter_count);
     const auto get_id = [&](NodeId offset) { return (first_id + offset) % voter_count + 1; };
     for (NodeId offset = 1; offset <= rollback_count_max_; ++offset) {
@@ -202,15 +219,14 @@ class FaultInjector {
   TestCluster cluster_;
   std::size_t rollback_count_max_;
   NodeId extra_id_;
+  bool has_promotion_faults_ = false;
   std::set<NodeId> rolled_back_ids_;
   std::map<NodeId, SimulatedDisk::Files> old_files_;
 };
 
 /// Returns an empty string if the seed passes.
-std::string find_failure(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug,
-                         NodeId learner_count_min = 0) {
+std::string find_failure(FaultInjector& injector) {
   try {
-    FaultInjector injector(seed, voter_count, planted_bug, learner_count_min);
     return injector.run_scenario() ? "" : "no progress:\n" + injector.describe_nodes();
   } catch (const SafetyViolation& violation) {
     return fmt::format("safety: {}", violation.what());
@@ -219,6 +235,12 @@ std::string find_failure(std::uint64_t seed, NodeId voter_count, ConsensusBug pl
   } catch (const InputError& error) {
     return fmt::format("refusal: {}", error.what());
   }
+}
+
+std::string find_failure(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug,
+                         NodeId learner_count_min = 0) {
+  FaultInjector injector(seed, voter_count, planted_bug, learner_count_min);
+  return find_failure(injector);
 }
 
 class RandomFaults : public testing::TestWithParam<NodeId> {};
@@ -262,6 +284,18 @@ TEST(RandomFaultsOfFourVoters, lose_no_applied_entry_and_end_in_progress) {
   }
 }
 
+class RandomFaultsOfEvenVoters : public testing::TestWithParam<NodeId> {};
+
+TEST_P(RandomFaultsOfEvenVoters, lose_no_applied_entry_with_half_of_the_disks_during_promotions) {
+  for (const std::uint64_t seed : get_seed_range(100)) {
+    FaultInjector injector(seed, GetParam(), ConsensusBug::none);
+    injector.enable_promotion_faults();
+    EXPECT_EQ(find_failure(injector), "") << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(VoterCount, RandomFaultsOfEvenVoters, testing::Values(2, 4),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(VoterCount, RandomFaults, testing::Values(3, 5), testing::PrintToStringParamName());
 
 }  // namespace

@@ -131,5 +131,36 @@ TEST_F(OneWorldTest, build_without_the_active_rules_halts_and_activates_nothing)
   EXPECT_EQ(get_score(), 2U);
 }
 
+/// Replaces a withdrawn version 2, so its predecessor is version 1.
+class ThirdMarkerGame final : public MarkerGame {
+ public:
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return 3; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override { return &previous_; }
+
+ private:
+  MarkerGame previous_;
+};
+
+/// A base class, so that the build outlives the nodes.
+struct ThirdBuild {
+  ThirdMarkerGame third_game;
+};
+class WithdrawnRulesTest : public ThirdBuild, public ScoringCluster {};
+
+TEST_F(WithdrawnRulesTest, version_that_a_member_lacks_is_not_activated) {
+  restart_node(0, revised_game);
+  run_for(1s);
+  for (const std::size_t index : {1, 2}) {
+    restart_node(index, third_game);
+    run_for(1s);
+  }
+  ASSERT_THAT(list_halted_nodes(), IsEmpty());
+  EXPECT_EQ(get_status(0).rules_version, 1U);
+  restart_node(0, third_game);
+  run_for(1s);
+  EXPECT_EQ(get_status(0).rules_version, 3U);
+  commit_tap();
+}
+
 }  // namespace
 }  // namespace twinrender
