@@ -93,7 +93,13 @@ Procedure replace_voter(SimulatedCluster& cluster, SimulatedLogicNode& old_voter
               [old_id](Consensus& consensus, TimePoint now) { consensus.remove_member(now, old_id); }),
           create_action_step([&cluster, old_id] { cluster.retire_logic_node(old_id); }),
           [&cluster, tick = std::optional<Tick>()]() mutable {
-            tick = tick.value_or(cluster.get_applied_tick());
+            if (!tick) {
+              // After a restore, an edge may hold a later tick than the log.
+              tick = cluster.get_applied_tick();
+              for (const auto& edge : cluster.get_sites()) {
+                tick = std::max(*tick, edge->get_statistics().state_tick);
+              }
+            }
             return std::ranges::all_of(cluster.get_sites(), [&](const auto& edge) {
               return !edge->is_running() || edge->get_statistics().state_tick > *tick;
             });

@@ -123,9 +123,12 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     timing_.record_arrival(now, update.tick);
   }
   if (active_id_ == connection_id || candidate_id_ == connection_id) {
+    if (!update.members.empty()) {
+      pending_members_[connection_id] = update.members;
+    }
     // A node that is behind, such as a removed learner, may name members that have been replaced.
-    if (!update.members.empty() && update.tick >= published_tick_) {
-      spare_nodes_.set_members(update.members);
+    if (update.tick >= published_tick_ && pending_members_.contains(connection_id)) {
+      spare_nodes_.set_members(std::move(pending_members_.extract(connection_id).mapped()));
     }
     if (update.site_lease) {
       output_.site_lease = update.site_lease;

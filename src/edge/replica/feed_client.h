@@ -97,6 +97,8 @@ class FeedClient {
   FeedTiming timing_;
   ClusterChoice cluster_choice_;
   SpareFeedNodes spare_nodes_;
+  /// The membership that each node has sent, until its updates reach published_tick_.
+  std::map<ConnectionId, std::vector<FeedNode>> pending_members_;
   TimePoint history_report_time_ = distant_past;
 
   std::optional<ConnectionId> active_id_;
