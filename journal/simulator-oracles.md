@@ -44,6 +44,7 @@ when it also let an empty disk vote.
 | Unequal states after the restore of a backup | Loading a snapshot moved overdue timers to the next tick, which changed their order. |
 | 2 to 4.5 s without frames or acknowledgements after voters were replaced | Learners that answered but were cut off counted as usable feeds, and a stale node's membership replaced the current one. |
 | A duplicate edge took a live site's entry | A renewal was sent once per 500 ms, and three in a row were lost. An unanswered one now repeats every 100 ms. |
+| A duplicate took the entry of an edge that had just restarted | Both waited for the predecessor's lease. An edge at the owner's address now gets it 0.5 s earlier. |
 
 Reading the design for the oracle found one more: in a tie between a diverged leader and one follower, the leader's hash
 was committed, which would have halted every healthy node for good.

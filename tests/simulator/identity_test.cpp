@@ -65,6 +65,18 @@ TEST_F(Identity, live_site_keeps_its_entry_against_a_duplicate) {
   EXPECT_TRUE(have_promises_held(finish_run()));
 }
 
+TEST_F(Identity, restarted_site_keeps_its_entry_against_duplicates) {
+  SimulatedEdge& site = cluster.get_site("s3");
+  for (int count = 0; count < 4; ++count) {
+    site.crash();
+    site.start();
+    SimulatedEdge& duplicate = cluster.start_duplicate_edge(site);
+    cluster.advance_time(2500ms);
+    EXPECT_EQ(site.get_statistics().site_registration.ownership, SiteOwnership::owned);
+    duplicate.retire();
+  }
+}
+
 TEST(SiteRegistrar, repeats_a_renewal_until_the_log_answers) {
   SiteRegistrar registrar({.id = "s1"}, 1);
   const TimePoint start_time(1s);

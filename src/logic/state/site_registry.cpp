@@ -3,13 +3,21 @@
 #include "world/site_table.h"
 
 namespace twinrender {
+namespace {
+
+/// An edge at the owner's address gets the lease this much earlier than any other, so that a restarted edge, which
+/// already serves, does not race a duplicate for it.
+constexpr std::uint64_t restart_lead_entry_count = site_lease_entry_count / 4;
+
+}  // namespace
 
 bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
   auto entry = records_.find(command.site.id);
   if (entry != records_.end()) {
     Record& record = entry->second;
     const bool is_owner = record.lease.owner.boot_id == command.boot_id;
-    if (!is_owner && !record.lease.is_removed && !has_expired(record)) {
+    const bool is_restart = record.lease.owner.site.address == command.site.address;
+    if (!is_owner && !record.lease.is_removed && !has_expired(record, is_restart ? restart_lead_entry_count : 0)) {
       return false;
     }
     record = {{command, is_owner && record.lease.is_removed}, entry_number_};

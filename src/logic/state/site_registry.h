@@ -32,8 +32,8 @@ class SiteRegistry {
     static void visit_fields(auto& self, auto& visit) { visit(self.lease, self.renewal_entry_number); }
   };
 
-  [[nodiscard]] bool has_expired(const Record& record) const {
-    return entry_number_ - record.renewal_entry_number >= site_lease_entry_count;
+  [[nodiscard]] bool has_expired(const Record& record, std::uint64_t lead_entry_count = 0) const {
+    return entry_number_ + lead_entry_count - record.renewal_entry_number >= site_lease_entry_count;
   }
 
   std::uint64_t entry_number_ = 0;
