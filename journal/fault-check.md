@@ -72,7 +72,7 @@ Those scenarios were never part of the test suite, and two replacements were loo
 has all three in virtual time. The busiest site fails with exactly enough room elsewhere. The first input after an outage
 has 2 s, and each later one 200 ms beyond its turn at 120 inputs per second, which removes the 1.5 s of slack. One player
 keeps the short route, with one run per fault, so that no fault waits for an overlap. All passed without a product
-change. They were rebuilt from the descriptions above, and nobody else has reviewed them yet. The extension of fault
+change. They were rebuilt from the descriptions above, and a [review](consensus-review.md) tightened the backlog's bound. The extension of fault
 records (fix 6 below) is removed.
 
 Left from the reviews: `twin_lossy` has no growing backoff (455 cancellations for 100 players); one lost probe lets a claim

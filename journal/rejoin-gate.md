@@ -55,7 +55,8 @@ rollbacks and no gate.
 The reviewer was a model that did not write the code. It found no way to lose an entry or to elect two leaders in a term.
 The rule only withholds acknowledgements and candidacies, and a transfer cannot bypass it, because the leader sends the
 request only once the transferee's match index, which the rule limits, is its last index. The change added tests and
-altered none.
+altered none. That verdict was wrong: a [later review](consensus-review.md) reproduced both faults, and extended the rule
+to votes and to the entries before the promotion.
 
 The rule costs availability for one round trip. In a scripted run from two voters to three, the leader committed the
 promotion and died before its commit notice arrived. The other two committed nothing until it returned. They cannot tell

@@ -75,12 +75,14 @@ struct InputLog final : HistorySink {
 };
 
 // The first input after the outage has 2 s. Each later one has 200 ms from its creation, or else must follow the
-// backlog at the rate limit, so that the allowance for the outage is not granted again inside the backlog.
+// backlog at the rate limit and its burst, so that the allowance for the outage is not granted again inside the
+// backlog.
 TEST(ScenarioFaults, a_tap_backlog_after_an_outage_drains_at_the_rate_limit) {
   constexpr std::int64_t outage_start_us = 2'000'000;
   constexpr std::int64_t outage_end_us = 10'000'000;
   constexpr std::int64_t latency_max_us = 200'000;
   constexpr std::int64_t input_interval_us = second_us / 120;
+  constexpr std::int64_t burst_input_count = 64;
   Scenario scenario = create_street(1, 24);
   scenario.link = {};
   add_player(scenario, 0, 0).taps = {{1, 20, 60}};
@@ -93,11 +95,12 @@ TEST(ScenarioFaults, a_tap_backlog_after_an_outage_drains_at_the_rate_limit) {
   const auto first = std::ranges::upper_bound(log.acknowledged_times_us, outage_start_us + latency_max_us);
   ASSERT_GT(log.acknowledged_times_us.end() - first, 1000);
   EXPECT_LE(*first, outage_end_us + 2 * second_us);
-  std::int64_t service_us = *first;
+  std::int64_t service_us = *first - burst_input_count * input_interval_us;
   for (std::size_t index = first - log.acknowledged_times_us.begin(); index < log.acknowledged_times_us.size();
        ++index) {
     service_us = std::max(service_us + input_interval_us, log.created_times_us[index]);
-    ASSERT_LE(log.acknowledged_times_us[index], service_us + latency_max_us) << "sequence=" << index + 1;
+    ASSERT_LE(log.acknowledged_times_us[index], std::max(service_us, *first) + latency_max_us)
+        << "sequence=" << index + 1;
   }
 }
 
