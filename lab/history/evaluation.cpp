@@ -95,6 +95,30 @@ void check_workload(const Scenario& scenario, const HistorySummary& summary, std
   }
 }
 
+std::uint64_t count_resumptions(const HistorySummary& summary, AttemptOutcome outcome) {
+  const auto entry = std::ranges::find_if(summary.reason_counts, [&](const ReasonCount& candidate) {
+    return candidate.outcome == outcome && candidate.reason == resumption_reason;
+  });
+  return entry == summary.reason_counts.end() ? 0 : entry->count;
+}
+
+std::uint64_t count_rollbacks(const HistorySummary& summary) {
+  return count_resumptions(summary, AttemptOutcome::completed) + count_resumptions(summary, AttemptOutcome::abandoned);
+}
+
+void check_rollbacks(const HistorySummary& summary, std::span<const FaultRecord> faults, Violations& violations) {
+  if (count_rollbacks(summary) == 0) {
+    return;
+  }
+  const bool are_all_disks_old = std::ranges::any_of(faults, [](const FaultRecord& fault) {
+    return fault.action == "restart_old_disk" && fault.target == "logic:all";
+  });
+  violations.add(
+      Promise::inputs, "acknowledged inputs were rolled back{}: {} sessions ended, and {} of them resumed",
+      are_all_disks_old ? " by a fault beyond the stated limits (every logic node restarted on an old disk)" : "",
+      count_rollbacks(summary), count_resumptions(summary, AttemptOutcome::completed));
+}
+
 void evaluate_site_loads(const Scenario& scenario, std::span<const SiteLoadRecord> site_loads, Evaluation& evaluation) {
   std::vector<double> utilizations;
   std::vector<double>& timeline = evaluation.timelines["site_utilization_max"];
@@ -193,6 +217,8 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
       {"recovery_count", totals.recovery_times_ms.size()},
       {"recovery_p99_ms", get_percentile(totals.recovery_times_ms, 99)},
       {"recovery_max_ms", get_percentile(totals.recovery_times_ms, 100)},
+      {"rolled_back_session_count", count_rollbacks(summary)},
+      {"resumed_session_count", count_resumptions(summary, AttemptOutcome::completed)},
       {"outage_gap_count", totals.outage_gaps_ms.size()},
       {"outage_gap_max_ms", get_percentile(totals.outage_gaps_ms, 100)},
   };
@@ -220,7 +246,10 @@ std::optional<double> Evaluation::get_figure(std::string_view name) const {
 
 Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summary,
                             std::span<const FaultRecord> faults, std::span<const SiteLoadRecord> site_loads) {
-  Evaluation evaluation{.violations = summary.violations, .reason_counts = summary.reason_counts};
+  Evaluation evaluation{.reason_counts = summary.reason_counts};
+  // A rollback comes first, since it explains the other violations.
+  check_rollbacks(summary, faults, evaluation.violations);
+  evaluation.violations.merge(summary.violations);
   check_workload(scenario, summary, faults.size(), evaluation.violations);
   PlayerTotals totals = evaluate_players(scenario, summary, faults, evaluation.violations);
   check_capacity(scenario, summary, site_loads, evaluation.violations);

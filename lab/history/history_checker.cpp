@@ -176,7 +176,7 @@ void HistoryChecker::record_handover(std::size_t player_index, const HandoverRec
     summary_.violations.add(Promise::gate, "{}: switch_us={} has matched_frames={}, expected at least {}", player.id,
                             end_us, handover.matched_frames, matched_frame_count_min);
   }
-  if (static_cast<double>(handover.start_us) < warmup_us_) {
+  if (static_cast<double>(handover.start_us) < warmup_us_ && handover.reason != resumption_reason) {
     return;
   }
   summary_.add_reason_count({handover.kind, handover.outcome, handover.reason, 1});

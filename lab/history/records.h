@@ -25,6 +25,9 @@ struct FrameRecord {
 
 enum class InputKind : std::uint8_t { tap, move };
 
+/// The reason of the recovery by which a new client resumes a session whose acknowledged inputs were rolled back.
+inline constexpr std::string_view resumption_reason = "resumed_after_rollback";
+
 struct HandoverRecord {
   AttemptKind kind{};  ///< handover or recovery.
   std::string source_site_id;

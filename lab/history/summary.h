@@ -103,7 +103,7 @@ struct LoadGeneratorStatistics {
   static void visit_fields(auto& self, auto& visit) { visit(self.lag, self.socket_drop_count); }
 };
 
-/// The histograms and reason_counts start at the scenario's warmup_s, except for ack_latency_ms.
+/// The histograms and reason_counts start at the scenario's warmup_s, except for ack_latency_ms and resumptions.
 struct HistorySummary {
   std::vector<PlayerSummary> players;
   Violations violations;

@@ -19,6 +19,11 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
     return;
   }
   has_displayed_frame_ = true;
+  if (const StreamEpoch epoch = frame->epoch + epoch_offset_; epoch != epoch_) {
+    epoch_ = epoch;
+    site_id_ = frame->site_id;
+    finish_resumption(AttemptOutcome::completed, display_time);
+  }
   ++context_.counters.frame_count;
   context_.history.record_frame(player_index_, {.display_us = to_scenario_us(display_time),
                                                 .received_us = to_scenario_us(frame->receive_time),
@@ -26,8 +31,8 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
                                                 .tick = frame->tick,
                                                 .state_tick = frame->state_tick,
                                                 .site_id = frame->site_id,
-                                                .stream_epoch = frame->epoch,
-                                                .input_sequence = frame->input_sequence,
+                                                .stream_epoch = epoch_,
+                                                .input_sequence = frame->input_sequence + sequence_offset_,
                                                 .input_digest = frame->input_digest,
                                                 .decoded_us = to_scenario_us(decoded_time),
                                                 .view_error_deg = compute_view_error_deg(frame->pose, true_pose)});
@@ -35,8 +40,8 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
 
 void PlayerRecorder::record_event(TimePoint now, const ClientEvent& event) {
   if (const auto* acknowledgement = std::get_if<InputAcknowledged>(&event)) {
-    context_.history.record_acknowledgement(player_index_, acknowledgement->sequence, acknowledgement->tick,
-                                            to_scenario_us(acknowledgement->time));
+    context_.history.record_acknowledgement(player_index_, acknowledgement->sequence + sequence_offset_,
+                                            acknowledgement->tick, to_scenario_us(acknowledgement->time));
   } else if (const auto* attempt = std::get_if<AttemptFinished>(&event)) {
     record_attempt(*attempt);
   } else if (std::holds_alternative<JoinRefused>(event)) {
@@ -70,7 +75,27 @@ void PlayerRecorder::record_attempt(const AttemptFinished& attempt) {
   context_.history.record_handover(player_index_, record);
 }
 
-void PlayerRecorder::record_leave(std::span<const LinkInterruption> blackouts) {
+void PlayerRecorder::record_rollback(TimePoint now, std::uint64_t input_count) {
+  sequence_offset_ = input_count;
+  epoch_offset_ = epoch_.get_value();
+  resumption_ = std::make_unique<HandoverRecord>(HandoverRecord{.kind = AttemptKind::recovery,
+                                                                .source_site_id = site_id_,
+                                                                .start_us = to_scenario_us(now),
+                                                                .reason = std::string(resumption_reason)});
+}
+
+void PlayerRecorder::finish_resumption(AttemptOutcome outcome, TimePoint end_time) {
+  if (const std::unique_ptr<HandoverRecord> record = std::move(resumption_)) {
+    record->destination_site_id = site_id_;
+    record->outcome = outcome;
+    record->end_us = to_scenario_us(end_time);
+    record->switch_us = outcome == AttemptOutcome::completed ? std::optional(record->end_us) : std::nullopt;
+    context_.history.record_handover(player_index_, *record);
+  }
+}
+
+void PlayerRecorder::record_leave(TimePoint now, std::span<const LinkInterruption> blackouts) {
+  finish_resumption(AttemptOutcome::abandoned, now);
   for (const LinkInterruption& blackout : blackouts) {
     context_.history.record_blackout(player_index_, to_scenario_us(start_time_ + blackout.start_time),
                                      to_scenario_us(start_time_ + blackout.end_time));

@@ -19,10 +19,13 @@ class PlayerRecorder {
   /// size is the UDP payload of a datagram from an edge.
   void count_datagram(std::size_t size) { received_byte_count_ += size; }
   void record_event(TimePoint now, const ClientEvent& event);
-  void record_leave(std::span<const LinkInterruption> blackouts);
+  /// A new client follows. The history continues the player's stream epochs, and its input sequences after input_count.
+  void record_rollback(TimePoint now, std::uint64_t input_count);
+  void record_leave(TimePoint now, std::span<const LinkInterruption> blackouts);
 
  private:
   void record_attempt(const AttemptFinished& attempt);
+  void finish_resumption(AttemptOutcome outcome, TimePoint end_time);
   /// Every time is rounded here and nowhere else, so that equal times stay equal.
   [[nodiscard]] std::int64_t to_scenario_us(TimePoint time) const;
 
@@ -31,6 +34,13 @@ class PlayerRecorder {
   TimePoint start_time_;
   std::uint64_t received_byte_count_ = 0;
   bool has_displayed_frame_ = false;
+  /// Of the last displayed frame.
+  StreamEpoch epoch_ = 0;
+  std::string site_id_;
+  std::uint32_t epoch_offset_ = 0;
+  std::uint64_t sequence_offset_ = 0;
+  /// From a rollback until the new client's first frame.
+  std::unique_ptr<HandoverRecord> resumption_;
 };
 
 }  // namespace twinrender

@@ -93,7 +93,8 @@ void PlayerWorker::create_players(TimePoint now) {
     }
     PlayerOptions options{.credentials = issue_credentials(settings_.token_key, first_session_id_ + slot_index,
                                                            settings_.token_expiry_unix_s),
-                          .start_time = settings_.start_time};
+                          .start_time = settings_.start_time,
+                          .should_resume_after_rollback = true};
     if (OverlapRecorder* recorder = settings_.overlap_recorder) {
       options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
     }

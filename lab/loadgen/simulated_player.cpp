@@ -101,19 +101,11 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
       run_event();
     }
     if (client_) {
-      while (const std::optional<ClientEvent> event = client_->poll_event()) {
-        recorder_.record_event(client_time_, *event);
-        if (options_.event_observer) {
-          options_.event_observer(*event);
-        }
-        if (const auto* change = std::get_if<SitesChanged>(&*event)) {
-          context_.add_sites(*change->sites);
-        }
-      }
+      poll_events();
       client_deadline_ = client_->get_deadline();
     }
     if (has_left_) {
-      recorder_.record_leave(link_.get_blackouts());
+      recorder_.record_leave(client_time_, link_.get_blackouts());
     }
     update_event_time();
   }
@@ -125,6 +117,25 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
       ++context_.counters.discarded_datagram_count;
     }
     context_.buffers.release_buffer(std::move(datagram.data));
+  }
+}
+
+void SimulatedPlayer::poll_events() {
+  bool is_rolled_back = false;
+  while (const std::optional<ClientEvent> event = client_->poll_event()) {
+    recorder_.record_event(client_time_, *event);
+    if (options_.event_observer) {
+      options_.event_observer(*event);
+    }
+    if (const auto* change = std::get_if<SitesChanged>(&*event)) {
+      context_.add_sites(*change->sites);
+    }
+    const auto* end = std::get_if<SessionExpired>(&*event);
+    is_rolled_back |= end != nullptr && end->reason == AttemptReason::session_rolled_back;
+  }
+  if (is_rolled_back && options_.should_resume_after_rollback && !has_left_) {
+    recorder_.record_rollback(client_time_, input_count_.get_value() - backlog_.size());
+    create_client();
   }
 }
 
@@ -167,6 +178,12 @@ void SimulatedPlayer::run_event() {
 }
 
 void SimulatedPlayer::join() {
+  create_client();
+  schedule_tap();
+  ++context_.counters.active_player_count;
+}
+
+void SimulatedPlayer::create_client() {
   const GameProfile& profile = context_.game.get_profile();
   const std::optional<PlanePosition> position = link_.measure_position(client_time_ - start_time_);
   ClientSettings settings{.credentials = options_.credentials,
@@ -179,13 +196,11 @@ void SimulatedPlayer::join() {
                           .first_packet_number = options_.first_packet_number};
   DatagramSender& link_sender = *this;
   client_ = std::make_unique<Client>(std::move(settings), *context_.codec, link_sender, client_random_);
-  client_->set_overlap_observer(std::move(options_.overlap_observer));
+  client_->set_overlap_observer(options_.overlap_observer);
   client_->set_pose(client_time_, head_.get_pose(client_time_));
   if (position) {
     client_->set_position(client_time_, context_.projection.unproject(*position));
   }
-  schedule_tap();
-  ++context_.counters.active_player_count;
 }
 
 void SimulatedPlayer::leave() {

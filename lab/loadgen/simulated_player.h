@@ -15,6 +15,9 @@ struct PlayerOptions {
   Duration latch_time = device_latch_time;
   /// The application also sets its pose just before each of the client's timeouts, as a tracking thread can.
   bool has_pose_tracker = false;
+  /// After session_rolled_back, a new client connects with the same credentials. Off for a host that restarts the
+  /// application itself.
+  bool should_resume_after_rollback = false;
   std::uint64_t first_packet_number = 0;
   /// See Client::set_overlap_observer().
   std::function<void(const OverlapSnapshot&)> overlap_observer;
@@ -60,7 +63,9 @@ class SimulatedPlayer final : private DatagramSender {
   void update_event_time();
   void run_event();
   void deliver_datagram(TimePoint now);
+  void poll_events();
   void join();
+  void create_client();
   void leave();
   void present_frame();
   [[nodiscard]] Bytes encode_move(PlanePosition position) const;

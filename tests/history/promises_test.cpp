@@ -234,5 +234,23 @@ INSTANTIATE_TEST_SUITE_P(Frames, PromiseTest, testing::ValuesIn(get_frame_cases(
 INSTANTIATE_TEST_SUITE_P(Gaps, PromiseTest, testing::ValuesIn(get_gap_cases()), get_case_name);
 INSTANTIATE_TEST_SUITE_P(Handovers, PromiseTest, testing::ValuesIn(get_handover_cases()), get_case_name);
 
+TEST(Rollback, violates_the_inputs_promise_and_is_reported_first_with_its_cause) {
+  TestHistory test;
+  test.scenario.warmup_s = 15;
+  test.faults.push_back({"restart_old_disk", "logic:all", 9'000'000, 9'500'000});
+  test.add_switch(AttemptKind::recovery, 600, "b");
+  test.handovers.back().reason = resumption_reason;
+  test.frames.back().input_digest ^= 1U;
+  const Evaluation evaluation = test.evaluate();
+  EXPECT_THAT(format_verdict_text(evaluation.violations),
+              testing::StartsWith(
+                  "VIOLATED: inputs (count 2)\n  acknowledged inputs were rolled back by a fault beyond the stated "
+                  "limits (every logic node restarted on an old disk): 1 sessions ended, and 1 of them resumed\n"));
+  test.faults.clear();
+  test.handovers.back().outcome = AttemptOutcome::abandoned;
+  EXPECT_THAT(format_verdict_text(test.evaluate().violations),
+              testing::HasSubstr("were rolled back: 1 sessions ended, and 0 of them resumed"));
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -34,6 +34,15 @@ class BackupTest(ProcessFixture):
         self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 4)
         self.wait_for_service(self.start_players())
 
+    def test_the_load_generator_resumes_rolled_back_sessions(self) -> None:
+        self.start_cluster([1])
+        players = self.start_players()
+        self.wait_for_sessions(2)
+        self.run_command("backup", self.backup_path)
+        self.wait_for_service(players)
+        self.run_command("restore", self.backup_path)
+        self.wait_for_service(players)
+
     def test_a_restore_survives_the_loss_of_the_leader(self) -> None:
         self.start_cluster()
         self.run_command("backup", self.backup_path)
