@@ -85,7 +85,7 @@ typedef struct twinrender_frame {
   uint64_t input_sequence;  ///< The last input that the frame includes.
   uint32_t epoch;           ///< Rises with each change of the render instance.
   twinrender_pose pose;     ///< The rendered pose, for reprojection.
-  int64_t pose_time_ns;     ///< When that pose was set.
+  int64_t pose_time_ns;     ///< Of the latest sample from which that pose was predicted.
   int64_t receive_time_ns;
   char site_id[TWINRENDER_SITE_ID_SIZE_MAX + 1];
 } twinrender_frame;
@@ -138,8 +138,19 @@ void twinrender_client_destroy(twinrender_client* client);
 /// Queues an input, which is applied exactly once and in order. sequence, which may be null, receives its number.
 twinrender_result twinrender_client_send_input(twinrender_client* client, const uint8_t* payload, size_t size,
                                                uint64_t* sequence);
-/// Replaces the pose. The network thread samples it once per tick, so set it whenever the tracker has a new one.
+/// Adds a pose that was sampled just now. Each frame is rendered with the pose predicted for its display time. Call it
+/// at least once per refresh; after 120 ms without a call, frames show the last pose.
 twinrender_result twinrender_client_set_pose(twinrender_client* client, const twinrender_pose* pose);
+/// The same for a pose with the tracker's timestamp, which is at most 1 s from now. One out of order is ignored.
+twinrender_result twinrender_client_set_pose_sample(twinrender_client* client, const twinrender_pose* pose,
+                                                    int64_t sample_time_ns);
+/// The default is true. An application that predicts by itself passes false, and frames show its poses unchanged.
+twinrender_result twinrender_client_set_pose_prediction(twinrender_client* client, bool is_enabled);
+/// Sets *lead_ns to the time from the choice of a frame's pose to its display, or to 0 before the first request.
+twinrender_result twinrender_client_get_pose_lead(twinrender_client* client, int64_t* lead_ns);
+/// Widens each side of the field of view by degrees_per_s, from 0 to 1000, for each second of that lead, up to a total
+/// of 150 degrees. The default is 0, because only an application that reprojects can display the wider frame.
+twinrender_result twinrender_client_set_view_margin(twinrender_client* client, double degrees_per_s);
 /// Adds a position fix in degrees, which selects the site. Call it once or twice per second.
 twinrender_result twinrender_client_set_position(twinrender_client* client, double latitude, double longitude);
 /// refresh_rate_hz is from 10 to 1000. The default is 60.

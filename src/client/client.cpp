@@ -52,8 +52,20 @@ InputResult Client::send_input(TimePoint /*now*/, ByteView payload) {
   return {InputStatus::queued, *sequence};
 }
 
-void Client::set_pose(TimePoint now, const ViewPose& pose) {
-  implementation_->requester.set_pose(now, pose);
+void Client::set_pose(TimePoint sample_time, const ViewPose& pose) {
+  implementation_->requester.get_poses().set_pose(sample_time, pose);
+}
+
+void Client::set_pose_prediction(bool is_enabled) {
+  implementation_->requester.get_poses().set_prediction(is_enabled);
+}
+
+void Client::set_view_margin(double degrees_per_s) {
+  implementation_->requester.get_poses().set_view_margin(degrees_per_s);
+}
+
+Duration Client::get_pose_lead() const {
+  return implementation_->requester.get_poses().get_lead();
 }
 
 void Client::set_position(TimePoint now, GeoPosition position) {

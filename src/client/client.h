@@ -18,8 +18,8 @@ struct PresentedFrame {
   InputSequence input_sequence = 0;
   std::uint32_t input_digest = 0;
   std::uint64_t state_hash = 0;
-  ViewPose pose;
-  TimePoint pose_time;  ///< The time passed to set_pose() with pose.
+  ViewPose pose;        ///< As rendered.
+  TimePoint pose_time;  ///< Of the latest sample from which pose was predicted.
   TimePoint receive_time;
 };
 
@@ -63,8 +63,14 @@ class Client {
   ~Client();
 
   InputResult send_input(TimePoint now, ByteView payload);
-  /// Sets the latest pose. handle_timeout() assigns it to a tick, so the freshest pose is set just before that call.
-  void set_pose(TimePoint now, const ViewPose& pose);
+  /// Adds a sample, from which handle_timeout() predicts each tick's pose. sample_time may lie in the past.
+  void set_pose(TimePoint sample_time, const ViewPose& pose);
+  /// Without prediction, frames are rendered with the latest sample.
+  void set_pose_prediction(bool is_enabled);
+  /// See ViewMargin::set_rate().
+  void set_view_margin(double degrees_per_s);
+  /// Returns the time from the choice of a frame's pose to its display, or 0 before the first request.
+  [[nodiscard]] Duration get_pose_lead() const;
   void set_position(TimePoint now, GeoPosition position);
   void set_refresh_interval(Duration refresh_interval);
   /// Replaces credentials that are about to expire. Returns false if they name another session.

@@ -15,8 +15,9 @@ static_assert(TWINRENDER_PAYLOAD_SIZE_MAX == input_payload_size_max && TWINRENDE
 
 constexpr double refresh_rate_min_hz = 10;
 constexpr double refresh_rate_max_hz = 1000;
-/// A display time further ahead than this was read from another clock.
-constexpr Duration display_time_offset_max = 1s;
+constexpr double view_margin_max_degrees_per_s = 1000;
+/// A display time or a sample time further from now than this was read from another clock.
+constexpr Duration time_offset_max = 1s;
 
 twinrender_result catch_errors(const auto& operation) noexcept {
   try {
@@ -175,6 +176,40 @@ twinrender_result twinrender_client_set_pose(twinrender_client* client, const tw
   });
 }
 
+twinrender_result twinrender_client_set_pose_sample(twinrender_client* client, const twinrender_pose* pose,
+                                                    int64_t sample_time_ns) {
+  return call_client(client, pose != nullptr, [&](Client& core, TimePoint now) {
+    const TimePoint sample_time{Duration(sample_time_ns)};
+    if (sample_time < now - time_offset_max || sample_time > now + time_offset_max) {
+      return TWINRENDER_ERROR_INVALID_ARGUMENT;
+    }
+    core.set_pose(std::min(sample_time, now), convert_pose<ViewPose>(*pose));
+    return TWINRENDER_OK;
+  });
+}
+
+twinrender_result twinrender_client_set_pose_prediction(twinrender_client* client, bool is_enabled) {
+  return call_client(client, true, [&](Client& core, TimePoint /*now*/) {
+    core.set_pose_prediction(is_enabled);
+    return TWINRENDER_OK;
+  });
+}
+
+twinrender_result twinrender_client_get_pose_lead(twinrender_client* client, int64_t* lead_ns) {
+  return call_client(client, lead_ns != nullptr, [&](Client& core, TimePoint /*now*/) {
+    *lead_ns = core.get_pose_lead().count();
+    return TWINRENDER_OK;
+  });
+}
+
+twinrender_result twinrender_client_set_view_margin(twinrender_client* client, double degrees_per_s) {
+  const bool is_valid = degrees_per_s >= 0 && degrees_per_s <= view_margin_max_degrees_per_s;
+  return call_client(client, is_valid, [&](Client& core, TimePoint /*now*/) {
+    core.set_view_margin(degrees_per_s);
+    return TWINRENDER_OK;
+  });
+}
+
 twinrender_result twinrender_client_set_position(twinrender_client* client, double latitude, double longitude) {
   return call_client(client, is_valid_position({latitude, longitude}), [&](Client& core, TimePoint now) {
     core.set_position(now, {latitude, longitude});
@@ -203,11 +238,11 @@ twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t
                                               size_t size, twinrender_frame* frame) {
   return call_client(client, pixels != nullptr, [&](Client& core, TimePoint now) {
     const TimePoint display_time{Duration(display_time_ns)};
-    if (size < client->frame_size || display_time > now + display_time_offset_max) {
+    if (size < client->frame_size || display_time > now + time_offset_max) {
       return TWINRENDER_ERROR_INVALID_ARGUMENT;
     }
     // The application was suspended after it had predicted display_time.
-    if (display_time < now - display_time_offset_max) {
+    if (display_time < now - time_offset_max) {
       return TWINRENDER_EMPTY;
     }
     const std::optional<PresentedFrame> presented = core.get_frame(now, display_time, {pixels, client->frame_size});

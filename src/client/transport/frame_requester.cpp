@@ -58,7 +58,8 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   update.timeline_id = timeline_id_ + pause_count_;
   update.tick = tick;
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
-  update.pose = poses_.assign_pose(tick);
+  update.pose =
+      poses_.assign_pose(now, tick, context_.timeline.get_arrival_deadline(tick) + context_.timeline.get_latch_time());
   update.may_request_resend = plan.resend_lead.has_value();
   // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
   // it had sent before could then be applied twice.

@@ -11,7 +11,7 @@ class FrameRequester {
   FrameRequester(ClientContext& context, const AttemptStateMachine& attempts)
       : context_(context), attempts_(attempts) {}
 
-  void set_pose(TimePoint now, const ViewPose& pose) { poses_.set_pose(now, pose); }
+  [[nodiscard]] PoseTracker& get_poses() { return poses_; }
   /// Sends what is due, and returns the time of the next call. Requires a stream.
   TimePoint send_requests(TimePoint now);
   /// Sends the pending inputs ahead of the next update.
