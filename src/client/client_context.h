@@ -2,6 +2,8 @@
 
 #include "client/client_settings.h"
 #include "client/presentation/presentation_timeline.h"
+#include "client/rate/clock_filter.h"
+#include "client/rate/rate_controller.h"
 #include "client/transport/input_queue.h"
 #include "client/transport/link_estimator.h"
 #include "protocol/incarnation.h"
@@ -18,7 +20,7 @@ struct ClientContext {
         sender(datagram_sender),
         random(random_source),
         timeline(settings.refresh_interval),
-        link(settings.tuning),
+        link(settings.tuning, rate),
         selector(settings.tuning.selection_policy, settings.sites, random.draw<std::uint64_t>()),
         incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
 
@@ -27,6 +29,8 @@ struct ClientContext {
   DatagramSender& sender;
   RandomSource& random;
   PresentationTimeline timeline;
+  ClockFilter clock_filter;
+  RateController rate;
   LinkEstimator link;
   InputQueue inputs;
   EventQueue events;

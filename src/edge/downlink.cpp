@@ -68,14 +68,14 @@ void Downlink::send_encoded_message(ByteView plaintext) {
   send_datagrams(address_, context_.datagrams.size());
 }
 
-void Downlink::send_frame(Tick tick, MutableByteView buffer, std::size_t payload_size) {
+void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView buffer, std::size_t payload_size) {
   const ShardLayout layout = get_shard_layout(payload_size, shard_size_max);
   const MutableByteView padded_payload = buffer.first(layout.data_count * layout.shard_size);
   std::ranges::fill(padded_payload.subspan(payload_size), 0);
   const FrameShard header{.tick = tick,
                           .payload_size = static_cast<std::uint32_t>(payload_size),
                           .shard_count = static_cast<std::uint8_t>(layout.data_count + parity_count_)};
-  send_shards(header, padded_payload, 0, header.shard_count);
+  send_shards(now, header, padded_payload, 0, header.shard_count);
   if (!retained_frames_.empty()) {
     RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
     retained.header = header;
@@ -84,7 +84,7 @@ void Downlink::send_frame(Tick tick, MutableByteView buffer, std::size_t payload
   }
 }
 
-void Downlink::resend_frame(Tick tick) {
+void Downlink::resend_frame(TimePoint now, Tick tick) {
   if (retained_frames_.empty()) {
     return;
   }
@@ -95,11 +95,11 @@ void Downlink::resend_frame(Tick tick) {
   const std::size_t first_index = retained.header.shard_count;
   const std::size_t count =
       get_shard_layout(retained.header.payload_size, shard_size_max).data_count + resend_extra_shard_count;
-  send_shards(retained.header, retained.padded_payload, first_index, std::min(first_index + count, shard_count_max));
+  send_shards(now, retained.header, retained.padded_payload, first_index, std::min(first_index + count, shard_count_max));
   context_.counters.retransmitted_frames.add(1);
 }
 
-void Downlink::send_shards(FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index) {
+void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index) {
   const ShardLayout layout = get_shard_layout(header.payload_size, shard_size_max);
   const std::size_t first_parity_index = std::max(first_index, layout.data_count);
   const std::size_t parity_size = (end_index - first_parity_index) * layout.shard_size;
@@ -108,6 +108,7 @@ void Downlink::send_shards(FrameShard header, ByteView padded_payload, std::size
   if (!parity.empty()) {
     encode_parity(layout, padded_payload, first_parity_index, parity);
   }
+  header.send_time_ms = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
   for (std::size_t index = first_index; index < end_index; ++index) {
     header.index = static_cast<std::uint8_t>(index);
     header.data = index < layout.data_count

@@ -18,9 +18,9 @@ class Downlink {
   void send_message(const DownlinkMessage& message);
   void send_encoded_message(ByteView plaintext);
   /// buffer starts with payload_size bytes of payload, and has data_shard_count_max more bytes for padding.
-  void send_frame(Tick tick, MutableByteView buffer, std::size_t payload_size);
+  void send_frame(TimePoint now, Tick tick, MutableByteView buffer, std::size_t payload_size);
   /// Sends new parity shards of a recent frame, enough to restore it even if every earlier shard was lost.
-  void resend_frame(Tick tick);
+  void resend_frame(TimePoint now, Tick tick);
 
  private:
   struct RetainedFrame {
@@ -35,7 +35,7 @@ class Downlink {
   };
 
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
-  void send_shards(FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index);
+  void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index);
   void seal_message(const DownlinkMessage& message);
   void send_datagrams(const Address& address, std::size_t segment_size);
 

@@ -78,7 +78,7 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
                      pose_history_ = std::move(history.poses);
                    }
                  },
-                 [&](const ResendRequest& request) { downlink_.resend_frame(request.tick); },
+                 [&](const ResendRequest& request) { downlink_.resend_frame(now, request.tick); },
                  [&](const StreamRelease& release) { handle_release(release); },
                  [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
                  [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
@@ -97,6 +97,7 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   }
   echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
   client_clock_epoch_ = update.clock_epoch;
+  frame_rate_ = std::max<std::uint8_t>(update.frame_rate, 1);
   schedule_.add_update(now, update, context_.poll_interval);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
 
@@ -145,8 +146,9 @@ void RenderInstance::run_tick(TimePoint now) {
   if (!pending.is_due(now, context_.view->get_state_tick(), context_.poll_interval)) {
     return;
   }
-  const bool is_rendered = !record_->has_ended() && render_frame(now, pending.tick);
-  if (!is_rendered && !record_->has_ended()) {
+  const bool should_render = !record_->has_ended() && is_tick_rendered(pending.tick, frame_rate_);
+  const bool is_rendered = should_render && render_frame(now, pending.tick);
+  if (should_render && !is_rendered) {
     downlink_.send_message(get_status(now));
   }
   schedule_.finish_tick(is_rendered);
@@ -212,7 +214,7 @@ void RenderInstance::send_frame(TimePoint now, const FrameHeader& header) {
   std::ranges::copy(prefix, payload.begin());
   const std::size_t image_size =
       context_.codec->encode(context_.pixels, payload.subspan(prefix.size(), context_.codec->get_encoded_size_max()));
-  downlink_.send_frame(header.tick, payload, prefix.size() + image_size);
+  downlink_.send_frame(now, header.tick, payload, prefix.size() + image_size);
 }
 
 StreamStatus RenderInstance::get_status(TimePoint now) const {

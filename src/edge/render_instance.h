@@ -63,6 +63,7 @@ class RenderInstance {
   /// When the last report would have been accepted without a burst.
   TimePoint report_time_ = distant_past;
 
+  std::uint8_t frame_rate_ = ticks_per_second;
   std::uint8_t client_clock_epoch_ = 0;
   bool has_pose_history_ = false;
   std::vector<ViewPose> pose_history_;  ///< Empty again once replayed.

@@ -55,14 +55,20 @@ struct StreamUpdate {
   Duration render_budget{};
   std::uint8_t parity_count = 0;
   bool may_request_resend = false;
+  std::uint8_t frame_rate = ticks_per_second;  ///< See is_tick_rendered.
   std::uint32_t site_update_checksum = 0;  ///< Of the last SiteUpdate received.
   InputBatch inputs;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.tick, self.pose, self.render_budget,
-          self.parity_count, self.may_request_resend, self.site_update_checksum, self.inputs);
+          self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum, self.inputs);
   }
 };
+
+/// True for frame_rate evenly spaced ticks per second, the same ones in every instance.
+constexpr bool is_tick_rendered(Tick tick, std::uint8_t frame_rate) {
+  return tick % ticks_per_second * frame_rate % ticks_per_second < frame_rate;
+}
 
 /// The client's recent poses, oldest first and pose_history_stride ticks apart, from which a twin warms up.
 struct PoseHistory {
@@ -138,14 +144,15 @@ struct FrameShard {
   std::uint8_t index = 0;
   std::uint8_t shard_count = 0;  ///< Data and parity shards of the first transmission.
   ByteView data;
+  std::uint16_t send_time_ms = 0;  ///< The low bits of the edge's clock.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.tick, self.payload_size, self.index, self.shard_count, self.data);
+    visit(self.tick, self.payload_size, self.index, self.shard_count, self.data, self.send_time_ms);
   }
 };
 
-/// The variant index, the fixed fields of FrameShard and the length of its data take 17 bytes.
-inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 17;
+/// The variant index, the fixed fields of FrameShard and the length of its data take 19 bytes.
+inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 19;
 /// Bounds FrameHeader plus StreamStatus.
 inline constexpr std::size_t frame_prefix_size_max = 512;
 

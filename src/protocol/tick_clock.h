@@ -20,6 +20,11 @@ inline constexpr TickCount tick_max = TickCount{1} << 36U;
   return reading.tick_time >= 0s && reading.tick_time <= get_tick_duration(tick_max);
 }
 
+/// Returns the tick that the leader was sealing at reading, by the sender's estimate. No path delay affects it.
+[[nodiscard]] inline Tick get_sealing_tick(const TickClockReading& reading) {
+  return is_valid_reading(reading) ? static_cast<Tick>(count_ticks(reading.tick_time)) : Tick{};
+}
+
 /// Estimates the leader's tick clock on the local monotonic clock, from readings that peers send.
 class TickClock {
  public:

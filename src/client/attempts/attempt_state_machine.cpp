@@ -48,11 +48,11 @@ bool AttemptStateMachine::handle_handshake(TimePoint now, ByteView datagram) {
 
 void AttemptStateMachine::record_probe_result(TimePoint now, const SiteStatus& status, Duration round_trip) {
   if (source_) {
-    // An overstated path delay sets the clock ahead for seconds, and one probe's round trip may include queueing.
-    round_trip = std::min(round_trip, source_->get_round_trip());
     detector_.record_witness(now, status.state_tick);
   }
-  context_.timeline.add_clock_reading(now, status.clock, round_trip / 2);
+  if (const std::optional<Duration> path_delay = context_.clock_filter.get_path_delay(now, status.clock, round_trip)) {
+    context_.timeline.add_clock_reading(now, status.clock, *path_delay);
+  }
 }
 
 bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stream_epoch, MutableByteView datagram) {
@@ -112,12 +112,12 @@ void AttemptStateMachine::assess_source(TimePoint now) {
   source_->record_next_tick(now, context_.requested_tick + 1);
   const StreamStatus& status = source_->get_status();
   health_ = detector_.assess_health(now,
-                                    {.activity_time = source_->get_activity_time(),
+                                    {.activity_time = source_->get_activity_time() + context_.rate.get_pacing_gap(),
                                      .state_tick = status.state_tick,
                                      .feed_delay = status.feed_delay,
                                      .round_trip = source_->get_round_trip(),
                                      .has_ended = source_->get_end().has_value()},
-                                    context_.timeline.get_current_tick(source_->get_receive_time()));
+                                    get_sealing_tick(status.clock));
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
     context_.timeline.require_delay(now,
                                     context_.link.get_required_delay(status.feed_delay, source_->get_round_trip()));

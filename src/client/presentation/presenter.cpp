@@ -3,8 +3,8 @@
 namespace twinrender {
 namespace {
 
-/// An older frame, such as one queued while the application was suspended, is not displayed.
-constexpr TickCount frame_age_tick_count_max = 12;
+/// After a longer pause of the application, the frames that were due more than this long ago are not displayed.
+constexpr TickCount suspension_tick_count = 12;
 /// A repeated tick extends the frame before it, which must not be the last one of a handover.
 constexpr Duration correction_guard_time = get_tick_duration(3);
 
@@ -16,6 +16,10 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     return std::nullopt;
   }
   const Tick due_tick = context_.timeline.get_due_tick(display_time);
+  if (due_tick > last_due_tick_ + suspension_tick_count) {
+    resumption_tick_ = due_tick - suspension_tick_count;
+  }
+  resumption_tick_ = std::min(resumption_tick_, due_tick);
   const ReceivedFrame* frame = try_switch(now, display_time, due_tick, pixels);
   if (frame == nullptr) {
     frame = find_displayable_frame(attempts_.get_source(), due_tick);
@@ -69,7 +73,7 @@ const ReceivedFrame* Presenter::find_displayable_frame(Stream* stream, Tick due_
   if (stream == nullptr) {
     return nullptr;
   }
-  const Tick first_tick = std::max(displayed_tick_ + 1, subtract_saturated(due_tick, frame_age_tick_count_max));
+  const Tick first_tick = std::max(displayed_tick_ + 1, resumption_tick_);
   const ReceivedFrame* frame = stream->get_frames().find_frame(first_tick, due_tick);
   return frame != nullptr && frame->header.state_tick >= displayed_state_tick_ ? frame : nullptr;
 }

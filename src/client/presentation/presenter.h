@@ -43,6 +43,7 @@ class Presenter {
   /// The tick that was due when the displayed frame appeared.
   Tick displayed_due_tick_ = 0;
   Tick last_due_tick_ = 0;
+  Tick resumption_tick_ = 0;  ///< The oldest tick that may be displayed. However late, a later one is.
   TimePoint handover_display_time_ = distant_past;  ///< Of the latest refresh during a handover.
   Duration freeze_{};
   std::unique_ptr<SwitchTransition> transition_;

@@ -5,7 +5,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::size_t slot_count_max = 16;
+constexpr std::size_t slot_count_max = 64;
 
 }  // namespace
 

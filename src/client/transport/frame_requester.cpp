@@ -60,6 +60,8 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   update.pose =
       poses_.assign_pose(now, tick, context_.timeline.get_arrival_deadline(tick) + context_.timeline.get_latch_time());
+  context_.rate.set_streams(attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1, 0);
+  update.frame_rate = context_.rate.get_frame_rate();
   update.may_request_resend = plan.resend_lead.has_value();
   // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
   // it had sent before could then be applied twice.

@@ -88,7 +88,7 @@ RequestPlan LinkEstimator::plan_requests(TimePoint now, const StreamConditions& 
   const bool should_resend = may_resend && risk_count > 0 && lead + blackout_lead >= resendable_lead;
   const int parity_step_count = tuning_.is_adaptive_parity_enabled ? risk_count - (should_resend ? 1 : 0) : 0;
   const int preferred_parity_count = base_parity_count + parity_step_count * parity_step;
-  const int parity_count = std::clamp((spare_count + stream_count - 1) / stream_count, 1, preferred_parity_count);
+  const int parity_count = std::clamp((spare_count + stream_count - 1) / stream_count, 0, preferred_parity_count);
   const int twin_parity_count = std::clamp(spare_count - parity_count, 0, preferred_parity_count);
   // A frame may wait in the radio's queue behind the other stream's.
   const Duration transmission_time = bandwidth_.get_transmission_time(parity_count);

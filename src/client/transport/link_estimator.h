@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/client_settings.h"
-#include "client/transport/bandwidth_estimator.h"
+#include "client/rate/rate_controller.h"
 
 namespace twinrender {
 
@@ -33,15 +33,12 @@ struct RequestPlan {
 /// tails, and derives the timing margins and the loss protection of every stream. See journal/loss-recovery.md.
 class LinkEstimator {
  public:
-  explicit LinkEstimator(const ClientTuning& tuning) : tuning_(tuning) {}
+  LinkEstimator(const ClientTuning& tuning, const RateController& rate) : tuning_(tuning), bandwidth_(rate) {}
 
   /// queueing_delay is one round trip minus the path's least.
   void record_queueing_delay(Duration queueing_delay);
   /// Records how many datagrams one stream has lost in one tick.
   void record_losses(TimePoint now, std::uint64_t loss_count);
-  void record_shard(TimePoint now, StreamEpoch epoch, const FrameShard& shard) {
-    bandwidth_.record_shard(now, epoch, shard);
-  }
 
   [[nodiscard]] RequestPlan plan_requests(TimePoint now, const StreamConditions& conditions) const;
   /// Returns the presentation delay with which the frames of a site need no prediction.
@@ -55,7 +52,7 @@ class LinkEstimator {
   [[nodiscard]] Duration get_downlink_margin() const;
 
   const ClientTuning& tuning_;
-  BandwidthEstimator bandwidth_;
+  const RateController& bandwidth_;
   Duration mean_queueing_delay_{};
   TimePoint parity_exhaustion_time_ = distant_past;
   TimePoint burst_time_ = distant_past;

@@ -8,13 +8,8 @@ namespace twinrender {
 namespace {
 
 constexpr int repeat_count = 3;
-constexpr Duration congested_queueing_delay = 20ms;
-constexpr std::uint32_t congested_round_trip_count = 6;
 /// A longer round trip comes from a suspended application or a paused edge.
-constexpr Duration round_trip_max = 500ms;
-/// A larger change of the least round trip is a new path, which the estimate follows at once.
-constexpr Duration path_change_min = 8ms;
-constexpr Duration path_change_time_max = 200ms;
+constexpr Duration round_trip_max = 10s;
 
 }  // namespace
 
@@ -26,10 +21,9 @@ Stream::Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const
       frames_(std::min(frame_prefix_size_max + context.codec.get_encoded_size_max(),
                        data_shard_count_max * shard_size_max)),
       receive_time_(now),
+      round_trip_(now, round_trip),
       stream_epoch_(identity.epoch),
-      site_(std::move(site)) {
-  round_trip_.add_sample(now, round_trip);
-}
+      site_(std::move(site)) {}
 
 bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
   const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
@@ -51,7 +45,7 @@ bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
 }
 
 void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
-  context_.link.record_shard(now, stream_epoch_, shard);
+  context_.rate.record_arrival(now, downlink_.record_shard(now, shard));
   const std::optional<StreamStatus> status = frames_.add_shard(now, shard);
   if (!status) {
     return;
@@ -85,26 +79,14 @@ void Stream::handle_status(TimePoint now, const StreamStatus& status) {
 }
 
 void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock) {
-  if (round_trip < get_round_trip() - path_change_min) {
-    path_change_time_ = now;
-  }
-  recent_round_trip_.add_sample(now, round_trip);
-  if (recent_round_trip_.get_value() > get_round_trip() + path_change_min) {
-    round_trip_.reset();
-  }
-  round_trip_.add_sample(now, recent_round_trip_.get_value());
-  const Duration queueing_delay = round_trip - get_round_trip();
-  // Right after a path has shortened, a round trip may consist of the old uplink and the new downlink.
-  const bool is_path_changing = now - path_change_time_ < path_change_time_max;
-  queued_round_trip_count_ =
-      queueing_delay > congested_queueing_delay && !is_path_changing ? queued_round_trip_count_ + 1 : 0;
-  // A standing queue or a longer path is not jitter, and the least round trip follows it.
+  round_trip_.add_sample(now, round_trip, context_.rate.is_congested());
+  // A standing queue or a longer path is not jitter.
   if (!is_congested()) {
-    context_.link.record_queueing_delay(queueing_delay);
+    context_.link.record_queueing_delay(round_trip - get_round_trip());
   }
-  // Half of a mixed round trip would overstate the downlink, and the clock keeps its earliest estimate for seconds.
-  const Duration path_delay = is_path_changing ? Duration{} : get_round_trip() / 2;
-  context_.timeline.add_clock_reading(now, clock, path_delay);
+  if (const std::optional<Duration> path_delay = context_.clock_filter.get_path_delay(now, clock, round_trip)) {
+    context_.timeline.add_clock_reading(now, clock, *path_delay);
+  }
 }
 
 void Stream::handle_site_update(const SiteUpdate& update) {
@@ -128,10 +110,6 @@ void Stream::send_repeatedly(const UplinkMessage& message) {
   for (int repeat = 0; repeat < repeat_count; ++repeat) {
     send_message(message);
   }
-}
-
-bool Stream::is_congested() const {
-  return queued_round_trip_count_ >= congested_round_trip_count;
 }
 
 }  // namespace twinrender

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client_context.h"
+#include "client/rate/round_trip_estimator.h"
 #include "client/transport/frame_buffer.h"
 #include "client/transport/loss_counter.h"
 
@@ -45,9 +46,9 @@ class Stream {
   [[nodiscard]] Tick get_newest_tick() const { return newest_tick_; }
   [[nodiscard]] std::uint32_t get_site_update_checksum() const { return site_update_checksum_; }
   /// Returns the path's least round trip.
-  [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_value(); }
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_round_trip(); }
   /// True if the last several round trips have all waited in a queue.
-  [[nodiscard]] bool is_congested() const;
+  [[nodiscard]] bool is_congested() const { return round_trip_.is_delayed(); }
 
  private:
   void handle_shard(TimePoint now, const FrameShard& shard);
@@ -63,11 +64,9 @@ class Stream {
   TimePoint receive_time_;
   TimePoint ahead_time_ = distant_past;
   std::optional<FirstFrame> first_frame_;
-  WindowedMinimum<Duration> round_trip_{1s};
-  WindowedMinimum<Duration> recent_round_trip_{120ms};
+  RoundTripEstimator round_trip_;
+  DownlinkMonitor downlink_;
   Tick newest_tick_ = 0;
-  TimePoint path_change_time_ = distant_past;
-  std::uint32_t queued_round_trip_count_ = 0;
   StreamEpoch stream_epoch_;
   std::uint32_t site_update_checksum_ = 0;
   std::optional<StreamEnd> end_;

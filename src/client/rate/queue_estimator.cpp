@@ -1,0 +1,42 @@
+#include "client/rate/queue_estimator.h"
+
+namespace twinrender {
+namespace {
+
+constexpr double time_constant_ns = Duration(250ms).count();
+/// The backlog of a stall on a fast link is delivered sooner.
+constexpr double busy_ns_min = Duration(40ms).count();
+/// Exceeds the jitter and the resolution of the send times.
+constexpr Duration wait_time_min = 5ms;
+/// With fewer paired shards than this share of the bytes, nothing tells a longer path from a queue.
+constexpr double paired_share_min = 0.1;
+constexpr double busy_share_min = 0.4;
+
+}  // namespace
+
+void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacing) {
+  if (arrival.frame_size > 0) {
+    wait_time_ = std::max(arrival.excess_delay - spacing, Duration{});
+  }
+  if (wait_time_ == Duration{}) {
+    all_shards_ = paired_shards_ = {};
+    return;
+  }
+  const auto spacing_ns = static_cast<double>(spacing.count());
+  const double retained_share = 1 / (1 + spacing_ns / time_constant_ns);
+  const auto size = static_cast<double>(arrival.packet_size);
+  all_shards_ = {retained_share * all_shards_.ns + spacing_ns, retained_share * all_shards_.size + size};
+  paired_shards_ = {retained_share * paired_shards_.ns, retained_share * paired_shards_.size};
+  if (arrival.index_step != 0) {
+    paired_shards_.ns += arrival.index_step > 0 ? spacing_ns : -spacing_ns;
+    paired_shards_.size += size;
+  }
+}
+
+bool QueueEstimator::has_queue() const {
+  return wait_time_ >= wait_time_min && all_shards_.ns >= busy_ns_min &&
+         (paired_shards_.size < paired_share_min * all_shards_.size ||
+          paired_shards_.ns >= busy_share_min * paired_shards_.size * get_ns_per_byte());
+}
+
+}  // namespace twinrender

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/windowed_extremum.h"
+
+namespace twinrender {
+
+/// Estimates the round trip of one stream's path, without its queues.
+class RoundTripEstimator {
+ public:
+  RoundTripEstimator(TimePoint now, Duration round_trip) { least_.add_sample(now, round_trip); }
+
+  /// While is_queued, the estimate only falls.
+  void add_sample(TimePoint now, Duration round_trip, bool is_queued);
+
+  [[nodiscard]] Duration get_round_trip() const { return least_.get_value(); }
+  /// True if the last several round trips have all been well above the estimate.
+  [[nodiscard]] bool is_delayed() const;
+
+ private:
+  WindowedMinimum<Duration> least_{1s};
+  WindowedMinimum<Duration> recent_least_{120ms};
+  std::uint32_t delayed_count_ = 0;
+};
+
+}  // namespace twinrender
