@@ -95,11 +95,13 @@ void Downlink::resend_frame(TimePoint now, Tick tick) {
   const std::size_t first_index = retained.header.shard_count;
   const std::size_t count =
       get_shard_layout(retained.header.payload_size, shard_size_max).data_count + resend_extra_shard_count;
-  send_shards(now, retained.header, retained.padded_payload, first_index, std::min(first_index + count, shard_count_max));
+  send_shards(now, retained.header, retained.padded_payload, first_index,
+              std::min(first_index + count, shard_count_max));
   context_.counters.retransmitted_frames.add(1);
 }
 
-void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index) {
+void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index,
+                           std::size_t end_index) {
   const ShardLayout layout = get_shard_layout(header.payload_size, shard_size_max);
   const std::size_t first_parity_index = std::max(first_index, layout.data_count);
   const std::size_t parity_size = (end_index - first_parity_index) * layout.shard_size;

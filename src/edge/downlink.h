@@ -35,7 +35,8 @@ class Downlink {
   };
 
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
-  void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index, std::size_t end_index);
+  void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index,
+                   std::size_t end_index);
   void seal_message(const DownlinkMessage& message);
   void send_datagrams(const Address& address, std::size_t segment_size);
 

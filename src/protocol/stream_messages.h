@@ -56,7 +56,7 @@ struct StreamUpdate {
   std::uint8_t parity_count = 0;
   bool may_request_resend = false;
   std::uint8_t frame_rate = ticks_per_second;  ///< See is_tick_rendered.
-  std::uint32_t site_update_checksum = 0;  ///< Of the last SiteUpdate received.
+  std::uint32_t site_update_checksum = 0;      ///< Of the last SiteUpdate received.
   InputBatch inputs;
 
   static void visit_fields(auto& self, auto& visit) {

@@ -247,13 +247,20 @@ TEST(SharedBandwidth, loss_recovery_does_not_prolong_congestion) {
   scenario.link.bandwidth_kbit_per_s = 1.2 * kbit_per_s;
   scenario.link_events = {
       {.start_s = 3, .end_s = 4, .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 0.3 * kbit_per_s}}}};
-  FrameLog log;
-  SimulatedCluster cluster(scenario, get_creatures_game(), {.history = &log});
-  cluster.run_to_end();
-  EXPECT_GT(cluster.get_player("p1").get_status().lost_datagram_count, 0);
-  EXPECT_EQ(cluster.get_site("s1").get_statistics().retransmitted_frame_count, 0);
-  EXPECT_LT(get_longest_gap(log.get_frames(), 5'000'000), tick_period + 1ms);
-  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+  // Rate control reacts before the deeper queue overflows.
+  for (const int queue_packets : {32, 8}) {
+    SCOPED_TRACE(queue_packets);
+    scenario.link.queue_packets = queue_packets;
+    FrameLog log;
+    SimulatedCluster cluster(scenario, get_creatures_game(), {.history = &log});
+    cluster.run_to_end();
+    if (queue_packets == 8) {
+      EXPECT_GT(cluster.get_player("p1").get_status().lost_datagram_count, 0);
+    }
+    EXPECT_EQ(cluster.get_site("s1").get_statistics().retransmitted_frame_count, 0);
+    EXPECT_LT(get_longest_gap(log.get_frames(), 5'000'000), tick_period + 1ms);
+    EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+  }
 }
 
 }  // namespace

@@ -8,7 +8,8 @@ namespace twinrender {
 /// while no direction is delayed, and TickClock keeps an overstated delay for seconds.
 class ClockFilter {
  public:
-  /// Returns the one-way delay of a reading that answered a request after round_trip, or nothing if it is not to be used.
+  /// Returns the one-way delay of a reading that answered a request after round_trip, or nothing if it is not to be
+  /// used.
   std::optional<Duration> get_path_delay(TimePoint now, const TickClockReading& reading, Duration round_trip);
 
  private:

@@ -1,7 +1,5 @@
 #include "client/rate/downlink_monitor.h"
 
-#include "protocol/erasure_code.h"
-
 namespace twinrender {
 namespace {
 
@@ -13,9 +11,9 @@ constexpr Duration constant_delay_tolerance = 4ms;
 
 }  // namespace
 
-ShardArrival DownlinkMonitor::record_shard(TimePoint now, const FrameShard& shard) {
+ShardArrival DownlinkMonitor::record_shard(TimePoint now, const FrameShard& shard, Duration link_excess_delay) {
   if (!std::exchange(has_shard_, true)) {
-    previous_send_time_ = window_start_time_ = now;
+    previous_send_time_ = window_start_time_ = now - link_excess_delay;
     previous_send_time_ms_ = shard.send_time_ms;
   }
   // send_time_ms wraps around. Of the times that it may stand for, the one with the least delay is taken.
@@ -29,9 +27,9 @@ ShardArrival DownlinkMonitor::record_shard(TimePoint now, const FrameShard& shar
   ShardArrival arrival{.packet_size = shard.data.size() + packet_overhead_size,
                        .excess_delay = delay - path_delay_,
                        .index_step = is_same_burst ? shard.index - previous_index_ : 0};
-  if (shard.tick > newest_tick_ && shard.payload_size > 0) {
+  if (shard.tick > newest_tick_ && shard.payload_size > 0 && !shard.data.empty()) {
     newest_tick_ = shard.tick;
-    arrival.frame_size = arrival.packet_size * get_shard_layout(shard.payload_size, shard_size_max).data_count;
+    arrival.frame_size = arrival.packet_size * ((shard.payload_size - 1) / shard.data.size() + 1);
   }
   previous_tick_ = shard.tick;
   previous_index_ = shard.index;

@@ -19,7 +19,8 @@ struct ShardArrival {
 /// Measures one stream's one-way delay from the send times of its shards. The offset between the clocks cancels out.
 class DownlinkMonitor {
  public:
-  ShardArrival record_shard(TimePoint now, const FrameShard& shard);
+  /// link_excess_delay is that of any stream's previous shard. A stream may start behind a queue.
+  ShardArrival record_shard(TimePoint now, const FrameShard& shard, Duration link_excess_delay);
 
  private:
   /// Follows a longer path and clock drift. A queue fills or drains, so a constant delay belongs to the path.
@@ -30,7 +31,7 @@ class DownlinkMonitor {
   Tick newest_tick_ = 0;
   int previous_index_ = 0;
   std::uint16_t previous_send_time_ms_ = 0;
-  /// Delays are relative to that of the first shard.
+  /// Delays are relative to the path's delay at the first shard.
   TimePoint previous_send_time_;
   Duration path_delay_{};
   /// The least delays of the shards that were sent in the current window and in the two before it.

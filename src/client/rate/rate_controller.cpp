@@ -9,7 +9,8 @@ constexpr double utilization_max = 0.9;
 /// The utilization falls with the wait time, so that a short queue drains in about this time.
 constexpr Duration drain_time = 400ms;
 constexpr double utilization_min = 0.4;
-/// After a queue has drained, its delivery rate stops limiting the budget: it doubles in this time, and then ever faster.
+/// After a queue has drained, its delivery rate stops limiting the budget: it doubles in this time, and then ever
+/// faster.
 constexpr Duration probe_time = 1s;
 constexpr double ns_per_byte_min = 1;
 constexpr double size_weight = 1.0 / 8;
@@ -23,6 +24,7 @@ constexpr double unlimited_budget_ratio = 4;
 
 void RateController::record_arrival(TimePoint now, const ShardArrival& arrival) {
   const Duration spacing = now - std::exchange(arrival_time_, now);
+  excess_delay_ = arrival.excess_delay;
   if (std::abs(arrival.index_step) == 1) {
     dispersion_.add_sample(
         now, static_cast<double>(arrival.index_step * spacing.count()) / static_cast<double>(arrival.packet_size));
@@ -62,13 +64,13 @@ int RateController::get_spare_shard_count(int frame_count) const {
   if (frame_size_ == 0) {
     return shard_count_max;
   }
-  return static_cast<int>(
-      std::floor((get_budget_size() - frame_count * (frame_size_ + frame_size_deviation_)) / packet_size_));
+  const double spare_size = get_budget_size() - frame_count * (frame_size_ + frame_size_deviation_);
+  return static_cast<int>(std::max(std::floor(spare_size / packet_size_), -double{shard_count_max}));
 }
 
 Duration RateController::get_transmission_time(int parity_count) const {
   const double size = frame_size_ + frame_size_deviation_ + parity_count * packet_size_;
-  return std::min(Duration(std::llround(ns_per_byte_ * size)), tick_period);
+  return std::min(from_seconds(ns_per_byte_ * size / 1e9), tick_period);
 }
 
 std::uint8_t RateController::get_frame_rate() const {

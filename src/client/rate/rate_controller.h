@@ -28,6 +28,8 @@ class RateController {
   [[nodiscard]] Duration get_pacing_gap() const;
   /// True while the session's own datagrams queue on the downlink.
   [[nodiscard]] bool is_congested() const { return queue_.has_queue(); }
+  /// Returns that of the latest shard.
+  [[nodiscard]] Duration get_excess_delay() const { return excess_delay_; }
 
  private:
   void record_frame_size(const ShardArrival& arrival);
@@ -39,6 +41,7 @@ class RateController {
   DispersionEstimator dispersion_;
   QueueEstimator queue_;
   TimePoint arrival_time_ = distant_past;
+  Duration excess_delay_{};
   /// When a queue last existed, and the inverse of its delivery rate.
   TimePoint queue_time_ = distant_past;
   double queue_ns_per_byte_ = 0;

@@ -45,7 +45,7 @@ bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
 }
 
 void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
-  context_.rate.record_arrival(now, downlink_.record_shard(now, shard));
+  context_.rate.record_arrival(now, downlink_.record_shard(now, shard, context_.rate.get_excess_delay()));
   const std::optional<StreamStatus> status = frames_.add_shard(now, shard);
   if (!status) {
     return;
@@ -81,7 +81,7 @@ void Stream::handle_status(TimePoint now, const StreamStatus& status) {
 void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock) {
   round_trip_.add_sample(now, round_trip, context_.rate.is_congested());
   // A standing queue or a longer path is not jitter.
-  if (!is_congested()) {
+  if (!round_trip_.is_delayed()) {
     context_.link.record_queueing_delay(round_trip - get_round_trip());
   }
   if (const std::optional<Duration> path_delay = context_.clock_filter.get_path_delay(now, clock, round_trip)) {
