@@ -107,6 +107,7 @@ void Client::handle_timeout(TimePoint now) {
   if (now < get_deadline()) {
     return;
   }
+  client.context.selector.handle_timeout(now);
   client.attempts.advance_state(now);
   const bool has_stream = client.attempts.get_source() != nullptr || client.attempts.get_twin() != nullptr;
   const TimePoint request_time = has_stream && client.context.timeline.is_started() && !client.attempts.is_closed()

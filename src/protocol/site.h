@@ -18,9 +18,16 @@ struct GeoPosition {
   static void visit_fields(auto& self, auto& visit) { visit(self.latitude, self.longitude); }
 };
 
+/// Returns false for NaN too.
+inline bool is_valid_position(GeoPosition position) {
+  return std::abs(position.latitude) <= 90 && std::abs(position.longitude) <= 180;
+}
+
 struct PlanePosition {
   double east_m = 0;
   double north_m = 0;
+
+  bool operator==(const PlanePosition&) const = default;
 };
 
 inline PlanePosition operator+(PlanePosition first, PlanePosition second) {

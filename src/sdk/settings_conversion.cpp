@@ -65,10 +65,6 @@ class CallbackDecoder final : public FrameCodec {
 
 }  // namespace
 
-bool is_valid_position(GeoPosition position) {
-  return std::abs(position.latitude) <= 90 && std::abs(position.longitude) <= 180;
-}
-
 std::optional<FrameFormat> convert_frame_format(const twinrender_frame_format& format) {
   const auto is_valid = [](std::uint32_t size) { return size > 0 && size <= frame_dimension_max && size % 8 == 0; };
   return is_valid(format.width) && is_valid(format.height)

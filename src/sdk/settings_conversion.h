@@ -11,7 +11,6 @@ struct ArgumentError {
   twinrender_result result;
 };
 
-[[nodiscard]] bool is_valid_position(GeoPosition position);
 [[nodiscard]] std::optional<FrameFormat> convert_frame_format(const twinrender_frame_format& format);
 
 [[nodiscard]] SessionCredentials parse_credentials(const char* text);

@@ -18,13 +18,21 @@ constexpr double initial_vehicle_probability = 0.3;
 /// A sample is an outlier beyond outlier_deviation_count standard deviations plus outlier_slack_m.
 constexpr double outlier_deviation_count = 4;
 constexpr double outlier_slack_m = 25;
-/// This many consecutive outliers are a real jump.
-constexpr int jump_sample_count = 3;
+/// The outlier limit grows for this many sample intervals of a gap. The first sample after a gap is often wrong.
+constexpr int gap_interval_count = 3;
+constexpr Duration gap_time_min = 2s;
+
+/// An application may pass its receiver's latest fix on every refresh.
+constexpr Duration repetition_interval_min = 400ms;
+/// A receiver whose fixes vary delivers the next one within this time, unless it has lost its signal or stands still.
+constexpr Duration fix_interval_max = 2s;
 
 constexpr double noise_window_sample_count = 24;
 /// Limits one residual, as a multiple of the variance, so that an outlier hardly raises the estimate.
 constexpr double noise_residual_ratio_max = 6;
 constexpr double noise_variance_min = 1;
+/// A larger residual is no noise.
+constexpr double noise_residual_variance_max = 400 * 400;
 
 /// Predictions use only the share of the squared speed that exceeds this many variances of the velocity, because an
 /// extrapolated estimation error moves players who stand still.
@@ -55,21 +63,54 @@ double PositionFilter::Motion::correct(PlanePosition sample, double noise_varian
 }
 
 void PositionFilter::add_sample(TimePoint now, PlanePosition position) {
-  if (sample_count_ > 0 && now <= recent_samples_[1].time) {
+  const Sample sample{now, position};
+  if (sample_count_ == 0) {
+    restart_models(sample);
+    jump_detector_.add_inlier(sample, false);
+    recent_samples_.fill(sample);
+    ++sample_count_;
     return;
   }
-  const Sample sample{now, position};
-  consecutive_outlier_count_ = sample_count_ > 0 && is_outlier(sample) ? consecutive_outlier_count_ + 1 : 0;
-  if (sample_count_ >= recent_samples_.size()) {
+  const Sample previous = recent_samples_[1];
+  if (now <= previous.time || is_redundant(sample)) {
+    return;
+  }
+  const bool is_repeated = position == previous.position || position == recent_samples_[0].position;
+  const bool is_sample_outlier = is_outlier(sample);
+  const double tolerance_m = outlier_deviation_count * std::sqrt(2 * noise_variance_) + outlier_slack_m;
+  // Repeated samples would drive the estimate to 0, and the receiver's next real ones would all be outliers.
+  if (sample_count_ >= recent_samples_.size() && !is_repeated && previous.position != recent_samples_[0].position) {
     estimate_noise(sample);
   }
-  if (sample_count_ == 0 || consecutive_outlier_count_ == jump_sample_count) {
-    restart_models(sample);
-  } else if (consecutive_outlier_count_ == 0) {
+  if (!is_sample_outlier) {
+    jump_detector_.add_inlier(sample, is_repeated);
     update_models(sample);
+  } else if (jump_detector_.add_outlier(sample, is_repeated, tolerance_m, get_gap_time())) {
+    restart_models(sample);
+    has_jumped_ = true;
   }
-  recent_samples_ = {recent_samples_[1], sample};
+  change_time_ = position == previous.position ? change_time_ : now;
+  sample_interval_ = std::min(now - previous.time, 2 * std::max(sample_interval_, repetition_interval_min));
+  recent_samples_ = {previous, sample};
   ++sample_count_;
+}
+
+void PositionFilter::convert_positions(const PositionConversion& convert) {
+  for (PlanePosition* position : {&pedestrian_.position, &vehicle_.position, &estimate_.position,
+                                  &recent_samples_[0].position, &recent_samples_[1].position}) {
+    *position = convert(*position);
+  }
+  jump_detector_.convert_positions(convert);
+}
+
+Duration PositionFilter::get_gap_time() const {
+  return std::max(gap_interval_count * sample_interval_, gap_time_min);
+}
+
+bool PositionFilter::is_redundant(const Sample& sample) const {
+  return sample.position == recent_samples_[1].position &&
+         (sample.time - recent_samples_[1].time < repetition_interval_min ||
+          (jump_detector_.has_varying_samples() && sample.time - change_time_ < fix_interval_max));
 }
 
 PlanePosition PositionFilter::predict_position(TimePoint time) const {
@@ -93,7 +134,7 @@ PositionFilter::Motion PositionFilter::mix_models(double vehicle_weight) const {
 
 bool PositionFilter::is_outlier(const Sample& sample) const {
   Motion expected = vehicle_;
-  expected.advance(to_seconds(sample.time - estimate_time_), vehicle_acceleration_density);
+  expected.advance(to_seconds(std::min(sample.time - estimate_time_, get_gap_time())), vehicle_acceleration_density);
   return get_distance_m(sample.position, expected.position) >
          outlier_deviation_count * std::sqrt(expected.position_variance + noise_variance_) + outlier_slack_m;
 }
@@ -105,6 +146,9 @@ void PositionFilter::estimate_noise(const Sample& sample) {
   const PlanePosition residual = middle.position - first.position - (sample.position - first.position) * fraction;
   const double variance =
       get_squared_length(residual) / (2 * (1 + fraction * fraction + (1 - fraction) * (1 - fraction)));
+  if (variance > noise_residual_variance_max) {
+    return;
+  }
   const double weight = 1 / std::min(static_cast<double>(sample_count_), noise_window_sample_count);
   noise_variance_ += weight * (std::min(variance, noise_residual_ratio_max * noise_variance_) - noise_variance_);
   noise_variance_ = std::max(noise_variance_, noise_variance_min);
@@ -132,7 +176,6 @@ void PositionFilter::restart_models(const Sample& sample) {
   vehicle_ = {sample.position, {}, noise_variance_, 0, vehicle_initial_speed * vehicle_initial_speed};
   vehicle_probability_ = initial_vehicle_probability;
   update_estimate(sample.time);
-  consecutive_outlier_count_ = 0;
 }
 
 void PositionFilter::update_estimate(TimePoint time) {

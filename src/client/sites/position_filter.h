@@ -2,25 +2,30 @@
 
 #include <array>
 
-#include "protocol/site.h"
-#include "protocol/time.h"
+#include "client/sites/jump_detector.h"
 
 namespace twinrender {
 
-/// Estimates position and velocity from samples with unknown noise and outliers.
+/// Estimates position and velocity from samples with unknown noise, outliers, repetitions and gaps.
 ///
 /// It is an interacting multiple model (IMM) filter of two constant-velocity Kalman filters: a pedestrian's, which
 /// averages over many samples, and a vehicle's, which follows acceleration. See journal/site-selection.md.
 class PositionFilter {
  public:
   void add_sample(TimePoint now, PlanePosition position);
+  /// convert must keep short distances, unless the track has just jumped.
+  void convert_positions(const PositionConversion& convert);
 
   /// Returns false for the first samples, which cannot yet tell noise and outliers from motion.
-  [[nodiscard]] bool is_settled() const { return sample_count_ >= settling_sample_count; }
+  [[nodiscard]] bool is_settled() const { return sample_count_ >= settling_sample_count || has_jumped_; }
 
   /// The remaining functions need at least one sample.
   [[nodiscard]] PlanePosition get_position() const { return estimate_.position; }
   [[nodiscard]] PlanePosition predict_position(TimePoint time) const;
+  /// Returns now, or if samples are missing, the time after which nothing supports a further extrapolation.
+  [[nodiscard]] TimePoint limit_to_evidence(TimePoint now) const {
+    return std::min(now, estimate_time_ + sample_interval_ * 3 / 2);
+  }
   /// In m/s. It is 0 while the velocity is within its own estimation error.
   [[nodiscard]] double get_speed() const { return std::sqrt(get_squared_length(significant_velocity_)); }
   /// Returns the latest sample, even if it is an outlier.
@@ -43,12 +48,13 @@ class PositionFilter {
     /// Returns the logarithm of the sample's likelihood, up to a constant.
     double correct(PlanePosition sample, double noise_variance);
   };
-  struct Sample {
-    TimePoint time;
-    PlanePosition position;
-  };
+  using Sample = PositionSample;
 
   [[nodiscard]] Motion mix_models(double vehicle_weight) const;
+  /// Returns the shortest pause of the samples that is a gap.
+  [[nodiscard]] Duration get_gap_time() const;
+  /// True if sample repeats an earlier one too soon to show that the player stands still.
+  [[nodiscard]] bool is_redundant(const Sample& sample) const;
   [[nodiscard]] bool is_outlier(const Sample& sample) const;
   void estimate_noise(const Sample& sample);
   void update_models(const Sample& sample);
@@ -64,7 +70,11 @@ class PositionFilter {
 
   std::array<Sample, 2> recent_samples_;  ///< Oldest first.
   std::uint64_t sample_count_ = 0;
-  int consecutive_outlier_count_ = 0;
+  TimePoint change_time_;  ///< Of the latest sample that differed from its predecessor.
+  /// The recent interval between samples. One gap at most doubles it.
+  Duration sample_interval_ = 1s;
+  JumpDetector jump_detector_;
+  bool has_jumped_ = false;
   double noise_variance_ = 15 * 15;
 };
 

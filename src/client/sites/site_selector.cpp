@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace twinrender {
 namespace {
@@ -23,6 +24,13 @@ constexpr Duration excess_delay_tolerance = 5ms;
 /// Keeps a slow site ahead of one that is far enough behind to make the next handover overdue.
 constexpr double delay_penalty_max_m = 40;
 
+/// No player this far from every site can play, so such a position is taken for a receiver's placeholder.
+constexpr double site_distance_max_m = 1'000'000;
+/// Outlasts the interval between two positions, and leaves time to join within 2 s.
+constexpr Duration position_deferral = 1100ms;
+/// The projection's scale errs by up to 0.5% at this distance from its origin, at a latitude of 60 degrees.
+constexpr double origin_distance_max_m = 20'000;
+
 }  // namespace
 
 SiteSelector::SiteSelector(SelectionPolicy policy, std::shared_ptr<const SiteList> sites, std::uint64_t random_seed)
@@ -36,19 +44,57 @@ void SiteSelector::set_sites(std::shared_ptr<const SiteList> sites) {
 }
 
 void SiteSelector::add_position(TimePoint now, GeoPosition position) {
-  if (!std::isfinite(position.latitude) || !std::isfinite(position.longitude)) {
+  if (!is_valid_position(position)) {
     return;
   }
+  if (is_near_any_site(position)) {
+    if (!std::exchange(has_position_near_site_, true)) {
+      deferred_position_.reset();
+      projection_.reset();
+      filter_ = {};
+    }
+    filter_position(now, position);
+  } else if (!projection_) {
+    deferred_position_ = {deferred_position_ ? deferred_position_->first : now + position_deferral, position};
+  } else if (!has_position_near_site_) {
+    filter_position(now, position);
+  }
+}
+
+void SiteSelector::handle_timeout(TimePoint now) {
+  if (deferred_position_ && now >= deferred_position_->first) {
+    filter_position(now, deferred_position_->second);
+    deferred_position_.reset();
+  }
+}
+
+bool SiteSelector::is_near_any_site(GeoPosition position) const {
+  const auto is_near = [projection = Projection(position)](const SiteDescriptor& site) {
+    return get_distance_m(projection.project(site.position), {}) < site_distance_max_m;
+  };
+  return std::ranges::any_of(*sites_, is_near);
+}
+
+void SiteSelector::filter_position(TimePoint now, GeoPosition position) {
   const bool is_first = !projection_;
   if (is_first) {
     projection_.emplace(position);
   }
   filter_.add_sample(now, projection_->project(position));
-  dwell_timer_.update(now, filter_);
   if (is_first) {
     update_site_positions();
+  } else if (get_distance_m(filter_.get_position(), {}) > origin_distance_max_m) {
+    move_projection(projection_->unproject(filter_.get_position()));
   }
+  dwell_timer_.update(now, filter_);
   nearby_sites_.update(*sites_, *projection_, get_position());
+}
+
+void SiteSelector::move_projection(GeoPosition origin) {
+  const Projection previous = std::exchange(*projection_, Projection(origin));
+  filter_.convert_positions([&](PlanePosition position) { return projection_->project(previous.unproject(position)); });
+  dwell_timer_ = {};
+  update_site_positions();
 }
 
 void SiteSelector::record_switch(TimePoint now, const std::string& site_id) {
@@ -170,7 +216,8 @@ bool SiteSelector::is_near_boundary(TimePoint now) const {
 
 SiteSelector::Trajectory SiteSelector::predict_trajectory(TimePoint now) const {
   if (policy_ == SelectionPolicy::predictive) {
-    return {filter_.predict_position(now + switch_lead), filter_.predict_position(now + prediction_horizon)};
+    const TimePoint time = filter_.limit_to_evidence(now);
+    return {filter_.predict_position(time + switch_lead), filter_.predict_position(time + prediction_horizon)};
   }
   return {get_position(), get_position()};
 }

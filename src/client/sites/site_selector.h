@@ -32,10 +32,17 @@ class SiteSelector {
   SiteSelector(SelectionPolicy policy, std::shared_ptr<const SiteList> sites, std::uint64_t random_seed);
 
   void set_sites(std::shared_ptr<const SiteList> sites);
-  /// Positions arrive about twice a second, with noise and outliers.
+  /// Positions arrive about twice a second, with noise, outliers, repetitions and gaps. An invalid one is ignored. One
+  /// that is far from all sites, such as (0, 0), is used only for lack of any other.
   void add_position(TimePoint now, GeoPosition position);
+  /// Uses a first position that is far from all sites once no better one has followed it. Call it once per tick.
+  void handle_timeout(TimePoint now);
 
   [[nodiscard]] bool has_position() const { return projection_.has_value(); }
+  /// These three require has_position(). Plane positions are those of get_projection().
+  [[nodiscard]] const Projection& get_projection() const { return *projection_; }
+  [[nodiscard]] const PositionFilter& get_filter() const { return filter_; }
+  [[nodiscard]] std::span<const NearbySite> get_nearby_sites() const { return nearby_sites_.get_sites(); }
 
   /// Records a completed join, handover or recovery.
   void record_switch(TimePoint now, const std::string& site_id);
@@ -75,11 +82,17 @@ class SiteSelector {
   [[nodiscard]] std::optional<PlanePosition> find_site_position(const std::string& site_id) const;
   [[nodiscard]] bool is_damped(TimePoint now, const SiteRecord* record) const;
   [[nodiscard]] double get_delay_penalty_m(const SiteRecord* record) const;
+  [[nodiscard]] bool is_near_any_site(GeoPosition position) const;
+  void filter_position(TimePoint now, GeoPosition position);
+  void move_projection(GeoPosition origin);
   void update_site_positions();
 
   SelectionPolicy policy_;
   std::shared_ptr<const SiteList> sites_;
-  std::optional<Projection> projection_;  ///< Around the first position.
+  std::optional<Projection> projection_;  ///< Its origin follows the player in long steps.
+  bool has_position_near_site_ = false;
+  /// A first position that is far from all sites, and when to use it.
+  std::optional<std::pair<TimePoint, GeoPosition>> deferred_position_;
   PositionFilter filter_;
   NearbySiteCache nearby_sites_;
   SiteHistory history_;
