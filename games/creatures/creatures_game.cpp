@@ -26,7 +26,7 @@ class CreaturesGame final : public Game {
   }
 
   [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
-    return create_frame_codec(name.empty() ? profile_.default_codec_name : name, profile_.frame_format);
+    return create_frame_codec(name.empty() ? "tile" : name, profile_.frame_format);
   }
 
   [[nodiscard]] std::unique_ptr<StreamCodec> create_stream_codec(const std::string& name) const override {

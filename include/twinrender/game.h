@@ -140,7 +140,7 @@ struct GameProfile {
   std::uint32_t warmup_tick_count = 0;
   /// Admission assumes this CPU time per frame until the edge has measured it.
   std::uint32_t expected_frame_cost_us = 20;
-  /// The name of the codec that Game::create_codec returns by default, which `client-settings` tells clients.
+  /// The name of the codec that an empty name selects, which `client-settings` tells clients.
   std::string default_codec_name;
 };
 

@@ -1,5 +1,7 @@
 #include "loadgen/player_context.h"
 
+#include "video/stream_codecs.h"
+
 namespace twinrender {
 
 PlayerContext::PlayerContext(const Scenario& played_scenario, const Game& played_game,
@@ -9,7 +11,7 @@ PlayerContext::PlayerContext(const Scenario& played_scenario, const Game& played
       sites(std::move(cluster_sites)),
       history(history_sink),
       projection(scenario.get_projection()),
-      codec(game.create_codec(scenario.codec_name)),
+      codec(create_game_codec(game, scenario.codec_name)),
       pixels(game.get_profile().frame_format.get_frame_size()) {
   add_sites(*sites);
 }

@@ -41,7 +41,7 @@ struct PlayerContext {
   std::shared_ptr<const SiteList> sites;
   HistorySink& history;
   Projection projection;
-  std::unique_ptr<FrameCodec> codec;
+  std::unique_ptr<StreamCodec> codec;
   AlignedBytes pixels;
   BufferPool buffers;
   PlayerCounters counters;

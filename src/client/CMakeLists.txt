@@ -1,1 +1,1 @@
-twinrender_add_module(client twinrender_protocol twinrender_imaging)
+twinrender_add_module(client twinrender_protocol twinrender_video)

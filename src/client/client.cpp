@@ -8,7 +8,7 @@ namespace twinrender {
 
 class Client::Implementation {
  public:
-  Implementation(ClientSettings settings, FrameCodec& codec, DatagramSender& sender, RandomSource& random)
+  Implementation(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
       : context(std::move(settings), codec, sender, random) {}
 
   bool handle_datagram(TimePoint now, MutableByteView datagram) {
@@ -24,7 +24,15 @@ class Client::Implementation {
     return header->type == DatagramType::downlink && attempts.handle_stream_datagram(now, header->epoch, datagram);
   }
 
+  void finish_video_work() {
+    static const UnlockedRunner run_at_once = [](const std::function<void()>& work) { work(); };
+    while (!is_video_work_deferred && presenter.has_work()) {
+      presenter.run_work(run_at_once);
+    }
+  }
+
   ClientContext context;
+  bool is_video_work_deferred = false;
   TimePoint deadline = never;
   std::uint64_t rejected_datagram_count = 0;
   AttemptStateMachine attempts{context};
@@ -32,7 +40,7 @@ class Client::Implementation {
   FrameRequester requester{context, attempts};
 };
 
-Client::Client(ClientSettings settings, FrameCodec& codec, DatagramSender& sender, RandomSource& random)
+Client::Client(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
     : implementation_(std::make_unique<Implementation>(std::move(settings), codec, sender, random)) {}
 
 Client::~Client() = default;
@@ -92,7 +100,7 @@ void Client::prefetch_state() const {
   prefetch_object(*implementation_);
   if (Stream* stream = implementation_->attempts.get_source()) {
     prefetch_object(*stream);
-    stream->get_frames().prefetch_slots();
+    stream->prefetch_frames();
   }
 }
 
@@ -100,6 +108,7 @@ void Client::handle_datagram(TimePoint now, MutableByteView datagram) {
   if (!implementation_->attempts.is_closed() && !implementation_->handle_datagram(now, datagram)) {
     ++implementation_->rejected_datagram_count;
   }
+  implementation_->finish_video_work();
 }
 
 void Client::handle_timeout(TimePoint now) {
@@ -125,7 +134,21 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   if (implementation_->attempts.is_closed()) {
     return std::nullopt;
   }
-  return implementation_->presenter.present_frame(now, display_time, pixels);
+  std::optional<PresentedFrame> frame = implementation_->presenter.present_frame(now, display_time, pixels);
+  implementation_->finish_video_work();
+  return frame;
+}
+
+void Client::defer_video_work() {
+  implementation_->is_video_work_deferred = true;
+}
+
+bool Client::has_video_work() const {
+  return implementation_->presenter.has_work();
+}
+
+void Client::run_video_work(const UnlockedRunner& run_unlocked) {
+  implementation_->presenter.run_work(run_unlocked);
 }
 
 std::optional<ClientEvent> Client::poll_event() {

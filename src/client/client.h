@@ -4,10 +4,14 @@
 
 #include "client/client_events.h"
 #include "client/client_settings.h"
+#include "client/unlocked_runner.h"
 #include "protocol/environment.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
+
+/// Whether a frame equalled the rendered one before the blend. See ClientTuning::should_verify_frames.
+enum class FrameIntegrity : std::uint8_t { unchecked, intact, corrupt };
 
 struct PresentedFrame {
   ByteView pixels;
@@ -21,6 +25,7 @@ struct PresentedFrame {
   ViewPose pose;        ///< As rendered.
   TimePoint pose_time;  ///< Of the latest sample from which pose was predicted.
   TimePoint receive_time;
+  FrameIntegrity integrity{};
 };
 
 /// One refresh during an overlap or the transition after it. An absent frame is empty.
@@ -59,7 +64,7 @@ struct ClientStatus {
 class Client {
  public:
   /// Clients of one thread may share codec.
-  Client(ClientSettings settings, FrameCodec& codec, DatagramSender& sender, RandomSource& random);
+  Client(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random);
   ~Client();
 
   InputResult send_input(TimePoint now, ByteView payload);
@@ -86,16 +91,23 @@ class Client {
   [[nodiscard]] TimePoint get_deadline() const;
 
   /// Call it once per refresh, at most 1 ms before display_time or as late as the application can. Returns the new
-  /// frame for that refresh, decoded into pixels, or nothing if the previous image stays. pixels has
+  /// frame for that refresh, copied to pixels, or nothing if the previous image stays. pixels has
   /// FrameFormat::get_frame_size() bytes.
   [[nodiscard]] std::optional<PresentedFrame> get_frame(TimePoint now, TimePoint display_time, MutableByteView pixels);
+
+  /// Decoding and the similarity gate's comparisons are the video work. handle_datagram() and get_frame() do it before
+  /// they return, unless this has been called. The host then calls run_video_work() whenever has_video_work().
+  void defer_video_work();
+  [[nodiscard]] bool has_video_work() const;
+  /// Does one step. Any other method may be called while run_unlocked runs.
+  void run_video_work(const UnlockedRunner& run_unlocked);
 
   [[nodiscard]] std::optional<ClientEvent> poll_event();
   /// Ends the session and reports every unfinished attempt.
   void close(TimePoint now);
 
   [[nodiscard]] ClientStatus get_status() const;
-  /// observer is called from get_frame(), for diagnostics.
+  /// observer is called from get_frame() and the video work, for diagnostics.
   void set_overlap_observer(std::function<void(const OverlapSnapshot&)> observer);
 
  private:

@@ -13,10 +13,10 @@ namespace twinrender {
 
 /// The session state that outlasts every stream.
 struct ClientContext {
-  ClientContext(ClientSettings client_settings, FrameCodec& frame_codec, DatagramSender& datagram_sender,
+  ClientContext(ClientSettings client_settings, StreamCodec& stream_codec, DatagramSender& datagram_sender,
                 RandomSource& random_source)
       : settings(std::move(client_settings)),
-        codec(frame_codec),
+        codec(stream_codec),
         sender(datagram_sender),
         random(random_source),
         timeline(settings.refresh_interval),
@@ -25,7 +25,7 @@ struct ClientContext {
         incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
 
   ClientSettings settings;
-  FrameCodec& codec;
+  StreamCodec& codec;
   DatagramSender& sender;
   RandomSource& random;
   PresentationTimeline timeline;

@@ -4,6 +4,7 @@
 #include "imaging/similarity.h"
 #include "protocol/handover.h"
 #include "protocol/token.h"
+#include "video/frame_signature.h"
 
 namespace twinrender {
 
@@ -12,6 +13,12 @@ struct ClientTuning {
   HandoverStrategy strategy = HandoverStrategy::gated;
   SelectionPolicy selection_policy = SelectionPolicy::predictive;
   SimilarityThresholds thresholds;
+  /// Replace thresholds if the codec is lossy.
+  SignatureThresholds signature_thresholds;
+  /// Has the edge send a checksum of each rendered frame of a lossless codec, and sets PresentedFrame::integrity from
+  /// it. It costs 4 bytes and about 0.5 µs per frame at each end, so it is off. Turn it on to test a codec. See
+  /// journal/stream-transport.md.
+  bool should_verify_frames = false;
   /// Requests an overdue frame again, on a lossy link and around a handover. Under burst loss, false lowers the p99
   /// pose age from 50 to 39 ms, but misses 0.3% of the refreshes instead of 0.006% and sends 36% more bytes. Use false
   /// where pose age matters more than freezes. See journal/loss-recovery.md.

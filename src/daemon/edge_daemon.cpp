@@ -13,6 +13,7 @@
 #include "daemon/worker_loop.h"
 #include "protocol/errors.h"
 #include "runtime/system_random.h"
+#include "video/stream_codecs.h"
 
 namespace twinrender {
 namespace {
@@ -241,7 +242,7 @@ void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, con
 
 void check_game_settings(const EdgeSettings& settings, const Game& game) {
   try {
-    std::ignore = game.create_codec(settings.codec_name);
+    std::ignore = create_game_codec(game, settings.codec_name);
     std::ignore = game.create_renderer({.defect = settings.defect == hidden_state_defect ? "" : settings.defect});
   } catch (const std::invalid_argument& error) {
     throw InputError(fmt::format("[[edge]] with site_id={}: {}", settings.site.id, error.what()));

@@ -4,6 +4,7 @@
 #include "protocol/move_payload.h"
 #include "protocol/time.h"
 #include "runtime/address_text.h"
+#include "video/stream_codecs.h"
 
 namespace twinrender {
 namespace {
@@ -33,7 +34,7 @@ DemoSession::DemoSession(const Game& game, const ClusterSnapshot& cluster)
     : game_(game),
       session_id_(random_.draw<SessionId>() % (game_entity_bit - 1) + 1),
       route_(cluster.origin, get_first_site(cluster.ready_sites).position),
-      codec_(game.create_codec(cluster.codec_name)),
+      codec_(create_game_codec(game, cluster.codec_name)),
       socket_(get_wildcard_address(
           std::ranges::min(cluster.ready_sites, {}, [](const SiteDescriptor& site) { return is_ipv4(site.address); })
               .address)),

@@ -65,7 +65,7 @@ class DemoSession {
   SystemRandom random_;
   SessionId session_id_;
   DemoRoute route_;
-  std::unique_ptr<FrameCodec> codec_;
+  std::unique_ptr<StreamCodec> codec_;
   UdpSocket socket_;
   Client client_;
   Bytes pixels_;

@@ -1,1 +1,1 @@
-twinrender_add_module(edge twinrender_protocol twinrender_world)
+twinrender_add_module(edge twinrender_protocol twinrender_video twinrender_world)

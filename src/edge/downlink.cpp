@@ -7,8 +7,13 @@ namespace twinrender {
 namespace {
 
 /// A client can request a frame again for this many ticks after it was rendered.
-constexpr std::size_t retained_frame_count = 8;
+constexpr std::size_t retained_frame_count = 16;
+/// A request that arrives sooner after a transmission of its frame is a duplicate, or has crossed the frame.
+constexpr Duration resend_interval_min = 3ms;
 constexpr Duration challenge_interval = 25ms;
+static_assert(block_data_shard_count_max / parity_group_shard_count * parity_count_max +
+                  2 * block_data_shard_count_max + resend_extra_shard_count <=
+              shard_count_max);
 
 }  // namespace
 
@@ -68,19 +73,18 @@ void Downlink::send_encoded_message(ByteView plaintext) {
   send_datagrams(address_, context_.datagrams.size());
 }
 
-void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView buffer, std::size_t payload_size) {
-  const ShardLayout layout = get_shard_layout(payload_size, shard_size_max);
-  const MutableByteView padded_payload = buffer.first(layout.data_count * layout.shard_size);
-  std::ranges::fill(padded_payload.subspan(payload_size), 0);
-  const FrameShard header{.tick = tick,
-                          .payload_size = static_cast<std::uint32_t>(payload_size),
-                          .shard_count = static_cast<std::uint8_t>(layout.data_count + parity_count_)};
-  send_shards(now, header, padded_payload, 0, header.shard_count);
+void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
+  const MutableByteView padded_payload(payload.data(),
+                                       get_shard_layout(payload.size(), shard_size_max).get_padded_size());
+  std::ranges::fill(padded_payload.subspan(payload.size()), 0);
+  const FrameShard header{.tick = tick, .payload_size = static_cast<std::uint32_t>(payload.size())};
+  send_shards(now, header, padded_payload, parity_count_, false);
   if (!retained_frames_.empty()) {
     RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
     retained.header = header;
     retained.padded_payload.assign(padded_payload.begin(), padded_payload.end());
-    retained.is_resent = false;
+    retained.parity_count = parity_count_;
+    retained.send_time = now;
   }
 }
 
@@ -89,36 +93,68 @@ void Downlink::resend_frame(TimePoint now, Tick tick) {
     return;
   }
   RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
-  if (retained.header.tick != tick || retained.padded_payload.empty() || std::exchange(retained.is_resent, true)) {
+  if (retained.header.tick != tick || retained.padded_payload.empty() ||
+      now - retained.send_time < resend_interval_min) {
     return;
   }
-  const std::size_t first_index = retained.header.shard_count;
-  const std::size_t count =
-      get_shard_layout(retained.header.payload_size, shard_size_max).data_count + resend_extra_shard_count;
-  send_shards(now, retained.header, retained.padded_payload, first_index,
-              std::min(first_index + count, shard_count_max));
+  retained.send_time = now;
+  send_shards(now, retained.header, retained.padded_payload, retained.parity_count, true);
   context_.counters.retransmitted_frames.add(1);
 }
 
-void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index,
-                           std::size_t end_index) {
+void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count,
+                           bool is_resend) {
   const ShardLayout layout = get_shard_layout(header.payload_size, shard_size_max);
+  header.send_time_ms = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
+  const bool is_paced = !pacer_.is_empty() || layout.data_count > ShardPacer::burst_shard_count_min;
+  for (std::size_t block_index = 0; block_index < layout.get_block_count(); ++block_index) {
+    const ShardBlock block = get_shard_block(layout, block_index);
+    const std::size_t data_count = block.layout.data_count;
+    const std::size_t group_count = (data_count + parity_group_shard_count - 1) / parity_group_shard_count;
+    header.block_index = static_cast<std::uint8_t>(block_index);
+    header.shard_count = static_cast<std::uint8_t>(data_count + group_count * parity_count);
+    add_block(header, block.layout, padded_payload.subspan(block.offset, block.layout.get_padded_size()),
+              is_resend ? header.shard_count : 0,
+              header.shard_count + (is_resend ? data_count + resend_extra_shard_count : 0), is_paced);
+  }
+  if (is_paced) {
+    send_paced_shards(now);
+  } else {
+    send_datagrams(address_, context_.plaintext.size() + stream_overhead_size);
+  }
+}
+
+void Downlink::add_block(FrameShard header, const ShardLayout& layout, ByteView data, std::size_t first_index,
+                         std::size_t end_index, bool is_paced) {
   const std::size_t first_parity_index = std::max(first_index, layout.data_count);
   const std::size_t parity_size = (end_index - first_parity_index) * layout.shard_size;
   context_.parity.resize(std::max(context_.parity.size(), parity_size));
   const MutableByteView parity = MutableByteView(context_.parity).first(parity_size);
   if (!parity.empty()) {
-    encode_parity(layout, padded_payload, first_parity_index, parity);
+    encode_parity(layout, data, first_parity_index, parity);
   }
-  header.send_time_ms = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
   for (std::size_t index = first_index; index < end_index; ++index) {
     header.index = static_cast<std::uint8_t>(index);
     header.data = index < layout.data_count
-                      ? padded_payload.subspan(index * layout.shard_size, layout.shard_size)
+                      ? data.subspan(index * layout.shard_size, layout.shard_size)
                       : parity.subspan((index - first_parity_index) * layout.shard_size, layout.shard_size);
-    seal_message(header);
+    if (is_paced) {
+      pacer_.push(encode_message(DownlinkMessage(header)));
+    } else {
+      seal_message(header);
+    }
   }
-  send_datagrams(address_, context_.plaintext.size() + stream_overhead_size);
+}
+
+void Downlink::send_paced_shards(TimePoint now) {
+  const std::vector<Bytes> burst = pacer_.take_burst(now);
+  for (std::size_t index = 0; index < burst.size(); ++index) {
+    cipher_.seal(burst[index], context_.datagrams);
+    if (index + 1 == burst.size() || burst[index + 1].size() != burst[index].size()) {
+      send_datagrams(address_, burst[index].size() + stream_overhead_size);
+    }
+  }
+  context_.has_paced_shards = context_.has_paced_shards || !pacer_.is_empty();
 }
 
 void Downlink::seal_message(const DownlinkMessage& message) {

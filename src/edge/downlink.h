@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/instance_record.h"
+#include "edge/shard_pacer.h"
 #include "edge/worker_context.h"
 
 namespace twinrender {
@@ -17,16 +18,19 @@ class Downlink {
 
   void send_message(const DownlinkMessage& message);
   void send_encoded_message(ByteView plaintext);
-  /// buffer starts with payload_size bytes of payload, and has data_shard_count_max more bytes for padding.
-  void send_frame(TimePoint now, Tick tick, MutableByteView buffer, std::size_t payload_size);
+  /// Overwrites up to data_shard_count_max bytes after payload with padding.
+  void send_frame(TimePoint now, Tick tick, MutableByteView payload);
   /// Sends new parity shards of a recent frame, enough to restore it even if every earlier shard was lost.
   void resend_frame(TimePoint now, Tick tick);
+  /// Sends the next burst of the shards that wait, if it is due.
+  void send_paced_shards(TimePoint now);
 
  private:
   struct RetainedFrame {
     FrameShard header;
     Bytes padded_payload;
-    bool is_resent = false;
+    std::size_t parity_count = 0;
+    TimePoint send_time;
   };
   struct PathValidation {
     Address address;
@@ -35,8 +39,10 @@ class Downlink {
   };
 
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
-  void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t first_index,
-                   std::size_t end_index);
+  void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count, bool is_resend);
+  /// Seals or queues the shards of one block from first_index to end_index.
+  void add_block(FrameShard header, const ShardLayout& layout, ByteView data, std::size_t first_index,
+                 std::size_t end_index, bool is_paced);
   void seal_message(const DownlinkMessage& message);
   void send_datagrams(const Address& address, std::size_t segment_size);
 
@@ -48,6 +54,7 @@ class Downlink {
   std::size_t parity_count_ = 0;
   /// Indexed by tick modulo size. Empty unless the client may request a resend.
   std::vector<RetainedFrame> retained_frames_;
+  ShardPacer pacer_;
 };
 
 }  // namespace twinrender

@@ -41,6 +41,8 @@ struct EdgeSettings {
   /// See FeedClientSettings.
   std::vector<std::uint64_t> feed_node_ids;
   std::string codec_name;
+  /// The most that a lossy codec sends to one client, without parity.
+  std::uint32_t bitrate_kbit_per_s = EncoderControl{}.bitrate_kbit_per_s;
   /// For load tests. See RendererSettings::extra_cost and RendererSettings::serial_cost.
   std::uint32_t render_extra_cost = 0;
   std::uint32_t render_serial_cost = 0;

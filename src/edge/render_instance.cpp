@@ -30,6 +30,7 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
       context_(context),
       record_(std::move(record)),
       renderer_(context.game.create_renderer(context.renderer_settings)),
+      encoder_(context),
       input_forwarder_(now),
       receive_time_(now) {}
 
@@ -45,6 +46,7 @@ const SessionView* RenderInstance::find_attached_session() const {
 
 void RenderInstance::prefetch_record() const {
   prefetch_object(*record_);
+  encoder_.prefetch_encoder();
   if (renderer_) {
     prefetch_object(*renderer_);
   }
@@ -59,6 +61,7 @@ void RenderInstance::prefetch_frame_state() const {
   if (renderer_) {
     renderer_->prefetch();
   }
+  encoder_.prefetch_reference();
 }
 
 bool RenderInstance::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
@@ -82,6 +85,7 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
                  [&](const StreamRelease& release) { handle_release(release); },
                  [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
                  [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
+                 [&](const FrameFeedback& feedback) { encoder_.handle_feedback(feedback); },
              },
              *message);
   return is_valid;
@@ -100,6 +104,7 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   frame_rate_ = std::max<std::uint8_t>(update.frame_rate, 1);
   schedule_.add_update(now, update, context_.poll_interval);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
+  encoder_.handle_update(update);
 
   const EncodedSiteUpdate* site_update = context_.view->site_update.get();
   if (site_update != nullptr && site_update->checksum != update.site_update_checksum && record_->is_displayed() &&
@@ -207,14 +212,16 @@ bool RenderInstance::advance_warmup(const Scene& scene) {
 }
 
 void RenderInstance::send_frame(TimePoint now, const FrameHeader& header) {
-  Bytes& prefix = context_.plaintext;
-  prefix.clear();
-  WireWriter{prefix}(header, get_status(now));
-  const MutableByteView payload = context_.payload;
-  std::ranges::copy(prefix, payload.begin());
-  const std::size_t image_size =
-      context_.codec->encode(context_.pixels, payload.subspan(prefix.size(), context_.codec->get_encoded_size_max()));
-  downlink_.send_frame(now, header.tick, payload, prefix.size() + image_size);
+  const bool is_in_handover = record_->role == StreamRole::twin || record_->role == StreamRole::handing_over;
+  MutableByteView payload;
+  try {
+    payload = encoder_.encode_payload(header, get_status(now), is_in_handover);
+  } catch (const std::runtime_error&) {
+    // The client replaces the instance, and with it the failed encoder.
+    record_->mark_ended();
+    return;
+  }
+  downlink_.send_frame(now, header.tick, payload);
 }
 
 StreamStatus RenderInstance::get_status(TimePoint now) const {
@@ -226,7 +233,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .site_instance_count = view.instance_count,
                       .pressure = view.pressure,
                       .has_pose_history = has_pose_history_,
-                      .should_leave = record_->should_leave};
+                      .should_leave = record_->should_leave,
+                      .bitrate_max_kbit_per_s = context_.bitrate_max_kbit_per_s};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

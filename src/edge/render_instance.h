@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/downlink.h"
+#include "edge/frame_encoder.h"
 #include "edge/frame_schedule.h"
 #include "edge/input_forwarder.h"
 
@@ -23,6 +24,7 @@ class RenderInstance {
   }
   /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.
   void run_tick(TimePoint now);
+  void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
   /// Ends the instance if its lease has expired. Once it has ended, sends a StreamEnd, and returns true unless
   /// that has to be repeated.
   bool check_end(TimePoint now);
@@ -49,6 +51,7 @@ class RenderInstance {
   WorkerContext& context_;
   std::shared_ptr<InstanceRecord> record_;
   std::unique_ptr<Renderer> renderer_;  ///< Null after the first StreamEnd, since the reservation is released.
+  FrameEncoder encoder_;
   VisibilityCache visibility_cache_;
   InputForwarder input_forwarder_;
 

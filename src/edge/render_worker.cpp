@@ -3,6 +3,7 @@
 #include "protocol/erasure_code.h"
 #include "protocol/errors.h"
 #include "protocol/prefetch.h"
+#include "video/stream_codecs.h"
 
 namespace twinrender {
 namespace {
@@ -25,15 +26,16 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                .cookie_secret = cookie_secret,
                .sender = sender,
                .exchange = exchange,
-               .codec = game.create_codec(settings.codec_name),
+               .codec = create_game_codec(game, settings.codec_name),
                .view = exchange.get_view()},
       // Admission bounds the number of records.
       new_records_(std::numeric_limits<std::size_t>::max()) {
   const std::size_t payload_size_max = frame_prefix_size_max + context_.codec->get_encoded_size_max();
-  if (payload_size_max > data_shard_count_max * shard_size_max) {
+  if (payload_size_max > frame_payload_size_max) {
     throw InputError(fmt::format("the codec's frames take up to {} bytes, but the transport carries at most {}",
-                                 payload_size_max, data_shard_count_max * shard_size_max));
+                                 payload_size_max, frame_payload_size_max));
   }
+  context_.bitrate_max_kbit_per_s = context_.codec->is_lossless() ? 0 : settings.bitrate_kbit_per_s;
   context_.pixels.resize(game.get_profile().frame_format.get_frame_size());
   context_.payload.resize(payload_size_max + data_shard_count_max);
   // Rejects invalid renderer settings at start-up instead of at the first admission.
@@ -127,6 +129,11 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
       if (instances_[index]->check_end(now)) {
         remove_instance(index);
       }
+    }
+  }
+  if (std::exchange(context_.has_paced_shards, false)) {
+    for (const std::unique_ptr<RenderInstance>& instance : instances_) {
+      instance->send_paced_shards(now);
     }
   }
 

@@ -88,9 +88,13 @@ struct WorkerContext {
   const SecretKey& cookie_secret;
   DatagramSender& sender;
   WorkerExchange& exchange;
-  std::unique_ptr<FrameCodec> codec;
+  std::unique_ptr<StreamCodec> codec;
+  /// 0 for a lossless codec.
+  std::uint32_t bitrate_max_kbit_per_s = 0;
   std::shared_ptr<const EdgeView> view;
   WorkerCounters counters;
+  /// A Downlink may have shards that wait for their burst.
+  bool has_paced_shards = false;
 
   /// Scratch buffers, so that a frame allocates nothing.
   std::vector<const Entity*> entities;

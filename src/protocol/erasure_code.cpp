@@ -75,6 +75,12 @@ ShardLayout get_shard_layout(std::size_t payload_size, std::size_t shard_size_ma
   return {data_count, (payload_size + data_count - 1) / data_count};
 }
 
+ShardBlock get_shard_block(const ShardLayout& layout, std::size_t block_index) {
+  const std::size_t first_index = layout.data_count * block_index / layout.get_block_count();
+  const std::size_t end_index = layout.data_count * (block_index + 1) / layout.get_block_count();
+  return {first_index * layout.shard_size, {end_index - first_index, layout.shard_size}};
+}
+
 void encode_parity(const ShardLayout& layout, ByteView data, std::size_t first_index, MutableByteView parity) {
   const std::size_t end_index = first_index + parity.size() / layout.shard_size;
   check_invariant(first_index >= layout.data_count && end_index <= shard_count_max &&
@@ -129,7 +135,7 @@ void ShardAssembler::add_shard(std::size_t index, ByteView shard) {
 void ShardAssembler::restore_missing_shards() {
   const std::size_t missing_count = parity_indexes_.size();
   MatrixProduct& product = start_product();
-  std::array<std::uint8_t, data_shard_count_max> missing_indexes{};
+  std::array<std::uint8_t, shard_count_max> missing_indexes{};
   for (std::size_t index = 0; index < layout_.data_count + missing_count; ++index) {
     std::uint8_t* shard = &data_[index * layout_.shard_size];
     if (index >= layout_.data_count || is_received_[index]) {
@@ -153,6 +159,33 @@ void ShardAssembler::restore_missing_shards() {
     product.matrix.insert(product.matrix.end(), row.begin(), row.end());
   }
   product.compute(layout_.shard_size);
+}
+
+void PayloadAssembler::reset(std::size_t payload_size, std::size_t shard_size_max) {
+  const ShardLayout layout = get_shard_layout(payload_size, shard_size_max);
+  payload_size_ = payload_size;
+  missing_block_count_ = layout.get_block_count();
+  blocks_.resize(missing_block_count_);
+  for (std::size_t block_index = 0; block_index < blocks_.size(); ++block_index) {
+    const ShardBlock block = get_shard_block(layout, block_index);
+    blocks_[block_index].reset(std::min(block.layout.get_padded_size(), payload_size - block.offset), block.layout);
+  }
+}
+
+std::optional<Bytes> PayloadAssembler::add_shard(std::size_t block_index, std::size_t index, ByteView shard) {
+  if (block_index >= blocks_.size() || blocks_[block_index].is_complete()) {
+    return std::nullopt;
+  }
+  blocks_[block_index].add_shard(index, shard);
+  if (!blocks_[block_index].is_complete() || --missing_block_count_ > 0) {
+    return std::nullopt;
+  }
+  Bytes payload;
+  payload.reserve(payload_size_);
+  for (const ShardAssembler& block : blocks_) {
+    payload.insert(payload.end(), block.get_payload().begin(), block.get_payload().end());
+  }
+  return payload;
 }
 
 }  // namespace twinrender

@@ -4,17 +4,22 @@
 #include <absl/container/inlined_vector.h>
 
 #include "protocol/datagram.h"
+#include "protocol/erasure_code.h"
 #include "protocol/handover.h"
 #include "protocol/incarnation.h"
 #include "protocol/tick_clock.h"
+#include "protocol/wire.h"
+#include "twinrender/stream_codec.h"
 
 namespace twinrender {
 
 inline constexpr std::size_t inputs_per_update_max = 32;
 inline constexpr std::size_t acknowledgements_per_status_max = 32;
 inline constexpr std::size_t parity_count_max = 8;
+/// A frame gets StreamUpdate::parity_count parity shards for each started group of this many data shards.
+inline constexpr std::size_t parity_group_shard_count = 16;
 /// A resend has this many shards more than the frame has data shards, since a burst of losses may still be going on.
-inline constexpr std::size_t resend_extra_shard_count = 8;
+inline constexpr std::size_t resend_extra_shard_count = 4;
 inline constexpr std::size_t pose_history_count_max = 60;
 inline constexpr TickCount pose_history_stride = 2;
 
@@ -42,6 +47,14 @@ struct InputBatch {
   static void visit_fields(auto& self, auto& visit) { visit(self.confirmed_sequence, self.payloads); }
 };
 
+/// Part of every update, and sent alone when a frame cannot be decoded, so that recovery does not wait for a tick.
+struct FrameFeedback : DecoderFeedback {
+  static void visit_fields(auto& self, auto& visit) {
+    visit(Compact(self.decoded_tick), CompactBefore(self.long_term_tick, self.decoded_tick), Compact(self.blocked_tick),
+          Compact(self.failed_tick));
+  }
+};
+
 /// Sent once per tick. It asks for the frame of tick and renews the instance's lease.
 struct StreamUpdate {
   Duration send_time{};
@@ -58,10 +71,19 @@ struct StreamUpdate {
   std::uint8_t frame_rate = ticks_per_second;  ///< See is_tick_rendered.
   std::uint32_t site_update_checksum = 0;      ///< Of the last SiteUpdate received.
   InputBatch inputs;
+  FrameFeedback feedback;
+  /// See EncoderControl.
+  std::uint8_t unacknowledged_tick_count_max = 0;
+  /// For a lossy codec. The edge caps it at its own setting, which 0 selects.
+  std::uint32_t bitrate_kbit_per_s = 0;
+  /// Asks for FrameHeader::pixel_checksum.
+  bool should_send_checksum = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.tick, self.pose, self.render_budget,
-          self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum, self.inputs);
+          self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum, self.inputs,
+          self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
+          self.should_send_checksum);
   }
 };
 
@@ -96,8 +118,8 @@ struct PathChallenge {
   static void visit_fields(auto& self, auto& visit) { visit(self.value); }
 };
 
-using UplinkMessage =
-    std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge, AttemptSummary>;
+using UplinkMessage = std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge,
+                                   AttemptSummary, FrameFeedback>;
 
 /// Part of every frame, and sent alone for a tick without a frame.
 struct StreamStatus {
@@ -114,10 +136,14 @@ struct StreamStatus {
   /// The committed ticks of the inputs from first_acknowledged_sequence on.
   InputSequence first_acknowledged_sequence = 0;
   absl::InlinedVector<Tick, 4> acknowledged_ticks;
+  /// The edge's setting, or 0 for a lossless codec.
+  std::uint32_t bitrate_max_kbit_per_s = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.echoed_time, self.clock, self.state_tick, self.feed_delay, self.site_instance_count, self.pressure,
-          self.has_pose_history, self.should_leave, self.first_acknowledged_sequence, self.acknowledged_ticks);
+    visit(self.echoed_time, Compact(self.clock.epoch), Compact(self.clock.tick_time), Compact(self.state_tick),
+          Compact(self.feed_delay), Compact(self.site_instance_count), self.pressure, self.has_pose_history,
+          self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
+          Compact(self.bitrate_max_kbit_per_s));
   }
 };
 
@@ -130,31 +156,45 @@ struct FrameHeader {
   PoseSample pose;
   /// The edge treats the instance as served and no longer drops it under pressure.
   bool is_granted = false;
+  /// See FrameLink.
+  Tick previous_tick = 0;
+  Tick reference_tick = 0;
+  std::uint8_t slot_index = 0;
+  /// The CRC-32 of the pixels that a lossless encoder received, if the client has asked for it.
+  std::optional<std::uint32_t> pixel_checksum;
 
+  [[nodiscard]] FrameLink get_link() const { return {tick, previous_tick, reference_tick, slot_index}; }
+
+  /// Omits tick, which a reader takes from the frame's shards beforehand.
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.tick, self.state_tick, self.state_hash, self.input_sequence, self.input_digest, self.pose,
-          self.is_granted);
+    visit(CompactBefore(self.state_tick, self.tick), self.state_hash, Compact(self.input_sequence), self.input_digest,
+          self.pose, self.is_granted, CompactBefore(self.previous_tick, self.tick),
+          CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum);
   }
 };
 
-/// A frame's payload is a FrameHeader, a StreamStatus and the encoded image. It travels as erasure-coded shards.
+/// A frame's payload is a FrameHeader, a StreamStatus, a signature and the encoded image. The signature is empty unless
+/// the codec is lossy and a handover runs. The payload travels as erasure-coded shards.
 struct FrameShard {
   Tick tick = 0;
   std::uint32_t payload_size = 0;
-  std::uint8_t index = 0;
-  std::uint8_t shard_count = 0;  ///< Data and parity shards of the first transmission.
+  std::uint8_t index = 0;        ///< Within the block.
+  std::uint8_t shard_count = 0;  ///< The block's data and parity shards of the first transmission.
   ByteView data;
   std::uint16_t send_time_ms = 0;  ///< The low bits of the edge's clock.
+  std::uint8_t block_index = 0;    ///< See get_shard_block().
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.tick, self.payload_size, self.index, self.shard_count, self.data, self.send_time_ms);
+    visit(Compact(self.tick), Compact(self.payload_size), self.index, self.shard_count, self.data, self.send_time_ms,
+          self.block_index);
   }
 };
 
-/// The variant index, the fixed fields of FrameShard and the length of its data take 19 bytes.
-inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 19;
-/// Bounds FrameHeader plus StreamStatus.
-inline constexpr std::size_t frame_prefix_size_max = 512;
+/// The variant index, the other fields of FrameShard and the length of its data take at most 20 bytes.
+inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 20;
+inline constexpr std::size_t frame_payload_size_max = data_shard_count_max * shard_size_max;
+/// Bounds what precedes the image in a frame's payload.
+inline constexpr std::size_t frame_prefix_size_max = 2560;
 
 /// The complete list of the sites closer to center than radius_m.
 struct SiteUpdate {

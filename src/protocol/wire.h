@@ -32,6 +32,24 @@ struct Varint {
   std::uint64_t value = 0;
 };
 
+/// A field that is usually small, in few bytes: an unsigned integer as a Varint, and a Duration as its zigzag code.
+template <typename Value>
+struct Compact {
+  explicit Compact(Value& field) : value(field) {}
+
+  Value& value;
+};
+
+/// A tick that is usually just below base, as a Varint of the difference modulo 2^64. base must precede it in the
+/// message.
+template <typename Value, typename Base>
+struct CompactBefore {
+  CompactBefore(Value& field, Base& base_field) : value(field), base(base_field) {}
+
+  Value& value;
+  Base& base;
+};
+
 /// Appends values to a buffer.
 class WireWriter {
  public:
@@ -79,6 +97,21 @@ class WireWriter {
     std::visit([this](const auto& alternative) { this->write(alternative); }, value);
   }
 
+  template <typename Value>
+  void write(Compact<Value> field) {
+    if constexpr (std::is_same_v<std::remove_const_t<Value>, Duration>) {
+      const std::int64_t count = field.value.count();
+      write(Varint{static_cast<std::uint64_t>(count) << 1U ^ (count < 0 ? ~std::uint64_t{0} : 0)});
+    } else {
+      write(Varint{static_cast<std::uint64_t>(field.value)});
+    }
+  }
+
+  template <typename Value, typename Base>
+  void write(CompactBefore<Value, Base> field) {
+    write(Varint{static_cast<std::uint64_t>(field.base) - static_cast<std::uint64_t>(field.value)});
+  }
+
   void write(Varint number) {
     for (; number.value >= 0x80; number.value >>= 7U) {
       output_.push_back(static_cast<std::uint8_t>(number.value | 0x80U));
@@ -95,7 +128,7 @@ class WireReader {
  public:
   explicit WireReader(ByteView input) : input_(input) {}
 
-  void operator()(auto&... values) { (read(values), ...); }
+  void operator()(auto&&... values) { (read(values), ...); }
 
   ByteView read_raw(std::size_t size) {
     if (size > input_.size()) {
@@ -171,6 +204,21 @@ class WireReader {
   }
 
   void read(Varint& number) { number.value = read_varint(64); }
+
+  template <typename Value>
+  void read(Compact<Value>& field) {
+    const std::uint64_t code = read_varint(64);
+    if constexpr (std::is_same_v<Value, Duration>) {
+      field.value = Duration(static_cast<std::int64_t>(code >> 1U ^ (0 - (code & 1U))));
+    } else {
+      field.value = static_cast<Value>(code);
+    }
+  }
+
+  template <typename Value, typename Base>
+  void read(CompactBefore<Value, Base>& field) {
+    field.value = static_cast<std::uint64_t>(field.base) - read_varint(64);
+  }
 
   std::uint64_t read_varint(unsigned bit_count_max) {
     std::uint64_t value = 0;

@@ -108,7 +108,7 @@ const char* twinrender_describe_result(int result) {
     case TWINRENDER_ERROR_INVALID_FRAME_FORMAT:
       return "width and height must be multiples of 8 from 8 to 4096";
     case TWINRENDER_ERROR_INVALID_CODEC:
-      return "either codec must be \"tile\" or \"lz4\", or decode_frame must be set";
+      return "either codec must be \"inter\", \"h264\", \"tile\" or \"lz4\", or decode_frame must be set";
     case TWINRENDER_ERROR_PAYLOAD_TOO_LARGE:
       return "the payload exceeds TWINRENDER_PAYLOAD_SIZE_MAX";
     case TWINRENDER_ERROR_QUEUE_FULL:

@@ -50,7 +50,7 @@ class CallbackDecoder final : public FrameCodec {
   explicit CallbackDecoder(const twinrender_settings& settings)
       : decode_frame_(settings.decode_frame), user_data_(settings.user_data) {}
 
-  [[nodiscard]] std::size_t get_encoded_size_max() const override { return data_shard_count_max * shard_size_max; }
+  [[nodiscard]] std::size_t get_encoded_size_max() const override { return frame_payload_size_max; }
   std::size_t encode(ByteView /*frame*/, MutableByteView /*encoded*/) override {
     throw InvariantError("a client does not encode");
   }
@@ -99,11 +99,11 @@ ClientSettings convert_settings(const twinrender_settings& settings) {
           .frame_format = *format};
 }
 
-std::unique_ptr<FrameCodec> create_decoder(const twinrender_settings& settings, const FrameFormat& format) {
+std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings, const FrameFormat& format) {
   check_argument((settings.codec == nullptr) != (settings.decode_frame == nullptr), TWINRENDER_ERROR_INVALID_CODEC);
   try {
-    return settings.codec != nullptr ? create_frame_codec(settings.codec, format)
-                                     : std::make_unique<CallbackDecoder>(settings);
+    return settings.codec != nullptr ? create_stream_codec(settings.codec, format)
+                                     : adapt_frame_codec(std::make_unique<CallbackDecoder>(settings));
   } catch (const std::invalid_argument&) {
     throw ArgumentError{TWINRENDER_ERROR_INVALID_CODEC};
   }

@@ -15,8 +15,8 @@ struct ArgumentError {
 
 [[nodiscard]] SessionCredentials parse_credentials(const char* text);
 [[nodiscard]] ClientSettings convert_settings(const twinrender_settings& settings);
-[[nodiscard]] std::unique_ptr<FrameCodec> create_decoder(const twinrender_settings& settings,
-                                                         const FrameFormat& format);
+[[nodiscard]] std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings,
+                                                          const FrameFormat& format);
 [[nodiscard]] ThreadedClient::Clock create_clock(const twinrender_settings& settings);
 
 }  // namespace twinrender

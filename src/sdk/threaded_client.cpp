@@ -1,5 +1,6 @@
 #include "sdk/threaded_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -45,12 +46,15 @@ void ThreadedClient::Wakeup::signal() const noexcept {
   eventfd_write(descriptor, 1);
 }
 
-ThreadedClient::ThreadedClient(ClientSettings settings, std::unique_ptr<FrameCodec> codec, Clock clock)
+ThreadedClient::ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock)
     : codec_(std::move(codec)),
       clock_(std::move(clock)),
       socket_(open_socket(settings.sites->front().address)),
-      client_(std::move(settings), *codec_, *this, random_),
-      network_thread_([this](const std::stop_token& stop_token) { run_network_thread(stop_token); }) {}
+      client_(std::move(settings), *codec_, *this, random_) {
+  client_.defer_video_work();
+  video_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_video_thread(stop_token); });
+  network_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_network_thread(stop_token); });
+}
 
 ThreadedClient::~ThreadedClient() {
   network_thread_.request_stop();
@@ -73,6 +77,26 @@ void ThreadedClient::run_network_thread(const std::stop_token& stop_token) noexc
     send_due_datagrams(true);
   } catch (...) {
     const std::scoped_lock lock(mutex_);
+    failure_ = std::current_exception();
+  }
+}
+
+void ThreadedClient::run_video_thread(const std::stop_token& stop_token) noexcept {
+  std::unique_lock lock(mutex_);
+  const UnlockedRunner run_unlocked = [&](const std::function<void()>& work) {
+    lock.unlock();
+    const absl::Cleanup relock = [&] { lock.lock(); };
+    work();
+  };
+  try {
+    while (video_work_condition_.wait(lock, stop_token, [&] { return !failure_ && client_.has_video_work(); }) &&
+           !stop_token.stop_requested()) {
+      client_.run_video_work(run_unlocked);
+      if (!outbox_.empty()) {
+        wakeup_.signal();
+      }
+    }
+  } catch (...) {
     failure_ = std::current_exception();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -9,13 +10,14 @@
 
 namespace twinrender {
 
-/// A Client with a socket and a network thread. Only that thread uses the socket, and never under the lock.
+/// A Client with a socket and two threads. Only the network thread uses the socket, and only the video thread decodes,
+/// neither of them under the lock.
 class ThreadedClient final : private DatagramSender {
  public:
   using Clock = std::function<TimePoint()>;
 
   /// Throws std::system_error if the system refuses a descriptor or a thread.
-  ThreadedClient(ClientSettings settings, std::unique_ptr<FrameCodec> codec, Clock clock);
+  ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock);
   /// Closes the session.
   ~ThreadedClient() override;
 
@@ -28,6 +30,9 @@ class ThreadedClient final : private DatagramSender {
     }
     try {
       const auto result = operation(client_, read_clock());
+      if (client_.has_video_work()) {
+        video_work_condition_.notify_one();
+      }
       if (std::this_thread::get_id() != network_thread_id_ &&
           (!outbox_.empty() || client_.get_deadline() < deadline_)) {
         lock.unlock();
@@ -61,11 +66,12 @@ class ThreadedClient final : private DatagramSender {
   /// Never decreases, even if the clock does.
   TimePoint read_clock() { return now_ = std::max(now_, clock_()); }
   void run_network_thread(const std::stop_token& stop_token) noexcept;
+  void run_video_thread(const std::stop_token& stop_token) noexcept;
   /// Handles the client's timer, sends the outbox, and returns the time until the timer's next expiry.
   Duration send_due_datagrams(bool should_close);
   void receive_datagrams(Duration timeout);
 
-  std::unique_ptr<FrameCodec> codec_;
+  std::unique_ptr<StreamCodec> codec_;
   Clock clock_;
   SystemRandom random_;
   std::unique_ptr<UdpSocket> socket_;
@@ -80,6 +86,8 @@ class ThreadedClient final : private DatagramSender {
   std::exception_ptr failure_;
   std::thread::id network_thread_id_;
 
+  std::condition_variable_any video_work_condition_;
+  std::jthread video_thread_;
   std::jthread network_thread_;
 };
 

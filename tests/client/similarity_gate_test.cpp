@@ -21,12 +21,15 @@ class SimilarityGateTest : public testing::Test {
       if (change_twin) {
         change_twin(twin, twin_pixels);
       }
-      gate.compare_pair({source, pixels}, {twin, twin_pixels});
+      gate.compare_state(source, twin);
+      gate.add_pair(tick, compare_pair({format}, {.header = source, .pixels = {pixels.begin(), pixels.end()}},
+                                       {.header = twin, .pixels = {twin_pixels.begin(), twin_pixels.end()}},
+                                       gate.needs_transition()));
     }
   }
 
   static constexpr FrameFormat format{16, 8};
-  SimilarityGate gate{format, {}};
+  SimilarityGate gate;
   Bytes pixels = Bytes(format.get_frame_size());
   Tick tick = 100;
 };

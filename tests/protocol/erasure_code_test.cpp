@@ -61,7 +61,7 @@ TEST(ErasureCode, any_data_count_shards_restore_the_payload_on_every_thread) {
       const std::size_t payload_size = 1 + random() % (trial % 2 == 0 ? 100 : 8000);
       EXPECT_TRUE(restore_random_payload(random, assembler, payload_size, 1145, trial % 3 == 0 ? 255 : 2));
     }
-    EXPECT_TRUE(restore_random_payload(random, assembler, data_shard_count_max * 70, 70, 255));
+    EXPECT_TRUE(restore_random_payload(random, assembler, 200 * 70, 70, 255));
     EXPECT_TRUE(restore_random_payload(random, assembler, 127 * 70, 70, 255));
   };
   auto other_thread = std::async(std::launch::async, test_payloads, 1);

@@ -2,6 +2,7 @@
 
 #include "client/client.h"
 #include "support/scripted_cluster.h"
+#include "video/stream_codecs.h"
 
 namespace twinrender {
 
@@ -11,7 +12,7 @@ class ScriptedPlayer final : private DatagramSender {
   ScriptedPlayer(ScriptedCluster& cluster, SessionId session_id)
       : address{.port = static_cast<std::uint16_t>(session_id)},
         cluster_(cluster),
-        codec_(get_tiny_game().create_codec("")),
+        codec_(create_game_codec(get_tiny_game(), "")),
         pixels_(get_tiny_game().get_profile().frame_format.get_frame_size()),
         refresh_time_(cluster.now),
         client_({.credentials = ScriptedCluster::create_credentials(session_id),
@@ -60,7 +61,7 @@ class ScriptedPlayer final : private DatagramSender {
   }
 
   ScriptedCluster& cluster_;
-  std::unique_ptr<FrameCodec> codec_;
+  std::unique_ptr<StreamCodec> codec_;
   Bytes pixels_;
   TimePoint refresh_time_;
   Tick displayed_tick_ = 0;

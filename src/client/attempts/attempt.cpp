@@ -14,8 +14,7 @@ Attempt::Attempt(TimePoint now, const ClientContext& context, AttemptKind kind, 
       summary{.kind = kind,
               .reason = AttemptReason::closer_site,
               .epoch = stream_epoch,
-              .destination_site_id = destination.site.id},
-      comparison{.gate = {context.settings.frame_format, context.settings.tuning.thresholds}} {
+              .destination_site_id = destination.site.id} {
   if (source != nullptr) {
     request.source_epoch = source->get_stream_epoch();
     request.source_pressure = source->get_status().pressure;

@@ -1,5 +1,7 @@
 #include "client/presentation/presenter.h"
 
+#include "protocol/pixel_checksum.h"
+
 namespace twinrender {
 namespace {
 
@@ -20,28 +22,36 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     resumption_tick_ = due_tick - suspension_tick_count;
   }
   resumption_tick_ = std::min(resumption_tick_, due_tick);
-  const ReceivedFrame* frame = try_switch(now, display_time, due_tick, pixels);
+  DecodedFramePointer frame = try_switch(now, display_time, due_tick);
   if (frame == nullptr) {
     frame = find_displayable_frame(attempts_.get_source(), due_tick);
-    if (frame != nullptr && !decode_frame(*frame, pixels)) {
-      frame = nullptr;
-    }
   }
   record_refresh(now, due_tick, frame != nullptr);
+  if (frame != nullptr) {
+    pair_with_twin(frame);
+    displayed_tick_ = frame->header.tick;
+    displayed_state_tick_ = frame->header.state_tick;
+  }
+  // A display slower than the ticks omits those before the next refresh's.
+  const Tick expired_tick = due_tick + (context_.timeline.get_tick_step_max().get_value() - 1);
+  for (const Stream* stream : attempts_.get_streams()) {
+    if (stream != nullptr) {
+      stream->get_decode_queue()->expire_through(expired_tick);
+      stream->get_decode_queue()->discard_through(displayed_tick_);
+    }
+  }
   if (frame == nullptr) {
     return std::nullopt;
   }
 
   const FrameHeader& header = frame->header;
-  compare_with_twin(*frame, pixels);
-  apply_transition(header.tick, pixels);
-  displayed_tick_ = header.tick;
-  displayed_state_tick_ = header.state_tick;
-  for (Stream* stream : attempts_.get_streams()) {
-    if (stream != nullptr) {
-      stream->get_frames().discard_through(displayed_tick_);
-    }
+  std::ranges::copy(frame->pixels, pixels.begin());
+  FrameIntegrity integrity = FrameIntegrity::unchecked;
+  if (header.pixel_checksum) {
+    integrity =
+        compute_pixel_checksum(pixels) == *header.pixel_checksum ? FrameIntegrity::intact : FrameIntegrity::corrupt;
   }
+  apply_transition(*frame, pixels);
   return PresentedFrame{.pixels = pixels,
                         .tick = header.tick,
                         .state_tick = header.state_tick,
@@ -52,7 +62,64 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
                         .state_hash = header.state_hash,
                         .pose = header.pose.pose,
                         .pose_time = TimePoint(header.pose.sample_time),
-                        .receive_time = frame->receive_time};
+                        .receive_time = frame->receive_time,
+                        .integrity = integrity};
+}
+
+Stream* Presenter::find_stream_to_decode() const {
+  for (Stream* stream : attempts_.get_streams()) {
+    if (stream != nullptr && stream->get_decode_queue()->has_work()) {
+      return stream;
+    }
+  }
+  return nullptr;
+}
+
+void Presenter::run_work(const UnlockedRunner& run_unlocked) {
+  if (const Stream* undecoded = find_stream_to_decode()) {
+    std::shared_ptr<DecodeQueue> queue = undecoded->get_decode_queue();
+    queue->decode_next_frame(run_unlocked);
+    for (Stream* stream : attempts_.get_streams()) {
+      if (stream != nullptr && stream->get_decode_queue() == queue) {
+        stream->handle_decoder_progress();
+      }
+    }
+  } else if (pending_pair_) {
+    compare_pending_pair(run_unlocked);
+  }
+}
+
+void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
+  const FramePair pair = *std::exchange(pending_pair_, std::nullopt);
+  const auto find_gate = [&] {
+    const Stream* twin = attempts_.get_twin();
+    return twin != nullptr && twin->get_stream_epoch() == pair.twin_epoch ? &attempts_.get_comparison()->gate : nullptr;
+  };
+  if (find_gate() == nullptr) {
+    return;
+  }
+  const ClientTuning& tuning = context_.settings.tuning;
+  ComparisonSettings settings{context_.settings.frame_format, tuning.thresholds};
+  if (!context_.codec.is_lossless()) {
+    settings.thresholds = tuning.signature_thresholds;
+  }
+  const bool needs_transition = find_gate()->needs_transition();
+  ComparisonResult result;
+  run_unlocked([&] { result = compare_pair(settings, *pair.source, *pair.twin, needs_transition); });
+  SimilarityGate* gate = find_gate();
+  if (gate == nullptr) {
+    return;
+  }
+  const std::optional<SimilarityScores> scores = result.scores;
+  gate->add_pair(pair.source->header.tick, std::move(result), context_.timeline.get_tick_step_max());
+  if (observer_) {
+    observer_({.tick = pair.source->header.tick,
+               .source = pair.source->pixels,
+               .twin = pair.twin->pixels,
+               .displayed = pair.source->pixels,
+               .scores = scores,
+               .matched_frame_count = gate->get_match_count()});
+  }
 }
 
 bool Presenter::should_defer_correction(TimePoint display_time) {
@@ -64,29 +131,23 @@ bool Presenter::should_defer_correction(TimePoint display_time) {
   return !is_in_gap && display_time - handover_display_time_ < correction_guard_time;
 }
 
-bool Presenter::decode_frame(const ReceivedFrame& frame, MutableByteView pixels) {
-  prefetch_span(frame.image);
-  return context_.codec.decode(frame.image, pixels);
-}
-
-const ReceivedFrame* Presenter::find_displayable_frame(Stream* stream, Tick due_tick) const {
+DecodedFramePointer Presenter::find_displayable_frame(const Stream* stream, Tick due_tick) const {
   if (stream == nullptr) {
     return nullptr;
   }
   const Tick first_tick = std::max(displayed_tick_ + 1, resumption_tick_);
-  const ReceivedFrame* frame = stream->get_frames().find_frame(first_tick, due_tick);
+  const DecodedFramePointer frame = stream->get_decode_queue()->find_frame(first_tick, due_tick);
   return frame != nullptr && frame->header.state_tick >= displayed_state_tick_ ? frame : nullptr;
 }
 
-const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time, Tick due_tick,
-                                           MutableByteView pixels) {
-  const ReceivedFrame* frame = find_displayable_frame(attempts_.get_twin(), due_tick);
+DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time, Tick due_tick) {
+  DecodedFramePointer frame = find_displayable_frame(attempts_.get_twin(), due_tick);
   if (frame == nullptr) {
     return nullptr;
   }
   SimilarityGate& gate = attempts_.get_comparison()->gate;
   const bool is_replacing = attempts_.is_replacing_source();
-  const ReceivedFrame* source_frame = find_displayable_frame(attempts_.get_source(), frame->header.tick);
+  const DecodedFramePointer source_frame = find_displayable_frame(attempts_.get_source(), frame->header.tick);
   if (source_frame != nullptr) {
     gate.compare_state(source_frame->header, frame->header);
   }
@@ -95,11 +156,11 @@ const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time
       gate.is_open(displayed_tick_) && frame->header.tick == due_tick && (is_replacing || !attempts_.is_twin_lossy());
   const bool may_bypass_gate = (is_replacing && !gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
   const bool is_granted = frame->header.is_granted || strategy == HandoverStrategy::ungated;
-  if (!is_granted || !(has_passed_gate || may_bypass_gate) || !decode_frame(*frame, pixels)) {
+  if (!is_granted || !(has_passed_gate || may_bypass_gate)) {
     return nullptr;
   }
   std::optional<Transition> transition =
-      has_passed_gate ? gate.take_transition() : create_hard_cut(source_frame, pixels);
+      has_passed_gate ? gate.take_transition() : create_hard_cut(source_frame, frame->pixels);
   transition_ = transition ? std::make_unique<SwitchTransition>(SwitchTransition{
                                  std::move(*transition), frame->header.tick - 1, gate.get_match_count()})
                            : nullptr;
@@ -107,50 +168,46 @@ const ReceivedFrame* Presenter::try_switch(TimePoint now, TimePoint display_time
   return frame;
 }
 
-std::optional<Transition> Presenter::create_hard_cut(const ReceivedFrame* source_frame, ByteView twin_pixels) {
-  Bytes& source_pixels = attempts_.get_comparison()->source_pixels;
-  if (source_pixels.empty() || (source_frame != nullptr && !decode_frame(*source_frame, source_pixels))) {
+std::optional<Transition> Presenter::create_hard_cut(const DecodedFramePointer& source_frame,
+                                                     ByteView twin_pixels) const {
+  const DecodedFramePointer& displayed = attempts_.get_comparison()->source_frame;
+  if (displayed == nullptr) {
     return std::nullopt;
   }
-  return Transition(context_.settings.frame_format, source_pixels, twin_pixels, false);
+  return Transition(context_.settings.frame_format, (source_frame ? source_frame : displayed)->pixels, twin_pixels,
+                    false);
 }
 
-void Presenter::compare_with_twin(const ReceivedFrame& source_frame, ByteView source_pixels) {
+void Presenter::pair_with_twin(const DecodedFramePointer& source_frame) {
   TwinComparison* comparison = attempts_.get_comparison();
   if (comparison == nullptr) {
     return;
   }
-  Stream* twin = attempts_.get_twin();
-  const Tick tick = source_frame.header.tick;
-  OverlapSnapshot snapshot{.tick = tick, .source = source_pixels, .displayed = source_pixels};
+  const Stream* twin = attempts_.get_twin();
+  const Tick tick = source_frame->header.tick;
   if (context_.settings.tuning.strategy != HandoverStrategy::gated) {
-    comparison->source_pixels.assign(source_pixels.begin(), source_pixels.end());
-  } else if (const auto* twin_frame = twin != nullptr ? twin->get_frames().find_frame(tick, tick) : nullptr) {
-    comparison->twin_pixels.resize(source_pixels.size());
-    if (decode_frame(*twin_frame, comparison->twin_pixels)) {
-      snapshot.twin = comparison->twin_pixels;
-      snapshot.scores = comparison->gate.compare_pair({source_frame.header, source_pixels},
-                                                      {twin_frame->header, comparison->twin_pixels},
-                                                      context_.timeline.get_tick_step_max());
-      snapshot.matched_frame_count = comparison->gate.get_match_count();
-    }
+    comparison->source_frame = source_frame;
+  } else if (auto twin_frame = twin != nullptr ? twin->get_decode_queue()->find_frame(tick, tick) : nullptr) {
+    comparison->gate.compare_state(source_frame->header, twin_frame->header);
+    pending_pair_ = {twin->get_stream_epoch(), source_frame, std::move(twin_frame)};
+    return;
   }
   if (observer_) {
-    observer_(snapshot);
+    observer_({.tick = tick, .source = source_frame->pixels, .displayed = source_frame->pixels});
   }
 }
 
-void Presenter::apply_transition(Tick tick, MutableByteView pixels) {
+void Presenter::apply_transition(const DecodedFrame& frame, MutableByteView pixels) {
   if (!transition_) {
     return;
   }
-  const Bytes twin_pixels = observer_ ? Bytes(pixels.begin(), pixels.end()) : Bytes{};
+  const Tick tick = frame.header.tick;
   Transition& transition = transition_->transition;
   transition.apply(tick - transition_->pair_tick, pixels);
   attempts_.record_flicker(transition.get_flicker());
   if (observer_) {
     observer_({.tick = tick,
-               .twin = twin_pixels,
+               .twin = frame.pixels,
                .displayed = pixels,
                .matched_frame_count = transition_->matched_frame_count,
                .has_switched = true});

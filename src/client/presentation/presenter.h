@@ -14,6 +14,9 @@ class Presenter {
   /// See Client::get_frame().
   [[nodiscard]] std::optional<PresentedFrame> present_frame(TimePoint now, TimePoint display_time,
                                                             MutableByteView pixels);
+  /// See Client::run_video_work().
+  [[nodiscard]] bool has_work() const { return pending_pair_ || find_stream_to_decode() != nullptr; }
+  void run_work(const UnlockedRunner& run_unlocked);
   void set_observer(std::function<void(const OverlapSnapshot&)> observer) { observer_ = std::move(observer); }
 
  private:
@@ -24,16 +27,25 @@ class Presenter {
     std::uint32_t matched_frame_count = 0;
   };
 
+  /// A displayed source frame and the twin's frame of the same tick.
+  struct FramePair {
+    StreamEpoch twin_epoch = 0;
+    DecodedFramePointer source;
+    DecodedFramePointer twin;
+  };
+
+  [[nodiscard]] Stream* find_stream_to_decode() const;
+  void compare_pending_pair(const UnlockedRunner& run_unlocked);
   [[nodiscard]] bool should_defer_correction(TimePoint display_time);
-  [[nodiscard]] bool decode_frame(const ReceivedFrame& frame, MutableByteView pixels);
   /// Returns the newest frame of stream that is due and follows the displayed one, or null.
-  [[nodiscard]] const ReceivedFrame* find_displayable_frame(Stream* stream, Tick due_tick) const;
-  /// Returns the twin's frame, decoded into pixels, if the client switches at this refresh.
-  const ReceivedFrame* try_switch(TimePoint now, TimePoint display_time, Tick due_tick, MutableByteView pixels);
+  [[nodiscard]] DecodedFramePointer find_displayable_frame(const Stream* stream, Tick due_tick) const;
+  /// Returns the twin's frame if the client switches at this refresh.
+  DecodedFramePointer try_switch(TimePoint now, TimePoint display_time, Tick due_tick);
   /// Returns the hard cut from the source to twin_pixels, for the comparison strategies.
-  [[nodiscard]] std::optional<Transition> create_hard_cut(const ReceivedFrame* source_frame, ByteView twin_pixels);
-  void compare_with_twin(const ReceivedFrame& source_frame, ByteView source_pixels);
-  void apply_transition(Tick tick, MutableByteView pixels);
+  [[nodiscard]] std::optional<Transition> create_hard_cut(const DecodedFramePointer& source_frame,
+                                                          ByteView twin_pixels) const;
+  void pair_with_twin(const DecodedFramePointer& source_frame);
+  void apply_transition(const DecodedFrame& frame, MutableByteView pixels);
   void record_refresh(TimePoint now, Tick due_tick, bool has_new_frame);
 
   ClientContext& context_;
@@ -46,6 +58,7 @@ class Presenter {
   Tick resumption_tick_ = 0;  ///< The oldest tick that may be displayed. However late, a later one is.
   TimePoint handover_display_time_ = distant_past;  ///< Of the latest refresh during a handover.
   Duration freeze_{};
+  std::optional<FramePair> pending_pair_;
   std::unique_ptr<SwitchTransition> transition_;
   std::function<void(const OverlapSnapshot&)> observer_;
 };

@@ -1,62 +1,51 @@
 #include "client/transport/frame_buffer.h"
 
-#include "protocol/wire.h"
-
 namespace twinrender {
-namespace {
-
-constexpr std::size_t slot_count_max = 64;
-
-}  // namespace
 
 FrameBuffer::Slot* FrameBuffer::acquire_slot(const FrameShard& shard) {
   if (const auto slot = std::ranges::find(slots_, shard.tick, &Slot::tick); slot != slots_.end()) {
-    return slot->payload_size == shard.payload_size ? &*slot : nullptr;
+    return slot->assembler.get_payload_size() == shard.payload_size ? &*slot : nullptr;
   }
   auto slot = std::ranges::find_if(slots_, [&](const Slot& candidate) { return candidate.tick <= discarded_tick_; });
-  if (slot == slots_.end()) {
-    slot = slots_.size() < slot_count_max ? slots_.emplace(slots_.end())
-                                          : std::ranges::min_element(slots_, {}, &Slot::tick);
+  if (slot == slots_.end() && slots_.size() < buffered_frame_count_max) {
+    slot = slots_.emplace(slots_.end());
+  } else if (slot == slots_.end()) {
+    slot = std::ranges::min_element(slots_, {}, &Slot::tick);
+    discard_through(std::min(slot->tick, shard.tick));
+    if (shard.tick < slot->tick) {
+      return nullptr;
+    }
   }
   slot->tick = shard.tick;
-  slot->payload_size = shard.payload_size;
-  slot->frame.reset();
-  slot->assembler.reset(shard.payload_size, get_shard_layout(shard.payload_size, shard_size_max));
+  slot->assembler.reset(shard.payload_size, shard_size_max);
   return &*slot;
 }
 
-std::optional<StreamStatus> FrameBuffer::add_shard(TimePoint now, const FrameShard& shard) {
+std::optional<AssembledFrame> FrameBuffer::add_shard(TimePoint now, const FrameShard& shard) {
   if (shard.tick <= discarded_tick_ || shard.payload_size == 0 || shard.payload_size > payload_size_max_) {
     return std::nullopt;
   }
   Slot* slot = acquire_slot(shard);
-  if (slot == nullptr || slot->assembler.is_complete()) {
+  std::optional<Bytes> payload =
+      slot != nullptr ? slot->assembler.add_shard(shard.block_index, shard.index, shard.data) : std::nullopt;
+  if (!payload) {
     return std::nullopt;
   }
-  slot->assembler.add_shard(shard.index, shard.data);
-  if (!slot->assembler.is_complete()) {
+  AssembledFrame assembled{{.header = {.tick = shard.tick}, .receive_time = now, .payload = std::move(*payload)}};
+  ReceivedFrame& frame = assembled.frame;
+  WireReader reader(frame.payload);
+  reader(frame.header, assembled.status, frame.signature);
+  if (!reader.is_valid() || frame.header.state_tick > shard.tick ||
+      shard.tick - frame.header.state_tick > prediction_tick_count_max) {
     return std::nullopt;
   }
-  WireReader reader(slot->assembler.get_payload());
-  FrameHeader header;
-  StreamStatus status;
-  reader(header, status);
-  if (!reader.is_valid() || header.tick != shard.tick || header.tick - header.state_tick > prediction_tick_count_max) {
-    return std::nullopt;
-  }
-  slot->frame = {header, reader.get_remainder(), now};
-  return status;
+  frame.image_offset = frame.payload.size() - reader.get_remainder().size();
+  return assembled;
 }
 
-const ReceivedFrame* FrameBuffer::find_frame(Tick first_tick, Tick last_tick) const {
-  const ReceivedFrame* newest = nullptr;
-  for (const Slot& slot : slots_) {
-    if (slot.frame && slot.tick >= first_tick && slot.tick <= last_tick &&
-        (newest == nullptr || slot.tick > newest->header.tick)) {
-      newest = &*slot.frame;
-    }
-  }
-  return newest;
+bool FrameBuffer::has_frame(Tick tick) const {
+  const auto slot = std::ranges::find(slots_, tick, &Slot::tick);
+  return tick <= discarded_tick_ || (slot != slots_.end() && slot->assembler.is_complete());
 }
 
 }  // namespace twinrender

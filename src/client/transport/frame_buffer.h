@@ -1,27 +1,38 @@
 #pragma once
 
-#include "protocol/erasure_code.h"
 #include "protocol/prefetch.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
 
+/// A stream assembles, and separately holds for decoding and for display, at most this many frames.
+inline constexpr std::size_t buffered_frame_count_max = 64;
+
 struct ReceivedFrame {
   FrameHeader header;
-  ByteView image;  ///< Encoded. Valid until the FrameBuffer changes.
   TimePoint receive_time;
+  Bytes signature;
+  Bytes payload;
+  std::size_t image_offset = 0;
+
+  [[nodiscard]] ByteView get_image() const { return ByteView(payload).subspan(image_offset); }
 };
 
-/// Assembles one stream's frames and holds them until their refresh.
+struct AssembledFrame {
+  ReceivedFrame frame;
+  StreamStatus status;
+};
+
+/// Assembles one stream's frames from their shards.
 class FrameBuffer {
  public:
   explicit FrameBuffer(std::size_t payload_size_max) : payload_size_max_(payload_size_max) {}
 
-  /// Returns the status of the frame that shard completes, if any.
-  std::optional<StreamStatus> add_shard(TimePoint now, const FrameShard& shard);
+  /// Returns the frame that shard completes, if any. Each frame is returned once.
+  [[nodiscard]] std::optional<AssembledFrame> add_shard(TimePoint now, const FrameShard& shard);
 
-  /// Returns the newest complete frame with a tick in [first_tick, last_tick], or null.
-  [[nodiscard]] const ReceivedFrame* find_frame(Tick first_tick, Tick last_tick) const;
+  /// True if the frame of tick is complete, or is no longer needed.
+  [[nodiscard]] bool has_frame(Tick tick) const;
   void prefetch_slots() const { prefetch_span(std::span(slots_)); }
   /// Frees the frames up to tick and ignores their later shards.
   void discard_through(Tick tick) { discarded_tick_ = std::max(discarded_tick_, tick); }
@@ -29,15 +40,13 @@ class FrameBuffer {
  private:
   struct Slot {
     Tick tick = 0;
-    std::uint32_t payload_size = 0;
-    std::optional<ReceivedFrame> frame;
-    ShardAssembler assembler;
+    PayloadAssembler assembler;
   };
 
   [[nodiscard]] Slot* acquire_slot(const FrameShard& shard);
 
   std::size_t payload_size_max_;
-  /// The first free slot is reused, so that a steady stream touches only two or three.
+  /// The first free slot is reused, so that a steady stream touches only one or two.
   std::vector<Slot> slots_;
   Tick discarded_tick_ = 0;
 };

@@ -10,6 +10,9 @@ constexpr TickCount backlog_tick_count_max = 4;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
 constexpr TickCount correction_tick_count_max = 12;
 constexpr TickCount pose_history_interval_tick_count = 3;
+/// A tighter limit would enlarge the frames whenever a queue delays their acknowledgements, which prolongs the queue.
+constexpr std::uint8_t chain_tick_count_max = 60;
+constexpr std::uint8_t clean_link_parity_count = 2;
 
 }  // namespace
 
@@ -62,6 +65,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
       poses_.assign_pose(now, tick, context_.timeline.get_arrival_deadline(tick) + context_.timeline.get_latch_time());
   context_.rate.set_streams(attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1, 0);
   update.frame_rate = context_.rate.get_frame_rate();
+  update.should_send_checksum = context_.settings.tuning.should_verify_frames;
   update.may_request_resend = plan.resend_lead.has_value();
   // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
   // it had sent before could then be applied twice.
@@ -77,6 +81,10 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
     update.render_budget =
         context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - plan.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
+    update.feedback = {stream->get_feedback()};
+    // Only a resend repairs a chain in time. Without one, each frame references an acknowledged one.
+    update.unacknowledged_tick_count_max =
+        plan.resend_lead || plan.parity_count <= clean_link_parity_count ? chain_tick_count_max : 0;
     const bool needs_history = update.role < StreamRole::displayed && !stream->get_status().has_pose_history;
     if (needs_history && (stream->get_status().state_tick == 0 || tick % pose_history_interval_tick_count == 0)) {
       stream->send_message(poses_.get_history());
@@ -111,8 +119,7 @@ TimePoint FrameRequester::request_resends(TimePoint now, const RequestPlan& plan
       // If the previous frames are missing too, the stream is stalled, and resends would only add to its load.
       // While the downlink still delivers, the frame is queued rather than lost, and a resend would delay the next one.
       if (stream != nullptr && stream->get_newest_tick() + gap_tick_count >= tick &&
-          now - stream->get_receive_time() >= plan.transmission_time &&
-          stream->get_frames().find_frame(tick, tick) == nullptr) {
+          now - stream->get_receive_time() >= plan.transmission_time && !stream->has_frame(tick)) {
         stream->send_repeatedly(ResendRequest{tick});
       }
     }

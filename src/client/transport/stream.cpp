@@ -18,8 +18,8 @@ Stream::Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const
     : cipher_(context.settings.credentials.session_key, identity, DatagramType::uplink,
               context.settings.first_packet_number),
       context_(context),
-      frames_(std::min(frame_prefix_size_max + context.codec.get_encoded_size_max(),
-                       data_shard_count_max * shard_size_max)),
+      frames_(std::min(frame_prefix_size_max + context.codec.get_encoded_size_max(), frame_payload_size_max)),
+      decode_queue_(std::make_shared<DecodeQueue>(context.codec, context.settings.frame_format.get_frame_size())),
       receive_time_(now),
       round_trip_(now, round_trip),
       stream_epoch_(identity.epoch),
@@ -46,20 +46,31 @@ bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
 
 void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
   context_.rate.record_arrival(now, downlink_.record_shard(now, shard, context_.rate.get_excess_delay()));
-  const std::optional<StreamStatus> status = frames_.add_shard(now, shard);
-  if (!status) {
+  std::optional<AssembledFrame> assembled = frames_.add_shard(now, shard);
+  if (!assembled) {
     return;
   }
-  const FrameHeader& header = frames_.find_frame(shard.tick, shard.tick)->header;
-  if (context_.inputs.is_rolled_back(header, *status)) {
+  const FrameHeader& header = assembled->frame.header;
+  if (context_.inputs.is_rolled_back(header, assembled->status)) {
     end_ = {AttemptReason::session_rolled_back};
     return;
   }
   context_.inputs.record_frame(header);
   first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
+  arrivals_[shard.tick % arrivals_.size()] = {shard.tick, header.state_tick, now};
   newest_tick_ = std::max(newest_tick_, shard.tick);
   context_.is_session_open = true;
-  handle_status(now, *status);
+  handle_status(now, assembled->status);
+  decode_queue_->add_frame(std::move(assembled->frame));
+}
+
+void Stream::handle_decoder_progress() {
+  const DecoderFeedback& feedback = get_feedback();
+  frames_.discard_through(std::max(feedback.decoded_tick, feedback.failed_tick));
+  const Tick failure_tick = std::max(feedback.blocked_tick, feedback.failed_tick);
+  if (std::exchange(reported_failure_tick_, failure_tick) < failure_tick && failure_tick > feedback.decoded_tick) {
+    send_message(FrameFeedback{feedback});
+  }
 }
 
 void Stream::handle_status(TimePoint now, const StreamStatus& status) {

@@ -2,7 +2,7 @@
 
 #include "client/client_context.h"
 #include "client/rate/round_trip_estimator.h"
-#include "client/transport/frame_buffer.h"
+#include "client/transport/decode_queue.h"
 #include "client/transport/loss_counter.h"
 
 namespace twinrender {
@@ -10,6 +10,12 @@ namespace twinrender {
 struct FirstFrame {
   Tick tick = 0;
   TimePoint receive_time;
+};
+
+struct FrameArrival {
+  Tick tick = 0;
+  Tick state_tick = 0;
+  TimePoint time;
 };
 
 /// The client's connection to one render instance.
@@ -26,13 +32,28 @@ class Stream {
   /// Call it at least once per tick. After the presentation delay has risen, the instance is ahead and has nothing to
   /// send, which is no silence.
   void record_next_tick(TimePoint now, Tick next_tick) { ahead_time_ = newest_tick_ >= next_tick ? now : ahead_time_; }
+  /// Call it after decoding. It tells the instance at once of a frame that could not be decoded.
+  void handle_decoder_progress();
+  void prefetch_frames() const {
+    frames_.prefetch_slots();
+    prefetch_object(*decode_queue_);
+  }
   /// See LossCounter. Call it once per tick.
   [[nodiscard]] std::uint64_t take_loss_count() { return losses_.take_loss_count(); }
   [[nodiscard]] float get_loss_share() const { return losses_.get_loss_share(); }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
   [[nodiscard]] StreamEpoch get_stream_epoch() const { return stream_epoch_; }
-  [[nodiscard]] FrameBuffer& get_frames() { return frames_; }
+  /// True if the frame of tick has arrived, or a later one has been decoded.
+  [[nodiscard]] bool has_frame(Tick tick) const { return frames_.has_frame(tick); }
+  /// Returns when one of the last 32 ticks' frames became complete, unless a later frame had been decoded by then.
+  [[nodiscard]] std::optional<FrameArrival> find_arrival(Tick tick) const {
+    const FrameArrival& arrival = arrivals_[tick % arrivals_.size()];
+    return arrival.tick == tick && tick != 0 ? std::optional(arrival) : std::nullopt;
+  }
+  /// Shared, since the stream may end while a frame is being decoded.
+  [[nodiscard]] const std::shared_ptr<DecodeQueue>& get_decode_queue() const { return decode_queue_; }
+  [[nodiscard]] const DecoderFeedback& get_feedback() const { return decode_queue_->get_feedback(); }
   /// Returns the latest status. Its state_tick is 0 before the first.
   [[nodiscard]] const StreamStatus& get_status() const { return status_; }
   [[nodiscard]] const std::optional<StreamEnd>& get_end() const { return end_; }
@@ -59,6 +80,9 @@ class Stream {
   StreamCipher cipher_;
   ClientContext& context_;
   FrameBuffer frames_;
+  std::shared_ptr<DecodeQueue> decode_queue_;
+  /// The newest frame that the instance has been told was not decoded.
+  Tick reported_failure_tick_ = 0;
   LossCounter losses_;
   StreamStatus status_;
   TimePoint receive_time_;
@@ -71,6 +95,7 @@ class Stream {
   std::uint32_t site_update_checksum_ = 0;
   std::optional<StreamEnd> end_;
   SiteDescriptor site_;
+  std::array<FrameArrival, 32> arrivals_{};
 };
 
 }  // namespace twinrender

@@ -42,7 +42,7 @@ bool run_decoders_input(ByteView input) {
   decode_messages<HandshakeRequest, HandshakeReply, UplinkMessage, DownlinkMessage, FeedRequest, FeedResponse>(input);
   std::ignore = decode_peer_message(input);
   std::ignore = open_handshake({}, input);
-  FrameBuffer buffer(data_shard_count_max * shard_size_max);
+  FrameBuffer buffer(3 * block_data_shard_count_max * shard_size_max);
   std::ignore = visit_records<FrameShard>(
       input, [&](const FrameShard& shard, ByteView /*encoding*/) { std::ignore = buffer.add_shard({}, shard); });
   try_parse<ConnectionError>([&] {
@@ -66,7 +66,7 @@ std::vector<Bytes> create_decoders_seeds() {
     }
   }
   Bytes payload;
-  WireWriter{payload}(FrameHeader{.tick = 1}, StreamStatus{});
+  WireWriter{payload}(FrameHeader{.tick = 1}, StreamStatus{}, Bytes{});
   payload.resize(1200);
   const ShardLayout layout = get_shard_layout(payload.size(), shard_size_max);
   Bytes parity(layout.shard_size);

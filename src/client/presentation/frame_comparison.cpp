@@ -1,0 +1,39 @@
+#include "client/presentation/frame_comparison.h"
+
+namespace twinrender {
+namespace {
+
+constexpr float visible_flicker = 1;
+/// The quantization errors of two lossy streams change from frame to frame, which a prediction from one pair omits.
+/// See journal/lossy-gate.md.
+constexpr float lossy_predicted_flicker_max = 0.8F;
+
+}  // namespace
+
+ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedFrame& source, const DecodedFrame& twin,
+                              bool should_prepare_transition) {
+  ComparisonResult result;
+  if (source.header.state_tick != twin.header.state_tick || source.header.pose.pose != twin.header.pose.pose) {
+    return result;
+  }
+  const auto* lossy_thresholds = std::get_if<SignatureThresholds>(&settings.thresholds);
+  if (lossy_thresholds == nullptr) {
+    result.scores = compare_frames(settings.format, source.pixels, twin.pixels);
+    result.is_match = result.scores->meets_thresholds(std::get<SimilarityThresholds>(settings.thresholds));
+  } else if (const std::size_t size = get_signature_size(settings.format);
+             source.signature.size() == size && twin.signature.size() == size) {
+    const SignatureScores scores = compare_signatures(settings.format, source.signature, twin.signature);
+    result.scores = {scores.mean_luma_difference, scores.cell_luma_difference_max, scores.cell_chroma_difference_max};
+    result.is_match = scores.meets_thresholds(*lossy_thresholds);
+  }
+  if (result.is_match && should_prepare_transition) {
+    const bool is_lossy = lossy_thresholds != nullptr;
+    result.transition.emplace(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0);
+    if (result.transition->predict_flicker() > (is_lossy ? lossy_predicted_flicker_max : visible_flicker)) {
+      result.transition.reset();
+    }
+  }
+  return result;
+}
+
+}  // namespace twinrender

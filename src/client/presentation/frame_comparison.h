@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/transport/decode_queue.h"
+#include "imaging/similarity.h"
+#include "imaging/transition.h"
+#include "video/frame_signature.h"
+
+namespace twinrender {
+
+struct ComparisonSettings {
+  FrameFormat format;
+  /// SignatureThresholds if the codec is lossy.
+  std::variant<SimilarityThresholds, SignatureThresholds> thresholds;
+};
+
+struct ComparisonResult {
+  /// Empty if the frames have different states or poses, or lack their signatures. A signature has no SSIM.
+  std::optional<SimilarityScores> scores;
+  bool is_match = false;
+  /// Set if it was requested, the frames match, and the switch will not flicker.
+  std::optional<Transition> transition;
+};
+
+/// Compares a source's frame with the twin's frame of the same tick.
+[[nodiscard]] ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedFrame& source,
+                                            const DecodedFrame& twin, bool should_prepare_transition);
+
+}  // namespace twinrender

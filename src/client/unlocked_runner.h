@@ -1,0 +1,11 @@
+#pragma once
+
+#include <functional>
+
+namespace twinrender {
+
+/// Calls its argument once. A host with threads releases the client's lock meanwhile, so the argument touches nothing
+/// that another call uses, and its caller keeps no pointer to a stream or an attempt across the call.
+using UnlockedRunner = std::function<void(const std::function<void()>&)>;
+
+}  // namespace twinrender

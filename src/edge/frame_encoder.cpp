@@ -1,0 +1,44 @@
+#include "edge/frame_encoder.h"
+
+#include "protocol/errors.h"
+#include "protocol/pixel_checksum.h"
+#include "video/frame_signature.h"
+
+namespace twinrender {
+
+void FrameEncoder::handle_update(const StreamUpdate& update) {
+  const std::uint32_t bitrate_max = context_.bitrate_max_kbit_per_s;
+  control_ = {update.bitrate_kbit_per_s == 0 ? bitrate_max : std::min(update.bitrate_kbit_per_s, bitrate_max),
+              update.unacknowledged_tick_count_max};
+  should_send_checksum_ = update.should_send_checksum;
+  handle_feedback(update.feedback);
+}
+
+MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamStatus& status, bool is_in_handover) {
+  const bool is_lossless = context_.codec->is_lossless();
+  Bytes signature;
+  if (is_lossless && should_send_checksum_) {
+    header.pixel_checksum = compute_pixel_checksum(context_.pixels);
+  } else if (!is_lossless && is_in_handover) {
+    signature = compute_signature(context_.game.get_profile().frame_format, context_.pixels);
+  }
+  // The prefix names the references, so it is written after the image, and ends where that starts.
+  const MutableByteView buffer = context_.payload;
+  const EncodedFrame encoded =
+      encoder_->encode({header.tick, header.pose.pose, context_.pixels, control_},
+                       buffer.subspan(frame_prefix_size_max, context_.codec->get_encoded_size_max()));
+  header.previous_tick = encoded.link.previous_tick;
+  header.reference_tick = encoded.link.reference_tick;
+  header.slot_index = encoded.link.slot_index;
+
+  Bytes& prefix = context_.plaintext;
+  prefix.clear();
+  WireWriter{prefix}(header, status, signature);
+  check_invariant(prefix.size() <= frame_prefix_size_max, "prefix_size={} exceeds frame_prefix_size_max={}",
+                  prefix.size(), frame_prefix_size_max);
+  const MutableByteView payload = buffer.subspan(frame_prefix_size_max - prefix.size(), prefix.size() + encoded.size);
+  std::ranges::copy(prefix, payload.begin());
+  return payload;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "edge/worker_context.h"
+#include "protocol/prefetch.h"
+#include "protocol/stream_messages.h"
+
+namespace twinrender {
+
+/// Turns one instance's rendered frames into payloads, as its client's updates direct.
+class FrameEncoder {
+ public:
+  explicit FrameEncoder(WorkerContext& context) : context_(context), encoder_(context.codec->create_encoder()) {}
+
+  void prefetch_encoder() const { prefetch_object(*encoder_); }
+  void prefetch_reference() const { encoder_->prefetch(); }
+  void handle_update(const StreamUpdate& update);
+  void handle_feedback(const DecoderFeedback& feedback) { encoder_->handle_feedback(feedback); }
+
+  /// Encodes WorkerContext::pixels and returns the payload, which lies in WorkerContext::payload and is followed there
+  /// by room for padding. Throws std::runtime_error if the encoder fails.
+  [[nodiscard]] MutableByteView encode_payload(FrameHeader header, const StreamStatus& status, bool is_in_handover);
+
+ private:
+  WorkerContext& context_;
+  std::unique_ptr<StreamEncoder> encoder_;
+  EncoderControl control_;
+  bool should_send_checksum_ = false;
+};
+
+}  // namespace twinrender
