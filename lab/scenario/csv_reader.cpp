@@ -76,12 +76,17 @@ std::optional<std::size_t> CsvReader::find_column(std::string_view name) const {
 }
 
 std::size_t CsvReader::get_column(std::string_view name) const {
-  const std::optional<std::size_t> column = find_column(name);
-  if (!column) {
-    throw_error_at(header_line_number_,
-                   fmt::format("missing column {:?}; the header row has {:?}", name, fmt::join(column_names_, ", ")));
+  return get_column({name});
+}
+
+std::size_t CsvReader::get_column(std::initializer_list<std::string_view> names) const {
+  for (const std::string_view name : names) {
+    if (const std::optional<std::size_t> column = find_column(name)) {
+      return *column;
+    }
   }
-  return *column;
+  throw_error_at(header_line_number_, fmt::format("missing column {:?}; the header row has {:?}",
+                                                  fmt::join(names, " or "), fmt::join(column_names_, ", ")));
 }
 
 bool CsvReader::read_row() {

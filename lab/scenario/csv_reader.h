@@ -29,6 +29,8 @@ class CsvReader {
 
   /// Returns the index of a column. name is in lower case, and matches the header in any case.
   [[nodiscard]] std::size_t get_column(std::string_view name) const;
+  /// Returns the column with the first of names that the header has.
+  [[nodiscard]] std::size_t get_column(std::initializer_list<std::string_view> names) const;
   [[nodiscard]] std::optional<std::size_t> find_column(std::string_view name) const;
 
   /// Advances to the next row that is not blank. Returns false at the end of the file.
@@ -50,6 +52,8 @@ class CsvReader {
     const bool is_present = column && get_text(*column).find_first_not_of(' ') != std::string_view::npos;
     return is_present ? std::optional(get_number(*column, minimum, maximum)) : std::nullopt;
   }
+
+  [[nodiscard]] std::size_t get_line_number() const { return row_.line_number; }
 
   /// Throws InputError for the current row.
   [[noreturn]] void throw_error(std::string_view cause) const { throw_error_at(row_.line_number, cause); }

@@ -13,22 +13,39 @@ namespace {
 
 using namespace scenario_limits;
 
-/// Identifiers appear in JSON reports, which must be UTF-8, and in command arguments, which cannot hold NUL.
-void check_identifier(const CsvReader& reader, std::string_view column_name, const std::string& id) {
+/// Also removes the no-break and zero-width spaces that text copied from a web page has.
+std::string_view trim_identifier(std::string_view id) {
+  for (std::size_t size = 0; std::exchange(size, id.size()) != id.size();) {
+    for (const std::string_view space : {" ", "\t", "\r", "\n", "\u00A0", "\u200B", "\uFEFF"}) {
+      id.remove_prefix(id.starts_with(space) ? space.size() : 0);
+      id.remove_suffix(id.ends_with(space) ? space.size() : 0);
+    }
+  }
+  return id;
+}
+
+}  // namespace
+
+// Identifiers appear in JSON reports, which must be UTF-8, and in command arguments, which cannot hold NUL.
+void IdentifierChecker::check_identifier(const std::string& id) {
   if (id.empty() || id.size() > site_id_size_max) {
-    reader.throw_error(fmt::format("{} has {} bytes; expected 1 to {}", column_name, id.size(), site_id_size_max));
+    reader_.throw_error(fmt::format("{} has {} bytes; expected 1 to {}", column_name_, id.size(), site_id_size_max));
   }
   if (id.find('\0') != std::string::npos) {
-    reader.throw_error(fmt::format("{} {:?} contains a NUL byte", column_name, id));
+    reader_.throw_error(fmt::format("{} {:?} contains a NUL byte", column_name_, id));
   }
   try {
     std::ignore = nlohmann::json(id).dump();
   } catch (const nlohmann::json::type_error&) {
-    reader.throw_error(fmt::format("{} is not valid UTF-8; save the file as UTF-8", column_name));
+    reader_.throw_error(fmt::format("{} is not valid UTF-8; save the file as UTF-8", column_name_));
+  }
+  const std::string& first_id = ids_by_trimmed_id_.try_emplace(std::string(trim_identifier(id)), id).first->second;
+  if (first_id != id) {
+    reader_.throw_error(
+        fmt::format("{} {:?} differs from the earlier {:?} only in surrounding spaces; remove them, or rename one",
+                    column_name_, id, first_id));
   }
 }
-
-}  // namespace
 
 IdentifierIndex read_sites(const std::filesystem::path& path, Scenario& scenario) {
   CsvReader reader(path, table_size_max);
@@ -42,6 +59,7 @@ IdentifierIndex read_sites(const std::filesystem::path& path, Scenario& scenario
   const auto defect_column = reader.find_column("defect");
 
   IdentifierIndex site_indexes;
+  IdentifierChecker id_checker(reader, "site_id");
   while (reader.read_row()) {
     ScenarioSite site{
         .id = std::string(reader.get_text(id_column)),
@@ -53,7 +71,7 @@ IdentifierIndex read_sites(const std::filesystem::path& path, Scenario& scenario
         .render_serial_cost = reader.find_number(serial_cost_column, 0U, render_extra_cost_max).value_or(0),
         .defect = std::string(defect_column ? reader.get_text(*defect_column) : ""),
     };
-    check_identifier(reader, "site_id", site.id);
+    id_checker.check_identifier(site.id);
     if (!site_indexes.emplace(site.id, scenario.sites.size()).second) {
       reader.throw_error(fmt::format("duplicate site_id {:?}", site.id));
     }
@@ -76,12 +94,13 @@ IdentifierIndex read_waypoints(const std::filesystem::path& path, Scenario& scen
   const Projection projection = scenario.get_projection();
 
   IdentifierIndex player_indexes;
+  IdentifierChecker id_checker(reader, "player_id");
   std::string id;
   while (reader.read_row()) {
     id = reader.get_text(id_column);
     const auto [entry, is_new] = player_indexes.try_emplace(id, scenario.players.size());
     if (is_new) {
-      check_identifier(reader, "player_id", id);
+      id_checker.check_identifier(id);
       if (scenario.players.size() == player_count_max) {
         reader.throw_error(fmt::format("the table exceeds the limit of {} players", player_count_max));
       }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/sites/nearby_sites.h"
+#include "scenario/site_index.h"
 
 namespace twinrender {
 
@@ -16,10 +16,14 @@ SiteList list_sites(const Scenario& scenario) {
 
 std::vector<std::uint32_t> estimate_peak_loads(const Scenario& scenario) {
   const auto sample_count = static_cast<std::size_t>(std::min(std::ceil(scenario.duration_s), 120.0));
-  const SiteList sites = list_sites(scenario);
   const Projection projection = scenario.get_projection();
+  std::vector<PlanePosition> sites(scenario.sites.size());
+  std::ranges::transform(scenario.sites, sites.begin(),
+                         [&](const ScenarioSite& site) { return projection.project(site.position); });
+  const SiteIndex site_index(sites);
   std::vector loads(sites.size(), std::vector<std::uint32_t>(sample_count));
-  NearbySiteCache nearby_sites;
+  SiteIndex::Nearest nearest;
+  PlanePosition queried_position;
   for (const ScenarioPlayer& player : scenario.players) {
     for (std::size_t sample = 0; sample < sample_count; ++sample) {
       const double time_s = (sample + 0.5) * scenario.duration_s / sample_count;
@@ -27,10 +31,10 @@ std::vector<std::uint32_t> estimate_peak_loads(const Scenario& scenario) {
         continue;
       }
       const PlanePosition position = player.get_position(time_s);
-      nearby_sites.update(sites, projection, position);
-      const NearbySite nearest = std::ranges::min(nearby_sites.get_sites(), {}, [&](const NearbySite& site) {
-        return get_squared_length(site.position - position);
-      });
+      if (get_squared_length(position - queried_position) >= nearest.valid_radius_m * nearest.valid_radius_m) {
+        nearest = site_index.find_nearest(position);
+        queried_position = position;
+      }
       ++loads[nearest.index][sample];
     }
   }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 #include "protocol/errors.h"
 
@@ -25,6 +26,11 @@ inline std::ifstream open_input_file(const std::filesystem::path& path, std::uin
         fmt::format("{}: cannot read the file: {}", path.string(), std::generic_category().message(errno)));
   }
   return file;
+}
+
+/// Returns the contents of a file that open_input_file() accepts.
+inline std::string read_input_file(const std::filesystem::path& path, std::uintmax_t size_max) {
+  return (std::ostringstream() << open_input_file(path, size_max).rdbuf()).str();
 }
 
 }  // namespace twinrender

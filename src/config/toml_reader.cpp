@@ -10,6 +10,39 @@
 namespace twinrender {
 namespace {
 
+constexpr std::size_t key_part_count_max = 16;
+
+/// Returns the offset after the string that starts at offset, or text.size() if it does not end.
+std::size_t skip_string(std::string_view text, std::size_t offset) {
+  const char quote = text[offset];
+  const std::string_view delimiter = text.substr(offset, text.substr(offset, 3) == std::string(3, quote) ? 3 : 1);
+  offset += delimiter.size();
+  while (offset < text.size() && !text.substr(offset).starts_with(delimiter)) {
+    offset += quote == '"' && text[offset] == '\\' ? 2 : 1;
+  }
+  // A multi-line string may end in quotes of its own.
+  return std::min(delimiter.size() == 1 ? offset + 1 : text.find_first_not_of(quote, offset), text.size());
+}
+
+/// The parser recurses once for each part of a dotted key and has no limit, so a long key would overflow the stack.
+void check_key_depths(const std::filesystem::path& path, std::string_view text) {
+  std::size_t part_count = 1;
+  for (std::size_t offset = 0; offset < text.size();) {
+    const char character = text[offset];
+    if (character == '"' || character == '\'') {
+      offset = skip_string(text, offset);
+    } else if (character == '#') {
+      offset = text.find('\n', offset);
+    } else if (character == '.' && ++part_count > key_part_count_max) {
+      throw InputError(fmt::format("{}:{}: a dotted key has more than {} parts", path.string(),
+                                   1 + std::ranges::count(text.substr(0, offset), '\n'), key_part_count_max));
+    } else {
+      part_count = character == '=' || character == ',' || character == '\n' ? 1 : part_count;
+      ++offset;
+    }
+  }
+}
+
 template <typename Value>
 bool is_array_of(const toml::node& node) {
   return node.is_array() && (node.as_array()->empty() || node.is_homogeneous<Value>());
@@ -35,10 +68,11 @@ std::vector<Value> get_elements(const toml::node& array) {
 }  // namespace
 
 void TomlReader::read_file(const std::filesystem::path& path, const Callback& read) {
-  std::ifstream file = open_input_file(path, toml_file_size_max);
+  const std::string text = read_input_file(path, toml_file_size_max);
+  check_key_depths(path, text);
   toml::table root;
   try {
-    root = toml::parse(file);
+    root = toml::parse(text);
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
   }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "input_files_fixture.h"
+#include "scenario/generator/city_files.h"
 #include "support/selection_trial.h"
 
 namespace twinrender {
@@ -177,6 +178,27 @@ TEST_F(GeneratorTest, uses_the_real_sites_along_the_real_routes) {
   EXPECT_THAT([&] { generate_and_load(options); }, throws_input_error("routes.csv: no route runs"));
   write_file("routes.csv", "route_id,latitude,longitude\nr,48,11\nr,-48,11\n");
   EXPECT_THAT([&] { generate_and_load(options); }, throws_input_error("routes.csv:3: the point is"));
+}
+
+TEST_F(GeneratorTest, reads_gtfs_and_opencellid_tables_as_they_are_published) {
+  const auto list_latitudes = [](const std::vector<GeoPosition>& positions) {
+    std::vector<double> latitudes(positions.size());
+    std::ranges::transform(positions, latitudes.begin(), &GeoPosition::latitude);
+    return latitudes;
+  };
+  const auto routes = read_route_vertices(write_file("shapes.txt",
+                                                     "shape_id,shape_pt_lat,shape_pt_lon,shape_pt_sequence\n"
+                                                     "a,48.8,11,10\nb,48,12,0\na,48,11,1\na,48.4,11,9\n"));
+  ASSERT_EQ(routes.size(), 2);
+  EXPECT_THAT(list_latitudes(routes[0]), testing::ElementsAre(48, 48.4, 48.8));
+  EXPECT_THAT(list_latitudes(read_site_positions(
+                  write_file("stops.txt", "stop_id,stop_lat,stop_lon,location_type\n1,48,11,0\n2,,,3\n3,49,11,\n"))),
+              testing::ElementsAre(48, 49));
+  EXPECT_THAT(list_latitudes(read_site_positions(
+                  write_file("cells.csv", "radio,mcc,net,area,cell,unit,lon,lat\nLTE,262,1,2,3,0,11,48\n"))),
+              testing::ElementsAre(48));
+  EXPECT_THAT([&] { std::ignore = read_site_positions(write_file("cells.csv", "lon,lat\n,\n11,\n")); },
+              throws_input_error("cells.csv:3: lat is"));
 }
 
 }  // namespace

@@ -153,5 +153,36 @@ TEST_F(LoadScenarioTest, table_errors_name_the_line_and_cause) {
   expect_error("sites.csv", sites_header, rows, "4098: the table exceeds the limit of 4096 sites");
 }
 
+TEST_F(LoadScenarioTest, identifiers_that_differ_only_in_surrounding_spaces_are_refused) {
+  for (const char* id : {"p1 ", " p1", "p1\u00A0"}) {
+    write_file("waypoints.csv", fmt::format("{}p1,0,48,11\n{},9,48,11\n", waypoints_header, id));
+    EXPECT_THAT([&] { load_with(""); }, throws_input_error("waypoints.csv:3: player_id"));
+  }
+  write_file("waypoints.csv", fmt::format("{}p 1 ,0,48,11\np 1 ,9,48,11\np1,0,48,11\n", waypoints_header));
+  EXPECT_EQ(load_with("").players.at(0).id, "p 1 ");
+  write_file("sites.csv", fmt::format("{}s1,48,11,1,1\ns1 ,48,11,1,1\n", sites_header));
+  EXPECT_THAT([&] { load_with(""); },
+              throws_input_error("sites.csv:3: site_id \"s1 \" differs from the earlier \"s1\""));
+}
+
+TEST_F(LoadScenarioTest, a_deep_dotted_key_is_an_error_and_other_dots_are_not) {
+  for (const char* part : {"a.", "\"=,\\\"#\" . ", "'\\'."}) {
+    std::string key;
+    for (int count = 0; count < 50'000; ++count) {
+      key += part;
+    }
+    for (const std::string& line : {key + "a = 1", "[" + key + "a]", "x = {y = \"\"\"\"\"\"\", " + key + "a = 1}"}) {
+      EXPECT_THAT([&] { load_with(line); }, throws_input_error("scenario.toml:8: a dotted key has more than 16 parts"));
+    }
+  }
+  const std::string dots(40, '.');
+  write_file("waypoints.csv", fmt::format("{}{},0,48,11\n", waypoints_header, dots));
+  EXPECT_EQ(load_with(fmt::format("link.loss_percent = 2.5 # it's {0}\n[[link_events]]\nstart_s = 1\nend_s = 2\n"
+                                  "jitter_ms = 2.5\nplayers = ['{0}']\n",
+                                  dots))
+                .link.loss_percent,
+            2.5);
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -5,6 +5,7 @@
 
 #include "protocol/errors.h"
 #include "scenario/generator/city_files.h"
+#include "scenario/site_index.h"
 
 namespace twinrender {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 constexpr GeoPosition synthetic_city_center{-37.8136, 144.9631};
 /// Of several base stations within this distance, only one becomes an edge site, unless the input has too few.
 constexpr double site_spacing_min_m = 150;
-/// A route is used where it is this close to a site.
-constexpr double coverage_radius_m = 700;
 constexpr double route_length_min_m = 250;
 /// Bounds the search for the center.
 constexpr std::size_t center_candidate_count_max = 500;
@@ -94,7 +93,7 @@ void add_nearest_sites(std::vector<PlanePosition> candidates, std::size_t site_c
 
 /// Resamples the polyline, and adds each stretch that is within radius_m of the center and near a site.
 void add_covered_routes(const std::vector<PlanePosition>& vertices, bool is_railway, double radius_m,
-                        District& district) {
+                        const SiteIndex& site_index, District& district) {
   Route route{is_railway};
   const auto finish_route = [&] {
     if (route.points.size() * route_step_m >= route_length_min_m) {
@@ -108,7 +107,7 @@ void add_covered_routes(const std::vector<PlanePosition>& vertices, bool is_rail
     while (offset_m < length_m) {
       const PlanePosition point = vertices[index - 1] + (vertices[index] - vertices[index - 1]) * (offset_m / length_m);
       if (get_distance_m({}, point) <= radius_m &&
-          get_distance_m(point, district.sites[district.find_nearest_site(point)]) <= coverage_radius_m) {
+          get_distance_m(point, district.sites[site_index.find_nearest(point).index]) <= coverage_radius_m) {
         route.points.push_back(point);
       } else {
         finish_route();
@@ -146,12 +145,12 @@ GeoPosition select_center(const std::vector<GeoPosition>& sites, const std::vect
 
 }  // namespace
 
-std::size_t District::find_nearest_site(PlanePosition position, std::optional<std::size_t> excluded_index) const {
+std::size_t District::find_neighbor(std::size_t site_index) const {
   std::size_t nearest_index = 0;
   double nearest_squared_distance = std::numeric_limits<double>::infinity();
   for (std::size_t index = 0; index < sites.size(); ++index) {
-    const double squared_distance = get_squared_length(sites[index] - position);
-    if (squared_distance < nearest_squared_distance && index != excluded_index) {
+    const double squared_distance = get_squared_length(sites[index] - sites[site_index]);
+    if (squared_distance < nearest_squared_distance && index != site_index) {
       nearest_squared_distance = squared_distance;
       nearest_index = index;
     }
@@ -178,14 +177,15 @@ District select_district(const GeneratorOptions& options, std::size_t site_count
   }
 
   const double radius_m = get_distance_m({}, std::ranges::max(district.sites, {}, get_squared_length)) + 100;
+  const SiteIndex site_index(district.sites);
   for (const CityRoute& route : city_routes) {
-    add_covered_routes(project_all(projection, route.vertices), route.is_railway, radius_m, district);
+    add_covered_routes(project_all(projection, route.vertices), route.is_railway, radius_m, site_index, district);
   }
   const auto synthetic_route_count = city_routes.empty() ? 2 + std::lround(std::sqrt(district.sites.size())) : 0;
   for (int index = 0; index < synthetic_route_count; ++index) {
     const PlanePosition through =
         index < 2 ? PlanePosition{} : district.sites[random.draw_index(district.sites.size())];
-    add_covered_routes(synthesize_route(through, radius_m, random), index % 6 == 5, radius_m, district);
+    add_covered_routes(synthesize_route(through, radius_m, random), index % 6 == 5, radius_m, site_index, district);
   }
   if (district.routes.empty()) {
     throw InputError(fmt::format("{}: no route runs for {} m within {} m of the selected sites",

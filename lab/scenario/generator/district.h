@@ -22,13 +22,12 @@ struct District {
   /// The stretches of the city's routes that the sites cover. Not empty.
   std::vector<Route> routes;
 
-  [[nodiscard]] std::size_t find_nearest_site(PlanePosition position,
-                                              std::optional<std::size_t> excluded_index = std::nullopt) const;
-  [[nodiscard]] std::size_t find_neighbor(std::size_t site_index) const {
-    return find_nearest_site(sites[site_index], site_index);
-  }
+  /// Returns the index of the nearest other site.
+  [[nodiscard]] std::size_t find_neighbor(std::size_t site_index) const;
 };
 
+/// A route is used where it is this close to a site.
+inline constexpr double coverage_radius_m = 700;
 /// A venue is the disc of this radius around the center.
 inline constexpr double venue_radius_m = 150;
 

@@ -6,7 +6,6 @@
 
 #include <array>
 #include <map>
-#include <sstream>
 
 #include "config/input_file.h"
 
@@ -22,7 +21,7 @@ constexpr std::string_view manifest_name = ".twinrender-generated";
 using Manifest = std::map<std::string, std::string>;
 
 std::string compute_file_digest(const fs::path& path) {
-  const std::string content = (std::ostringstream() << open_input_file(path, UINTMAX_MAX).rdbuf()).str();
+  const std::string content = read_input_file(path, UINTMAX_MAX);
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const std::uint8_t*>(content.data()), content.size(), digest.data());
   return fmt::format("{:02x}", fmt::join(digest, ""));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/sites/site_selector.h"
+#include "scenario/site_index.h"
 #include "scenario/site_load.h"
 
 namespace twinrender {
@@ -36,11 +37,12 @@ class TrafficGenerator {
         district_(builder.get_district()),
         random_(builder.get_random()),
         duration_s_(builder.get_duration_s()),
-        sites_(std::make_shared<SiteList>(list_sites(builder.get_scenario()))),
+        sites_(list_sites(builder.get_scenario())),
+        site_index_(district_.sites),
         stops_by_site_(district_.sites.size()) {
     for (const Route& route : district_.routes) {
       for (std::size_t index = 0; index < route.points.size(); ++index) {
-        stops_by_site_[district_.find_nearest_site(route.points[index])].push_back({&route, index});
+        stops_by_site_[site_index_.find_nearest(route.points[index]).index].push_back({&route, index});
         const auto get_center_distance_m = [](Stop stop) {
           return get_distance_m({}, stop.route->points[stop.point_index]);
         };
@@ -113,11 +115,25 @@ class TrafficGenerator {
     return best;
   }
 
+  /// Includes the nearest site of every position on track. The selector scans its whole list.
+  [[nodiscard]] std::shared_ptr<const SiteList> list_reachable_sites(const Track& track) const {
+    const PlanePosition center = interpolate_position(track, duration_s_ / 2);
+    double extent_m = 0;
+    for (const Waypoint& waypoint : track) {
+      extent_m = std::max(extent_m, get_distance_m(center, waypoint.position));
+    }
+    const auto sites = std::make_shared<SiteList>();
+    for (const std::size_t index : site_index_.list_within(center, extent_m + 2 * coverage_radius_m)) {
+      sites->push_back(sites_[index]);
+    }
+    return sites;
+  }
+
   /// Counts the handovers that the real selector makes on the ride, without noise.
   Ride generate_ride_through(Stop stop, double stop_time_s) {
     Ride ride{generate_ride(*stop.route, stop.point_index, stop_time_s, duration_s_, random_)};
     const Projection projection(district_.center);
-    SiteSelector selector(ClientTuning{}.selection_policy, sites_, 0);
+    SiteSelector selector(ClientTuning{}.selection_policy, list_reachable_sites(ride.track), 0);
     for (Duration elapsed{}; elapsed + 1s < duration_s_ * 1s; elapsed += 500ms) {
       const TimePoint now(elapsed);
       selector.add_position(now, projection.unproject(interpolate_position(ride.track, elapsed / 1.0s)));
@@ -158,7 +174,8 @@ class TrafficGenerator {
   const District& district_;
   RandomStream& random_;
   double duration_s_;
-  std::shared_ptr<const SiteList> sites_;
+  SiteList sites_;
+  SiteIndex site_index_;
   std::vector<std::vector<Stop>> stops_by_site_;  ///< Of the sites that have a route.
   Stop center_stop_;
 };
