@@ -7,6 +7,7 @@ install(FILES packaging/cluster.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinre
 install(FILES packaging/twinrender-edge@.service packaging/twinrender-logic@.service
   DESTINATION lib/systemd/system COMPONENT program)
 install(FILES packaging/common.conf DESTINATION lib/systemd/system/twinrender-.service.d COMPONENT program)
+install(FILES packaging/30-twinrender.conf DESTINATION lib/sysctl.d COMPONENT program)
 
 foreach(name client server)
   install(TARGETS twinrender_${name}_shared EXPORT twinrender

@@ -10,8 +10,9 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 
-# Earlier releases of libraft have the same soname and lack safety fixes.
-set(server_dependencies "libraft0 (>= ${raft_VERSION})")
+# Other releases of libraft have the same soname. Earlier ones lack safety fixes, and later ones change who frees
+# raft_update.entries.batch. The upper bound admits Debian's revisions and repacks of this release.
+set(server_dependencies "libraft0 (>= ${raft_VERSION}), libraft0 (<< ${raft_VERSION}.0~)")
 # Only --picture reads the font.
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_SUGGESTS fonts-dejavu-core)
 set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS fonts-dejavu-core)

@@ -8,6 +8,7 @@
 #include "protocol/errors.h"
 #include "runner/detached_cluster.h"
 #include "runner/host_list.h"
+#include "runtime/descriptor.h"
 #include "scenario/generator/generator.h"
 
 namespace twinrender {
@@ -59,7 +60,7 @@ void print_next_commands(const std::string& program, const ClusterOptions& optio
   for (const NodeId id : nonmember_ids) {
     fmt::print("  {} member add {} {}\n", program, id, config_option);
   }
-  fmt::print("  {0} status {1}\n  {0} dashboard {1}\n", program, config_option);
+  fmt::print("  {0} status {1}\n  {0} dashboard {1} --demo-player\n", program, config_option);
   fmt::print("  {} loadgen {} --scenario {} --output {} --name local\n", program, config_option,
              fs::exists(scenario_path) ? quote_for_shell(scenario_path) : "FILE",
              quote_for_shell(options.directory / "load"));
@@ -67,6 +68,10 @@ void print_next_commands(const std::string& program, const ClusterOptions& optio
 }
 
 void execute_up(const ClusterOptions& options) {
+  fs::create_directories(options.directory);
+  // A concurrent command waits here, and then finds the configuration, the keys and the running nodes.
+  const Descriptor directory(options.directory, O_RDONLY);
+  directory.acquire_lock();
   const DetachedCluster cluster(options.directory);
   if (!fs::exists(cluster.get_config_path())) {
     create_config(cluster, options);

@@ -4,12 +4,12 @@
 
 #include "daemon/cluster_admin.h"
 #include "daemon/keys.h"
+#include "daemon/process_resources.h"
 #include "history/history_tables.h"
 #include "protocol/errors.h"
 #include "runner/detached_process.h"
 #include "runner/output_directory.h"
 #include "runner/scenario_cluster.h"
-#include "runner/system_information.h"
 
 namespace twinrender {
 namespace {

@@ -3,6 +3,7 @@
 #include <sys/utsname.h>
 
 #include "config/input_file.h"
+#include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "runner/output_directory.h"
 #include "runner/system_information.h"

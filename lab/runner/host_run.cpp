@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "daemon/process_resources.h"
 #include "history/csv_fields.h"
 #include "history/definitions.h"
 #include "history/history_tables.h"

@@ -10,7 +10,4 @@ namespace twinrender {
 /// Converts a value such as "12 kB". Returns 0 if there is none.
 [[nodiscard]] std::uint64_t read_proc_size_bytes(const std::filesystem::path& path, std::string_view key);
 
-/// Returns the number of cores that this process may run on.
-[[nodiscard]] std::size_t count_available_cores();
-
 }  // namespace twinrender

@@ -27,4 +27,7 @@ void add_keys_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
 void add_operator_commands(CLI::App& app, CommandContext& context);
 
+/// Adds the subcommands renew and reload to the command keys.
+void add_certificate_commands(CLI::App& keys);
+
 }  // namespace twinrender

@@ -12,7 +12,7 @@ namespace {
 struct DashboardOptions {
   std::filesystem::path config_path;
   std::string listen_address = "127.0.0.1:0";
-  bool is_demo_player_disabled = false;
+  bool has_demo_player = false;
 };
 
 void serve_until_signal(const DashboardOptions& options, const Game& game) {
@@ -23,7 +23,7 @@ void serve_until_signal(const DashboardOptions& options, const Game& game) {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   const Dashboard dashboard(options.config_path, resolve_address(options.listen_address), game,
-                            !options.is_demo_player_disabled);
+                            options.has_demo_player);
   fmt::print("{}\n", dashboard.get_url());
   std::fflush(stdout);
   int signal_number = 0;
@@ -39,7 +39,8 @@ void add_dashboard_command(CLI::App& app, CommandContext& context) {
   command->add_option("--listen", options->listen_address, "Where to serve plain HTTP; port 0 selects a free port")
       ->type_name("HOST:PORT")
       ->capture_default_str();
-  command->add_flag("--no-demo-player", options->is_demo_player_disabled, "Do not add a player to the game's world");
+  command->add_flag("--demo-player,!--no-demo-player", options->has_demo_player,
+                    "Add a player to the game's world, and show its frames; for test clusters");
   command->callback([options, &context] { serve_until_signal(*options, context.game); });
 }
 

@@ -12,7 +12,10 @@ namespace twinrender {
 namespace {
 
 constexpr api::SessionId session_id_max = game_entity_bit - 1;
-constexpr int default_token_lifetime_s = 86'400;
+/// docs/security.md derives it from the limit on random nonces.
+constexpr int default_token_lifetime_s = 3600;
+/// What `keys retire` assumes of the issuer. Too long a value only delays a retirement; too short a one ends sessions.
+constexpr int assumed_token_lifetime_s = 86'400;
 
 /// Makes every edge reload its keys. Throws AdminError unless each then holds key_id exactly if is_expected.
 void reload_edges(const ClusterConfig& config, std::uint32_t key_id, bool is_expected) {
@@ -67,7 +70,7 @@ void add_retire_command(CLI::App& keys) {
   const CLI::Option* lifetime = retire->add_option("--token-lifetime", "The longest lifetime of the key's tokens")
                                     ->type_name("SECONDS")
                                     ->check(CLI::Range(0, std::numeric_limits<int>::max()).description(""))
-                                    ->default_val(default_token_lifetime_s);
+                                    ->default_val(assumed_token_lifetime_s);
   const CLI::Option* force = retire->add_flag("--force")->description("Remove a compromised key even if it is in use");
   set_config_callback(*retire, [=](const ClusterConfig& config) {
     retire_key(config, id->as<std::uint32_t>(), lifetime->as<int>(), force->as<bool>());
@@ -128,6 +131,7 @@ void add_keys_commands(CLI::App& app, CommandContext& /*context*/) {
   });
 
   add_retire_command(*keys);
+  add_certificate_commands(*keys);
   add_token_command(app);
 }
 

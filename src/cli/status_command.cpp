@@ -55,7 +55,8 @@ Row make_status_row(const EdgeStatus& status) {
   const EdgeStatistics& statistics = status.statistics;
   return make_row(status.site.id, status.get_state_name(), statistics.instance_count, statistics.twin_count,
                   statistics.capacity, fmt::format("{:.0f}%", 100 * status.utilization),
-                  format_milliseconds(statistics.feed_lag), statistics.are_migrations_paused ? "paused" : "on");
+                  statistics.feed_lag ? format_milliseconds(*statistics.feed_lag) : "no feed",
+                  statistics.are_migrations_paused ? "paused" : "on");
 }
 
 NodeId get_id(const LogicConfig& node) {
@@ -109,7 +110,18 @@ json convert_replies(const auto& nodes, const auto& replies) {
   return array;
 }
 
-/// Returns whether every node answered without a failure condition.
+/// A draining edge counts as healthy while another edge admits its sessions.
+bool is_cluster_healthy(const LogicReplies& logic_nodes, const EdgeReplies& edges) {
+  const auto is_ready = [](const NodeReply<LogicStatus>& reply) { return reply.status && reply.status->is_ready; };
+  const auto is_serving = [](const NodeReply<EdgeStatus>& reply) {
+    return reply.status && reply.status->statistics.is_ready && !has_failure(reply.status->conditions);
+  };
+  const auto is_admitting = [](const NodeReply<EdgeStatus>& reply) { return reply.status && reply.status->is_ready(); };
+  return std::ranges::all_of(logic_nodes, is_ready) && std::ranges::all_of(edges, is_serving) &&
+         (edges.empty() || std::ranges::any_of(edges, is_admitting));
+}
+
+/// Returns is_cluster_healthy().
 bool print_status(const ClusterConfig& config, bool is_json) {
   const ClusterAdmin admin(config);
   std::future<LogicReplies> pending = std::async(std::launch::async, [&] { return admin.query_logic_nodes(); });
@@ -130,14 +142,13 @@ bool print_status(const ClusterConfig& config, bool is_json) {
                   edges);
     print_conditions(logic_nodes, edges);
   }
-  const auto is_healthy = [](const auto& reply) { return reply.status && !has_failure(reply.status->conditions); };
-  return std::ranges::all_of(logic_nodes, is_healthy) && std::ranges::all_of(edges, is_healthy);
+  return is_cluster_healthy(logic_nodes, edges);
 }
 
 }  // namespace
 
 void add_status_command(CLI::App& app, CommandContext& context) {
-  CLI::App* status = app.add_subcommand("status", "Show every node. Exits with 1 if one is unreachable or has failed");
+  CLI::App* status = app.add_subcommand("status", "Show every node. Exits with 1 if one is unreachable or not ready");
   const CLI::Option* is_json = status->add_flag("--json")->description("Print every statistic as JSON");
   set_config_callback(*status, [&context, is_json](const ClusterConfig& config) {
     context.exit_status = print_status(config, is_json->as<bool>()) ? 0 : 1;

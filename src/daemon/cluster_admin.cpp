@@ -124,9 +124,15 @@ EdgeReplies ClusterAdmin::query_edges(const Command& command) const {
                                        [&](const EdgeConfig& edge) { return query_edge(edge, command); });
 }
 
-LogicReplies ClusterAdmin::query_logic_nodes() const {
-  return query_in_parallel<LogicStatus>(config_.logic_nodes,
-                                        [&](const LogicConfig& node) { return query_logic_node(node); });
+LogicReplies ClusterAdmin::query_logic_nodes(const Command& command) const {
+  return query_in_parallel<LogicStatus>(config_.logic_nodes, [&](const LogicConfig& node) {
+    LogicStatus status = query_logic_node(node);
+    if (command) {
+      command(AdminClient(node.admin_address, secret_));
+      status = query_logic_node(node);
+    }
+    return status;
+  });
 }
 
 LogicStatus ClusterAdmin::query_leader(Duration timeout) const {

@@ -36,7 +36,7 @@ class ClusterAdmin {
   EdgeStatus query_edge(const EdgeConfig& edge, const Command& command = nullptr) const;
   /// Both query their nodes in parallel.
   [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const;
-  [[nodiscard]] LogicReplies query_logic_nodes() const;
+  [[nodiscard]] LogicReplies query_logic_nodes(const Command& command = nullptr) const;
 
   /// Throws AdminError if no reachable node leads within timeout.
   [[nodiscard]] LogicStatus query_leader(Duration timeout = {}) const;

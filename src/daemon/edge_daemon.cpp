@@ -1,4 +1,5 @@
 #include <asio/signal_set.hpp>
+#include <thread>
 
 #include "daemon/admin_paths.h"
 #include "daemon/admin_requests.h"
@@ -6,6 +7,8 @@
 #include "daemon/edge_recorder.h"
 #include "daemon/event_loop_call.h"
 #include "daemon/feed_network.h"
+#include "daemon/host_requirements.h"
+#include "daemon/key_reload.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
 #include "daemon/process_resources.h"
@@ -73,6 +76,7 @@ class EdgeDaemon {
 
   void run() {
     log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
+    log_resource_warnings();
     feed_network_.connect_to_feed_nodes(cluster_, config_, node_.get_feed());
     wait_for_signal();
     std::vector<std::jthread> threads;
@@ -90,6 +94,15 @@ class EdgeDaemon {
   }
 
  private:
+  void log_resource_warnings() {
+    const UdpSocket& socket = workers_.front().get_socket();
+    for (const auto& [resource, message] : list_resource_warnings(
+             settings_,
+             {socket.get_buffer_size(), measure_core_count(), find_link_mbit_per_s(socket.get_local_address())})) {
+      log_.log_event("resource_warning", {{"resource", resource}, {"message", message}});
+    }
+  }
+
   void poll_site() {
     local_node_.io_context.poll();
     const TimePoint now = Clock::now();
@@ -117,7 +130,7 @@ class EdgeDaemon {
   void wait_for_signal() {
     signals_.async_wait([this](std::error_code, int signal_number) {
       if (signal_number == SIGHUP) {
-        log_.post_task([this] { reload_keys_after_signal(); });
+        post_key_reload(log_, [this] { reload_keys(); });
       } else if (stop_deadline_) {
         stop_source_.request_stop();
       } else {
@@ -156,6 +169,7 @@ class EdgeDaemon {
   EdgeStatus get_status() {
     EdgeStatus status{.site = settings_.site,
                       .cluster_name = cluster_.name,
+                      .certificate_expiry_unix_s = local_node_.tls.get_expiry_unix_s(),
                       .statistics = node_.get_statistics(),
                       .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
                       .cluster_id = node_.get_feed().get_cluster_choice().get_cluster_id().value_or(0),
@@ -170,14 +184,7 @@ class EdgeDaemon {
 
   void reload_keys() {
     call_on_event_loop(local_node_, [this, keys = load_token_keys(cluster_.keys_directory)] { set_token_keys(keys); });
-  }
-
-  void reload_keys_after_signal() {
-    try {
-      reload_keys();
-    } catch (const std::runtime_error& error) {
-      log_.log_event("key_reload_failed", {{"cause", error.what()}});
-    }
+    reload_certificates(local_node_, cluster_.keys_directory, edge_role, log_);
   }
 
   EdgeStatus fetch_status() {

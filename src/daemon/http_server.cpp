@@ -2,13 +2,16 @@
 
 #include <httplib.h>
 #include <openssl/crypto.h>
+#include <poll.h>
 
-#include <csignal>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <nlohmann/json.hpp>
 
+#include "daemon/http_header_reader.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
-#include "runtime/address_text.h"
+#include "runtime/tcp_acceptor.h"
 
 namespace twinrender {
 namespace {
@@ -17,6 +20,39 @@ using httplib::Request;
 using httplib::Response;
 
 constexpr Duration socket_timeout = 2s;
+
+/// Gives the library the bytes that are already received, and then those of the socket.
+class RequestStream final : public httplib::Stream {
+ public:
+  RequestStream(int descriptor, std::string_view received) : descriptor_(descriptor), received_(received) {}
+
+  [[nodiscard]] bool is_readable() const override { return !received_.empty() || wait_for_event(POLLIN); }
+  [[nodiscard]] bool is_writable() const override { return wait_for_event(POLLOUT); }
+  ssize_t read(char* data, std::size_t size) override {
+    if (received_.empty()) {
+      return is_readable() ? recv(descriptor_, data, size, MSG_DONTWAIT) : -1;
+    }
+    const std::size_t copied_size = received_.copy(data, size);
+    received_.remove_prefix(copied_size);
+    return static_cast<ssize_t>(copied_size);
+  }
+  ssize_t write(const char* data, std::size_t size) override {
+    return is_writable() ? send(descriptor_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL) : -1;
+  }
+  // No route uses the addresses.
+  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  [[nodiscard]] int socket() const override { return descriptor_; }
+
+ private:
+  [[nodiscard]] bool wait_for_event(std::int16_t event) const {
+    pollfd request{.fd = descriptor_, .events = event};
+    return TEMP_FAILURE_RETRY(poll(&request, 1, socket_timeout / 1ms)) == 1;
+  }
+
+  int descriptor_;
+  std::string_view received_;
+};
 
 void handle_exception(const Request& /*request*/, Response& response, std::exception_ptr exception) {
   try {
@@ -67,51 +103,66 @@ void add_post_route(httplib::Server& server, const std::string& path,
   });
 }
 
-HttpServer::HttpServer(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
-    : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [thread_count = settings.thread_count] { return new httplib::ThreadPool(thread_count); };
-  // The library polls an idle keep-alive connection every few milliseconds.
-  server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1);
-  server_->set_read_timeout(socket_timeout).set_write_timeout(socket_timeout);
-  server_->set_tcp_nodelay(true).set_exception_handler(handle_exception);
-  server_->set_pre_routing_handler([settings](const Request& request, Response& response) {
-    if (is_authorized(settings, request)) {
-      return httplib::Server::HandlerResponse::Unhandled;
-    }
-    response.set_header("WWW-Authenticate", "Bearer");
-    set_reply(response, 401, "the bearer token is missing or differs from this server's secret");
-    return httplib::Server::HandlerResponse::Handled;
-  });
-  // The default, SO_REUSEPORT, would let two nodes share one port unnoticed.
-  server_->set_socket_options([](int descriptor) {
-    const int is_enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
-  });
-  add_routes(*server_);
-  const Address& bind_address = settings.bind_address;
-  const std::string host = format_host(bind_address);
-  port_ = bind_address.port == 0 ? server_->bind_to_any_port(host)
-                                 : (server_->bind_to_port(host, bind_address.port) ? bind_address.port : -1);
-  if (port_ < 0) {
-    throw std::system_error(errno, std::generic_category(),
-                            fmt::format("cannot listen on {} {}", settings.address_name, format_address(bind_address)));
+/// The library's own accept loop gives a thread to every connection, and reads a header of any size.
+class HttpServer::Implementation : private httplib::Server {
+ public:
+  Implementation(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
+      : header_reader_(socket_timeout, std::bind_front(&Implementation::queue_request, this)),
+        acceptor_(io_context_, settings.address_name, settings.bind_address,
+                  std::bind_front(&HttpHeaderReader::read_header, &header_reader_)),
+        request_threads_(settings.thread_count) {
+    set_exception_handler(handle_exception);
+    set_pre_routing_handler([settings](const Request& request, Response& response) {
+      if (is_authorized(settings, request)) {
+        return HandlerResponse::Unhandled;
+      }
+      response.set_header("WWW-Authenticate", "Bearer");
+      set_reply(response, 401, "the bearer token is missing or differs from this server's secret");
+      return HandlerResponse::Handled;
+    });
+    add_routes(*this);
+    event_thread_ = std::thread([this] { io_context_.run(); });
   }
-  thread_ = std::thread([this] {
-    // The library stops listening if a signal interrupts accept().
-    sigset_t signals;
-    sigfillset(&signals);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    server_->listen_after_bind();
-  });
-  // stop() has no effect before this.
-  while (!server_->is_running()) {
-    std::this_thread::sleep_for(100us);
-  }
-}
 
-HttpServer::~HttpServer() {
-  server_->stop();
-  thread_.join();
+  ~Implementation() override {
+    io_context_.stop();
+    event_thread_.join();
+    request_threads_.join();
+  }
+
+  [[nodiscard]] int get_port() const { return acceptor_.get_port(); }
+
+ private:
+  void queue_request(asio::ip::tcp::socket socket, std::string received) {
+    if (request_count_ >= waiting_connection_count_max) {
+      return;
+    }
+    ++request_count_;
+    asio::post(request_threads_, [this, socket = std::move(socket), received = std::move(received)]() mutable {
+      std::error_code ignored;
+      std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
+      RequestStream stream(socket.native_handle(), received);
+      bool is_closed = false;
+      process_request(stream, true, is_closed, nullptr);
+      --request_count_;
+    });
+  }
+
+  asio::io_context io_context_;
+  HttpHeaderReader header_reader_;
+  TcpAcceptor acceptor_;
+  std::atomic<std::size_t> request_count_ = 0;  ///< Queued or running.
+  asio::thread_pool request_threads_;
+  std::thread event_thread_;
+};
+
+HttpServer::HttpServer(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
+    : implementation_(std::make_unique<Implementation>(settings, add_routes)) {}
+
+HttpServer::~HttpServer() = default;
+
+int HttpServer::get_port() const {
+  return implementation_->get_port();
 }
 
 }  // namespace twinrender

@@ -4,7 +4,6 @@
 #include <memory>
 #include <set>
 #include <string>
-#include <thread>
 
 #include "protocol/address.h"
 
@@ -36,20 +35,19 @@ void add_post_route(httplib::Server& server, const std::string& path,
                     std::function<void(const httplib::Request&, const std::string& body, httplib::Response&)> handler,
                     std::size_t size_max = request_body_size_max);
 
-/// Serves HTTP from construction to destruction. Its threads sleep between requests. A handler's InputError or JSON
-/// error becomes status 400, and any other exception status 503.
+/// Serves HTTP from construction to destruction. A request takes a thread only once its header has arrived. A handler's
+/// InputError or JSON error becomes status 400, and any other exception status 503.
 class HttpServer {
  public:
   /// Throws std::system_error if it cannot listen.
   HttpServer(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes);
   ~HttpServer();
 
-  [[nodiscard]] int get_port() const { return port_; }
+  [[nodiscard]] int get_port() const;
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  int port_ = 0;
-  std::thread thread_;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace twinrender

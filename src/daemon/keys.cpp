@@ -11,6 +11,7 @@
 #include <fstream>
 #include <map>
 
+#include "config/input_file.h"
 #include "config/toml_reader.h"
 #include "protocol/errors.h"
 #include "runtime/descriptor.h"
@@ -25,6 +26,7 @@ constexpr std::string_view token_keys_name = "token_keys.toml";
 constexpr std::string_view admin_secret_name = "admin_secret";
 constexpr std::string_view authority_name = "authority";
 constexpr std::size_t admin_secret_size_min = 32;
+constexpr std::size_t pem_file_size_max = 64U << 10U;
 constexpr std::string_view issuing_end_name = "issuing_end_unix_s";
 
 struct StoredTokenKey : TokenKey {
@@ -146,6 +148,20 @@ void generate_keys(const fs::path& keys_directory) {
     create_file(path).write_contents(contents);
   }
   Descriptor(keys_directory, O_RDONLY).sync_to_disk();
+}
+
+void renew_certificate_files(const fs::path& keys_directory, const fs::path& authority_key_path,
+                             int validity_day_count) {
+  const auto get_path = [&](std::string_view role) { return get_tls_files(keys_directory, role).certificate; };
+  const auto read_pem = [](const fs::path& path) { return read_input_file(path, pem_file_size_max); };
+  const ClusterCertificates renewed =
+      renew_certificates({{read_pem(get_path(authority_name)), read_pem(authority_key_path)},
+                          {read_pem(get_path(logic_role))},
+                          {read_pem(get_path(edge_role))}},
+                         validity_day_count);
+  replace_file(get_path(authority_name), renewed.authority.certificate_pem);
+  replace_file(get_path(logic_role), renewed.logic.certificate_pem);
+  replace_file(get_path(edge_role), renewed.edge.certificate_pem);
 }
 
 std::vector<TokenKey> load_token_keys(const fs::path& keys_directory) {

@@ -12,6 +12,9 @@ namespace twinrender {
 /// Creates a certificate authority, the logic and edge certificates, a token key and the admin secret, all random.
 /// Throws InputError, and changes nothing, if keys_directory already holds one of them.
 void generate_keys(const std::filesystem::path& keys_directory);
+/// Replaces the three certificates, each atomically and with its owner, group and mode. No private key changes.
+void renew_certificate_files(const std::filesystem::path& keys_directory,
+                             const std::filesystem::path& authority_key_path, int validity_day_count);
 
 /// Returns every token key that an edge accepts. The first is the one that issues tokens.
 [[nodiscard]] std::vector<TokenKey> load_token_keys(const std::filesystem::path& keys_directory);

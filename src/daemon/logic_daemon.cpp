@@ -7,6 +7,7 @@
 #include "daemon/backup_service.h"
 #include "daemon/daemons.h"
 #include "daemon/event_loop_call.h"
+#include "daemon/key_reload.h"
 #include "daemon/keys.h"
 #include "daemon/logic_network.h"
 #include "daemon/metrics.h"
@@ -65,11 +66,12 @@ class LogicDaemon {
  public:
   LogicDaemon(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap, const Game& game,
               const NodeExtension& extension)
-      : config_(config),
-        log_(json{{"node_id", config.id}}),
+      : cluster_(cluster),
+        config_(config),
         local_node_(get_tls_files(cluster.keys_directory, logic_role), config.id, cluster.name),
+        log_(json{{"node_id", config.id}}),
         hooks_(extension({cluster, nullptr, local_node_, log_})),
-        signals_(local_node_.io_context, SIGTERM, SIGINT),
+        signals_(local_node_.io_context, SIGTERM, SIGINT, SIGHUP),
         timer_(local_node_.io_context),
         network_(std::make_shared<LogicNetwork>(local_node_, log_)),
         listener_(local_node_, resolve_address(config.get_bind_address()), network_),
@@ -79,7 +81,9 @@ class LogicDaemon {
                   node_.handle_disk_completion(Clock::now(), completion);
                 });
               }),
-        disk_record_(config.data_directory),
+        disk_record_(
+            config.data_directory,
+            [this](const std::string& cause) { log_.log_event("disk_record_unavailable", {{"cause", cause}}); }),
         node_(Clock::now(), make_settings(cluster, config, should_bootstrap, disk_record_), game, disk_, *network_,
               *network_),
         backup_service_(local_node_, node_, log_),
@@ -162,7 +166,12 @@ class LogicDaemon {
   }
 
   void wait_for_signal() {
-    signals_.async_wait([this](std::error_code, int) {
+    signals_.async_wait([this](std::error_code, int signal_number) {
+      if (signal_number == SIGHUP) {
+        post_key_reload(log_, [this] { reload_keys(); });
+        wait_for_signal();
+        return;
+      }
       Consensus& consensus = node_.get_consensus();
       if (stop_deadline_ || consensus.get_status().leader_id != config_.id ||
           std::ranges::count(consensus.get_members(), true, &Member::is_voter) < 2) {
@@ -183,6 +192,7 @@ class LogicDaemon {
     LogicStatus status{.id = config_.id,
                        .cluster_name = local_node_.cluster_name,
                        .role = std::string(get_role()),
+                       .certificate_expiry_unix_s = local_node_.tls.get_expiry_unix_s(),
                        .consensus = consensus.get_status(),
                        .diagnostics = consensus.get_diagnostics(Clock::now()),
                        .replica = node_.get_replica_status(),
@@ -206,7 +216,9 @@ class LogicDaemon {
     return member->is_voter ? "follower" : "learner";
   }
 
-  // The remaining functions run on the admin server's threads.
+  // The remaining functions run on the threads of the log and the admin server.
+
+  void reload_keys() { reload_certificates(local_node_, cluster_.keys_directory, logic_role, log_); }
 
   LogicStatus fetch_status() {
     auto [status, latencies] = call_on_event_loop(local_node_, [this] {
@@ -248,12 +260,14 @@ class LogicDaemon {
       const RemoveSiteCommand command{parse_site_id(body)};
       call_on_event_loop(local_node_, [this, command] { node_.submit_command(Clock::now(), command); });
     };
+    routes.commands[admin_paths::reload_keys] = [this](const json&) { reload_keys(); };
     return routes;
   }
 
+  const ClusterConfig& cluster_;
   const LogicConfig& config_;
+  LocalNode local_node_;  ///< The tasks of log_ use it until log_'s destructor returns.
   EventLog log_;
-  LocalNode local_node_;
   NodeHooks hooks_;
   asio::signal_set signals_;
   asio::steady_timer timer_;

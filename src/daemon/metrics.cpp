@@ -12,6 +12,7 @@ namespace {
 using Buckets = prometheus::Histogram::BucketBoundaries;
 
 constexpr const char* prefix = "twinrender_";
+constexpr const char* certificate_expiry_help = "When the node's or its authority's certificate expires, in Unix time.";
 
 double to_nonnegative_seconds(Duration duration) {
   return to_seconds(std::max(duration, Duration{}));
@@ -83,6 +84,7 @@ std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
       registry_, status,
       {{"ready", status.is_ready, "Whether the node is ready."},
        {"cpu_seconds_total", status.cpu_seconds, "User and system CPU time."},
+       {"certificate_expiry_timestamp_seconds", status.certificate_expiry_unix_s, certificate_expiry_help},
        {"logic_leader", status.consensus.is_ready_leader, "Whether this node leads."},
        {"logic_term", status.consensus.term, "The Raft term."},
        {"logic_awaited_voters", status.diagnostics.awaited_voter_ids.size(), "Voters that the rejoin gate waits for."},
@@ -163,6 +165,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
       registry_, status,
       {{"ready", status.is_ready(), "Whether the node is ready."},
        {"cpu_seconds_total", status.cpu_seconds, "User and system CPU time."},
+       {"certificate_expiry_timestamp_seconds", status.certificate_expiry_unix_s, certificate_expiry_help},
        {"edge_draining", statistics.is_draining, "Whether the edge drains."},
        {"edge_migrations_paused", statistics.are_migrations_paused, "Whether the edge refuses optional handovers."},
        {"edge_utilization_ratio", status.utilization, "Busy share of the workers."},
@@ -181,7 +184,9 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
         "Malformed, forged or replayed datagrams."},
        {"edge_socket_drops_total", status.dropped_datagram_count, "Datagrams that the UDP sockets dropped."},
        {"edge_rate_limited_inputs_total", statistics.rate_limited_input_count, "Inputs deferred by the rate limit."},
-       {"edge_feed_lag_seconds", to_nonnegative_seconds(statistics.feed_lag), "Age of the newest committed tick."},
+       {"edge_feed_lag_seconds",
+        statistics.feed_lag ? to_nonnegative_seconds(*statistics.feed_lag) : std::numeric_limits<double>::infinity(),
+        "Age of the newest committed tick; +Inf before the first."},
        {"edge_feed_connections", status.connected_feed_node_ids.size(), "Open connections to logic nodes."},
        {"edge_feed_bytes_total", statistics.feed.received_byte_count, "Bytes received from logic nodes."},
        {"edge_feed_snapshots_total", statistics.feed.snapshot_count, "Snapshots received."},

@@ -1,11 +1,14 @@
 #include "daemon/node_conditions.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "runtime/address_text.h"
 
 namespace twinrender {
 namespace {
+
+constexpr std::chrono::days certificate_warning_period{60};
 
 std::string describe_awaited_voters(const LogicStatus& status) {
   const std::vector<NodeId>& ids = status.diagnostics.awaited_voter_ids;
@@ -107,6 +110,17 @@ std::string describe_lost_site(const EdgeStatus& status) {
              : "";
 }
 
+template <typename Status>
+std::string describe_certificate_expiry(const Status& status) {
+  const std::int64_t remaining_s = status.certificate_expiry_unix_s - std::time(nullptr);
+  return std::chrono::seconds(remaining_s) > certificate_warning_period
+             ? ""
+             : fmt::format(
+                   "the certificate {} at {}. From then on, nodes cannot connect to each other. Run `twinrender keys "
+                   "renew`",
+                   remaining_s > 0 ? "expires" : "expired", format_unix_time(status.certificate_expiry_unix_s));
+}
+
 constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>({
     {"diverged", true, describe_divergence},
     {"disputed", true, describe_dispute},
@@ -117,11 +131,13 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},
     {"rules_rollout", false, describe_rules_rollout},
+    {"certificate_expiring", false, describe_certificate_expiry<LogicStatus>},
 });
 
 constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"site_lost", true, describe_lost_site},
     {"foreign_feed_nodes", false, describe_foreign_feed_nodes},
+    {"certificate_expiring", false, describe_certificate_expiry<EdgeStatus>},
 });
 
 }  // namespace
@@ -152,6 +168,10 @@ std::string describe_site_conflict(const EdgeStatus& status) {
   return fmt::format("site_id={:?} belongs to the running edge at {}, and this edge is at {}", status.site.id,
                      format_address(status.statistics.site_registration.owner.value_or(SiteDescriptor{}).address),
                      format_address(status.site.address));
+}
+
+std::string format_unix_time(std::int64_t unix_s) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(unix_s));
 }
 
 std::string format_cluster_id(ClusterId id) {

@@ -35,6 +35,8 @@ void log_condition_changes(NodeConditions conditions, NodeConditions& logged_con
 
 /// Names the addresses of this edge and of the one that holds its site.
 [[nodiscard]] std::string describe_site_conflict(const EdgeStatus& status);
+/// Returns "2030-01-31T12:00:00Z".
+[[nodiscard]] std::string format_unix_time(std::int64_t unix_s);
 [[nodiscard]] std::string format_cluster_id(ClusterId id);
 
 }  // namespace twinrender

@@ -40,6 +40,7 @@ struct LogicStatus {
   /// The node has caught up, knows a leader and has no failure condition.
   bool is_ready = false;
   double cpu_seconds = 0;
+  std::int64_t certificate_expiry_unix_s = 0;  ///< TlsContext::get_expiry_unix_s().
   NodeConditions conditions;
   ConsensusStatus consensus;
   ConsensusDiagnostics diagnostics;
@@ -58,6 +59,7 @@ struct EdgeStatus {
   SiteDescriptor site;
   std::string cluster_name;
   double cpu_seconds = 0;
+  std::int64_t certificate_expiry_unix_s = 0;  ///< TlsContext::get_expiry_unix_s().
   /// Of the last load sample.
   double utilization = 0;
   NodeConditions conditions;

@@ -6,6 +6,8 @@
 #include <ctime>
 #include <system_error>
 
+#include "protocol/errors.h"
+
 namespace twinrender {
 
 void set_realtime_priority(int priority, EventLog& log) {
@@ -20,6 +22,12 @@ void raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::size_t count_available_cores() {
+  cpu_set_t cores;
+  check_invariant(sched_getaffinity(0, sizeof cores, &cores) == 0, "sched_getaffinity failed with errno={}", errno);
+  return CPU_COUNT(&cores);
 }
 
 double get_cpu_seconds() {

@@ -141,17 +141,17 @@ TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, rules_aw
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)
-TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, conditions, consensus, diagnostics,
-                       replica, statistics, commit_latency, members, sites)
+TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
+                       conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draining, are_migrations_paused,
                        instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count, capacity,
                        rendered_frame_count, predicted_frame_count, retransmitted_frame_count, sent_byte_count,
                        rejected_datagram_count, rate_limited_input_count, admitted_count, refused_count, feed)
 TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
-TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, utilization, conditions, statistics,
-                       dropped_datagram_count, connected_feed_node_ids, token_key_ids, last_expiring_tokens,
-                       recent_attempts, handover_freeze_counts)
+TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,
+                       conditions, statistics, dropped_datagram_count, connected_feed_node_ids, token_key_ids,
+                       last_expiring_tokens, recent_attempts, handover_freeze_counts)
 
 std::string format_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

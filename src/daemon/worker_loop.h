@@ -24,6 +24,7 @@ class WorkerLoop final : public DatagramSender {
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   /// Thread-safe.
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
+  [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
 
  private:
   /// Returns true if frames are still due.

@@ -29,7 +29,7 @@ json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& repl
                  {"twin_count", statistics.twin_count},
                  {"capacity", statistics.capacity},
                  {"utilization", reply.status->utilization},
-                 {"feed_lag_s", to_seconds(statistics.feed_lag)},
+                 {"feed_lag_s", statistics.feed_lag ? json(to_seconds(*statistics.feed_lag)) : json()},
                  {"are_migrations_paused", statistics.are_migrations_paused}});
   return result;
 }

@@ -110,21 +110,22 @@ void EdgeNode::record_busy_time(std::size_t worker_index, Duration busy_time) {
 EdgeStatistics EdgeNode::get_statistics() const {
   const InstanceCounts counts = table_.count_by_role();
   const Duration feed_lag = lag_monitor_.get_lag(maintenance_time_);
-  EdgeStatistics statistics{.state_tick = view_.get_state_tick(),
-                            .feed_lag = feed_lag == Duration::max() ? Duration{} : std::max(feed_lag, Duration{}),
-                            .is_ready = registrar_.is_listed() && lag_monitor_.can_render(maintenance_time_),
-                            .instance_count = static_cast<std::uint32_t>(table_.get_size()),
-                            .twin_count = counts.twin_count,
-                            .incoming_overlap_count = counts.incoming_overlap_count,
-                            .outgoing_overlap_count = counts.outgoing_overlap_count,
-                            .rendered_frame_count = workers_.sum_counters(&WorkerCounters::rendered_frames),
-                            .predicted_frame_count = workers_.sum_counters(&WorkerCounters::predicted_frames),
-                            .retransmitted_frame_count = workers_.sum_counters(&WorkerCounters::retransmitted_frames),
-                            .sent_byte_count = workers_.sum_counters(&WorkerCounters::sent_bytes),
-                            .rejected_datagram_count = workers_.sum_counters(&WorkerCounters::rejected_datagrams),
-                            .rate_limited_input_count = workers_.sum_counters(&WorkerCounters::rate_limited_inputs),
-                            .feed = feed_.get_statistics(),
-                            .site_registration = registrar_.get_registration()};
+  EdgeStatistics statistics{
+      .state_tick = view_.get_state_tick(),
+      .feed_lag = feed_lag == Duration::max() ? std::nullopt : std::optional(std::max(feed_lag, Duration{})),
+      .is_ready = registrar_.is_listed() && lag_monitor_.can_render(maintenance_time_),
+      .instance_count = static_cast<std::uint32_t>(table_.get_size()),
+      .twin_count = counts.twin_count,
+      .incoming_overlap_count = counts.incoming_overlap_count,
+      .outgoing_overlap_count = counts.outgoing_overlap_count,
+      .rendered_frame_count = workers_.sum_counters(&WorkerCounters::rendered_frames),
+      .predicted_frame_count = workers_.sum_counters(&WorkerCounters::predicted_frames),
+      .retransmitted_frame_count = workers_.sum_counters(&WorkerCounters::retransmitted_frames),
+      .sent_byte_count = workers_.sum_counters(&WorkerCounters::sent_bytes),
+      .rejected_datagram_count = workers_.sum_counters(&WorkerCounters::rejected_datagrams),
+      .rate_limited_input_count = workers_.sum_counters(&WorkerCounters::rate_limited_inputs),
+      .feed = feed_.get_statistics(),
+      .site_registration = registrar_.get_registration()};
   site_admission_.fill_statistics(statistics);
   return statistics;
 }

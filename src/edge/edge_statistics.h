@@ -8,8 +8,8 @@ namespace twinrender {
 
 struct EdgeStatistics {
   Tick state_tick = 0;
-  Duration feed_lag{};
-  bool is_ready = false;  ///< The feed is current, so the edge can admit.
+  std::optional<Duration> feed_lag;  ///< Absent before the first committed tick.
+  bool is_ready = false;             ///< The feed is current, so the edge can admit.
   bool is_draining = false;
   bool are_migrations_paused = false;
   std::uint32_t instance_count = 0;          ///< Served sessions, twins and reservations.

@@ -1,7 +1,7 @@
 # The client library links twinrender_udp without the rest of the runtime.
 set(udp_sources address_text.cpp system_random.cpp udp_socket.cpp)
 add_library(twinrender_udp STATIC ${udp_sources})
-target_link_libraries(twinrender_udp PUBLIC twinrender_protocol absl::function_ref)
+target_link_libraries(twinrender_udp PUBLIC twinrender_protocol absl::flat_hash_map absl::function_ref)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp *.h)
 list(REMOVE_ITEM sources ${udp_sources})

@@ -16,24 +16,6 @@ namespace {
 constexpr Address ipv4_wildcard{.ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF}};
 constexpr std::size_t ipv4_offset = 12;
 
-Address resolve_host(const std::string& host, std::string_view text) {
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* results = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &results); error != 0) {
-    throw InputError(fmt::format("cannot resolve the host of address \"{}\": {}", text, gai_strerror(error)));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(results, freeaddrinfo);
-  const addrinfo* chosen = results;
-  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
-    if (result->ai_family == AF_INET && chosen->ai_family != AF_INET) {
-      chosen = result;
-    }
-  }
-  SocketAddress address{};
-  std::memcpy(&address, chosen->ai_addr, chosen->ai_addrlen);
-  return from_socket_address(address);
-}
-
 }  // namespace
 
 HostAndPort split_address(std::string_view text) {
@@ -56,19 +38,44 @@ HostAndPort split_address(std::string_view text) {
   return {std::string(host), port};
 }
 
-Address resolve_address(std::string_view text) {
+std::vector<Address> resolve_addresses(std::string_view text) {
   const auto [host, port] = split_address(text);
-  return {resolve_host(host, text).ip, port};
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* results = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &results); error != 0) {
+    const std::string message = fmt::format("cannot resolve the host of address \"{}\": {}", text, gai_strerror(error));
+    if (error == EAI_AGAIN || error == EAI_FAIL || error == EAI_MEMORY || error == EAI_SYSTEM) {
+      throw std::runtime_error(message);
+    }
+    throw InputError(message);
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(results, freeaddrinfo);
+  std::vector<Address> addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    SocketAddress address{};
+    std::memcpy(&address, result->ai_addr, result->ai_addrlen);
+    addresses.push_back({from_socket_address(address).ip, port});
+  }
+  std::ranges::stable_partition(addresses, is_ipv4);
+  return addresses;
+}
+
+Address resolve_address(std::string_view text) {
+  return resolve_addresses(text).front();
+}
+
+std::optional<Address> find_numeric_address(const HostAndPort& address) {
+  Address result{.port = address.port};
+  const std::string ipv6_host = address.host.find(':') == std::string::npos ? "::ffff:" + address.host : address.host;
+  return inet_pton(AF_INET6, ipv6_host.c_str(), result.ip.data()) == 1 ? std::optional(result) : std::nullopt;
 }
 
 Address parse_numeric_address(std::string_view text) {
-  const auto [host, port] = split_address(text);
-  Address address{.port = port};
-  const std::string ipv6_host = host.find(':') == std::string::npos ? "::ffff:" + host : host;
-  if (inet_pton(AF_INET6, ipv6_host.c_str(), address.ip.data()) != 1) {
+  const std::optional<Address> address = find_numeric_address(split_address(text));
+  if (!address) {
     throw InputError(fmt::format("the host of address \"{}\" must be an IPv4 or IPv6 address", text));
   }
-  return address;
+  return *address;
 }
 
 std::string format_address(const Address& address) {

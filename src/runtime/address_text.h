@@ -3,8 +3,10 @@
 
 #include <netinet/in.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/address.h"
 
@@ -17,11 +19,15 @@ struct HostAndPort {
 
 /// Parses "host:port" or "[ipv6]:port". Throws InputError with text and the cause.
 [[nodiscard]] HostAndPort split_address(std::string_view text);
-/// Resolves "host:port" or "[ipv6]:port", and prefers IPv4 for a name that has both. It may block on DNS.
-/// Throws InputError with text and the cause.
+/// Returns every address of "host:port" or "[ipv6]:port", those of IPv4 first. It may block on DNS. Throws InputError
+/// if text is malformed or the name does not exist, and std::runtime_error if a later attempt may succeed.
+[[nodiscard]] std::vector<Address> resolve_addresses(std::string_view text);
+/// Returns the first of resolve_addresses().
 [[nodiscard]] Address resolve_address(std::string_view text);
 /// Like resolve_address(), but a host name is an error, so it never waits for DNS.
 [[nodiscard]] Address parse_numeric_address(std::string_view text);
+/// Returns nothing if the host is a name.
+[[nodiscard]] std::optional<Address> find_numeric_address(const HostAndPort& address);
 /// Returns "192.0.2.1:7000" or "[2001:db8::1]:7000".
 [[nodiscard]] std::string format_address(const Address& address);
 /// Returns "192.0.2.1" or "2001:db8::1".

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -48,17 +47,20 @@ int open_private_directory(const fs::path& directory) {
 
 }  // namespace
 
-SharedMemoryDiskRecord::SharedMemoryDiskRecord(const fs::path& data_directory, const fs::path& parent_directory) {
+SharedMemoryDiskRecord::SharedMemoryDiskRecord(const fs::path& data_directory,
+                                               std::function<void(const std::string&)> log_warning,
+                                               const fs::path& parent_directory)
+    : log_warning_(std::move(log_warning)) {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> origin_;
   const fs::path record_directory = parent_directory / fmt::format("twinrender-{}", ::geteuid());
   if (origin_.size() == boot_id_size) {
     directory_descriptor_ = open_private_directory(record_directory);
   }
   if (directory_descriptor_ < 0) {
-    spdlog::warn(
+    log_warning_(fmt::format(
         "the boot id is unreadable, or {} is not a directory of this user with mode 0700; every start of this "
         "node takes the full rejoin gate",
-        record_directory.string());
+        record_directory.string()));
     return;
   }
   origin_ += fs::absolute(data_directory).lexically_normal().string() + '\0';
@@ -93,8 +95,8 @@ void SharedMemoryDiskRecord::store_state(const DiskState& state) {
   contents += origin_;
   // The state lies within one page, so a killed process leaves either the previous or the new one.
   if (::pwrite(file_descriptor_, contents.data(), contents.size(), 0) != std::ssize(contents)) {
-    spdlog::warn("cannot write the intact-disk record {}; the next start takes the full rejoin gate",
-                 format_record_name(state));
+    log_warning_(fmt::format("cannot write the intact-disk record {}; the next start takes the full rejoin gate",
+                             format_record_name(state)));
     erase_state(state);
     ::close(std::exchange(directory_descriptor_, -1));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "logic/consensus/intact_disk_record.h"
@@ -11,9 +12,10 @@ namespace twinrender {
 class SharedMemoryDiskRecord final : public IntactDiskRecord {
  public:
   /// Removes the records of data directories that no longer exist. If the private directory under parent_directory is
-  /// unusable, it logs a warning and confirms nothing.
-  explicit SharedMemoryDiskRecord(const std::filesystem::path& data_directory,
-                                  const std::filesystem::path& parent_directory = "/dev/shm");
+  /// unusable, it calls log_warning and confirms nothing.
+  SharedMemoryDiskRecord(const std::filesystem::path& data_directory,
+                         std::function<void(const std::string&)> log_warning,
+                         const std::filesystem::path& parent_directory = "/dev/shm");
   SharedMemoryDiskRecord(const SharedMemoryDiskRecord&) = delete;
   SharedMemoryDiskRecord& operator=(const SharedMemoryDiskRecord&) = delete;
   ~SharedMemoryDiskRecord() override;
@@ -25,6 +27,7 @@ class SharedMemoryDiskRecord final : public IntactDiskRecord {
  private:
   void remove_orphaned_records(const std::filesystem::path& record_directory) const;
 
+  std::function<void(const std::string&)> log_warning_;
   /// The boot id and the data directory's path, which follow the DiskState in the file.
   std::string origin_;
   int directory_descriptor_ = -1;

@@ -7,12 +7,14 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <bit>
 #include <cstring>
 #include <system_error>
 
 #include "protocol/datagram.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
+#include "runtime/reply_addresses.h"
 
 namespace twinrender {
 namespace {
@@ -40,11 +42,22 @@ void set_option(int descriptor, int level, int name, const auto& value) {
   check_result(setsockopt(descriptor, level, name, &value, sizeof value), operation);
 }
 
+using MemoryCounters = std::array<std::uint32_t, SK_MEMINFO_VARS>;
+
+MemoryCounters read_memory_counters(int descriptor) {
+  MemoryCounters memory{};
+  socklen_t size = sizeof memory;
+  check_result(getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, memory.data(), &size), "SO_MEMINFO failed");
+  return memory;
+}
+
+constexpr std::size_t segment_control_size = CMSG_SPACE(sizeof(int));
+
 /// The memory that one mmsghdr points to.
 struct MessageSlot {
   SocketAddress address{};
   iovec data{};
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control{};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + segment_control_size> control{};
   std::size_t offset = 0;  ///< Of a queued message in the send buffer.
   std::size_t datagram_count = 0;
   std::size_t segment_size = 0;
@@ -66,19 +79,44 @@ struct MessageBatch {
   std::array<MessageSlot, batch_size> slots{};
 };
 
-std::size_t get_segment_size(const mmsghdr& message) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  int size = message.msg_len;
-  if (control != nullptr && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
-    std::memcpy(&size, CMSG_DATA(control), sizeof size);
+template <typename Value>
+std::optional<Value> find_control_value(msghdr header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == level && control->cmsg_type == type) {
+      Value value{};
+      std::memcpy(&value, CMSG_DATA(control), sizeof value);
+      return value;
+    }
   }
-  return size;
+  return std::nullopt;
 }
 
-void set_segment_size(msghdr& header, std::uint16_t segment_size) {
-  cmsghdr* control = CMSG_FIRSTHDR(&header);
-  *control = {.cmsg_len = CMSG_LEN(sizeof segment_size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-  std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
+void append_control_value(msghdr& header, int level, int type, const auto& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<std::uint8_t*>(header.msg_control) + header.msg_controllen);
+  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+std::size_t get_segment_size(const mmsghdr& message) {
+  return find_control_value<int>(message.msg_hdr, SOL_UDP, UDP_GRO).value_or(message.msg_len);
+}
+
+/// Requires IP_PKTINFO on an IPv4 socket, or IPV6_RECVPKTINFO, which also covers a dual-stack socket's IPv4 peers.
+ReplyAddresses::Ip get_destination_ip(const msghdr& header) {
+  if (const auto ipv4 = find_control_value<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
+    return from_socket_address({.ipv4 = {.sin_family = AF_INET, .sin_addr = ipv4->ipi_spec_dst}}).ip;
+  }
+  return std::bit_cast<ReplyAddresses::Ip>(
+      find_control_value<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO).value_or(in6_pktinfo{}).ipi6_addr);
+}
+
+void set_source_ip(msghdr& header, const ReplyAddresses::Ip& ip) {
+  if (const SocketAddress source = to_socket_address({ip}); source.generic.sa_family == AF_INET) {
+    append_control_value(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.ipv4.sin_addr});
+  } else {
+    append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = source.ipv6.sin6_addr});
+  }
 }
 
 /// The kernel refuses UDP_SEGMENT with EIO on a route through IPsec or a device without checksum offload, and with
@@ -87,13 +125,16 @@ bool is_offload_error(int error) {
   return error == EIO || error == EINVAL || error == EMSGSIZE;
 }
 
-/// Returns the number of datagrams that the kernel refused.
-std::size_t send_separately(int descriptor, const MessageSlot& slot) {
-  const auto* data = static_cast<const std::uint8_t*>(slot.data.iov_base);
+/// Returns the number of datagrams that the kernel refused. The last control message of header is UDP_SEGMENT.
+std::size_t send_separately(int descriptor, msghdr header, const MessageSlot& slot) {
+  iovec datagram{};
+  header.msg_iov = &datagram;
+  header.msg_controllen -= segment_control_size;
   std::size_t drop_count = 0;
   for (std::size_t offset = 0; offset < slot.data.iov_len; offset += slot.segment_size) {
-    const std::size_t size = std::min(slot.segment_size, slot.data.iov_len - offset);
-    drop_count += sendto(descriptor, data + offset, size, 0, &slot.address.generic, sizeof slot.address) < 0 ? 1 : 0;
+    datagram = {static_cast<std::uint8_t*>(slot.data.iov_base) + offset,
+                std::min(slot.segment_size, slot.data.iov_len - offset)};
+    drop_count += sendmsg(descriptor, &header, 0) < 0 ? 1 : 0;
   }
   return drop_count;
 }
@@ -109,6 +150,8 @@ struct UdpSocket::State {
   MessageBatch incoming;
   /// Uninitialized, so that only the pages that receive data take memory.
   std::unique_ptr<std::uint8_t[]> receive_buffer;
+  /// Only for a socket of a group on a wildcard address.
+  std::optional<ReplyAddresses> reply_addresses;
   std::atomic<std::uint64_t> send_drop_count = 0;
   std::atomic<std::uint64_t> truncated_count = 0;
 };
@@ -154,7 +197,13 @@ std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bin
   std::vector<std::unique_ptr<UdpSocket>> sockets;
   const auto add_socket = [&] {
     const int family = to_socket_address(bind_address).generic.sa_family;
-    return sockets.emplace_back(std::unique_ptr<UdpSocket>(new UdpSocket(family, options))).get();
+    UdpSocket* socket = sockets.emplace_back(std::unique_ptr<UdpSocket>(new UdpSocket(family, options))).get();
+    if (bind_address.ip == get_wildcard_address(bind_address).ip) {
+      set_option(socket->get_descriptor(), family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6,
+                 family == AF_INET ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
+      socket->state_->reply_addresses.emplace();
+    }
+    return socket;
   };
   // The first socket sets SO_REUSEPORT only after bind(), which therefore fails if another group has the address.
   UdpSocket* first = add_socket();
@@ -201,10 +250,13 @@ void UdpSocket::queue_message(const Address& destination, ByteView data, std::si
   slot.datagram_count = (data.size() + segment_size - 1) / segment_size;
   state.send_buffer.insert(state.send_buffer.end(), data.begin(), data.end());
   msghdr& header = state.outgoing.prepare_header(state.queued_count);
+  header.msg_controllen = 0;
+  if (const ReplyAddresses::Ip* ip =
+          state.reply_addresses ? state.reply_addresses->find_source(destination) : nullptr) {
+    set_source_ip(header, *ip);
+  }
   if (slot.datagram_count > 1) {
-    set_segment_size(header, segment_size);
-  } else {
-    header.msg_controllen = 0;
+    append_control_value(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment_size));
   }
   if (++state.queued_count == batch_size) {
     flush();
@@ -223,7 +275,7 @@ void UdpSocket::flush() {
       index += sent_count;
     } else if (const MessageSlot& slot = state.outgoing.slots[index++];
                slot.datagram_count > 1 && is_offload_error(errno)) {
-      state.send_drop_count += send_separately(state.descriptor, slot);
+      state.send_drop_count += send_separately(state.descriptor, state.outgoing.headers[index - 1].msg_hdr, slot);
     } else {
       state.send_drop_count += slot.datagram_count;
     }
@@ -252,6 +304,9 @@ std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, st
         data = {};
       }
       const Address source = from_socket_address(batch.slots[index].address);
+      if (state_->reply_addresses) {
+        state_->reply_addresses->record_destination(source, get_destination_ip(message.msg_hdr));
+      }
       for (const std::size_t segment_size = get_segment_size(message); !data.empty(); ++datagram_count) {
         const MutableByteView datagram = data.first(std::min(segment_size, data.size()));
         data = data.subspan(datagram.size());
@@ -271,10 +326,14 @@ Address UdpSocket::get_local_address() const {
 }
 
 UdpCounters UdpSocket::get_counters() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  check_result(getsockopt(state_->descriptor, SOL_SOCKET, SO_MEMINFO, memory.data(), &size), "SO_MEMINFO failed");
-  return {state_->send_drop_count, state_->truncated_count + memory[SK_MEMINFO_DROPS]};
+  return {state_->send_drop_count,
+          state_->truncated_count + read_memory_counters(state_->descriptor)[SK_MEMINFO_DROPS]};
+}
+
+std::size_t UdpSocket::get_buffer_size() const {
+  const MemoryCounters memory = read_memory_counters(state_->descriptor);
+  // The kernel doubles the requested sizes, for its own overhead.
+  return std::min(memory[SK_MEMINFO_RCVBUF], memory[SK_MEMINFO_SNDBUF]) / 2;
 }
 
 int UdpSocket::get_descriptor() const {

@@ -38,7 +38,8 @@ class UdpSocket final : public DatagramSender {
   ~UdpSocket() override;
 
   /// Opens socket_count sockets on one address. A datagram goes to the socket that its byte at worker_index_offset
-  /// names, or to socket 0 if there is no such socket. Throws like the constructor.
+  /// names, or to socket 0 if there is no such socket. On a wildcard address, each socket replies from the local
+  /// address that the peer sent to. Throws like the constructor.
   [[nodiscard]] static std::vector<std::unique_ptr<UdpSocket>> open_group(const Address& bind_address,
                                                                           std::size_t socket_count,
                                                                           UdpOptions options = {});
@@ -57,6 +58,9 @@ class UdpSocket final : public DatagramSender {
 
   [[nodiscard]] Address get_local_address() const;
   [[nodiscard]] UdpCounters get_counters() const;
+  /// Returns the smaller of the sizes that the kernel granted for SO_RCVBUF and SO_SNDBUF, in the unit of
+  /// net.core.rmem_max.
+  [[nodiscard]] std::size_t get_buffer_size() const;
   /// For poll().
   [[nodiscard]] int get_descriptor() const;
 

@@ -107,7 +107,8 @@ class SharedMemoryRecord : public testing::Test {
   SharedMemoryRecord() { fs::create_directories(data_directory); }
   void TearDown() override { fs::remove_all(parent_directory); }
 
-  SharedMemoryDiskRecord open_record() { return SharedMemoryDiskRecord(data_directory, parent_directory); }
+  static void ignore_warning(const std::string& /*cause*/) {}
+  SharedMemoryDiskRecord open_record() { return {data_directory, ignore_warning, parent_directory}; }
 
   const fs::path parent_directory = fs::temp_directory_path() / fmt::format("twinrender-record-test-{}", ::getpid());
   const fs::path data_directory = parent_directory / "data";
@@ -128,7 +129,7 @@ TEST_F(SharedMemoryRecord, confirms_only_the_same_directory_with_the_stored_or_a
                                                                  {7, 1, 5, {3, 20}, 4, 99}}) {
     EXPECT_FALSE(open_record().confirm_state(other));
   }
-  EXPECT_FALSE(SharedMemoryDiskRecord(parent_directory / "dat", parent_directory).confirm_state(state));
+  EXPECT_FALSE(SharedMemoryDiskRecord(parent_directory / "dat", ignore_warning, parent_directory).confirm_state(state));
   open_record().erase_state(state);
   EXPECT_FALSE(open_record().confirm_state(state));
 }
@@ -142,7 +143,7 @@ TEST_F(SharedMemoryRecord, ignores_a_directory_that_others_can_write) {
 TEST_F(SharedMemoryRecord, removes_the_records_of_deleted_data_directories) {
   open_record().store_state(state);
   fs::remove(data_directory);
-  const SharedMemoryDiskRecord other(parent_directory, parent_directory);
+  const SharedMemoryDiskRecord other(parent_directory, ignore_warning, parent_directory);
   EXPECT_TRUE(fs::is_empty(record_directory));
 }
 

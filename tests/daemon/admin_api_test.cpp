@@ -2,11 +2,15 @@
 
 #include <httplib.h>
 
+#include <asio/io_context.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
 #include <atomic>
 
 #include "daemon/admin_client.h"
 #include "daemon/admin_paths.h"
 #include "daemon/admin_server.h"
+#include "daemon/http_header_reader.h"
 #include "daemon/metrics.h"
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
@@ -32,6 +36,22 @@ class AdminApiTest : public testing::Test {
   [[nodiscard]] std::string get_address() const { return fmt::format("127.0.0.1:{}", server.get_port()); }
   [[nodiscard]] AdminClient make_client(const std::string& secret) const { return {get_address(), secret, 60s}; }
 
+  asio::ip::tcp::socket send_text(const std::string& text) {
+    asio::ip::tcp::socket socket(io_context);
+    socket.connect({asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(server.get_port())});
+    std::error_code ignored;
+    asio::write(socket, asio::buffer(text), ignored);
+    return socket;
+  }
+
+  static std::string read_until_closed(asio::ip::tcp::socket& socket) {
+    std::string text;
+    std::error_code ignored;
+    asio::read(socket, asio::dynamic_buffer(text), ignored);
+    return text;
+  }
+
+  asio::io_context io_context;
   const EdgeStatus status{.site = {"<script>", {-37.8, 145}, resolve_address("[::1]:7000")},
                           .statistics = {.feed_lag = 12ms, .outgoing_overlap_count = 3},
                           .recent_attempts = {{7,
@@ -65,6 +85,27 @@ TEST_F(AdminApiTest, the_secret_is_checked_before_the_body_and_the_limit_applies
   const std::string body = R"({"sessions_per_s": 5})" + std::string(request_body_size_max, ' ');
   EXPECT_EQ(client.Post(admin_paths::start_drain, body, "application/json")->status, 413);
   EXPECT_EQ(drain_rate, 0);
+}
+
+TEST_F(AdminApiTest, stalled_connections_occupy_no_thread) {
+  std::vector<asio::ip::tcp::socket> sockets;
+  while (sockets.size() < 2 * waiting_connection_count_max) {
+    sockets.push_back(send_text("GET /healthz HTTP/1.1\r\nX: "));
+  }
+  // A server that gives each connection one of its threads needs 128 s for these, beyond the client's timeout.
+  EXPECT_TRUE(make_client("").is_ready());
+  EXPECT_EQ(read_until_closed(sockets.back()), "");
+}
+
+TEST_F(AdminApiTest, a_header_is_not_read_beyond_its_limit) {
+  std::string header = "GET /healthz HTTP/1.1\r\n";
+  while (header.size() < request_header_size_max - 100) {
+    header += "X: y\r\n";
+  }
+  asio::ip::tcp::socket socket = send_text(header + "\r\n");
+  EXPECT_THAT(read_until_closed(socket), HasSubstr("200 OK"));
+  socket = send_text(header + "X: " + std::string(200, 'y') + "\r\n\r\n");
+  EXPECT_EQ(read_until_closed(socket), "");
 }
 
 TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {

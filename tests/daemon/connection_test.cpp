@@ -2,8 +2,10 @@
 
 #include <numeric>
 
+#include "config/input_file.h"
 #include "daemon/keys.h"
 #include "emulation/emulated_connection.h"
+#include "fake_name_service.h"
 #include "runtime/tls/dialer.h"
 #include "runtime/tls/listener.h"
 #include "support/temporary_directory.h"
@@ -57,8 +59,10 @@ class ConnectionTest : public testing::Test {
                                       [this](ByteView message) { client.handle_message(*client.connection, message); },
                                       [this](Connection&) { client.connection = nullptr; },
                                       [this](const std::string& reason) { client.reasons.push_back(reason); }};
-    std::make_shared<Dialer>(*client_node, expected_id, fmt::format("127.0.0.1:{}", listener->get_port()), callbacks)
-        ->start();
+    for (const std::string& host : hosts) {
+      std::make_shared<Dialer>(*client_node, expected_id, fmt::format("{}:{}", host, listener->get_port()), callbacks)
+          ->start();
+    }
   }
 
   void connect_edge() {
@@ -104,6 +108,7 @@ class ConnectionTest : public testing::Test {
   std::optional<LocalNode> server_node;
   std::optional<LocalNode> client_node;
   std::optional<Listener> listener;
+  std::vector<std::string> hosts{"127.0.0.1"};  ///< The client has one dialer for each.
   std::string client_cluster_name = "city";
   std::shared_ptr<EmulatedNetwork> client_network;
 };
@@ -131,16 +136,69 @@ TEST_F(ConnectionTest, peers_exchange_a_snapshot_and_small_messages_in_order) {
 
 TEST_F(ConnectionTest, a_server_rejects_a_certificate_of_another_authority) {
   generate_keys(directory.get_path() / "other");
-  TlsFiles files = get_tls_files(directory.get_path() / "other", edge_role);
-  files.authority_certificate = get_files(edge_role).authority_certificate;
+  const TlsFiles files = get_tls_files(directory.get_path() / "other", edge_role);
+  std::ofstream(files.authority_certificate, std::ios::app)
+      << read_input_file(get_files(edge_role).authority_certificate, 4096);
   start_client(files, 0);
-  expect_rejection(*server, "TLS failed");
+  expect_rejection(*server, "TLS failed: the peer's certificate chain is invalid");
 }
 
 TEST_F(ConnectionTest, a_client_rejects_a_certificate_of_another_authority) {
   generate_keys(directory.get_path() / "other");
   start_client(get_tls_files(directory.get_path() / "other", edge_role), 0);
-  expect_rejection(client, "TLS failed");
+  expect_rejection(client, "both nodes need certificates of the same authority.pem");
+}
+
+TEST_F(ConnectionTest, a_node_refuses_its_own_certificate_if_another_authority_issued_it) {
+  generate_keys(directory.get_path() / "other");
+  TlsFiles files = get_tls_files(directory.get_path() / "other", edge_role);
+  files.authority_certificate = get_files(edge_role).authority_certificate;
+  EXPECT_THAT([&] { return TlsContext(files); },
+              testing::ThrowsMessage<InputError>(HasSubstr("edge.pem was not issued by the authority in")));
+}
+
+TEST_F(ConnectionTest, an_expired_certificate_is_named_and_a_renewed_one_needs_no_change_at_its_peer) {
+  renew_certificate_files(directory.get_path(), directory.get_path() / "authority.key", -1);
+  start_client(get_files(edge_role), 0);
+  expect_rejection(client, "certificate has expired");
+  renew_certificate_files(directory.get_path(), directory.get_path() / "authority.key", 10);
+  client_node->tls = TlsContext(get_files(edge_role));
+  run_until_open();
+}
+
+TEST_F(ConnectionTest, a_slow_name_delays_no_other_connection) {
+  const FakeNameService name_service;
+  FakeNameService::is_blocked = true;
+  hosts = {"slow.test", "fast.test", "127.0.0.1"};
+  start_client(get_files(edge_role), 0);
+  run_until([&] { return client.open_count == 2; });
+  FakeNameService::is_blocked = false;
+  run_until([&] { return client.open_count == 3; });
+}
+
+TEST_F(ConnectionTest, a_reconnect_does_not_wait_for_the_name_service) {
+  const FakeNameService name_service;
+  hosts = {"slow.test"};
+  connect_edge();
+  FakeNameService::is_blocked = true;
+  for (const int open_count : {2, 3}) {
+    client.connection->close("test");
+    run_until([&] { return client.open_count == open_count; });
+  }
+}
+
+TEST_F(ConnectionTest, a_failed_lookup_is_reported) {
+  hosts = {"failing.test"};
+  start_client(get_files(edge_role), 0);
+  expect_rejection(client, "cannot resolve the host of address \"failing.test:");
+}
+
+TEST(ResolveAddress, a_temporary_failure_is_no_invalid_input) {
+  EXPECT_THROW(std::ignore = resolve_address("missing.test:1"), InputError);
+  EXPECT_THAT(
+      [] { return resolve_address("failing.test:1"); },
+      testing::Throws<std::runtime_error>(testing::ResultOf(
+          [](const std::runtime_error& error) { return dynamic_cast<const InputError*>(&error); }, testing::IsNull())));
 }
 
 TEST_F(ConnectionTest, an_edge_certificate_cannot_act_as_a_peer) {

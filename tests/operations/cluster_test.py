@@ -153,7 +153,7 @@ class ClusterTest(ClusterFixture):
         self.wait_for_players("a")
         self.run_command("drain", "a")
         self.wait_for_players("b")
-        _, url = self.start_dashboard("--listen", "[::1]:0")
+        _, url = self.start_dashboard("--demo-player", "--listen", "[::1]:0")
         wait_until(lambda: request_api(url, "api/player").get("site_id") == "b")
 
 

@@ -38,7 +38,7 @@ class PagesTest(ClusterFixture):
     def test_dashboard_shows_a_handover_and_acknowledges_a_tap(self) -> None:
         self.write_scenario(HOSTILE_SITE_IDS)
         self.create_cluster()
-        dashboard, url = self.start_dashboard()
+        dashboard, url = self.start_dashboard("--demo-player")
         self.open_page(url)
         self.wait_for_text("#displayed-caption", "tick")
         self.browser.find_element("id", "tap").click()
@@ -65,14 +65,14 @@ class PagesTest(ClusterFixture):
         self.stop_nodes()
         shutil.rmtree(self.cluster_directory / "data")
         self.run_program("cluster", "up", self.cluster_directory, "--timeout", 1, expected_statuses=(1,))
-        self.open_page(self.start_dashboard("--no-demo-player")[1])
+        self.open_page(self.start_dashboard()[1])
         self.wait_for_text("#conditions", "knows no membership")
         self.check_page()
 
     def test_dashboard_follows_the_configuration_up_to_300_sites(self) -> None:
         self.write_scenario(["running"])
         self.create_cluster()
-        self.open_page(self.start_dashboard("--no-demo-player")[1])
+        self.open_page(self.start_dashboard()[1])
         for index in range(299):
             self.append_table("edge", 7000 + index, site_id=f"stopped-{index}", latitude=index // 20 / 500,
                               longitude=index % 20 / 500)
@@ -90,7 +90,7 @@ class PagesTest(ClusterFixture):
     def test_dashboard_requires_its_token_and_valid_input(self) -> None:
         self.write_scenario(["a"])
         self.create_cluster()
-        url = self.start_dashboard()[1]
+        url = self.start_dashboard("--demo-player")[1]
         self.assertRegex(url, r"^http://127\.0\.0\.1:\d+/#[0-9a-f]{32}$")
         base_url = url.split("#")[0]
         requests: list[tuple[str, str, bytes | None, int]] = [

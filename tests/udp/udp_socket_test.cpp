@@ -1,5 +1,6 @@
 #include "runtime/udp_socket.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -8,6 +9,7 @@
 #include <system_error>
 
 #include "runtime/address_text.h"
+#include "runtime/reply_addresses.h"
 #include "runtime/system_random.h"
 
 namespace twinrender {
@@ -147,6 +149,47 @@ TEST(UdpGroup, address_in_use_cannot_be_shared) {
     EXPECT_THROW((void)UdpSocket::open_group(address, 2), std::system_error);
     EXPECT_THROW(UdpSocket{address}, std::system_error);
   }
+}
+
+/// The parameters are the server's bind address and whether it uses offload.
+class WildcardGroup : public testing::TestWithParam<std::tuple<const char*, bool>> {};
+
+TEST_P(WildcardGroup, replies_to_each_peer_from_the_address_that_it_sent_to) {
+  const auto [bind_address, is_offload_enabled] = GetParam();
+  const auto group = UdpSocket::open_group(resolve_address(bind_address), 1, {is_offload_enabled});
+  UdpSocket& server = *group.front();
+  std::array clients{UdpSocket(get_loopback_address()), UdpSocket(get_loopback_address())};
+  const auto get_server_address = [&](std::size_t index) {
+    return resolve_address(fmt::format("127.0.0.{}:{}", 2 + index, server.get_local_address().port));
+  };
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    clients[index].send_datagram(get_server_address(index), Bytes{1});
+    clients[index].flush();
+    receive_datagrams(server, 1, clients[index].get_local_address());
+  }
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    server.send_segments(clients[index].get_local_address(), Bytes(300), 100);
+    server.flush();
+    EXPECT_EQ(receive_datagrams(clients[index], 3, get_server_address(index)).size(), 3);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(UdpSocket, WildcardGroup,
+                         testing::Combine(testing::Values("0.0.0.0:0", "[::]:0"), testing::Bool()));
+
+TEST(ReplyAddresses, keeps_active_peers_and_forgets_the_others) {
+  ReplyAddresses addresses;
+  const Address active_peer{{1}, 1};
+  const Address idle_peer{{1}, 2};
+  addresses.record_destination(idle_peer, {7});
+  for (std::uint32_t count = 0; count < 2 * ReplyAddresses::generation_size; ++count) {
+    if (count % 10'000 == 0) {
+      addresses.record_destination(active_peer, {8});
+    }
+    addresses.record_destination({{2}, static_cast<std::uint16_t>(count)}, {9});
+    ASSERT_EQ(*addresses.find_source(active_peer), ReplyAddresses::Ip{8});
+  }
+  EXPECT_EQ(addresses.find_source(idle_peer), nullptr);
 }
 
 }  // namespace

@@ -27,7 +27,14 @@ struct ClusterCertificates {
   CertificateAndKey edge;
 };
 
-/// Uses new P-256 keys. The certificates are valid for ten years.
-[[nodiscard]] ClusterCertificates generate_certificates();
+inline constexpr int default_validity_day_count = 3650;
+
+/// Uses new P-256 keys.
+[[nodiscard]] ClusterCertificates generate_certificates(int validity_day_count = default_validity_day_count);
+
+/// Signs the public keys of previous again. Names and keys stay, so that nodes with the previous and the new
+/// certificates accept each other. Of the private keys, it needs only the authority's, and returns none. Throws
+/// InputError.
+[[nodiscard]] ClusterCertificates renew_certificates(const ClusterCertificates& previous, int validity_day_count);
 
 }  // namespace twinrender

@@ -15,21 +15,24 @@ constexpr Duration connect_timeout = 250ms;
 Dialer::Dialer(LocalNode& node, std::uint64_t node_id, std::string_view address, Callbacks callbacks)
     : node_(node),
       node_id_(node_id),
-      address_(split_address(address)),
+      resolver_(address),
       callbacks_(std::move(callbacks)),
-      resolver_(node.io_context),
       socket_(node.io_context),
       timer_(node.io_context) {}
 
 void Dialer::start() {
-  resolver_.async_resolve(address_.host, std::to_string(address_.port), asio::ip::tcp::resolver::numeric_service,
-                          [this, self = shared_from_this()](std::error_code error, const auto& endpoints) {
-                            if (error || is_stopped_) {
-                              schedule_retry(error.message());
-                            } else {
-                              connect_to(endpoints);
-                            }
-                          });
+  if (is_stopped_) {
+    return;
+  }
+  resolver_.poll_lookup();
+  // An attempt uses the known addresses, and the lookup serves the next one.
+  resolver_.start_lookup();
+  if (const std::vector<Address>& addresses = resolver_.get_addresses(); !addresses.empty()) {
+    // Successive attempts try each address of a name.
+    connect_to(addresses[failure_count_ % addresses.size()]);
+  } else {
+    schedule_retry(resolver_.get_error());
+  }
 }
 
 void Dialer::stop() {
@@ -44,9 +47,8 @@ Connection* Dialer::find_connection() const {
   return connection && connection->has_opened() ? connection.get() : nullptr;
 }
 
-void Dialer::connect_to(const asio::ip::tcp::resolver::results_type& endpoints) {
-  // Successive attempts try each address of a name.
-  const asio::ip::tcp::endpoint endpoint = *std::next(endpoints.begin(), failure_count_ % endpoints.size());
+void Dialer::connect_to(const Address& address) {
+  const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(format_host(address)), address.port);
   std::error_code ignored;  // async_connect reports a socket that cannot be opened.
   std::ignore = socket_.close(ignored);
   std::ignore = socket_.open(endpoint.protocol(), ignored);

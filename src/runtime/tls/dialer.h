@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "runtime/address_text.h"
+#include "runtime/address_resolver.h"
 #include "runtime/tls/connection.h"
 
 namespace twinrender {
@@ -28,7 +28,7 @@ class Dialer final : public ConnectionHandler, public std::enable_shared_from_th
   [[nodiscard]] Connection* find_connection() const;
 
  private:
-  void connect_to(const asio::ip::tcp::resolver::results_type& endpoints);
+  void connect_to(const Address& address);
   void schedule_retry(const std::string& reason);
   void handle_open(Connection& connection) override;
   void handle_message(Connection& connection, ByteView message) override;
@@ -36,9 +36,8 @@ class Dialer final : public ConnectionHandler, public std::enable_shared_from_th
 
   LocalNode& node_;
   std::uint64_t node_id_;
-  HostAndPort address_;
+  AddressResolver resolver_;
   Callbacks callbacks_;
-  asio::ip::tcp::resolver resolver_;
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
   std::weak_ptr<Connection> connection_;

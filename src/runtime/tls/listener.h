@@ -1,25 +1,18 @@
 #pragma once
 
-#include "protocol/address.h"
+#include "runtime/tcp_acceptor.h"
 #include "runtime/tls/connection.h"
 
 namespace twinrender {
 
-/// Accepts the connections of edges and logic nodes. It must exist as long as the io_context runs.
-class Listener {
+/// Starts a Connection for every accepted socket.
+class Listener : public TcpAcceptor {
  public:
-  /// Throws std::system_error if it cannot listen on bind_address.
-  Listener(LocalNode& node, const Address& bind_address, std::shared_ptr<ConnectionHandler> handler);
-
-  [[nodiscard]] std::uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
-
- private:
-  void accept_next();
-
-  LocalNode& node_;
-  std::shared_ptr<ConnectionHandler> handler_;
-  asio::ip::tcp::acceptor acceptor_;
-  asio::steady_timer retry_timer_;
+  Listener(LocalNode& node, const Address& bind_address, std::shared_ptr<ConnectionHandler> handler)
+      : TcpAcceptor(node.io_context, "address", bind_address,
+                    [&node, handler = std::move(handler)](asio::ip::tcp::socket socket) {
+                      node.create_connection(std::move(socket), 0, handler)->start();
+                    }) {}
 };
 
 }  // namespace twinrender

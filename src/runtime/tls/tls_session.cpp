@@ -14,6 +14,41 @@ void check_loaded(int result, const std::filesystem::path& path) {
   }
 }
 
+/// Returns the first expiry in the chain. It ignores the time, since a wrong clock at boot is no invalid configuration.
+std::int64_t verify_own_chain(SSL_CTX* context, const TlsFiles& files) {
+  const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
+  check_openssl(verification && X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
+                                                    SSL_CTX_get0_certificate(context), nullptr) == 1,
+                "preparing the verification of a certificate");
+  X509_STORE_CTX_set_flags(verification.get(), X509_V_FLAG_NO_CHECK_TIME);
+  if (X509_verify_cert(verification.get()) != 1) {
+    ERR_clear_error();
+    throw InputError(fmt::format("{} was not issued by the authority in {}: {}", files.certificate.string(),
+                                 files.authority_certificate.string(),
+                                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get()))));
+  }
+  std::int64_t expiry_unix_s = std::numeric_limits<std::int64_t>::max();
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verification.get());
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    std::tm expiry{};
+    check_openssl(ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, index)), &expiry) == 1, "reading an expiry");
+    expiry_unix_s = std::min<std::int64_t>(expiry_unix_s, timegm(&expiry));
+  }
+  return expiry_unix_s;
+}
+
+std::string describe_failure(const SSL* ssl) {
+  const std::string cause = take_openssl_error();
+  const auto result = SSL_get_verify_result(ssl);
+  if (result == X509_V_OK) {
+    return cause;
+  }
+  const bool is_time_invalid = result == X509_V_ERR_CERT_HAS_EXPIRED || result == X509_V_ERR_CERT_NOT_YET_VALID;
+  return fmt::format("the peer's certificate chain is invalid ({}); {}", X509_verify_cert_error_string(result),
+                     is_time_invalid ? "check the clock, or run `twinrender keys renew`"
+                                     : "both nodes need certificates of the same authority.pem");
+}
+
 }  // namespace
 
 TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method())) {
@@ -27,6 +62,7 @@ TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method(
   check_loaded(SSL_CTX_load_verify_file(context, files.authority_certificate.c_str()), files.authority_certificate);
   check_loaded(SSL_CTX_use_certificate_file(context, files.certificate.c_str(), SSL_FILETYPE_PEM), files.certificate);
   check_loaded(SSL_CTX_use_PrivateKey_file(context, files.private_key.c_str(), SSL_FILETYPE_PEM), files.private_key);
+  expiry_unix_s_ = verify_own_chain(context, files);
 }
 
 TlsSession::TlsSession(const TlsContext& context, bool is_client, std::uint64_t key_record_count_max)
@@ -49,7 +85,7 @@ void TlsSession::decrypt(ByteView ciphertext, Bytes& plaintext) {
     plaintext.insert(plaintext.end(), record.begin(), record.begin() + result);
   }
   if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) {
-    throw ConnectionError("TLS failed: " + take_openssl_error());
+    throw ConnectionError("TLS failed: " + describe_failure(ssl_.get()));
   }
 }
 

@@ -22,9 +22,13 @@ class TlsContext {
   /// Throws InputError with the file and cause.
   explicit TlsContext(const TlsFiles& files);
 
+  /// Returns when the node's certificate or its authority's expires, whichever is first.
+  [[nodiscard]] std::int64_t get_expiry_unix_s() const { return expiry_unix_s_; }
+
  private:
   friend class TlsSession;
   OpensslPointer<SSL_CTX, SSL_CTX_free> context_;
+  std::int64_t expiry_unix_s_ = 0;
 };
 
 class TlsSession {

@@ -1,0 +1,63 @@
+#include <fmt/format.h>
+
+#include "cli/config_option.h"
+#include "daemon/cluster_admin.h"
+#include "daemon/keys.h"
+#include "daemon/node_conditions.h"
+
+namespace twinrender {
+namespace {
+
+/// Throws AdminError unless every node reloads, and then has a certificate that is valid until expiry_min_unix_s.
+void reload_nodes(const ClusterConfig& config, std::int64_t expiry_min_unix_s) {
+  const ClusterAdmin admin(config);
+  std::vector<std::string> errors;
+  std::int64_t first_expiry_unix_s = std::numeric_limits<std::int64_t>::max();
+  const auto check_nodes = [&](const auto& nodes, const auto& replies) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const auto& [status, error] = replies[index];
+      if (!status) {
+        errors.push_back(error);
+      } else if (status->certificate_expiry_unix_s < expiry_min_unix_s) {
+        errors.push_back(fmt::format("{} has a certificate that expires at {}", nodes[index].admin_address,
+                                     format_unix_time(status->certificate_expiry_unix_s)));
+      } else {
+        first_expiry_unix_s = std::min(first_expiry_unix_s, status->certificate_expiry_unix_s);
+      }
+    }
+  };
+  check_nodes(config.logic_nodes, admin.query_logic_nodes(&AdminClient::reload_keys));
+  check_nodes(config.edges, admin.query_edges(&AdminClient::reload_keys));
+  if (!errors.empty()) {
+    throw AdminError(fmt::format("{}\nCopy the .pem files of {} to those machines, and run `twinrender keys reload`.",
+                                 fmt::join(errors, "\n"), config.keys_directory.string()));
+  }
+  fmt::print("every node has reloaded its keys; the first certificate expires at {}\n",
+             format_unix_time(first_expiry_unix_s));
+}
+
+}  // namespace
+
+void add_certificate_commands(CLI::App& keys) {
+  CLI::App* renew = keys.add_subcommand("renew", "Renew the certificates, and make every node reload them");
+  const CLI::Option* key_path =
+      renew->add_option("--authority-key", "Default: authority.key in the keys directory")->type_name("FILE");
+  const CLI::Option* days = renew->add_option("--days", "The new validity period")
+                                ->type_name("N")
+                                ->check(CLI::Range(1, 36'500).description(""))
+                                ->default_val(default_validity_day_count);
+  set_config_callback(*renew, [=](const ClusterConfig& config) {
+    const std::int64_t expiry_unix_s = std::time(nullptr) + std::chrono::days(days->as<int>()) / 1s;
+    renew_certificate_files(config.keys_directory,
+                            key_path->empty() ? config.keys_directory / "authority.key"
+                                              : std::filesystem::path(key_path->as<std::string>()),
+                            days->as<int>());
+    fmt::print("renewed the certificates in {}\n", config.keys_directory.string());
+    std::fflush(stdout);
+    reload_nodes(config, expiry_unix_s);
+  });
+  set_config_callback(*keys.add_subcommand("reload", "Make every node reload its certificates and token keys"),
+                      [](const ClusterConfig& config) { reload_nodes(config, std::time(nullptr)); });
+}
+
+}  // namespace twinrender

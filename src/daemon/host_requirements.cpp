@@ -1,0 +1,103 @@
+#include "daemon/host_requirements.h"
+
+#include <fmt/core.h>
+#include <ifaddrs.h>
+
+#include <cstring>
+#include <fstream>
+#include <set>
+
+#include "daemon/process_resources.h"
+#include "runtime/address_text.h"
+
+namespace twinrender {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Holds 100 ms of a session's uplink: six datagrams, each of which the kernel accounts as about 400 bytes.
+constexpr std::size_t buffer_size_per_session = 2400;
+/// The reference profile's limit of 1,600 bytes per frame, and the headers of two datagrams. Larger frames need more.
+constexpr double mbit_per_s_per_session = 0.85;
+
+std::set<std::string> list_interface_names(const Address& bind_address) {
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) {
+    return {};
+  }
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(interfaces, freeifaddrs);
+  const bool is_wildcard = bind_address.ip == get_wildcard_address(bind_address).ip;
+  std::set<std::string> names;
+  for (const ifaddrs* interface = interfaces; interface != nullptr; interface = interface->ifa_next) {
+    const int family = interface->ifa_addr != nullptr ? interface->ifa_addr->sa_family : AF_UNSPEC;
+    if (family == AF_INET || family == AF_INET6) {
+      SocketAddress address{};
+      std::memcpy(&address, interface->ifa_addr, family == AF_INET ? sizeof address.ipv4 : sizeof address.ipv6);
+      if (is_wildcard || from_socket_address(address).ip == bind_address.ip) {
+        names.insert(interface->ifa_name);
+      }
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings, const HostResources& host) {
+  std::vector<ResourceWarning> warnings;
+  if (const std::size_t size_min = buffer_size_per_session * settings.max_sessions / settings.worker_count;
+      host.socket_buffer_size < size_min) {
+    warnings.push_back(
+        {"socket_buffers",
+         fmt::format("the kernel limits socket buffers to {} bytes, and max_sessions={} with worker_count={} needs {}. "
+                     "Raise net.core.rmem_max and net.core.wmem_max, and restart the edge",
+                     host.socket_buffer_size, settings.max_sessions, settings.worker_count, size_min)});
+  }
+  if (host.core_count < static_cast<double>(settings.worker_count)) {
+    warnings.push_back(
+        {"cpu", fmt::format("the CPU affinity and quota allow {:.2f} cores, and worker_count={} needs one each. "
+                            "Add cores, or lower worker_count",
+                            host.core_count, settings.worker_count)});
+  }
+  if (const double mbit_per_s_min = mbit_per_s_per_session * settings.max_sessions;
+      host.link_mbit_per_s && *host.link_mbit_per_s < mbit_per_s_min) {
+    warnings.push_back(
+        {"bandwidth",
+         fmt::format("the network interface carries {:.0f} Mbit/s, and max_sessions={} needs {:.0f} or more. "
+                     "Use a faster link, or lower max_sessions",
+                     *host.link_mbit_per_s, settings.max_sessions, mbit_per_s_min)});
+  }
+  return warnings;
+}
+
+double measure_core_count(const fs::path& root) {
+  auto core_count = static_cast<double>(count_available_cores());
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::")) {
+      continue;
+    }
+    // The first component of the path is "/", which stands for the hierarchy's root.
+    fs::path directory = root / "sys/fs/cgroup";
+    for (const fs::path& component : fs::path(line.substr(3))) {
+      directory /= component.relative_path();
+      double quota_us = 0;
+      if (double period_us = 0; std::ifstream(directory / "cpu.max") >> quota_us >> period_us) {
+        core_count = std::min(core_count, quota_us / period_us);
+      }
+    }
+  }
+  return core_count;
+}
+
+std::optional<double> find_link_mbit_per_s(const Address& bind_address, const fs::path& root) {
+  std::optional<double> total;
+  for (const std::string& name : list_interface_names(bind_address)) {
+    if (double speed = 0; std::ifstream(root / "sys/class/net" / name / "speed") >> speed && speed > 0) {
+      total = total.value_or(0) + speed;
+    }
+  }
+  return total;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,32 @@
+// What an edge needs of its machine. docs/deployment.md states the same figures.
+#pragma once
+
+#include <filesystem>
+
+#include "edge/edge_settings.h"
+
+namespace twinrender {
+
+struct HostResources {
+  /// UdpSocket::get_buffer_size().
+  std::size_t socket_buffer_size = 0;
+  double core_count = 0;
+  /// Absent if the interface reports no speed, as virtual ones do.
+  std::optional<double> link_mbit_per_s;
+};
+
+struct ResourceWarning {
+  std::string resource;  ///< "socket_buffers", "cpu" or "bandwidth".
+  std::string message;
+};
+
+[[nodiscard]] std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings,
+                                                                  const HostResources& host);
+
+/// Returns the cores that this process's affinity and the quotas of its cgroup v2 hierarchy allow.
+[[nodiscard]] double measure_core_count(const std::filesystem::path& root = "/");
+/// Returns the speed of the interface that has bind_address. For a wildcard, it returns the sum over all interfaces.
+[[nodiscard]] std::optional<double> find_link_mbit_per_s(const Address& bind_address,
+                                                         const std::filesystem::path& root = "/");
+
+}  // namespace twinrender

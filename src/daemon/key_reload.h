@@ -1,0 +1,29 @@
+#pragma once
+
+#include "daemon/event_log.h"
+#include "daemon/event_loop_call.h"
+#include "daemon/keys.h"
+
+namespace twinrender {
+
+/// Reads the role's certificates on the calling thread, which is not the event loop's. Open connections stay.
+inline void reload_certificates(LocalNode& node, const std::filesystem::path& keys_directory, std::string_view role,
+                                EventLog& log) {
+  const auto context = std::make_shared<TlsContext>(get_tls_files(keys_directory, role));
+  const std::int64_t expiry_unix_s = context->get_expiry_unix_s();
+  call_on_event_loop(node, [&node, context] { node.tls = std::move(*context); });
+  log.log_event("certificates_reloaded", {{"expiry_unix_s", expiry_unix_s}});
+}
+
+/// Runs reload_keys on the log's thread, and logs a failure. The node then keeps the keys that it has.
+inline void post_key_reload(EventLog& log, std::function<void()> reload_keys) {
+  log.post_task([&log, reload_keys = std::move(reload_keys)] {
+    try {
+      reload_keys();
+    } catch (const std::runtime_error& error) {
+      log.log_event("key_reload_failed", {{"cause", error.what()}});
+    }
+  });
+}
+
+}  // namespace twinrender

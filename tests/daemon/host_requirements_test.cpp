@@ -1,0 +1,62 @@
+#include "daemon/host_requirements.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "runtime/address_text.h"
+#include "support/temporary_directory.h"
+
+namespace twinrender {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+
+auto is_warning(const char* resource, const char* message_part) {
+  return AllOf(Field(&ResourceWarning::resource, resource), Field(&ResourceWarning::message, HasSubstr(message_part)));
+}
+
+TEST(HostRequirements, each_warning_names_the_available_and_the_needed_amount) {
+  const EdgeSettings settings{.max_sessions = 1000, .worker_count = 2};
+  EXPECT_THAT(
+      list_resource_warnings(settings, {212'992, 0.3, 100}),
+      ElementsAre(is_warning("socket_buffers", "212992 bytes, and max_sessions=1000 with worker_count=2 needs 1200000"),
+                  is_warning("cpu", "0.30 cores, and worker_count=2"),
+                  is_warning("bandwidth", "100 Mbit/s, and max_sessions=1000 needs 850")));
+  EXPECT_THAT(list_resource_warnings(settings, {1'200'000, 2, 1000}), testing::IsEmpty());
+  EXPECT_THAT(list_resource_warnings(settings, {1'200'000, 2, std::nullopt}), testing::IsEmpty());
+}
+
+class HostMeasurement : public testing::Test {
+ protected:
+  void write_file(const std::string& name, const char* contents) const {
+    const std::filesystem::path path = root.get_path() / name;
+    create_directories(path.parent_path());
+    std::ofstream(path) << contents;
+  }
+
+  TemporaryDirectory root;
+};
+
+TEST_F(HostMeasurement, the_lowest_quota_of_the_cgroup_and_its_ancestors_limits_the_cores) {
+  write_file("proc/self/cgroup", "1:name=systemd:/\n0::/system.slice/edge.service\n");
+  write_file("sys/fs/cgroup/system.slice/edge.service/cpu.max", "max 100000\n");
+  EXPECT_GE(measure_core_count(root.get_path()), 1);
+  write_file("sys/fs/cgroup/system.slice/cpu.max", "30000 100000\n");
+  EXPECT_EQ(measure_core_count(root.get_path()), 0.3);
+}
+
+TEST_F(HostMeasurement, the_link_speed_is_that_of_the_bound_interface) {
+  write_file("sys/class/net/lo/speed", "-1\n");
+  EXPECT_EQ(find_link_mbit_per_s(resolve_address("127.0.0.1:0"), root.get_path()), std::nullopt);
+  write_file("sys/class/net/lo/speed", "100\n");
+  EXPECT_EQ(find_link_mbit_per_s(resolve_address("127.0.0.1:0"), root.get_path()), 100);
+  EXPECT_EQ(find_link_mbit_per_s(resolve_address("[::]:0"), root.get_path()), 100);
+  EXPECT_EQ(find_link_mbit_per_s(resolve_address("127.0.0.9:0"), root.get_path()), std::nullopt);
+}
+
+}  // namespace
+}  // namespace twinrender
