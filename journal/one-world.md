@@ -48,8 +48,9 @@ A duplicate edge is told from a restarted one by the tick in the owner's renewal
 predecessor's delayed one, forwarded by a paused node, for a live owner, and the new edge would exit.
 
 A restarted client could continue the old input sequence, but the application gets sequences before the join completes,
-and it could not verify the digest. Restarting both at 0 costs one byte per input for the incarnation number. The change
+and it could not verify the digest. Restarting both at 0 needs an incarnation number in each input. The change
 of incarnation is a compare-and-swap, since ordering by stream epoch lets a dead process's delayed join fence the live one.
 
-Known gap: after a restore from a cold copy, incarnation numbers can repeat. An edge that was paused through the restore
-and a second restart of the client could forward one old input as the new process's. The `restore` command renumbers them.
+The number was first a counter in the session. The review showed that it repeats when a closed session is opened again,
+and after a restore from a cold copy, so an edge that had been cut off could pass an old input as the new process's. It is
+now the start tick modulo 2^21, which costs three bytes per input (9% more log than the counter).

@@ -59,7 +59,8 @@ was committed, which would have halted every healthy node for good.
 | A state tick above the last old tick shows the restored world | The ticks that the log skips show the state before them. | They count as rolled back. |
 | Edges follow replacements at any pace | Four replacements took 90 ms, and a dial takes up to 400 ms. No edge can follow that. | The operator waits for the edges between two replacements, until each is beyond its own tick: after a restore, the log is behind them. |
 
-## Open
+## An empty voter without an id
 
 Seed 50555 on 5 voters elects no leader for 5 s. Voters 4 and 5 restart on empty disks while 3 and 4 cannot send to 1
-and 2. Voter 5 reaches every voter, so 1, 2 and 5 count as a quorum. Why they elect nobody is not known yet.
+and 2. Voter 5 reaches every voter, so 1, 2 and 5 count as a quorum. Voter 4 could not learn the cluster id from a
+majority, so it did not answer voter 5's rejoin gate. An empty node now answers without an id.

@@ -15,7 +15,8 @@ std::string describe_awaited_voters(const LogicStatus& status) {
   return ids.empty() ? ""
                      : fmt::format(
                            "the rejoin gate waits for voter {}. Start it. If its disk is lost, start it with an empty "
-                           "data directory. Use --bootstrap only if the whole cluster is new",
+                           "data directory. If it has been removed, delete it from this node's configuration. Use "
+                           "--bootstrap only if the whole cluster is new",
                            fmt::join(ids, ", "));
 }
 

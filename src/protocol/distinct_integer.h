@@ -25,6 +25,12 @@ class DistinctInteger {
   [[nodiscard]] constexpr Integer get_value() const { return value_; }
 
   friend constexpr auto operator<=>(DistinctInteger, DistinctInteger) = default;
+  friend constexpr bool operator==(DistinctInteger first, std::integral auto second) {
+    return first.value_ == static_cast<Integer>(second);
+  }
+  friend constexpr auto operator<=>(DistinctInteger first, std::integral auto second) {
+    return first.value_ <=> static_cast<Integer>(second);
+  }
 
   /// A position in a sequence moves by a count, and two positions differ by one. An identifier has no arithmetic.
   friend constexpr DistinctInteger operator+(DistinctInteger position, std::integral auto count)

@@ -6,8 +6,17 @@
 
 namespace twinrender {
 
-/// Counts a session's incarnations from 0. It identifies the incarnation of an input in one byte.
+/// Identifies the incarnation of an input in three bytes. See get_incarnation_number().
 using IncarnationNumber = std::uint32_t;
+
+/// Derives the number of an incarnation from the tick of its start. Unlike a counter in the session, it does not repeat
+/// when the session is closed and opened again, or restored from a backup. It wraps after 9.7 hours.
+constexpr IncarnationNumber get_incarnation_number(Tick start_tick, IncarnationNumber previous_number) {
+  constexpr IncarnationNumber number_count = 1U << 21U;
+  const auto number = static_cast<IncarnationNumber>(start_tick % number_count);
+  // Several incarnations can start in one entry, and only the last one's number reaches an edge.
+  return number == previous_number ? number + 1 : number;
+}
 
 /// What a joining client needs to resume a session that another incarnation holds.
 struct ResumeHint {

@@ -11,6 +11,9 @@ using testing::ElementsAre;
 constexpr SessionId session_id = 5;
 constexpr IncarnationId first_id = 111;
 constexpr IncarnationId second_id = 222;
+/// The incarnations start at ticks 1 and 2.
+constexpr IncarnationNumber first_number = 1;
+constexpr IncarnationNumber second_number = 2;
 
 AttachCommand make_resume(IncarnationId id, StreamEpoch epoch, std::optional<IncarnationId> replaced_id) {
   AttachCommand command = make_join(session_id, 10);
@@ -26,7 +29,9 @@ InputCommand make_input(IncarnationNumber number, InputSequence sequence) {
 
 class IncarnationTest : public testing::Test, public LogicScript {
  protected:
-  IncarnationTest() { apply_commands({make_resume(first_id, 1, {}), make_input(0, 1), make_input(0, 2)}); }
+  IncarnationTest() {
+    apply_commands({make_resume(first_id, 1, {}), make_input(first_number, 1), make_input(first_number, 2)});
+  }
 
   AttachRejection get_rejection(const AttachCommand& command) {
     return apply_commands({command}).rejections.at(0).value;
@@ -47,9 +52,10 @@ TEST_F(IncarnationTest, resume_keeps_the_avatar_and_restarts_the_inputs) {
   apply_commands({make_resume(second_id, 2, first_id)});
   EXPECT_THAT(get_session().instances, ElementsAre(Instance{2, 10}));
   EXPECT_EQ(get_session().inputs, InputProgress{});
-  apply_commands({make_input(0, 1), make_input(0, 3)});
+  apply_commands({make_input(first_number, 1), make_input(first_number, 3)});
   EXPECT_EQ(get_tap_count(), 2U);
-  apply_commands({make_input(1, 1), make_input(1, 1), make_resume(second_id, 2, first_id), make_input(1, 1)});
+  apply_commands({make_input(second_number, 1), make_input(second_number, 1), make_resume(second_id, 2, first_id),
+                  make_input(second_number, 1)});
   EXPECT_EQ(get_tap_count(), 3U);
 }
 
@@ -63,13 +69,22 @@ TEST_F(IncarnationTest, commands_of_the_replaced_process_have_no_effect) {
   EXPECT_THAT(get_session().instances, ElementsAre(Instance{2, 10}));
 }
 
+TEST_F(IncarnationTest, input_of_a_closed_session_is_not_applied_to_its_successor) {
+  apply_commands({CloseCommand{session_id, 1, first_id}});
+  apply_empty_entries(tombstone_entry_count);
+  AttachCommand join = make_resume(second_id, 1, {});
+  join.request_tick = state.get_tick();
+  apply_commands({join, make_input(first_number, 1)});
+  EXPECT_EQ(get_tap_count(), 0U);
+}
+
 TEST_F(IncarnationTest, queued_inputs_of_the_replaced_process_do_not_hide_those_of_the_new_one) {
   Sequencer sequencer(state);
   const auto add_command = [&](const Command& command) { sequencer.add_command(command, encode_message(command)); };
-  add_command(make_input(0, 3));
+  add_command(make_input(first_number, 3));
   apply_commands({make_resume(second_id, 2, first_id)});
-  add_command(make_input(1, 1));
-  add_command(make_input(0, 4));
+  add_command(make_input(second_number, 1));
+  add_command(make_input(first_number, 4));
   const Bytes entry = sequencer.seal_entry({}, {.tick = state.get_tick() + 1});
   state.apply_entry(*decode_message<TickEntry>(entry));
   EXPECT_EQ(get_session().inputs.input_sequence, 1U);

@@ -54,9 +54,16 @@ class Consensus::Implementation {
     if (const auto* request = std::get_if<IdentityRequest>(&message->body)) {
       context.channel.send_message(sender_id, make_identity_reply(context, request->nonce));
     }
+    // An empty node that cannot reach a majority learns no id, and must not block the gates of those that can.
+    const auto* position_reply = std::get_if<PositionReply>(&message->body);
     if (cluster_id == 0) {
+      const auto* request = std::get_if<PositionRequest>(&message->body);
+      if (request != nullptr && context.log.get_last_index() == 0) {
+        context.channel.send_message(sender_id, make_position_reply(context, request->nonce));
+      }
       recovery.handle_message(now, sender_id, *message);
-    } else if (message->cluster_id == cluster_id) {
+    } else if (message->cluster_id == cluster_id ||
+               (position_reply != nullptr && position_reply->last_position.index == 0)) {
       handle_member_message(now, sender_id, *message);
     }
   }

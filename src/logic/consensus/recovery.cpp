@@ -58,7 +58,9 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
   if (resolver_) {
     resolver_->handle_message(sender_id, message);
   }
-  if (const auto* reply = std::get_if<PositionReply>(&message.body); reply != nullptr && gate_) {
+  // A bootstrap needs every voter to hold the cluster id.
+  if (const auto* reply = std::get_if<PositionReply>(&message.body);
+      reply != nullptr && gate_ && (message.cluster_id != 0 || gate_->has_found_log())) {
     gate_->handle_reply(sender_id, message.term, *reply);
   }
   if (const auto* reply = std::get_if<CopyReply>(&message.body); reply != nullptr && copier_) {

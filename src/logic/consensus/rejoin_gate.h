@@ -45,6 +45,7 @@ class RejoinGate {
   /// A recovery position of 0 means that all voters are empty and that this node should bootstrap.
   [[nodiscard]] std::optional<Result> get_result(TimePoint now) const;
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
+  [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
  private:
   /// Returns the reply with the most up-to-date log, this node's own included.

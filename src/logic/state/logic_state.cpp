@@ -129,7 +129,7 @@ void LogicState::apply_command(const AttachCommand& command) {
                 [&](const Instance& other) { return is_new_incarnation || other.epoch != command.source_epoch; });
   if (is_new_incarnation) {
     session->incarnation_id = command.incarnation_id;
-    incarnation_number_max_ = std::max(incarnation_number_max_, ++session->incarnation_number);
+    session->incarnation_number = get_incarnation_number(get_tick(), session->incarnation_number);
     session->inputs.input_sequence = 0;
     session->inputs.input_digest = 0;
     session->inputs.unconfirmed_ticks.clear();
@@ -171,7 +171,8 @@ Session* LogicState::open_session(const AttachCommand& command) {
   entities_.store_entity(avatar);
   Session& session = sessions_.open(command.session_id);
   session.incarnation_id = command.incarnation_id;
-  session.incarnation_number = first_incarnation_number_;
+  // Migrated entries have neither an id nor a number.
+  session.incarnation_number = command.incarnation_id == 0 ? 0 : get_incarnation_number(get_tick(), 0);
   return &session;
 }
 

@@ -108,9 +108,6 @@ class LogicState {
   Tick previous_tick_ = 0;
   std::uint64_t clock_epoch_ = 0;
   std::uint64_t applied_input_count_ = 0;
-  /// A restore renumbers all incarnations, so that no delayed input of the discarded history matches one.
-  IncarnationNumber first_incarnation_number_ = 0;
-  IncarnationNumber incarnation_number_max_ = 0;
   EntityStore entities_;
   SessionTable sessions_;
   SiteRegistry sites_;

@@ -15,8 +15,7 @@ void LogicState::write_snapshot_header(Bytes& output) const {
   WireWriter writer(output);
   writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
   sites_.save(writer);
-  writer(rules_version_, first_incarnation_number_, incarnation_number_max_, clock_floor_, restore_buffer_,
-         ancestor_ids_);
+  writer(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
   output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
                  entities_.get_entity_count() * snapshot_bytes_per_entity);
 }
@@ -55,8 +54,7 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   if (version == 2) {
     rules_version_ = 1;
   } else {
-    reader(rules_version_, first_incarnation_number_, incarnation_number_max_, clock_floor_, restore_buffer_,
-           ancestor_ids_);
+    reader(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
   }
   sessions_ = {};
   is_snapshot_started_ = false;
@@ -107,9 +105,8 @@ void LogicState::replace_world(ByteView backup_file) {
   rules_.migrate_state(entities_, restored.rules_version_, rules_version_);
   sessions_ = std::move(restored.sessions_);
   entry_number_ = restored.entry_number_;
-  first_incarnation_number_ = incarnation_number_max_ =
-      std::max(incarnation_number_max_, restored.incarnation_number_max_) + 1;
-  sessions_.set_incarnation_numbers(first_incarnation_number_);
+  // No delayed input of the discarded history may match.
+  sessions_.set_incarnation_numbers(get_incarnation_number(get_tick(), 0));
   restored.ancestor_ids_.push_back(backup.cluster_id);
   std::ranges::copy_if(restored.ancestor_ids_, std::back_inserter(ancestor_ids_),
                        [&](ClusterId id) { return std::ranges::count(ancestor_ids_, id) == 0; });
