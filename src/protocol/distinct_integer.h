@@ -24,6 +24,7 @@ class DistinctInteger {
   }
   [[nodiscard]] constexpr Integer get_value() const { return value_; }
 
+  friend constexpr bool operator==(DistinctInteger, DistinctInteger) = default;
   friend constexpr auto operator<=>(DistinctInteger, DistinctInteger) = default;
   friend constexpr bool operator==(DistinctInteger first, std::integral auto second) {
     return first.value_ == static_cast<Integer>(second);

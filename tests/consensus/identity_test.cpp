@@ -58,6 +58,18 @@ TEST(ClusterIdentity, stays_unique_if_the_founder_loses_its_disk_during_the_boot
   }
 }
 
+TEST(ClusterIdentity, empty_voter_that_cannot_learn_it_blocks_no_other_gate) {
+  TestCluster cluster({.voter_count = 5});
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3, 4, 5}, 1s));
+  cluster.network.blocked_links = {{3, 1}, {3, 2}, {4, 1}, {4, 2}};
+  cluster.stop_node(4);
+  cluster.stop_node(5);
+  cluster.run_for(1s);
+  cluster.restart_with_files(4, {});
+  cluster.restart_with_files(5, {});
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 5}, 2s)) << cluster.describe_nodes();
+}
+
 /// The voter count, the run time of the foreign cluster, and whether all nodes restart.
 class ForeignDisk : public testing::TestWithParam<std::tuple<NodeId, int, bool>> {};
 
