@@ -45,7 +45,7 @@ Client::Client(ClientSettings settings, StreamCodec& codec, DatagramSender& send
 
 Client::~Client() = default;
 
-InputResult Client::send_input(TimePoint /*now*/, ByteView payload) {
+InputResult Client::send_input(TimePoint now, ByteView payload) {
   if (implementation_->attempts.is_closed()) {
     return {InputStatus::session_closed};
   }
@@ -56,7 +56,7 @@ InputResult Client::send_input(TimePoint /*now*/, ByteView payload) {
   if (!sequence) {
     return {InputStatus::queue_full};
   }
-  implementation_->requester.send_inputs();
+  implementation_->deadline = std::min(implementation_->deadline, implementation_->requester.send_inputs(now));
   return {InputStatus::queued, *sequence};
 }
 
@@ -165,7 +165,7 @@ ClientStatus Client::get_status() const {
                       .destination_site_id = attempts.get_destination_site_id(),
                       .pending_input_count = implementation_->context.inputs.get_pending_count(),
                       .rejected_datagram_count = implementation_->rejected_datagram_count,
-                      .lost_datagram_count = implementation_->context.link.get_lost_datagram_count(),
+                      .lost_datagram_count = implementation_->context.playout.get_lost_datagram_count(),
                       .drift_correction_count = implementation_->context.timeline.get_correction_count()};
   if (const Stream* source = attempts.get_source()) {
     status.serving_site_id = source->get_site().id;

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "client/client_settings.h"
+#include "client/playout/playout_controller.h"
 #include "client/presentation/presentation_timeline.h"
 #include "client/rate/clock_filter.h"
 #include "client/rate/rate_controller.h"
 #include "client/transport/input_queue.h"
-#include "client/transport/link_estimator.h"
 #include "protocol/incarnation.h"
 #include "twinrender/game.h"
 
@@ -20,7 +20,7 @@ struct ClientContext {
         sender(datagram_sender),
         random(random_source),
         timeline(settings.refresh_interval),
-        link(settings.tuning, rate),
+        playout(settings.tuning),
         selector(settings.tuning.selection_policy, settings.sites, random.draw<std::uint64_t>()),
         incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
 
@@ -31,7 +31,7 @@ struct ClientContext {
   PresentationTimeline timeline;
   ClockFilter clock_filter;
   RateController rate;
-  LinkEstimator link;
+  PlayoutController playout;
   InputQueue inputs;
   EventQueue events;
   SiteSelector selector;

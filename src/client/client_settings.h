@@ -19,17 +19,16 @@ struct ClientTuning {
   /// it. It costs 4 bytes and about 0.5 µs per frame at each end, so it is off. Turn it on to test a codec. See
   /// journal/stream-transport.md.
   bool should_verify_frames = false;
-  /// Requests an overdue frame again, on a lossy link and around a handover. Under burst loss, false lowers the p99
-  /// pose age from 50 to 39 ms, but misses 0.3% of the refreshes instead of 0.006% and sends 36% more bytes. Use false
-  /// where pose age matters more than freezes. See journal/loss-recovery.md.
+  /// Requests an overdue frame again, on a lossy link and around a handover. With false, lost frames add no lead, and
+  /// loss bursts and blackouts miss refreshes. Use false where latency matters more. See journal/playout.md.
   bool is_retransmission_enabled = true;
-  /// Raises the number of parity datagrams on a lossy link and around a handover. Under burst loss, false saves 6% of
-  /// the bytes, but leaves a path that is too long for a resend without added protection. Use false where all paths
-  /// are short and bandwidth is scarce. See journal/loss-recovery.md.
+  /// Raises the number of parity datagrams on a lossy link and around a handover. With false, such a link takes fewer
+  /// bytes, and more resends and lead. Use false where bandwidth is scarce. See journal/playout.md.
   bool is_adaptive_parity_enabled = true;
-  /// Renders this much earlier near a cell boundary and around a handover, which bridges a radio blackout of that
-  /// length. There it raises pose age by as much, above its guard, and it raises tap latency everywhere, so it is off.
-  /// Turn it on where the radio blacks out at cell boundaries. See journal/loss-recovery.md.
+  /// The most lead that the client adds in order to bridge stalls, blackouts and loss bursts.
+  Duration latency_budget = 110ms;
+  /// The least added lead near a cell boundary and around a handover. It bridges blackouts before the city has learned
+  /// them, but costs latency where there are none, so it is 0. Set it where they are known. See journal/playout.md.
   Duration handover_extra_lead{};
 };
 

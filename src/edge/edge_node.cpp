@@ -7,7 +7,7 @@ namespace twinrender {
 namespace {
 
 /// Covers the longest presentation delay of a client.
-constexpr std::size_t retained_version_count = 16;
+constexpr std::size_t retained_version_count = 24;
 constexpr Duration maintenance_interval = 50ms;
 /// A longer report is a pause of the process, not work.
 constexpr Duration busy_time_max = 100ms;

@@ -39,14 +39,14 @@ struct EdgeView {
     return !versions.empty() && versions.back()->should_defer_inputs(session_id);
   }
 
-  /// Returns the latest state at or before tick, or nothing if none is within the prediction bound.
-  [[nodiscard]] std::optional<StateAtTick> find_state(Tick tick) const {
+  /// Returns the latest state at or before state_tick_max, or nothing if none is within the prediction bound of tick.
+  [[nodiscard]] std::optional<StateAtTick> find_state(Tick tick, Tick state_tick_max) const {
     for (std::size_t index = versions.size(); index-- > 0;) {
       const WorldVersion& version = *versions[index];
-      if (version.get_tick() <= tick) {
+      if (version.get_tick() <= state_tick_max) {
         const bool is_in_empty_range =
             index + 1 < versions.size() && versions[index + 1]->get_previous_tick() == version.get_tick();
-        const Tick state_tick = is_in_empty_range ? tick : version.get_tick();
+        const Tick state_tick = is_in_empty_range ? state_tick_max : version.get_tick();
         if (tick - state_tick <= prediction_tick_count_max) {
           return StateAtTick{&version, state_tick};
         }

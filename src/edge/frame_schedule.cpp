@@ -18,42 +18,57 @@ constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 }  // namespace
 
 bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval) const {
-  return now + poll_interval / 2 >= deadline ||
-         (has_pose &&
-          (state_tick >= tick ||
-           tick - state_tick >= stalled_state_tick_count + static_cast<TickCount>(count_ticks(deadline - now))));
+  if (now + poll_interval / 2 >= deadline) {
+    return true;
+  }
+  const TickCount missing_count = tick - std::min(tick, state_tick + state_lag);
+  // Beyond the bound on prediction there is no frame to send early, so only waiting can help.
+  return has_pose && (missing_count == 0 || (missing_count >= stalled_state_tick_count +
+                                                                  static_cast<TickCount>(count_ticks(deadline - now)) &&
+                                             tick - state_tick <= prediction_tick_count_max));
 }
 
 void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval) {
+  const Tick tick = update.request.tick;
   const bool is_newer_timeline = !timeline_id_ || static_cast<std::int8_t>(update.timeline_id - *timeline_id_) > 0;
   if (is_newer_timeline) {
     timeline_id_ = update.timeline_id;
     origin_deadline_.reset();
-    origin_tick_ = update.tick;
+    origin_tick_ = tick;
     // A correction by one refresh keeps the pending tick. A cold restart of the logic tier moves ticks far back.
-    if (update.tick < next_tick_) {
-      poses_ = {};
-      newest_pose_tick_ = 0;
+    if (tick < next_tick_) {
+      requests_ = {};
+      newest_request_tick_ = 0;
     }
-    if (update.tick < next_tick_ || next_tick_ == 0) {
-      next_tick_ = std::max(update.tick, rendered_tick_ + 1);
+    if (tick < next_tick_ || next_tick_ == 0) {
+      next_tick_ = std::max(tick, rendered_tick_ + 1);
     }
   }
-  if (update.timeline_id != timeline_id_ || update.tick - origin_tick_ > timeline_tick_count_max) {
+  if (update.timeline_id != timeline_id_ || tick - origin_tick_ > timeline_tick_count_max) {
     return;
   }
   const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
   const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
-  origin_deadline_.add_sample(now,
-                              now + budget - get_tick_duration(static_cast<std::int64_t>(update.tick - origin_tick_)));
+  origin_deadline_.add_sample(now, now + budget - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_)));
   if (origin_deadline_.get_value() + poll_interval < previous_deadline) {
     advance_time_ = now;
   }
-  if (NamedPose& entry = poses_[update.tick % poses_.size()]; update.tick >= entry.tick) {
-    entry = {update.tick, update.pose};
+  store_request(update.request);
+}
+
+void FrameSchedule::add_repeated_request(const FrameRequest& request) {
+  if (timeline_id_ && request.tick - next_tick_ < requests_.size()) {
+    store_request(request);
   }
-  newest_pose_tick_ = std::max(newest_pose_tick_, update.tick);
-  next_tick_ = std::max(next_tick_, subtract_saturated(newest_pose_tick_, poses_.size() - 1));
+}
+
+void FrameSchedule::store_request(const FrameRequest& request) {
+  if (FrameRequest& entry = requests_[request.tick % requests_.size()]; request.tick >= entry.tick) {
+    entry = request;
+    entry.state_lag = static_cast<std::uint8_t>(std::min<TickCount>(request.state_lag, state_lag_max));
+  }
+  newest_request_tick_ = std::max(newest_request_tick_, request.tick);
+  next_tick_ = std::max(next_tick_, subtract_saturated(newest_request_tick_, requests_.size() - 1));
 }
 
 TimePoint FrameSchedule::get_deadline(Tick tick) const {
@@ -61,34 +76,37 @@ TimePoint FrameSchedule::get_deadline(Tick tick) const {
 }
 
 PendingFrame FrameSchedule::get_pending_frame() const {
-  if (!timeline_id_ || next_tick_ - std::min(next_tick_, newest_pose_tick_) > unrequested_tick_count_max) {
+  if (!timeline_id_ || next_tick_ - std::min(next_tick_, newest_request_tick_) > unrequested_tick_count_max) {
     return {};
   }
-  return {get_deadline(next_tick_), next_tick_, newest_pose_tick_ >= next_tick_};
+  return {get_deadline(next_tick_), next_tick_, static_cast<std::uint8_t>(next_tick_ - get_state_tick_max()),
+          newest_request_tick_ >= next_tick_};
 }
 
 void FrameSchedule::skip_late_ticks(TimePoint now, Duration poll_interval) {
   // The newest requested tick is rendered even if late: after a rise in path delay, every frame is late.
   const TimePoint deadline_min = now - (now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
-  while (next_tick_ != newest_pose_tick_ && get_pending_frame().deadline < deadline_min) {
+  while (next_tick_ != newest_request_tick_ && get_pending_frame().deadline < deadline_min) {
     ++next_tick_;
   }
 }
 
-const PoseSample& FrameSchedule::get_pose() const {
-  for (Tick tick = next_tick_; tick <= newest_pose_tick_; ++tick) {
-    if (const NamedPose& entry = poses_[tick % poses_.size()]; entry.tick == tick) {
-      return entry.sample;
+const FrameRequest& FrameSchedule::get_request() const {
+  for (Tick tick = next_tick_; tick <= newest_request_tick_; ++tick) {
+    if (const FrameRequest& entry = requests_[tick % requests_.size()]; entry.tick == tick) {
+      return entry;
     }
   }
-  return poses_[newest_pose_tick_ % poses_.size()].sample;
+  return requests_[newest_request_tick_ % requests_.size()];
 }
 
-void FrameSchedule::finish_tick(bool is_rendered) {
-  if (is_rendered) {
-    rendered_tick_ = next_tick_;
-  }
-  ++next_tick_;
+Tick FrameSchedule::get_state_tick_max() const {
+  return std::max(subtract_saturated(next_tick_, get_request().state_lag), rendered_state_tick_);
+}
+
+void FrameSchedule::record_frame(Tick state_tick) {
+  rendered_tick_ = next_tick_;
+  rendered_state_tick_ = state_tick;
 }
 
 }  // namespace twinrender

@@ -9,6 +9,7 @@ struct PendingFrame {
   /// When the frame is rendered at the latest, with an older pose or a predicted state.
   TimePoint deadline = never;
   Tick tick = 0;
+  std::uint8_t state_lag = 0;
   bool has_pose = false;
   bool is_handing_over = false;
 
@@ -20,31 +21,35 @@ struct PendingFrame {
 class FrameSchedule {
  public:
   void add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval);
+  /// Takes a repeated request, unless its tick has been finished or lies far ahead.
+  void add_repeated_request(const FrameRequest& request);
   [[nodiscard]] PendingFrame get_pending_frame() const;
   /// Skips ticks that can no longer reach their refresh.
   void skip_late_ticks(TimePoint now, Duration poll_interval);
-  /// Returns the pose for the pending tick. If that is lost, it returns the next later one, or else the latest.
-  [[nodiscard]] const PoseSample& get_pose() const;
-  void finish_tick(bool is_rendered);
+  [[nodiscard]] const PoseSample& get_pose() const { return get_request().pose; }
+  /// Returns the newest state tick that the pending frame may show. It is at least that of the previous frame.
+  [[nodiscard]] Tick get_state_tick_max() const;
+  /// Records that the pending tick has been rendered from state_tick.
+  void record_frame(Tick state_tick);
+  void finish_tick() { ++next_tick_; }
 
  private:
-  struct NamedPose {
-    Tick tick = 0;
-    PoseSample sample;
-  };
-
+  void store_request(const FrameRequest& request);
+  /// Returns the request for the pending tick. If that is lost, it returns the next later one, or else the latest.
+  [[nodiscard]] const FrameRequest& get_request() const;
   [[nodiscard]] TimePoint get_deadline(Tick tick) const;
 
-  std::array<NamedPose, 16> poses_{};
+  std::array<FrameRequest, 16> requests_{};
   std::optional<std::uint8_t> timeline_id_;
   /// The deadline of tick origin_tick_.
   WindowedMinimum<TimePoint> origin_deadline_{250ms};
   Tick origin_tick_ = 0;
   /// When an update last made the deadlines advance.
   TimePoint advance_time_ = distant_past;
-  Tick newest_pose_tick_ = 0;
+  Tick newest_request_tick_ = 0;
   Tick next_tick_ = 0;
   Tick rendered_tick_ = 0;
+  Tick rendered_state_tick_ = 0;
 };
 
 }  // namespace twinrender

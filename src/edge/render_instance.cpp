@@ -53,7 +53,8 @@ void RenderInstance::prefetch_record() const {
 }
 
 void RenderInstance::prefetch_frame_state() const {
-  if (const std::optional<StateAtTick> state = context_.view->find_state(schedule_.get_pending_frame().tick)) {
+  if (const std::optional<StateAtTick> state =
+          context_.view->find_state(schedule_.get_pending_frame().tick, schedule_.get_state_tick_max())) {
     if (const SessionView* session = state->version->find_session(get_identity().session_id)) {
       prefetch_object(*session);
     }
@@ -81,7 +82,7 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
                      pose_history_ = std::move(history.poses);
                    }
                  },
-                 [&](const ResendRequest& request) { downlink_.resend_frame(now, request.tick); },
+                 [&](const ResendRequest& resend) { is_valid = handle_resend(now, resend); },
                  [&](const StreamRelease& release) { handle_release(release); },
                  [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
                  [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
@@ -92,7 +93,7 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
 }
 
 bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
-  if (update.role > StreamRole::handing_over || update.tick > tick_max || !handle_inputs(now, update.inputs)) {
+  if (update.role > StreamRole::handing_over || update.request.tick > tick_max || !handle_inputs(now, update.inputs)) {
     return false;
   }
   // A reordered update does not turn a displayed instance back into a twin.
@@ -111,6 +112,17 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
       now >= next_site_update_time_) {
     downlink_.send_encoded_message(site_update->message);
     next_site_update_time_ = now + site_update_interval;
+  }
+  return true;
+}
+
+bool RenderInstance::handle_resend(TimePoint now, const ResendRequest& resend) {
+  if (resend.requests.size() > requests_per_resend_max) {
+    return false;
+  }
+  for (const FrameRequest& request : resend.requests) {
+    schedule_.add_repeated_request(request);
+    downlink_.resend_frame(now, request.tick);
   }
   return true;
 }
@@ -156,7 +168,7 @@ void RenderInstance::run_tick(TimePoint now) {
   if (should_render && !is_rendered) {
     downlink_.send_message(get_status(now));
   }
-  schedule_.finish_tick(is_rendered);
+  schedule_.finish_tick();
 }
 
 bool RenderInstance::render_frame(TimePoint now, Tick tick) {
@@ -167,7 +179,7 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
       std::cmp_greater(tick.get_value(), count_ticks(clock.read(now).tick_time))) {
     return false;
   }
-  const std::optional<StateAtTick> state = context_.view->find_state(tick);
+  const std::optional<StateAtTick> state = context_.view->find_state(tick, schedule_.get_state_tick_max());
   const SessionView* session = state ? find_attached_session(*state->version) : nullptr;
   if (session == nullptr || !renderer_->is_ready()) {
     return false;
@@ -183,6 +195,7 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
     return false;
   }
   renderer_->render(scene, context_.pixels);
+  schedule_.record_frame(state->state_tick);
   const bool should_grant = ++frame_count_ > ungranted_frame_count || record_->role != StreamRole::twin;
   send_frame(now, {tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose,
                    should_grant && record_->try_grant()});

@@ -37,6 +37,7 @@ class RenderInstance {
   /// The same for the latest version.
   [[nodiscard]] const SessionView* find_attached_session() const;
   bool handle_update(TimePoint now, const StreamUpdate& update);
+  bool handle_resend(TimePoint now, const ResendRequest& resend);
   bool handle_inputs(TimePoint now, const InputBatch& batch);
   void handle_release(const StreamRelease& release);
   void report_attempt(TimePoint now, AttemptSummary summary);

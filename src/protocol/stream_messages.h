@@ -20,6 +20,9 @@ inline constexpr std::size_t parity_count_max = 8;
 inline constexpr std::size_t parity_group_shard_count = 16;
 /// A resend has this many shards more than the frame has data shards, since a burst of losses may still be going on.
 inline constexpr std::size_t resend_extra_shard_count = 4;
+inline constexpr std::size_t requests_per_resend_max = 16;
+/// Leaves about half of prediction_tick_count_max, and stays within the versions that an edge retains.
+inline constexpr TickCount state_lag_max = 16;
 inline constexpr std::size_t pose_history_count_max = 60;
 inline constexpr TickCount pose_history_stride = 2;
 
@@ -36,6 +39,15 @@ struct PoseSample {
   Duration sample_time{};  ///< On the client's clock.
 
   static void visit_fields(auto& self, auto& visit) { visit(self.pose, self.sample_time); }
+};
+
+struct FrameRequest {
+  Tick tick = 0;
+  /// The frame shows the state of tick - state_lag, extrapolated to tick, so it can be rendered that much earlier.
+  std::uint8_t state_lag = 0;
+  PoseSample pose;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.tick, self.state_lag, self.pose); }
 };
 
 /// Part of every update, and sent alone when an input is created, so that it does not wait for the next tick.
@@ -55,15 +67,14 @@ struct FrameFeedback : DecoderFeedback {
   }
 };
 
-/// Sent once per tick. It asks for the frame of tick and renews the instance's lease.
+/// Sent once per tick. It asks for a frame and renews the instance's lease.
 struct StreamUpdate {
   Duration send_time{};
   StreamRole role{};
   /// Changes whenever the client maps ticks to other display times.
   std::uint8_t timeline_id = 0;
   std::uint8_t clock_epoch = 0;  ///< The low bits of the epoch of the tick clock that the client follows.
-  Tick tick = 0;
-  PoseSample pose;
+  FrameRequest request;
   /// The frame must leave the edge at most this long after the earliest possible arrival of this update.
   Duration render_budget{};
   std::uint8_t parity_count = 0;
@@ -80,7 +91,7 @@ struct StreamUpdate {
   bool should_send_checksum = false;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.tick, self.pose, self.render_budget,
+    visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
           self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum, self.inputs,
           self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
           self.should_send_checksum);
@@ -99,10 +110,11 @@ struct PoseHistory {
   static void visit_fields(auto& self, auto& visit) { visit(self.poses); }
 };
 
+/// Repeats the requests of overdue frames, since either a request or its frame may have been lost.
 struct ResendRequest {
-  Tick tick = 0;
+  absl::InlinedVector<FrameRequest, 2> requests;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.tick); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.requests); }
 };
 
 struct StreamRelease {

@@ -10,9 +10,13 @@ constexpr Duration poll_interval = default_edge_poll_interval;
 
 StreamUpdate create_update(Tick tick, std::uint8_t timeline_id = 1) {
   return {.timeline_id = timeline_id,
-          .tick = tick,
-          .pose = {.pose = {.yaw = static_cast<std::uint16_t>(tick)}},
+          .request = {.tick = tick, .pose = {.pose = {.yaw = static_cast<std::uint16_t>(tick)}}},
           .render_budget = 14ms};
+}
+
+void finish_frame(FrameSchedule& schedule) {
+  schedule.record_frame(schedule.get_state_tick_max());
+  schedule.finish_tick();
 }
 
 TEST(FrameSchedule, renders_once_pose_and_state_have_arrived) {
@@ -27,7 +31,7 @@ TEST(FrameSchedule, renders_once_pose_and_state_have_arrived) {
 TEST(FrameSchedule, a_lost_pose_falls_back_to_the_previous_one_at_the_deadline) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500), poll_interval);
-  schedule.finish_tick(true);
+  finish_frame(schedule);
   const PendingFrame pending = schedule.get_pending_frame();
   EXPECT_EQ(pending.tick, 501U);
   EXPECT_EQ(pending.deadline, start_time + 14ms + tick_period);
@@ -39,7 +43,7 @@ TEST(FrameSchedule, a_lost_pose_falls_back_to_the_previous_one_at_the_deadline) 
 TEST(FrameSchedule, a_delayed_update_does_not_postpone_the_deadline) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500), poll_interval);
-  schedule.finish_tick(true);
+  finish_frame(schedule);
   schedule.add_update(start_time + tick_period + 9ms, create_update(501), poll_interval);
   EXPECT_EQ(schedule.get_pending_frame().deadline, start_time + 14ms + tick_period);
 }
@@ -48,7 +52,7 @@ TEST(FrameSchedule, stops_rendering_without_updates_and_resumes_at_the_current_t
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500), poll_interval);
   schedule.skip_late_ticks(start_time + 4s, poll_interval);
-  schedule.finish_tick(true);
+  finish_frame(schedule);
   schedule.skip_late_ticks(start_time + 4s, poll_interval);
   EXPECT_EQ(schedule.get_pending_frame().deadline, never);
 
@@ -61,7 +65,7 @@ TEST(FrameSchedule, stops_rendering_without_updates_and_resumes_at_the_current_t
 TEST(FrameSchedule, a_restarted_tick_clock_never_repeats_a_rendered_tick) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500), poll_interval);
-  schedule.finish_tick(true);
+  finish_frame(schedule);
   schedule.add_update(start_time + 3s, create_update(680), poll_interval);
   schedule.add_update(start_time + 3s, create_update(495, 2), poll_interval);
   EXPECT_EQ(schedule.get_pending_frame().tick, 501U);

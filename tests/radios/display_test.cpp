@@ -140,8 +140,8 @@ TEST(Display, early_frame_requests_keep_the_guards) {
 }
 
 TEST(Clocks, drift_of_every_node_freezes_no_handover) {
-  expect_handovers_without_freeze_after_request(
-      run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}), 40);
+  expect_handovers_without_freeze(run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}),
+                                  40);
 }
 
 TEST(Clocks, wall_clock_steps_during_an_overlap_change_nothing) {

@@ -88,7 +88,7 @@ TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   expect_handovers_without_freeze(run_scenario(scenario), 80);
   const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
   expect_handovers_without_freeze(evaluation, 80);
-  EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
+  EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
 
   scenario.client.is_adaptive_parity_enabled = false;
   scenario.client.is_retransmission_enabled = false;
@@ -127,7 +127,7 @@ TEST(PathDelay, every_pair_of_paths_hands_over_without_a_freeze) {
       scenario.sites[0].backhaul_ms = source.backhaul_ms;
       scenario.sites[1].backhaul_ms = destination.backhaul_ms;
       const Evaluation evaluation = run_scenario(scenario);
-      expect_handovers_without_freeze_after_request(evaluation, 8);
+      expect_handovers_without_freeze(evaluation, 8);
       EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
     }
   }
@@ -138,8 +138,10 @@ TEST(PathDelay, handover_after_a_change_has_no_freeze) {
     SCOPED_TRACE(fmt::format("delay_ms={} to {}", old_delay_ms, new_delay_ms));
     Scenario scenario = create_riders(20);
     scenario.link.base_delay_ms = old_delay_ms;
-    scenario.link_events = {{.start_s = 3, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
-    expect_handovers_without_freeze_after_request(run_scenario(scenario), 20);
+    // The first freeze window starts at 3 s. The step itself exceeds the slack of a clean link.
+    scenario.link_events = {
+        {.start_s = 2.5, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
+    expect_handovers_without_freeze(run_scenario(scenario), 20);
   }
 }
 
@@ -160,8 +162,8 @@ TEST(PathDelay, backhaul_change_around_a_handover_causes_no_freeze) {
       }
       cluster.run_to_end();
       const Evaluation evaluation = cluster.evaluate_run();
-      EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::IsSubsetOf({Promise::freeze}));
-      EXPECT_EQ(evaluation.get_figure("freeze_after_request_max_ms"), 0);
+      EXPECT_TRUE(have_promises_held(evaluation));
+      EXPECT_EQ(evaluation.get_figure("freeze_max_ms"), 0);
       EXPECT_EQ(evaluation.get_figure("handover_count"), 40);
       EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
     }

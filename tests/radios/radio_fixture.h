@@ -82,16 +82,6 @@ inline void expect_handovers_without_freeze(const Evaluation& evaluation, std::s
   EXPECT_EQ(evaluation.get_figure("freeze_max_ms"), 0);
 }
 
-/// For a run in which the client repeats refreshes to lengthen its presentation delay before it sends the request.
-/// That violates the freeze promise; see journal/figure-definitions.md.
-inline void expect_handovers_without_freeze_after_request(const Evaluation& evaluation, std::size_t handover_count) {
-  EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::IsSubsetOf({Promise::freeze}));
-  EXPECT_EQ(evaluation.get_figure("handover_count"), handover_count);
-  EXPECT_EQ(evaluation.get_figure("handover_cancelled_count"), 0);
-  EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
-  EXPECT_EQ(evaluation.get_figure("freeze_after_request_max_ms"), 0);
-}
-
 /// For a run whose fault may freeze its only handover, or whose display is off the 60 Hz grid.
 inline void expect_order_and_inputs_intact(const Evaluation& evaluation) {
   for (const Promise promise : {Promise::order, Promise::inputs, Promise::recovery, Promise::capacity}) {

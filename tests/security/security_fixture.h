@@ -92,7 +92,7 @@ class SecurityFixture : public testing::Test {
   StreamUpdate create_update() {
     return {.role = StreamRole::displayed,
             .clock_epoch = static_cast<std::uint8_t>(cluster.get_edge(0).get_feed().get_clock().get_epoch()),
-            .tick = cluster.get_edge(0).get_statistics().state_tick + 1};
+            .request = {.tick = cluster.get_edge(0).get_statistics().state_tick + 1}};
   }
 
   /// Expects that the first edge counts datagram and sends no reply.

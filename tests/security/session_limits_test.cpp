@@ -95,7 +95,7 @@ TEST_F(SessionLimits, flood_of_attempt_reports_is_rate_limited) {
 TEST_F(SessionLimits, update_with_an_impossible_tick_is_rejected) {
   OpenStream stream = join_session(credentials);
   StreamUpdate update = create_update();
-  update.tick = std::numeric_limits<Tick>::max();
+  update.request.tick = std::numeric_limits<Tick>::max();
   expect_rejection(stream.seal_message(update));
 }
 

@@ -1,9 +1,9 @@
 // The states of AttemptStateMachine. Each has one deadline.
 //
-//   handover:         Idle -> Probing -> Preparing -> Requesting -> Matching  -> Idle
-//                                                                    |    ^
-//                                                       source fails v    | source returns
-//   join or recovery: Idle -------------------------> Requesting -> Replacing -> Idle
+//   handover:         Idle -> Probing -> Requesting -> Matching  -> Idle
+//                                                       |    ^
+//                                          source fails v    | source returns
+//   join or recovery: Idle ------------> Requesting -> Replacing -> Idle
 //
 // A join that meets another incarnation returns to Requesting through Resuming.
 // A failure in any state returns to Idle, and the end of the session leads to Closed.
@@ -24,13 +24,6 @@ struct Idle {
 struct Probing {
   TimePoint deadline;
   ProbeScheduler scheduler;
-  Duration previous_round_trip = Duration::max();
-};
-
-/// Waits until the presentation delay suits both sites, and sends the request at the deadline at the latest.
-struct Preparing {
-  TimePoint deadline;
-  Candidate destination;
 };
 
 /// Retransmits the attach request until a reply comes, and fails at the deadline.
@@ -57,6 +50,6 @@ struct Replacing {
 
 struct Closed {};
 
-using State = std::variant<Idle, Probing, Preparing, Requesting, Resuming, Matching, Replacing, Closed>;
+using State = std::variant<Idle, Probing, Requesting, Resuming, Matching, Replacing, Closed>;
 
 }  // namespace twinrender::attempt_state

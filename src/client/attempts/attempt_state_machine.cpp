@@ -1,6 +1,7 @@
 #include "client/attempts/attempt_state_machine.h"
 
 #include "client/attempts/site_feedback.h"
+#include "client/playout/join_delay.h"
 #include "client/transport/handshake.h"
 #include "protocol/overloaded.h"
 
@@ -85,8 +86,7 @@ void AttemptStateMachine::advance_state(TimePoint now) {
   if (attempt_ && attempt_->summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy) {
     fail_attempt(now, AttemptReason::source_returned);
   }
-  if ((std::holds_alternative<Probing>(state_) || std::holds_alternative<Preparing>(state_)) &&
-      health_ != SourceHealth::healthy) {
+  if (std::holds_alternative<Probing>(state_) && health_ != SourceHealth::healthy) {
     state_ = Idle{};
   }
   update_search(now);
@@ -111,16 +111,17 @@ void AttemptStateMachine::assess_source(TimePoint now) {
   }
   source_->record_next_tick(now, context_.requested_tick + 1);
   const StreamStatus& status = source_->get_status();
+  // An edge may spend the extra slack on waiting for a request or a state.
   health_ = detector_.assess_health(now,
-                                    {.activity_time = source_->get_activity_time() + context_.rate.get_pacing_gap(),
+                                    {.activity_time = source_->get_activity_time() + context_.rate.get_pacing_gap() +
+                                                      context_.playout.get_extra_slack(),
                                      .state_tick = status.state_tick,
                                      .feed_delay = status.feed_delay,
                                      .round_trip = source_->get_round_trip(),
                                      .has_ended = source_->get_end().has_value()},
                                     get_sealing_tick(status.clock));
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
-    context_.timeline.require_delay(now,
-                                    context_.link.get_required_delay(status.feed_delay, source_->get_round_trip()));
+    context_.timeline.record_required_delay(now, context_.playout.get_required_delay(get_state_transit_time()));
     is_near_boundary_ =
         context_.settings.tuning.handover_extra_lead > Duration{} && context_.selector.is_near_boundary(now);
   }
@@ -143,17 +144,15 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
     start_replacement(now);
     return;
   }
-  if (health_ != SourceHealth::healthy || settling_ || now < state.deadline) {
+  if (health_ != SourceHealth::healthy || now < state.deadline) {
     return;
   }
-  state.deadline = now + selection_interval;
+  state.deadline = settling_ ? std::min(now + selection_interval, settling_->deadline) : now + selection_interval;
   const bool must_leave = source_->get_status().should_leave || source_->has_slow_feed();
-  is_handover_expected_ = false;
-  if (!must_leave && !context_.link.can_carry_twin()) {
-    return;
-  }
-  std::optional<SiteDescriptor> site = context_.selector.propose_handover(now, must_leave);
-  is_handover_expected_ = site || context_.selector.is_leaving_cell(now);
+  const bool may_leave = must_leave || context_.rate.get_spare_shard_count(2) >= 1;
+  std::optional<SiteDescriptor> site =
+      may_leave && !settling_ ? context_.selector.propose_handover(now, must_leave) : std::nullopt;
+  is_handover_expected_ = may_leave && (site || context_.selector.is_leaving_cell(now));
   if (site) {
     ProbeScheduler scheduler(source_->get_round_trip());
     scheduler.set_sites({std::move(*site)}, context_.last_handshake_tag);
@@ -164,36 +163,16 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
 void AttemptStateMachine::advance(TimePoint now, Probing& state) {
   const Candidate& destination = state.scheduler.get_candidate(0);
   const std::optional<SiteStatus>& status = destination.status;
-  // One probe may overstate the round trip. Before that costs a repeated refresh, it is measured while it falls.
-  if (destination.has_fresh_status(now) && context_.timeline.get_delay() < get_required_delay(destination) &&
-      destination.round_trip < std::exchange(state.previous_round_trip, destination.round_trip)) {
-    state.scheduler.expire_statuses();
-  }
   if (!destination.has_fresh_status(now) && now < state.deadline) {
     state.scheduler.send_probes(now, 1, [&](const Candidate& site) { send_handshake(now, context_, site, {}); });
     return;
   }
-  // Preparing for a full and slower site would repeat refreshes, only for the request to be refused.
-  const auto is_full_and_slower = [&] {
-    return status->join_spare_count == 0 && source_->get_status().pressure == 0 &&
-           context_.timeline.get_delay() < get_required_delay(destination);
-  };
-  if (!status || status->unavailability || status->handover_unavailability || is_full_and_slower()) {
+  if (!status || status->unavailability || status->handover_unavailability) {
     context_.selector.record_refusal(now, destination.site.id, failure_penalty);
     state_ = Idle{now + selection_interval};
   } else {
-    state_ = Preparing{now + step_timeout, destination};
-  }
-}
-
-void AttemptStateMachine::advance(TimePoint now, Preparing& state) {
-  // The similarity gate compares equal state ticks, so the presentation delay must suit both sites.
-  const Duration source_delay =
-      context_.link.get_required_delay(source_->get_status().feed_delay, source_->get_round_trip());
-  context_.timeline.require_delay(now, std::max(source_delay, get_required_delay(state.destination)));
-  if (context_.timeline.is_steady(now) || now >= state.deadline) {
-    context_.selector.record_round_trip(state.destination.site.id, state.destination.round_trip);
-    start_attempt(now, AttemptKind::handover, state.destination);
+    context_.selector.record_round_trip(destination.site.id, destination.round_trip);
+    start_attempt(now, AttemptKind::handover, destination);
   }
 }
 
@@ -245,9 +224,14 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
   const bool is_lagging = health_ == SourceHealth::lagging;
   if (const Candidate* candidate =
           search_->choose_site(now, demand_count, is_lagging ? detector_.get_required_state_tick() : 0)) {
-    // A lagging source still delivers frames and may catch up, so a longer delay now would be a needless gap.
-    if (!is_lagging) {
-      context_.timeline.require_delay(now, get_required_delay(*candidate));
+    if (kind == AttemptKind::join) {
+      const std::optional<std::vector<const Candidate*>> nearest = search_->list_nearest_candidates(now);
+      if (!nearest) {
+        return;
+      }
+      context_.timeline.choose_delay(
+          get_required_delay(context_.playout, *candidate),
+          get_reach_margin(context_.playout, *candidate, *nearest, context_.settings.tuning.latency_budget));
     }
     start_attempt(now, kind, *candidate);
   } else if (kind == AttemptKind::join && now >= next_join_refusal_time_) {
@@ -367,8 +351,24 @@ bool AttemptStateMachine::is_twin_lossy() const {
   return source_ && get_twin()->get_loss_share() > source_->get_loss_share() + loss_share_excess_max;
 }
 
-Duration AttemptStateMachine::get_required_delay(const Candidate& destination) const {
-  return context_.link.get_required_delay(destination.status->feed_delay, destination.round_trip);
+bool AttemptStateMachine::is_near_handover() const {
+  return source_ && (is_handover_expected_ || attempt_ || (settling_ && settling_->summary.kind != AttemptKind::join));
+}
+
+Duration AttemptStateMachine::get_state_transit_time() const {
+  const auto get_transit_time = [](const Stream& stream) {
+    return twinrender::get_state_transit_time(stream.get_status().feed_delay, stream.get_round_trip());
+  };
+  Duration transit_time =
+      source_ && !(get_twin() != nullptr && has_source_failed()) ? get_transit_time(*source_) : Duration{};
+  if (const Stream* twin = get_twin()) {
+    const Candidate& destination = attempt_->destination;
+    transit_time = std::max(
+        transit_time, twin->get_status().state_tick != 0
+                          ? get_transit_time(*twin)
+                          : twinrender::get_state_transit_time(destination.status->feed_delay, destination.round_trip));
+  }
+  return transit_time;
 }
 
 AttemptSummary AttemptStateMachine::summarize_attempt(TimePoint end_time, AttemptOutcome outcome) const {

@@ -42,9 +42,10 @@ class AttemptStateMachine {
   [[nodiscard]] bool is_replacing_source() const;
   /// True from an attach request until the attempt's failure, or until its switch has settled.
   [[nodiscard]] bool is_in_attempt() const { return attempt_ || settling_; }
-  [[nodiscard]] bool is_settling_join() const { return settling_ && settling_->summary.kind == AttemptKind::join; }
-  /// True from shortly before a handover's request, where its freeze window starts.
-  [[nodiscard]] bool is_handover_expected() const { return is_handover_expected_; }
+  /// True from shortly before the window in which a freeze counts against a handover or a recovery, until its end.
+  [[nodiscard]] bool is_near_handover() const;
+  /// Returns the longest time from the seal of a tick until its frame can arrive, among the streams that work.
+  [[nodiscard]] Duration get_state_transit_time() const;
   /// True while the twin's path loses far more than the source's. Its frames can match by chance, and a switch would
   /// then miss refreshes. Requires a twin.
   [[nodiscard]] bool is_twin_lossy() const;
@@ -64,7 +65,6 @@ class AttemptStateMachine {
   // Each of these may replace state_, which ends the lifetime of its argument.
   void advance(TimePoint now, attempt_state::Idle& state);
   void advance(TimePoint now, attempt_state::Probing& state);
-  void advance(TimePoint now, attempt_state::Preparing& state);
   void advance(TimePoint now, attempt_state::Requesting& state);
   void advance(TimePoint now, attempt_state::Resuming& state);
   void advance(TimePoint now, attempt_state::Matching& state);
@@ -86,7 +86,6 @@ class AttemptStateMachine {
   [[nodiscard]] std::optional<AttemptReason> find_twin_failure(TimePoint now) const;
   /// Returns how long the destination may take to send its next datagram.
   [[nodiscard]] Duration get_response_timeout() const;
-  [[nodiscard]] Duration get_required_delay(const Candidate& destination) const;
   [[nodiscard]] AttemptSummary summarize_attempt(TimePoint end_time, AttemptOutcome outcome) const;
   /// refusal_delay is set if the destination has refused.
   void fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay = std::nullopt);

@@ -7,13 +7,13 @@ namespace {
 
 /// Exceeds the difference between two sites' clock estimates, so that a switch causes no correction.
 constexpr Duration drift_tolerance = 7ms;
-/// Prediction hides a deferred correction of this size.
+/// State lag hides a deferred correction of this size.
 constexpr Duration deferred_error_max = 100ms;
 /// A display time may precede a due time by this much, through rounding and jitter.
 constexpr Duration display_time_tolerance = 1ms;
 constexpr Duration latch_time_max = 50ms;
 constexpr Duration delay_max = 200ms;
-/// Keeps a small rise of the required delay from repeating another tick.
+/// Keeps a small rise of the required delay from needing state lag.
 constexpr Duration delay_headroom = 3ms;
 constexpr double rate_tolerance = 0.005;
 
@@ -33,7 +33,7 @@ void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReadi
   }
   clock_epoch_ = clock_.get_epoch();
   anchor_tick_ = get_current_tick(now);
-  anchor_due_time_ = clock_.get_seal_time(anchor_tick_) + get_target_delay() + latch_time_;
+  anchor_due_time_ = clock_.get_seal_time(anchor_tick_) + target_delay_ + latch_time_;
   if (last_display_time_ && is_phase_locked()) {
     anchor_due_time_ = *last_display_time_ -
                        refresh_interval_ * divide_down(*last_display_time_ - anchor_due_time_, refresh_interval_);
@@ -54,7 +54,7 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
   if (is_phase_locked()) {
     lock_phase(display_time);
   }
-  correct_delay(display_time, should_defer_correction ? deferred_error_max : Duration{});
+  correct_delay(should_defer_correction ? deferred_error_max : Duration{});
 }
 
 void PresentationTimeline::lock_phase(TimePoint display_time) {
@@ -68,35 +68,32 @@ Duration PresentationTimeline::get_delay() const {
   return anchor_due_time_ - latch_time_ - clock_.get_seal_time(anchor_tick_);
 }
 
-Duration PresentationTimeline::get_target_delay() const {
-  return std::max(required_delay_ + delay_headroom, default_delay);
-}
-
-// A repeated tick is a missed refresh, so it waits until the frames are about to need prediction.
-Duration PresentationTimeline::get_delay_min() const {
-  return std::max(required_delay_, default_delay - tick_period);
-}
-
-void PresentationTimeline::correct_delay(TimePoint display_time, Duration tolerance) {
+void PresentationTimeline::correct_delay(Duration tolerance) {
   const Duration delay = get_delay();
   const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
-  const bool is_too_short = delay < get_delay_min() - tolerance;
-  if (is_too_short || delay > get_target_delay() + phase_range + drift_tolerance + tolerance) {
-    const Duration error = delay - (is_too_short ? get_delay_min() + delay_headroom : get_target_delay());
+  // A repeated tick is a missed refresh, so it waits until drift has used up a whole tick.
+  const bool is_pending = std::exchange(is_target_pending_, false);
+  const Duration delay_min = is_pending ? target_delay_ : target_delay_ - tick_period;
+  const bool is_too_short = delay < delay_min - tolerance;
+  if (is_too_short || delay > target_delay_ + phase_range + drift_tolerance + tolerance) {
+    const Duration error = delay - (is_too_short && !is_pending ? delay_min + delay_headroom : target_delay_);
     anchor_due_time_ -= is_phase_locked() ? refresh_interval_ * divide_down(error, refresh_interval_) : error;
-    correction_end_time_ = std::max(display_time, anchor_due_time_) + refresh_interval_;
     ++id_;
-    ++correction_count_;
+    correction_count_ += is_pending ? 0 : 1;
   }
 }
 
-void PresentationTimeline::require_delay(TimePoint now, Duration required_delay) {
-  required_delays_.add_sample(now, std::min(required_delay, delay_max));
-  required_delay_ = required_delays_.get_value();
+void PresentationTimeline::choose_delay(Duration required_delay, Duration reach_margin) {
+  reach_margin_ = reach_margin;
+  target_delay_ = std::clamp(required_delay + reach_margin + delay_headroom, default_delay, delay_max);
+  is_target_pending_ = target_delay_ > default_delay;
+  required_delays_.reset();
 }
 
-bool PresentationTimeline::is_steady(TimePoint now) const {
-  return now > correction_end_time_ && get_delay() >= get_delay_min();
+void PresentationTimeline::record_required_delay(TimePoint now, Duration required_delay) {
+  required_delays_.add_sample(now, required_delays_.has_value() ? required_delay : target_delay_);
+  target_delay_ =
+      std::clamp(required_delays_.get_value() + reach_margin_ + delay_headroom, default_delay, target_delay_);
 }
 
 Tick PresentationTimeline::get_tick_step_max() const {

@@ -6,8 +6,8 @@
 
 namespace twinrender {
 
-/// Maps ticks to display times: tick T is due a fixed delay after it is sealed. The mapping is independent of the
-/// serving site, so a handover neither adds nor skips a refresh.
+/// Maps ticks to display times: tick T is due a fixed delay after it is sealed. The delay is chosen at the join and
+/// never rises, since that would repeat a refresh. A slower site or link is served by state lag.
 class PresentationTimeline {
  public:
   /// Covers the commit, the feed, the downlink and its margin at a site with up to about 20 ms of backhaul.
@@ -22,13 +22,13 @@ class PresentationTimeline {
   /// Follows the display's phase and the tick clock's drift. A correction repeats or skips a tick, so it is put off
   /// while should_defer_correction, as long as the error stays small.
   void handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction);
-  /// Raises the delay to required_delay at the next correction, and keeps it there for 5 to 10 s.
-  void require_delay(TimePoint now, Duration required_delay);
+  /// Sets the delay before the first frame. reach_margin is what other sites require beyond required_delay.
+  void choose_delay(Duration required_delay, Duration reach_margin);
+  /// Lowers the delay once the serving site has required less for 5 to 10 s, as after a join on a congested link.
+  void record_required_delay(TimePoint now, Duration required_delay);
 
   /// The remaining functions require is_started().
   [[nodiscard]] bool is_started() const { return clock_epoch_ != 0; }
-  /// True if the delay suffices, and the latest correction has ended with a new frame.
-  [[nodiscard]] bool is_steady(TimePoint now) const;
   /// Returns the time from the seal of a tick to its arrival deadline.
   [[nodiscard]] Duration get_delay() const;
   /// Returns the newest tick that is due at display_time.
@@ -55,19 +55,17 @@ class PresentationTimeline {
   /// True if a tick lasts a whole number of refreshes, so that due times can coincide with refreshes.
   [[nodiscard]] bool is_phase_locked() const;
   void lock_phase(TimePoint display_time);
-  [[nodiscard]] Duration get_target_delay() const;
-  /// Returns the delay below which a tick is repeated.
-  [[nodiscard]] Duration get_delay_min() const;
   /// Moves the due times to the target delay if they are more than tolerance outside the accepted range.
-  void correct_delay(TimePoint display_time, Duration tolerance);
+  void correct_delay(Duration tolerance);
 
   Duration refresh_interval_;
   bool has_rate_changed_ = false;  ///< Since the phase was last locked.
   TickClock clock_;
   std::uint64_t clock_epoch_ = 0;
   WindowedExtremum<Duration, std::greater<>> required_delays_{5s};
-  Duration required_delay_{};
-  TimePoint correction_end_time_ = distant_past;
+  Duration reach_margin_{};
+  Duration target_delay_ = default_delay;
+  bool is_target_pending_ = false;  ///< choose_delay() has raised target_delay_ since the last refresh.
   WindowedExtremum<Duration, std::greater<>> latch_times_{1s};
   Duration latch_time_{};
   std::optional<TimePoint> last_display_time_;

@@ -149,6 +149,18 @@ const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_cou
   return choice->first;
 }
 
+std::optional<std::vector<const Candidate*>> SiteSearch::list_nearest_candidates(TimePoint now) const {
+  std::vector<const Candidate*> candidates;
+  for (const std::size_t rank : get_scope() | std::views::take(scope_size_min)) {
+    if (const Candidate& candidate = scheduler_.get_candidate(rank); candidate.status) {
+      candidates.push_back(&candidate);
+    } else if (is_reply_pending(now, rank)) {
+      return std::nullopt;
+    }
+  }
+  return candidates;
+}
+
 bool SiteSearch::try_widen_scope(TimePoint now) {
   // Without a current site, the radio or the logic tier is out, and more distant sites are no better.
   if (scope_size_ >= std::min(scope_size_max, context_.settings.sites->size()) || !has_current_site(now)) {

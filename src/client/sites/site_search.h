@@ -27,6 +27,8 @@ class SiteSearch {
   /// Returns the site to ask now, or null. demand_count players are looking for a site at the same time: each picks a
   /// site in proportion to its spare capacity, so that they spread in one round without coordination.
   [[nodiscard]] const Candidate* choose_site(TimePoint now, std::uint32_t demand_count, Tick state_tick_min);
+  /// Returns those of the nearest few sites that have answered, or nothing while another one still may.
+  [[nodiscard]] std::optional<std::vector<const Candidate*>> list_nearest_candidates(TimePoint now) const;
   /// Returns the best site's reason if sites answer and none admits the player.
   [[nodiscard]] std::optional<AttemptReason> find_refusal(TimePoint now) const;
   /// Returns the claim that a handshake with candidate carries.

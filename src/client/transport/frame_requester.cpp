@@ -3,32 +3,23 @@
 namespace twinrender {
 namespace {
 
-/// A frame is requested again only if one at most this many ticks older has arrived.
-constexpr TickCount resend_gap_tick_count = 2;
-/// After a stall the client names at most this many overdue ticks.
-constexpr TickCount backlog_tick_count_max = 4;
+/// A longer time without an update is a suspension of the application.
+constexpr Duration pause_min = get_tick_duration(4);
+/// An overdue frame is requested this often, without waiting for a round trip, since the link may return at any time.
+constexpr Duration resend_interval = 5ms;
+/// While resends are on, a new input is repeated this many times, or a loss burst would delay it by several ticks.
+constexpr int input_repeat_count = 6;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
 constexpr TickCount correction_tick_count_max = 12;
 constexpr TickCount pose_history_interval_tick_count = 3;
-/// A tighter limit would enlarge the frames whenever a queue delays their acknowledgements, which prolongs the queue.
-constexpr std::uint8_t chain_tick_count_max = 60;
-constexpr std::uint8_t clean_link_parity_count = 2;
 
 }  // namespace
 
 TimePoint FrameRequester::send_requests(TimePoint now) {
   const PresentationTimeline& timeline = context_.timeline;
-  Duration round_trip{};
-  for (const Stream* stream : attempts_.get_streams()) {
-    round_trip = std::max(round_trip, stream != nullptr ? stream->get_round_trip() : Duration{});
-  }
-  const RequestPlan plan = context_.link.plan_requests(
-      now, {.round_trip = round_trip,
-            .latch_time = timeline.get_latch_time(),
-            .stream_count = attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2U : 1U,
-            .is_in_handover = attempts_.is_in_attempt() && !attempts_.is_settling_join(),
-            .is_handover_expected = attempts_.is_handover_expected(),
-            .is_near_boundary = attempts_.is_near_boundary()});
+  record_gaps(now);
+  const PlayoutConditions conditions = get_conditions(now);
+  const RequestPlan& plan = context_.playout.plan_requests(now, conditions);
   const Duration lead = plan.pose_lead;
 
   const Tick due_tick = timeline.get_tick_at_deadline(now + lead);
@@ -36,17 +27,59 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   if (std::exchange(timeline_id_, timeline.get_id()) != timeline.get_id() &&
       requested_tick > due_tick + correction_tick_count_max) {
     requested_tick = 0;
+    requested_state_tick_ = 0;
   }
   // Ticks that can no longer reach their refresh are skipped, but the newest one is always requested.
-  const Tick expired_tick =
-      std::max(timeline.get_tick_at_deadline(now + round_trip), subtract_saturated(due_tick, backlog_tick_count_max));
+  const Tick expired_tick = timeline.get_tick_at_deadline(now + conditions.round_trip);
   requested_tick = std::max(requested_tick, std::min(expired_tick, subtract_saturated(due_tick, 1)));
   while (requested_tick < due_tick) {
     ++requested_tick;
     send_updates(now, plan);
   }
-  const TimePoint update_time = timeline.get_arrival_deadline(requested_tick + 1) - lead;
-  return plan.resend_lead ? std::min(update_time, request_resends(now, plan)) : update_time;
+  const TimePoint update_time = std::min(timeline.get_arrival_deadline(requested_tick + 1) - lead, repeat_inputs(now));
+  return plan.overdue_time
+             ? std::min(update_time, request_resends(now, *plan.overdue_time, conditions.budget.transmission_time))
+             : update_time;
+}
+
+void FrameRequester::record_gaps(TimePoint now) {
+  const Stream* source = attempts_.get_source();
+  // A suspension and the session's own queue are no gaps of the link.
+  if (source == nullptr || now - update_time_ > pause_min || context_.rate.is_congested()) {
+    gap_meter_.skip_through(context_.requested_tick);
+    return;
+  }
+  while (const std::optional<Duration> gap = gap_meter_.measure_gap(now, context_, *source, requests_)) {
+    context_.playout.record_gap(now, *gap);
+  }
+}
+
+PlayoutConditions FrameRequester::get_conditions(TimePoint /*now*/) const {
+  const int stream_count = attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1;
+  PlayoutConditions conditions{.presentation_delay = context_.timeline.get_delay(),
+                               .latch_time = context_.timeline.get_latch_time(),
+                               .stream_count = stream_count,
+                               .is_near_handover = attempts_.is_near_handover(),
+                               .is_near_boundary = attempts_.is_near_boundary(),
+                               .budget = {context_.rate.get_spare_shard_count(stream_count),
+                                          context_.rate.get_spare_shard_count(2 * stream_count),
+                                          context_.rate.get_transmission_time(context_.playout.get_plan().parity_count),
+                                          context_.rate.is_congested()}};
+  for (const Stream* stream : attempts_.get_streams()) {
+    if (stream != nullptr) {
+      conditions.round_trip = std::max(conditions.round_trip, stream->get_round_trip());
+    }
+  }
+  conditions.state_transit_time = attempts_.get_state_transit_time();
+  return conditions;
+}
+
+FrameRequest FrameRequester::create_request(TimePoint now, const RequestPlan& plan) {
+  const Tick tick = context_.requested_tick;
+  // The state tick never decreases, so the lag rises by at most 1 per tick.
+  requested_state_tick_ = std::clamp(requested_state_tick_, subtract_saturated(tick, plan.state_lag), tick);
+  const TimePoint display_time = context_.timeline.get_arrival_deadline(tick) + context_.timeline.get_latch_time();
+  return {tick, static_cast<std::uint8_t>(tick - requested_state_tick_), poses_.assign_pose(now, tick, display_time)};
 }
 
 void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
@@ -55,18 +88,19 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   auto& update = std::get<StreamUpdate>(message);
   update.send_time = now.time_since_epoch();
   // An instance that got no updates still follows its old deadlines, which only a new timeline id discards at once.
-  if (now - std::exchange(update_time_, now) > get_tick_duration(backlog_tick_count_max)) {
+  if (now - std::exchange(update_time_, now) > pause_min) {
     ++pause_count_;
   }
   update.timeline_id = timeline_id_ + pause_count_;
-  update.tick = tick;
+  update.request = create_request(now, plan);
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
-  update.pose =
-      poses_.assign_pose(now, tick, context_.timeline.get_arrival_deadline(tick) + context_.timeline.get_latch_time());
   context_.rate.set_streams(attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1, 0);
   update.frame_rate = context_.rate.get_frame_rate();
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
-  update.may_request_resend = plan.resend_lead.has_value();
+  if (is_tick_rendered(tick, update.frame_rate)) {
+    requests_.add_request({update.request, now});
+  }
+  update.may_request_resend = plan.overdue_time.has_value();
   // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
   // it had sent before could then be applied twice.
   if (context_.is_session_open) {
@@ -82,9 +116,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
         context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - plan.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
     update.feedback = {stream->get_feedback()};
-    // Only a resend repairs a chain in time. Without one, each frame references an acknowledged one.
-    update.unacknowledged_tick_count_max =
-        plan.resend_lead || plan.parity_count <= clean_link_parity_count ? chain_tick_count_max : 0;
+    update.unacknowledged_tick_count_max = plan.unacknowledged_tick_count_max;
     const bool needs_history = update.role < StreamRole::displayed && !stream->get_status().has_pose_history;
     if (needs_history && (stream->get_status().state_tick == 0 || tick % pose_history_interval_tick_count == 0)) {
       stream->send_message(poses_.get_history());
@@ -93,13 +125,33 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   }
 }
 
-void FrameRequester::send_inputs() {
+TimePoint FrameRequester::send_inputs(TimePoint now) {
   // Further inputs of the same tick wait for its update, which bounds the packet rate.
-  if (attempts_.get_source() != nullptr &&
-      std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
+  if (std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
+    send_input_batch();
+    input_repeat_count_ = context_.playout.get_plan().overdue_time ? input_repeat_count : 0;
+    input_repeat_time_ = now + resend_interval;
+  }
+  return input_repeat_count_ > 0 ? input_repeat_time_ : never;
+}
+
+TimePoint FrameRequester::repeat_inputs(TimePoint now) {
+  if (context_.inputs.get_pending_count() == 0) {
+    input_repeat_count_ = 0;
+  }
+  if (input_repeat_count_ > 0 && now >= input_repeat_time_) {
+    send_input_batch();
+    --input_repeat_count_;
+    input_repeat_time_ = now + resend_interval;
+  }
+  return input_repeat_count_ > 0 ? input_repeat_time_ : never;
+}
+
+void FrameRequester::send_input_batch() {
+  if (Stream* source = attempts_.get_source()) {
     UplinkMessage message;
     context_.inputs.fill_batch(message.emplace<InputBatch>());
-    attempts_.get_source()->send_message(message);
+    source->send_message(message);
   }
 }
 
@@ -110,21 +162,35 @@ StreamRole FrameRequester::get_role(const Stream& stream) const {
   return attempts_.is_replacing_source() ? StreamRole::replacement : StreamRole::twin;
 }
 
-TimePoint FrameRequester::request_resends(TimePoint now, const RequestPlan& plan) {
-  const Duration lead = *plan.resend_lead;
-  const Tick tick = context_.timeline.get_tick_at_deadline(now + lead);
-  if (std::exchange(resend_checked_tick_, tick) != tick) {
-    const TickCount gap_tick_count = resend_gap_tick_count + count_ticks(context_.settings.tuning.handover_extra_lead);
-    for (Stream* stream : attempts_.get_streams()) {
-      // If the previous frames are missing too, the stream is stalled, and resends would only add to its load.
-      // While the downlink still delivers, the frame is queued rather than lost, and a resend would delay the next one.
-      if (stream != nullptr && stream->get_newest_tick() + gap_tick_count >= tick &&
-          now - stream->get_receive_time() >= plan.transmission_time && !stream->has_frame(tick)) {
-        stream->send_repeatedly(ResendRequest{tick});
+TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, Duration transmission_time) {
+  const bool may_send = now >= resend_check_time_;
+  TimePoint check_time = never;
+  for (Stream* stream : attempts_.get_streams()) {
+    const std::optional<FirstFrame> first_frame = stream != nullptr ? stream->get_first_frame() : std::nullopt;
+    if (!first_frame) {
+      continue;
+    }
+    ResendRequest resend;
+    const Tick expired_tick = context_.timeline.get_tick_at_deadline(now + stream->get_round_trip());
+    for (Tick tick = std::max(expired_tick, first_frame->tick) + 1; tick <= context_.requested_tick; ++tick) {
+      const SentRequest* sent = requests_.find_request(tick);
+      if (sent == nullptr || stream->has_frame(tick) || resend.requests.size() == requests_per_resend_max) {
+        continue;
       }
+      // While the downlink still delivers, the frame is queued rather than lost, and a resend would delay the next one.
+      const TimePoint resend_time = std::max(get_earliest_arrival(context_.timeline, *stream, *sent) + overdue_time,
+                                             stream->get_receive_time() + transmission_time);
+      if (may_send && now >= resend_time) {
+        resend.requests.push_back(sent->request);
+        resend_check_time_ = now + resend_interval + transmission_time;
+      }
+      check_time = std::min(check_time, resend_time);
+    }
+    if (!resend.requests.empty()) {
+      stream->send_message(resend);
     }
   }
-  return context_.timeline.get_arrival_deadline(tick + 1) - lead;
+  return std::max(check_time, resend_check_time_);
 }
 
 }  // namespace twinrender

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "client/attempts/attempt_state_machine.h"
+#include "client/playout/gap_meter.h"
 #include "client/transport/pose_tracker.h"
 
 namespace twinrender {
 
-/// Asks each stream for each tick's frame, with the same pose for both, as late as the slower path allows.
+/// Asks each stream for each tick's frame, with the same pose and state lag for both, as PlayoutController plans.
 class FrameRequester {
  public:
   FrameRequester(ClientContext& context, const AttemptStateMachine& attempts)
@@ -14,13 +15,20 @@ class FrameRequester {
   [[nodiscard]] PoseTracker& get_poses() { return poses_; }
   /// Sends what is due, and returns the time of the next call. Requires a stream.
   TimePoint send_requests(TimePoint now);
-  /// Sends the pending inputs ahead of the next update.
-  void send_inputs();
+  /// Sends the pending inputs ahead of the next update. Returns when send_requests() has to repeat them, or never.
+  TimePoint send_inputs(TimePoint now);
 
  private:
+  void record_gaps(TimePoint now);
+  [[nodiscard]] PlayoutConditions get_conditions(TimePoint now) const;
+  /// Returns the request for ClientContext::requested_tick.
+  [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestPlan& plan);
   void send_updates(TimePoint now, const RequestPlan& plan);
   /// Asks again for frames that are overdue but can still make their refresh. Returns the time of the next check.
-  TimePoint request_resends(TimePoint now, const RequestPlan& plan);
+  TimePoint request_resends(TimePoint now, Duration overdue_time, Duration transmission_time);
+  /// Sends a new input again, well before its acknowledgement can be missed. Returns the time of the next repetition.
+  TimePoint repeat_inputs(TimePoint now);
+  void send_input_batch();
   [[nodiscard]] StreamRole get_role(const Stream& stream) const;
 
   ClientContext& context_;
@@ -28,9 +36,14 @@ class FrameRequester {
   std::uint8_t timeline_id_ = 0;
   std::uint8_t pause_count_ = 0;  ///< Of pauses in the updates, with wraparound.
   TimePoint update_time_ = distant_past;
-  Tick resend_checked_tick_ = 0;
+  TimePoint resend_check_time_ = distant_past;
+  Tick requested_state_tick_ = 0;
   Tick input_tick_ = 0;
+  int input_repeat_count_ = 0;  ///< Remaining.
+  TimePoint input_repeat_time_;
+  GapMeter gap_meter_;
   PoseTracker poses_;
+  RequestLog requests_;
 };
 
 }  // namespace twinrender

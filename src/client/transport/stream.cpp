@@ -56,6 +56,7 @@ void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
     return;
   }
   context_.inputs.record_frame(header);
+  context_.playout.record_frame(get_shard_layout(shard.payload_size, shard_size_max).data_count);
   first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
   arrivals_[shard.tick % arrivals_.size()] = {shard.tick, header.state_tick, now};
   newest_tick_ = std::max(newest_tick_, shard.tick);
@@ -93,7 +94,7 @@ void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClo
   round_trip_.add_sample(now, round_trip, context_.rate.is_congested());
   // A standing queue or a longer path is not jitter.
   if (!round_trip_.is_delayed()) {
-    context_.link.record_queueing_delay(round_trip - get_round_trip());
+    context_.playout.record_queueing_delay(round_trip - get_round_trip());
   }
   if (const std::optional<Duration> path_delay = context_.clock_filter.get_path_delay(now, clock, round_trip)) {
     context_.timeline.add_clock_reading(now, clock, *path_delay);

@@ -208,14 +208,14 @@ std::vector<Bytes> create_uplink_seeds() {
   StreamUpdate update;
   update.role = StreamRole::displayed;
   update.timeline_id = 9;
-  update.tick = 20;
+  update.request.tick = 20;
   update.parity_count = parity_count_max;
   update.may_request_resend = true;
   StreamUpdate last_update = update;
-  last_update.tick = std::numeric_limits<Tick>::max();
+  last_update.request.tick = std::numeric_limits<Tick>::max();
   return create_scripts<UplinkMessage>(
-      {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}}, ResendRequest{20},
-       StreamRelease{true}, PathChallenge{1},
+      {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}},
+       ResendRequest{{update.request, last_update.request}}, StreamRelease{true}, PathChallenge{1},
        AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}});
 }
 

@@ -1,0 +1,74 @@
+#include "client/playout/gap_history.h"
+
+#include <functional>
+
+namespace twinrender {
+namespace {
+
+constexpr Duration gap_lifetime = 60s;
+constexpr std::size_t gap_count_max = 128;
+/// The cause of the gaps has ended after this many of their mean intervals without one, and at least quiet_time_min.
+constexpr int quiet_interval_count = 8;
+constexpr Duration quiet_time_min = 10s;
+/// The number of longest gaps to which the tail is fitted.
+constexpr std::size_t tail_gap_count = 10;
+/// Gaps of one length differ by their phase against the ticks, which looks like a tail of about this scale.
+constexpr Duration phase_scale = tick_period / 4;
+constexpr Duration rare_gap_interval = 200s;
+constexpr Duration extreme_gap_interval = 1h;
+
+}  // namespace
+
+void GapHistory::record_gap(TimePoint now, Duration length) {
+  update_forecast(now);
+  if (gaps_.size() == gap_count_max) {
+    gaps_.erase(gaps_.begin());
+  }
+  gaps_.push_back({now, length});
+  forecast_ = compute_forecast();
+  expiry_time_ = get_expiry_time();
+}
+
+const GapForecast& GapHistory::update_forecast(TimePoint now) {
+  while (now >= expiry_time_) {
+    const bool has_cause_ended = expiry_time_ < gaps_.front().time + gap_lifetime;
+    gaps_.erase(gaps_.begin(), has_cause_ended ? gaps_.end() : gaps_.begin() + 1);
+    forecast_ = compute_forecast();
+    expiry_time_ = get_expiry_time();
+  }
+  return forecast_;
+}
+
+TimePoint GapHistory::get_expiry_time() const {
+  if (gaps_.size() < 2) {
+    return gaps_.empty() ? never : gaps_.front().time + gap_lifetime;
+  }
+  const Duration mean_interval = (gaps_.back().time - gaps_.front().time) / std::ssize(gaps_);
+  return std::min(gaps_.front().time + gap_lifetime,
+                  gaps_.back().time + std::max(quiet_interval_count * mean_interval, quiet_time_min));
+}
+
+GapForecast GapHistory::compute_forecast() const {
+  if (gaps_.size() < 2) {
+    return {};
+  }
+  std::vector<Gap> tail(std::min(gaps_.size(), tail_gap_count));
+  std::ranges::partial_sort_copy(gaps_, tail, std::greater{}, &Gap::length, &Gap::length);
+  const Duration recurring_length = tail[1].length;
+  const Duration threshold = tail.back().length;
+  Duration excess_sum{};
+  for (const Gap& gap : tail) {
+    excess_sum += std::min(gap.length, recurring_length) - threshold;
+  }
+  // The divisor is that of a full tail, so that a few gaps of different causes are not extrapolated far.
+  const double scale_s = std::max(to_seconds(excess_sum) / (tail_gap_count - 2) - to_seconds(phase_scale), 0.0);
+  const Duration observed_time = std::max(gaps_.back().time - gaps_.front().time, quiet_time_min);
+  const double tail_gaps_per_s = static_cast<double>(tail.size()) / to_seconds(observed_time);
+  const auto extrapolate_length = [&](Duration interval) {
+    return std::max(recurring_length,
+                    threshold + from_seconds(scale_s * std::log(tail_gaps_per_s * to_seconds(interval))));
+  };
+  return {recurring_length, extrapolate_length(rare_gap_interval), extrapolate_length(extreme_gap_interval)};
+}
+
+}  // namespace twinrender

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/time.h"
+
+namespace twinrender {
+
+/// The lengths that a session's next gaps are expected to stay below. Both are 0 without recurring gaps.
+struct GapForecast {
+  /// The second longest recent gap. One gap alone is no evidence of another.
+  Duration recurring_length{};
+  /// These two extrapolate the tail: to one longer gap in a few minutes, and to one in about an hour.
+  Duration rare_length{};
+  Duration extreme_length{};
+};
+
+/// Holds a session's recent gaps and estimates the tail of their lengths by peaks over threshold: it fits an
+/// exponential distribution to the longest ones. A periodic stall has almost no tail, and loss bursts have a long one.
+class GapHistory {
+ public:
+  void record_gap(TimePoint now, Duration length);
+  /// Forgets the gaps that have aged, and returns the forecast from the others.
+  const GapForecast& update_forecast(TimePoint now);
+
+ private:
+  struct Gap {
+    TimePoint time;
+    Duration length{};
+  };
+
+  [[nodiscard]] TimePoint get_expiry_time() const;
+  [[nodiscard]] GapForecast compute_forecast() const;
+
+  std::vector<Gap> gaps_;  ///< Oldest first.
+  GapForecast forecast_;
+  TimePoint expiry_time_ = never;
+};
+
+}  // namespace twinrender

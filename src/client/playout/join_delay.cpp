@@ -1,0 +1,29 @@
+#include "client/playout/join_delay.h"
+
+namespace twinrender {
+namespace {
+
+/// A rider covers this in a minute or two.
+constexpr double reach_m = 1000;
+
+}  // namespace
+
+Duration get_required_delay(const PlayoutController& playout, const Candidate& destination) {
+  return playout.get_required_delay(get_state_transit_time(destination.status->feed_delay, destination.round_trip));
+}
+
+Duration get_reach_margin(const PlayoutController& playout, const Candidate& destination,
+                          std::span<const Candidate* const> candidates, Duration latency_budget) {
+  const Projection projection(destination.site.position);
+  Duration margin_max{};
+  for (const Candidate* candidate : candidates) {
+    const Duration margin = get_required_delay(playout, *candidate) - get_required_delay(playout, destination);
+    if (!candidate->status->unavailability && candidate->status->feed_delay <= slow_feed_delay &&
+        margin <= latency_budget && get_distance_m(projection.project(candidate->site.position), {}) <= reach_m) {
+      margin_max = std::max(margin_max, margin);
+    }
+  }
+  return margin_max;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,186 @@
+#include "client/playout/playout_controller.h"
+
+#include "protocol/stream_messages.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration slack_min = 14ms;
+/// The reference link's mean queueing delay stays below this. Each millisecond above widens the slack.
+constexpr Duration base_queueing_delay = 6ms;
+constexpr int margin_per_queueing_delay = 5;
+/// A longer sample belongs to a gap, which says nothing about jitter.
+constexpr Duration queueing_delay_max = 30ms;
+constexpr int averaging_sample_count = 128;
+/// On a clean link the slack yields to this bound, unless jitter needs it.
+constexpr Duration pose_age_max = 49ms;
+/// An application that sets its pose once per refresh has a pose age of whole ticks, so the most lead for its pose age
+/// is this much less than a multiple of the tick.
+constexpr Duration pose_sampling_time = 500us;
+constexpr Duration clean_lead_max = 2 * tick_period - pose_sampling_time;
+constexpr Duration predictable_time = get_tick_duration(prediction_tick_count_max - 4);
+/// A site reports its median feed delay. Nearly every tick arrives within this of it.
+constexpr Duration feed_margin = 5ms;
+/// Covers the jitter between two gaps of one cause. Rounding the lead up to whole ticks adds half a tick on average.
+constexpr Duration gap_margin = 2ms;
+/// A handover changes the path, and with it a gap's phase against the ticks. Other sessions' gaps differ likewise.
+constexpr Duration handover_gap_margin = 10ms;
+/// The share of the latency budget that an extrapolation may spend away from handovers.
+constexpr double extrapolation_budget_share = 0.7;
+/// The lead falls by 1 ms in this many, so that the requests never pause.
+constexpr int release_time_per_lead = 4;
+/// Keeps the state lag from alternating between two values.
+constexpr Duration state_lag_hysteresis = 2ms;
+
+/// A frame that is less late than this is usually still in flight.
+constexpr Duration overdue_time_min = 8ms;
+/// The loss shares that are assumed at the least, and above which a link is lossy. Loss can start at any time, so
+/// a handover is protected as on a lossy link.
+constexpr double clean_loss_share = 0.001;
+constexpr double lossy_loss_share = 0.005;
+/// Resends cost no latency, so one burst turns them on for this long.
+constexpr Duration burst_memory = 20s;
+/// The shares of the frames that parity may fail to repair.
+constexpr double residual_share = 1e-4;
+constexpr double handover_residual_share = 1e-6;
+/// A resend that fits into the slack repairs all but about one in this many of those.
+constexpr double resend_gain = 10;
+constexpr std::uint8_t chain_tick_count_max = 60;
+
+std::int64_t count_started_ticks(Duration duration) {
+  return std::max<std::int64_t>(-count_ticks(-duration), 0);
+}
+
+}  // namespace
+
+void PlayoutController::record_queueing_delay(Duration queueing_delay) {
+  mean_queueing_delay_ +=
+      (std::min(queueing_delay, queueing_delay_max) - mean_queueing_delay_) / averaging_sample_count;
+}
+
+void PlayoutController::record_losses(TimePoint now, std::uint64_t loss_count) {
+  burst_time_ = loss_count > 1 ? now : burst_time_;
+  lost_datagram_count_ += loss_count;
+  losses_.record_losses(loss_count, plan_.parity_count);
+}
+
+void PlayoutController::record_gap(TimePoint now, Duration length) {
+  if (length <= base_slack + tuning_.latency_budget) {
+    gaps_.record_gap(now, length);
+    burst_time_ = now;
+  }
+}
+
+Duration PlayoutController::get_jitter_margin() const {
+  return margin_per_queueing_delay * std::max(mean_queueing_delay_ - base_queueing_delay, Duration{});
+}
+
+Duration PlayoutController::get_downlink_margin() const {
+  return (base_slack + get_jitter_margin()) * 9 / 20;
+}
+
+Duration PlayoutController::get_required_delay(Duration state_transit_time) const {
+  return state_transit_time + feed_margin + get_downlink_margin();
+}
+
+const RequestPlan& PlayoutController::plan_requests(TimePoint now, const PlayoutConditions& conditions) {
+  plan_timing(now, conditions);
+  plan_protection(now, conditions);
+  return plan_;
+}
+
+Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditions& conditions) {
+  const Duration slack_max = base_slack + tuning_.latency_budget;
+  const GapForecast& forecast = gaps_.update_forecast(now);
+  Duration slack{};
+  if (forecast.recurring_length > Duration{}) {
+    const Duration extrapolation_max =
+        base_slack + from_seconds(extrapolation_budget_share * to_seconds(tuning_.latency_budget));
+    // Handovers take a few percent of the time, so their slack hardly moves the percentiles of latency.
+    slack = conditions.is_near_handover
+                ? forecast.extreme_length + handover_gap_margin
+                : std::max(forecast.recurring_length + gap_margin, std::min(forecast.rare_length, extrapolation_max));
+  }
+  if (conditions.expected_gap > Duration{} && conditions.expected_gap <= slack_max) {
+    slack = std::max(slack, conditions.expected_gap + handover_gap_margin);
+  }
+  slack = std::min(slack, slack_max);
+  if (conditions.is_near_handover || conditions.is_near_boundary) {
+    slack = std::max(slack, base_slack + tuning_.handover_extra_lead);
+  }
+  return slack > base_slack ? slack : Duration{};
+}
+
+void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& conditions) {
+  const Duration release = (now - std::exchange(plan_time_, now)) / release_time_per_lead;
+  gap_slack_ = std::max(choose_gap_slack(now, conditions), gap_slack_ - release);
+
+  // The floor counts even beyond the budget, with the tick that rounding may add to it.
+  const Duration budget =
+      std::max(tuning_.latency_budget,
+               tuning_.handover_extra_lead > Duration{} ? tuning_.handover_extra_lead + tick_period : Duration{});
+  const Duration round_trip = conditions.round_trip;
+  const Duration jitter_margin = get_jitter_margin();
+  const Duration lead_min = round_trip + slack_min + jitter_margin / 2;
+  Duration lead = std::min(round_trip + base_slack + jitter_margin, pose_age_max - conditions.latch_time);
+  if (lead_min <= clean_lead_max) {
+    lead = std::min(lead, clean_lead_max + jitter_margin);
+  }
+  lead = std::max(lead, lead_min);
+  if (gap_slack_ > Duration{}) {
+    const Duration rounded_lead =
+        get_tick_duration(count_started_ticks(round_trip + gap_slack_ + pose_sampling_time)) - pose_sampling_time;
+    lead = std::max(lead, std::min(rounded_lead, round_trip + base_slack + budget));
+  }
+  // On a very long path, a late frame is better than a request that the edge cannot predict.
+  lead = std::min(lead, conditions.presentation_delay + predictable_time +
+                            std::max(round_trip - conditions.state_transit_time, Duration{}));
+  // A frame may wait in the radio's queue behind the other stream's.
+  const Duration queueing_time = (conditions.stream_count - 1) * conditions.budget.transmission_time;
+  plan_.downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2) + queueing_time;
+  plan_.pose_lead = std::max(gap_slack_ > Duration{} ? lead : lead + queueing_time, plan_.pose_lead - release);
+
+  const auto get_state_lag = [&](Duration presentation_delay) {
+    const std::int64_t clean_lag =
+        count_started_ticks(get_required_delay(conditions.state_transit_time) - presentation_delay);
+    const std::int64_t gap_lag = count_started_ticks(conditions.state_transit_time + gap_slack_ - presentation_delay);
+    return std::min(static_cast<TickCount>(std::clamp(gap_lag, clean_lag, clean_lag + count_ticks(budget))),
+                    state_lag_max);
+  };
+  plan_.state_lag = std::clamp(plan_.state_lag, get_state_lag(conditions.presentation_delay),
+                               get_state_lag(conditions.presentation_delay - state_lag_hysteresis));
+}
+
+void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& conditions) {
+  // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it.
+  const ProtectionBudget& budget = conditions.budget;
+  const int stream_count = conditions.stream_count;
+  const double loss_share =
+      std::max(losses_.get_loss_share(), conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
+  const Duration overdue_time = overdue_time_min + get_jitter_margin() / 2 + budget.transmission_time;
+  const bool should_resend =
+      tuning_.is_retransmission_enabled &&
+      (loss_share >= lossy_loss_share || gap_slack_ > Duration{} || now - burst_time_ < burst_memory) &&
+      budget.resend_spare_shard_count >= stream_count * (2 + static_cast<int>(resend_extra_shard_count)) &&
+      plan_.pose_lead >= 2 * conditions.round_trip + overdue_time;
+  plan_.overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt;
+
+  const int preferred_count =
+      tuning_.is_adaptive_parity_enabled
+          ? losses_.get_parity_count(loss_share,
+                                     (conditions.is_near_handover ? handover_residual_share : residual_share) *
+                                         (should_resend ? resend_gain : 1))
+          : losses_.get_parity_count(clean_loss_share, residual_share);
+  const int parity_count = std::clamp((budget.spare_shard_count + stream_count - 1) / stream_count, 0, preferred_count);
+  plan_.parity_count = static_cast<std::uint8_t>(parity_count);
+  plan_.twin_parity_count =
+      static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count - parity_count, 0, preferred_count));
+
+  // Only a resend repairs a chain of references in time. Without one, each frame references an acknowledged frame,
+  // unless a queue delays the acknowledgements: older references would enlarge the frames and prolong it.
+  const bool should_chain = should_resend || losses_.get_loss_share() < lossy_loss_share || budget.is_congested ||
+                            budget.spare_shard_count <= 0;
+  plan_.unacknowledged_tick_count_max = should_chain ? chain_tick_count_max : 0;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/stream_messages.h"
+
+namespace twinrender {
+
+struct SentRequest {
+  FrameRequest request;
+  TimePoint send_time;
+};
+
+/// Holds the requests of the last second, by tick.
+class RequestLog {
+ public:
+  static constexpr TickCount capacity = 64;
+
+  void add_request(const SentRequest& entry) { entries_[entry.request.tick % capacity] = entry; }
+  /// Returns null if tick was not requested, or too long ago.
+  [[nodiscard]] const SentRequest* find_request(Tick tick) const {
+    const SentRequest& entry = entries_[tick % capacity];
+    return entry.request.tick == tick ? &entry : nullptr;
+  }
+
+ private:
+  std::array<SentRequest, capacity> entries_{};
+};
+
+}  // namespace twinrender
