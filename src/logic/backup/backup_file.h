@@ -1,4 +1,4 @@
-// The file that `twinrender backup` writes. docs/storage.md describes its format.
+// The file that `twinrender backup` writes. docs/feed.md describes its format.
 #pragma once
 
 #include "logic/consensus/consensus.h"
