@@ -2,6 +2,7 @@
 
 #include "client/client_settings.h"
 #include "client/playout/playout_controller.h"
+#include "client/playout/stall_prior.h"
 #include "client/presentation/presentation_timeline.h"
 #include "client/rate/clock_filter.h"
 #include "client/rate/rate_controller.h"
@@ -35,6 +36,7 @@ struct ClientContext {
   InputQueue inputs;
   EventQueue events;
   SiteSelector selector;
+  StallPrior stalls{selector};
   IncarnationId incarnation_id;
   /// An instance has shown that the session is open under incarnation_id, so no later request may open or resume it.
   bool is_session_open = false;

@@ -22,6 +22,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
              settings_.defect == hidden_state_defect, settings_.poll_interval, settings_.feed_node_ids},
             game.get_profile(), feed_sender),
       registrar_(settings_.site, boot_id_),
+      stalls_(settings_.site.position, boot_id_, settings_.poll_interval),
       lag_monitor_(feed_, view_),
       table_(feed_, settings_.worker_count),
       site_admission_({settings_, game.get_profile(), boot_id_, feed_, view_, lag_monitor_, table_, workers_, random}),
@@ -39,10 +40,11 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
 
 void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   handshake_server_.set_wall_clock(now_unix_s);
+  stalls_.record_poll(now);
   for (const Command& command : exchange_.commands.take_all()) {
     feed_.submit_command(command);
   }
-  const bool has_new_state = apply_feed_output(feed_.take_output());
+  const bool has_new_state = apply_feed_output(now, feed_.take_output());
   const bool is_maintenance_due = now - maintenance_time_ >= maintenance_interval;
   if (is_maintenance_due) {
     run_maintenance(now);
@@ -58,7 +60,7 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   }
 }
 
-bool EdgeNode::apply_feed_output(FeedOutput output) {
+bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
   std::vector<WorldVersionPointer>& versions = view_.versions;
   std::ranges::move(output.versions, std::back_inserter(versions));
   versions.erase(versions.begin(), versions.end() - std::min(versions.size(), retained_version_count));
@@ -69,8 +71,12 @@ bool EdgeNode::apply_feed_output(FeedOutput output) {
     registrar_.handle_lease(*output.site_lease, output.site_lease_tick);
     view_.is_site_owner = !registrar_.is_displaced();
   }
-  if (output.sites) {
-    view_.site_update = std::make_shared<EncodedSiteUpdate>(encode_site_update(settings_.site.position, *output.sites));
+  const bool have_stalls_changed = output.stall_digest && stalls_.handle_digest(now, std::move(*output.stall_digest));
+  sites_ = output.sites ? output.sites : sites_;
+  if (sites_ && (output.sites || have_stalls_changed)) {
+    view_.stalls = stalls_.get_stalls();
+    view_.site_update = std::make_shared<EncodedSiteUpdate>(
+        encode_site_update(settings_.site.position, *sites_, view_.stalls, stalls_.get_hotspots()));
   }
   return !output.versions.empty();
 }
@@ -81,6 +87,12 @@ void EdgeNode::run_maintenance(TimePoint now) {
   table_.reconcile(now, view_);
   if (const auto registration = registrar_.take_command(now, view_.get_state_tick())) {
     feed_.submit_command(*registration);
+  }
+  for (const ReportedStall& stall : exchange_.reported_stalls.take_all()) {
+    stalls_.add_report(stall);
+  }
+  if (const auto report = stalls_.take_command(now, view_.get_state_tick())) {
+    feed_.submit_command(*report);
   }
 }
 

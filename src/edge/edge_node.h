@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/site_admission.h"
+#include "edge/stalls/stall_aggregator.h"
 
 namespace twinrender {
 
@@ -50,13 +51,15 @@ class EdgeNode {
 
  private:
   /// Returns true if output has a new version of the world.
-  bool apply_feed_output(FeedOutput output);
+  bool apply_feed_output(TimePoint now, FeedOutput output);
   void run_maintenance(TimePoint now);
 
   EdgeSettings settings_;
   BootId boot_id_;
   FeedClient feed_;
   SiteRegistrar registrar_;
+  StallAggregator stalls_;
+  std::shared_ptr<const SiteList> sites_;
   EdgeView view_;
   FeedLagMonitor lag_monitor_;
   WorkerExchange exchange_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/replica/world_version.h"
+#include "protocol/stall_messages.h"
 #include "protocol/tick_clock.h"
 
 namespace twinrender {
@@ -28,6 +29,7 @@ struct EdgeView {
   /// false while the directory assigns this site's id to another edge.
   bool is_site_owner = true;
   std::shared_ptr<const EncodedSiteUpdate> site_update;
+  SiteStalls stalls;
 
   [[nodiscard]] Tick get_state_tick() const { return versions.empty() ? 0 : versions.back()->get_tick(); }
 

@@ -106,6 +106,9 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   schedule_.add_update(now, update, context_.poll_interval);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
   encoder_.handle_update(update);
+  if (update.stall_report && stall_report_limiter_.try_accept(now, *update.stall_report)) {
+    context_.exchange.reported_stalls.push({get_identity().session_id, *update.stall_report});
+  }
 
   const EncodedSiteUpdate* site_update = context_.view->site_update.get();
   if (site_update != nullptr && site_update->checksum != update.site_update_checksum && record_->is_displayed() &&

@@ -65,6 +65,7 @@ class RenderInstance {
   TimePoint next_site_update_time_ = distant_past;
   StreamEpoch reported_epoch_ = 0;
   /// When the last report would have been accepted without a burst.
+  StallReportLimiter stall_report_limiter_;
   TimePoint report_time_ = distant_past;
 
   std::uint8_t frame_rate_ = ticks_per_second;

@@ -17,7 +17,8 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
           .unavailability = get_unavailability(now, AttemptKind::recovery),
           .join_spare_count = policy_.get_spare_count(now, AttemptKind::join),
           .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
-          .handover_unavailability = get_unavailability(now, AttemptKind::handover)};
+          .handover_unavailability = get_unavailability(now, AttemptKind::handover),
+          .stalls = site_.view.stalls};
 }
 
 std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,

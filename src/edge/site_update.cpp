@@ -10,14 +10,16 @@
 
 namespace twinrender {
 
-EncodedSiteUpdate encode_site_update(GeoPosition center, SiteList sites) {
+EncodedSiteUpdate encode_site_update(GeoPosition center, SiteList sites, const SiteStalls& stalls,
+                                     const std::vector<Hotspot>& hotspots) {
   const Projection projection(center);
   const auto get_distance = [&](const SiteDescriptor& site) {
     return get_distance_m(projection.project(site.position), {});
   };
   std::ranges::stable_sort(sites, {}, get_distance);
 
-  SiteUpdate update{.center = center, .radius_m = std::numeric_limits<double>::infinity()};
+  SiteUpdate update{
+      .center = center, .radius_m = std::numeric_limits<double>::infinity(), .stalls = stalls, .hotspots = hotspots};
   std::size_t size = encode_message(DownlinkMessage{update}).size();
   for (SiteDescriptor& site : sites) {
     size += encode_message(site).size();

@@ -7,6 +7,7 @@
 #include "edge/edge_settings.h"
 #include "edge/edge_statistics.h"
 #include "edge/edge_view.h"
+#include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
 
 namespace twinrender {
@@ -52,6 +53,7 @@ class WorkerExchange {
   /// A dropped command is repeated like a lost one.
   Mailbox<Command> commands{65'536};
   Mailbox<ReportedAttempt> reported_attempts{8192};
+  Mailbox<ReportedStall> reported_stalls{8192};
 
  private:
   mutable std::mutex view_mutex_;

@@ -28,6 +28,11 @@ bool is_valid_command(const Command& command) {
                         [](const AdvanceClockCommand& advance) {
                           return advance.tick < tick_max / 2 && get_clock_generation(advance.clock_epoch) < tick_max;
                         },
+                        [](const ReportStallsCommand& report) {
+                          return report.hotspots.size() <= hotspots_per_site_max &&
+                                 report.boundary_sample.gaps_ms.size() <= gaps_per_sample_max &&
+                                 report.interior_sample.gaps_ms.size() <= gaps_per_sample_max;
+                        },
                         [](const auto&) { return true; },
                     },
                     command);
@@ -36,6 +41,9 @@ bool is_valid_command(const Command& command) {
 bool is_permitted_for_edge(const Command& command, BootId boot_id) {
   if (const auto* registration = std::get_if<RegisterSiteCommand>(&command)) {
     return boot_id != 0 && registration->boot_id == boot_id;
+  }
+  if (const auto* report = std::get_if<ReportStallsCommand>(&command)) {
+    return boot_id != 0 && report->boot_id == boot_id;
   }
   return !std::holds_alternative<RemoveSiteCommand>(command) && !std::holds_alternative<RestorePartCommand>(command);
 }

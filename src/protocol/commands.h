@@ -9,6 +9,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/incarnation.h"
 #include "protocol/site.h"
+#include "protocol/stall_messages.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -131,8 +132,25 @@ struct RestorePartCommand {
   }
 };
 
-using Command = std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand,
-                             RegisterSiteCommand, RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand>;
+/// One second of an edge's client reports, and all its hotspots. It is not repeated. It applies only if request_tick
+/// exceeds that of the edge's previous one, and the feed answers it with a StallDigest for site_position.
+struct ReportStallsCommand {
+  BootId boot_id = 0;
+  Tick request_tick = 0;
+  CoarsePosition site_position;
+  GapSample boundary_sample;
+  GapSample interior_sample;
+  std::vector<Hotspot> hotspots;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.boot_id, self.request_tick, self.site_position, self.boundary_sample, self.interior_sample,
+          self.hotspots);
+  }
+};
+
+using Command =
+    std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand, RegisterSiteCommand,
+                 RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand, ReportStallsCommand>;
 
 /// The result of a committed RegisterSiteCommand: the last registration that took effect.
 struct SiteLease {

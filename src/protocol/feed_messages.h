@@ -134,11 +134,13 @@ struct FeedUpdate {
   std::optional<SiteLease> site_lease;
   /// The committed membership in a snapshot and after a change. Otherwise empty.
   std::vector<FeedNode> members;
+  /// Present if the entry held a ReportStallsCommand of this edge.
+  std::optional<StallDigest> stall_digest;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
-          self.site_lease, self.members);
+          self.site_lease, self.members, self.stall_digest);
   }
 };
 

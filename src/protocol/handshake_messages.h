@@ -11,7 +11,7 @@ namespace twinrender {
 inline constexpr std::uint16_t client_protocol_version = 3;
 
 /// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
-inline constexpr std::size_t handshake_plaintext_size = 128;
+inline constexpr std::size_t handshake_plaintext_size = 192;
 
 struct AddressCookie {
   Duration issue_time{};
@@ -79,10 +79,11 @@ struct SiteStatus {
   std::uint32_t recovery_spare_count = 0;
   /// Why the site would refuse every handover.
   std::optional<AttemptReason> handover_unavailability;
+  SiteStalls stalls;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
-          self.recovery_spare_count, self.handover_unavailability);
+          self.recovery_spare_count, self.handover_unavailability, self.stalls);
   }
 };
 

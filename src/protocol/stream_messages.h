@@ -7,6 +7,7 @@
 #include "protocol/erasure_code.h"
 #include "protocol/handover.h"
 #include "protocol/incarnation.h"
+#include "protocol/stall_messages.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
 #include "twinrender/stream_codec.h"
@@ -82,6 +83,7 @@ struct StreamUpdate {
   std::uint8_t frame_rate = ticks_per_second;  ///< See is_tick_rendered.
   std::uint32_t site_update_checksum = 0;      ///< Of the last SiteUpdate received.
   InputBatch inputs;
+  std::optional<StallReport> stall_report;
   FrameFeedback feedback;
   /// See EncoderControl.
   std::uint8_t unacknowledged_tick_count_max = 0;
@@ -93,7 +95,7 @@ struct StreamUpdate {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
           self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum, self.inputs,
-          self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
+          self.stall_report, self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
           self.should_send_checksum);
   }
 };
@@ -208,14 +210,18 @@ inline constexpr std::size_t frame_payload_size_max = data_shard_count_max * sha
 /// Bounds what precedes the image in a frame's payload.
 inline constexpr std::size_t frame_prefix_size_max = 2560;
 
-/// The complete list of the sites closer to center than radius_m.
+/// The complete list of the sites closer to center than radius_m, and the stalls to expect.
 struct SiteUpdate {
   std::uint32_t checksum = 0;
   GeoPosition center;
   double radius_m = 0;
   SiteList sites;
+  SiteStalls stalls;
+  std::vector<Hotspot> hotspots;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.checksum, self.center, self.radius_m, self.sites); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.checksum, self.center, self.radius_m, self.sites, self.stalls, self.hotspots);
+  }
 };
 
 /// The instance's last message.

@@ -36,9 +36,11 @@ bool AttemptStateMachine::handle_handshake(TimePoint now, ByteView datagram) {
   }
   if (candidate != nullptr) {
     record_probe_result(now, reply->status, candidate->round_trip);
+    context_.stalls.set_site_stalls(candidate->site.id, reply->status.stalls);
   }
   if (std::holds_alternative<Requesting>(state_) && attempt_->destination.tag == reply->prefix.tag) {
     attempt_->destination.status = reply->status;
+    context_.stalls.set_site_stalls(attempt_->destination.site.id, reply->status.stalls);
     if (reply->attach && reply->attach->epoch == attempt_->request.epoch) {
       handle_attach_reply(now, *reply->attach);
     }

@@ -117,6 +117,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
     update.site_update_checksum = stream->get_site_update_checksum();
     update.feedback = {stream->get_feedback()};
     update.unacknowledged_tick_count_max = plan.unacknowledged_tick_count_max;
+    update.stall_report = stream == attempts_.get_source() ? context_.stalls.take_report(now) : std::nullopt;
     const bool needs_history = update.role < StreamRole::displayed && !stream->get_status().has_pose_history;
     if (needs_history && (stream->get_status().state_tick == 0 || tick % pose_history_interval_tick_count == 0)) {
       stream->send_message(poses_.get_history());

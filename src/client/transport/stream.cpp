@@ -103,6 +103,8 @@ void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClo
 
 void Stream::handle_site_update(const SiteUpdate& update) {
   site_update_checksum_ = update.checksum;
+  context_.stalls.set_site_stalls(site_.id, update.stalls);
+  context_.stalls.set_hotspots(update.hotspots);
   if (std::shared_ptr<const SiteList> sites = merge_site_update(*context_.settings.sites, update)) {
     context_.settings.sites = sites;
     context_.selector.set_sites(std::move(sites));

@@ -130,6 +130,9 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     if (update.tick >= published_tick_ && pending_members_.contains(connection_id)) {
       spare_nodes_.set_members(std::move(pending_members_.extract(connection_id).mapped()));
     }
+    if (update.stall_digest) {
+      output_.stall_digest = update.stall_digest;
+    }
     if (update.site_lease) {
       output_.site_lease = update.site_lease;
       output_.site_lease_tick = update.tick;

@@ -30,6 +30,8 @@ struct FeedOutput {
   /// The latest result of this edge's RegisterSiteCommands.
   std::optional<SiteLease> site_lease;
   Tick site_lease_tick = 0;  ///< Of the entry with that command.
+  /// The latest result of this edge's ReportStallsCommands.
+  std::optional<StallDigest> stall_digest;
 };
 
 struct FeedStatistics {

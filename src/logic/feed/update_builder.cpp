@@ -90,6 +90,11 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
       edge->update.site_lease = lease;
     }
   }
+  for (const auto& [boot_id, site_position] : events.stall_reporters) {
+    if (Edge* edge = find_edge(boot_id)) {
+      edge->update.stall_digest = state_.get_stalls().get_digest(site_position);
+    }
+  }
   for (auto& [boot_id, edge] : edges_) {
     edge.update.site_changes = events.site_changes;
     edge.update.deferred_share = events.deferred_share;

@@ -39,9 +39,11 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   events_.rejections.clear();
   events_.site_changes.clear();
   events_.site_leases.clear();
+  events_.stall_reporters.clear();
   events_.deferred_share = entry.limits.deferred_share;
   events_.is_world_replaced = false;
   sites_.begin_entry();
+  stalls_.begin_entry();
   restore_buffer_.begin_entry();
   activate_rules(entry.rules_version);
 
@@ -232,6 +234,11 @@ void LogicState::apply_command(const RestorePartCommand& command) {
   if (std::optional<Bytes> backup = restore_buffer_.add_part(command)) {
     completed_backup_ = std::move(backup);
   }
+}
+
+void LogicState::apply_command(const ReportStallsCommand& command) {
+  stalls_.apply_command(command);
+  events_.stall_reporters.push_back({command.boot_id, command.site_position});
 }
 
 std::uint64_t LogicState::get_hash() const {

@@ -5,6 +5,7 @@
 #include "logic/state/rules_chain.h"
 #include "logic/state/session_table.h"
 #include "logic/state/site_registry.h"
+#include "logic/state/stall_registry.h"
 #include "logic/tick_entry.h"
 
 namespace twinrender {
@@ -25,6 +26,8 @@ struct TickEvents {
   std::vector<EdgeEvent<AttachRejection>> rejections;
   std::vector<SiteChange> site_changes;
   std::vector<EdgeEvent<SiteLease>> site_leases;
+  /// The site position of each edge that has reported stalls.
+  std::vector<EdgeEvent<CoarsePosition>> stall_reporters;
   DeferredShare deferred_share = 0;
   /// A backup has replaced the entities and sessions, so no other event describes the change.
   bool is_world_replaced = false;
@@ -77,6 +80,7 @@ class LogicState {
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   /// In ascending id order.
   [[nodiscard]] const SiteList& get_sites() const { return sites_.get_sites(); }
+  [[nodiscard]] const StallRegistry& get_stalls() const { return stalls_; }
 
  private:
   void write_snapshot_header(Bytes& output) const;
@@ -90,6 +94,7 @@ class LogicState {
   void apply_command(const RemoveSiteCommand& command);
   void apply_command(const AdvanceClockCommand& command);
   void apply_command(const RestorePartCommand& command);
+  void apply_command(const ReportStallsCommand& command);
   void activate_rules(RulesVersion version);
   void replace_world(ByteView backup_file);
   [[nodiscard]] std::optional<AttachRejection> find_rejection(const AttachCommand& command,
@@ -111,6 +116,7 @@ class LogicState {
   EntityStore entities_;
   SessionTable sessions_;
   SiteRegistry sites_;
+  StallRegistry stalls_;
   ClockFloor clock_floor_;
   RestoreBuffer restore_buffer_;
   std::vector<ClusterId> ancestor_ids_;

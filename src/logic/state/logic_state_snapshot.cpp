@@ -16,6 +16,7 @@ void LogicState::write_snapshot_header(Bytes& output) const {
   writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
   sites_.save(writer);
   writer(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
+  stalls_.save(writer);
   output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
                  entities_.get_entity_count() * snapshot_bytes_per_entity);
 }
@@ -53,8 +54,10 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   sites_.load(reader, version);
   if (version == 2) {
     rules_version_ = 1;
+    stalls_ = {};
   } else {
     reader(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
+    stalls_.load(reader);
   }
   sessions_ = {};
   is_snapshot_started_ = false;
@@ -78,8 +81,8 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
   return std::nullopt;
 }
 
-/// The tick, the clock, the rules and the sites stay. A replica whose build refuses a backup that the others accept has
-/// diverged, and halts at the next checkpoint.
+/// The tick, the clock, the rules, the sites and their stalls stay. A replica whose build refuses a backup that the
+/// others accept has diverged, and halts at the next checkpoint.
 void LogicState::replace_world(ByteView backup_file) {
   LogicState restored(profile_, *logic_);
   Backup backup;

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "client/sites/site_selector.h"
+#include "protocol/stall_messages.h"
+
+namespace twinrender {
+
+/// What the sites have learned about recurring stalls, and this client's reports to them. See docs/feed.md.
+class StallPrior {
+ public:
+  explicit StallPrior(const SiteSelector& selector) : selector_(selector) {}
+
+  void set_site_stalls(const std::string& site_id, const SiteStalls& stalls);
+  void set_hotspots(std::vector<Hotspot> hotspots) { hotspots_ = std::move(hotspots); }
+
+  /// Returns the longest gap of at most gap_max that is likely here or within the next second, on the streams of the
+  /// two sites. It is 0 on a clean link. Either id may be empty.
+  [[nodiscard]] Duration get_expected_gap(TimePoint now, Duration gap_max, std::string_view site_id,
+                                          std::string_view other_site_id = {});
+  /// The same for any position around the site.
+  [[nodiscard]] Duration get_site_gap(Duration gap_max, std::string_view site_id) const;
+
+  /// Call it at the end of a gap on the displayed stream. gap is how much later than usual its latest frame arrived.
+  void record_gap(TimePoint now, Duration gap);
+  /// Returns the report for the displayed stream's next update, if one is due.
+  [[nodiscard]] std::optional<StallReport> take_report(TimePoint now);
+
+ private:
+  struct SiteRecord {
+    std::string site_id;
+    SiteStalls stalls;
+  };
+
+  [[nodiscard]] SiteStalls get_site_stalls(std::string_view site_id) const;
+  [[nodiscard]] std::optional<StallReport> create_report(TimePoint now, std::uint8_t gap_ms) const;
+  void update_surroundings(TimePoint now);
+
+  const SiteSelector& selector_;
+  /// Only sites with stalls, the latest last.
+  std::vector<SiteRecord> sites_;
+  std::vector<Hotspot> hotspots_;
+
+  TimePoint surroundings_time_ = distant_past;
+  bool is_near_boundary_ = false;
+  std::vector<GapProfile> nearby_hotspot_gaps_;
+
+  std::optional<StallReport> gap_report_;
+  std::optional<TimePoint> exposure_time_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,76 @@
+#include "edge/stalls/hotspot_finder.h"
+
+#include <ranges>
+
+namespace twinrender {
+namespace {
+
+/// Two vehicles suffice, and they may be many minutes apart.
+constexpr RecurrenceTest hotspot_test{.decay_shift = 10, .episode_count_min = 2, .exposure_per_gap_max_s = 100};
+/// A further cluster replaces the last one.
+constexpr std::size_t cluster_count_max = 32;
+
+bool is_in_radius(PlanePosition position, PlanePosition center) {
+  return get_squared_length(position - center) <= hotspot_radius_m * hotspot_radius_m;
+}
+
+}  // namespace
+
+void HotspotFinder::add_report(const ReportedStall& stall) {
+  const PlanePosition position = projection_.project(stall.report.position.to_degrees());
+  if (stall.report.gap_ms != 0) {
+    add_gap(stall, position);
+    return;
+  }
+  for (Cluster& cluster : clusters_) {
+    if (is_in_radius(position, cluster.center)) {
+      cluster.statistics.add_exposure(exposure_interval.count());
+    }
+  }
+}
+
+void HotspotFinder::add_gap(const ReportedStall& stall, PlanePosition position) {
+  auto cluster =
+      std::ranges::find_if(clusters_, [&](const Cluster& other) { return is_in_radius(position, other.center); });
+  if (cluster == clusters_.end()) {
+    if (clusters_.size() == cluster_count_max) {
+      clusters_.pop_back();
+    }
+    cluster = clusters_.insert(clusters_.end(), {.center = position, .statistics = GapStatistics(hotspot_test)});
+  }
+  if (cluster->reporters.try_accept(stall.session_id)) {
+    const double weight = 1 / static_cast<double>(cluster->statistics.get_gap_count() + 1);
+    cluster->center = cluster->center + (position - cluster->center) * weight;
+    cluster->statistics.add_gap(stall.report.gap_ms);
+  }
+}
+
+void HotspotFinder::finish_second(const GapStatistics& baseline) {
+  for (Cluster& cluster : clusters_) {
+    cluster.statistics.finish_second();
+    cluster.profile = cluster.statistics.get_profile(&baseline);
+  }
+  std::erase_if(clusters_, [](const Cluster& cluster) { return cluster.statistics.get_gap_count() == 0; });
+  std::ranges::stable_sort(clusters_, std::greater{}, [](const Cluster& cluster) {
+    return std::pair(!cluster.profile.is_empty(), cluster.statistics.get_gap_count());
+  });
+}
+
+bool HotspotFinder::is_in_hotspot(CoarsePosition position) const {
+  const PlanePosition projected = projection_.project(position.to_degrees());
+  return std::ranges::any_of(clusters_ | std::views::take(hotspots_per_site_max), [&](const Cluster& cluster) {
+    return !cluster.profile.is_empty() && is_in_radius(projected, cluster.center);
+  });
+}
+
+std::vector<Hotspot> HotspotFinder::get_hotspots() const {
+  std::vector<Hotspot> hotspots;
+  for (const Cluster& cluster : clusters_ | std::views::take(hotspots_per_site_max)) {
+    if (!cluster.profile.is_empty()) {
+      hotspots.push_back({CoarsePosition::from_degrees(projection_.unproject(cluster.center)), cluster.profile});
+    }
+  }
+  return hotspots;
+}
+
+}  // namespace twinrender

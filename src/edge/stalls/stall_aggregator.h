@@ -1,0 +1,49 @@
+#pragma once
+
+#include "edge/stalls/hotspot_finder.h"
+#include "protocol/commands.h"
+
+namespace twinrender {
+
+/// Learns a site's recurring stalls from its clients' reports and its own pauses, and exchanges them with the log.
+class StallAggregator {
+ public:
+  StallAggregator(GeoPosition site_position, BootId boot_id, Duration poll_interval);
+
+  /// Call it at every poll of the edge. A late call is a pause.
+  void record_poll(TimePoint now);
+  void add_report(const ReportedStall& stall);
+  /// Returns a command once per second, which the feed answers with a StallDigest. Call it several times per second.
+  [[nodiscard]] std::optional<ReportStallsCommand> take_command(TimePoint now, Tick state_tick);
+  /// Returns true if get_stalls() or get_hotspots() has changed.
+  bool handle_digest(TimePoint now, StallDigest digest);
+
+  [[nodiscard]] const SiteStalls& get_stalls() const { return stalls_; }
+  [[nodiscard]] const std::vector<Hotspot>& get_hotspots() const { return hotspots_; }
+
+ private:
+  /// The reports for the next command, from near a boundary or from elsewhere.
+  struct Region {
+    GapSample sample;
+    RecentReporters reporters;
+  };
+
+  [[nodiscard]] GapProfile get_site_gaps() const;
+
+  CoarsePosition site_position_;
+  BootId boot_id_;
+  Duration poll_interval_;
+  std::optional<TimePoint> poll_time_;
+  std::optional<TimePoint> command_time_;
+  Region boundary_;
+  Region interior_;
+  GapStatistics interior_gaps_;
+  GapStatistics pauses_;
+  HotspotFinder hotspot_finder_;
+
+  SiteStalls stalls_;
+  std::vector<Hotspot> hotspots_;
+  TimePoint change_time_ = distant_past;
+};
+
+}  // namespace twinrender
