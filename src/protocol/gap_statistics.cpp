@@ -39,6 +39,7 @@ void GapStatistics::add_gap(std::uint8_t gap_ms) {
   }
   // Threshold i holds the gaps that a profile with the value of threshold i - 1 would not cover.
   const std::size_t count = std::max<std::int64_t>(1, (gap - learned_gap_min + threshold_step - 1ns) / threshold_step);
+  thresholds_.resize(std::max(thresholds_.size(), count));
   for (std::size_t index = 0; index < count; ++index) {
     std::uint16_t& current_count = thresholds_[index].recent_counts.front();
     current_count += current_count < std::numeric_limits<std::uint16_t>::max() ? 1 : 0;
@@ -71,6 +72,7 @@ void GapStatistics::finish_second() {
     std::shift_right(recent_counts.begin(), recent_counts.end(), 1);
     recent_counts.front() = 0;
   }
+  std::erase_if(thresholds_, [](const Threshold& threshold) { return threshold.gap_count == 0; });
 }
 
 /// The result is in fixed point. It leaves out the peak, so a one-off event adds nothing, however many players saw it.
@@ -80,7 +82,7 @@ std::uint64_t GapStatistics::count_recurring_gaps(std::size_t index, const GapSt
     return 0;
   }
   std::uint64_t explained_count = threshold.peak_count;
-  if (baseline != nullptr) {
+  if (baseline != nullptr && index < baseline->thresholds_.size()) {
     const std::uint64_t baseline_rate =
         baseline->thresholds_[index].gap_count / std::max<std::uint64_t>(1, round_count(baseline->exposure_));
     explained_count += baseline_factor * baseline_rate * round_count(exposure_);
@@ -90,7 +92,7 @@ std::uint64_t GapStatistics::count_recurring_gaps(std::size_t index, const GapSt
 
 GapProfile GapStatistics::get_profile(const GapStatistics* baseline) const {
   std::array<std::uint64_t, threshold_count> counts{};
-  for (std::size_t index = 0; index < threshold_count; ++index) {
+  for (std::size_t index = 0; index < std::min(threshold_count, thresholds_.size()); ++index) {
     counts[index] = count_recurring_gaps(index, baseline);
   }
   const std::uint64_t total_count = std::ranges::max(counts);
@@ -110,7 +112,8 @@ GapProfile GapStatistics::get_profile(const GapStatistics* baseline) const {
 }
 
 std::uint64_t GapStatistics::get_gap_count() const {
-  return round_count(thresholds_.front().gap_count) + thresholds_.front().recent_counts.front();
+  return thresholds_.empty() ? 0
+                             : round_count(thresholds_.front().gap_count) + thresholds_.front().recent_counts.front();
 }
 
 }  // namespace twinrender

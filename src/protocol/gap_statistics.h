@@ -56,8 +56,8 @@ class GapStatistics {
   [[nodiscard]] std::uint64_t count_recurring_gaps(std::size_t index, const GapStatistics* baseline) const;
 
   RecurrenceTest test_;
-  std::uint64_t exposure_ = 0;  ///< Decayed seconds, in fixed point.
-  std::array<Threshold, threshold_count> thresholds_{};
+  std::uint64_t exposure_ = 0;         ///< Decayed seconds, in fixed point.
+  std::vector<Threshold> thresholds_;  ///< Up to the last one with any gaps.
 };
 
 }  // namespace twinrender
