@@ -11,6 +11,8 @@ constexpr std::size_t retained_version_count = 24;
 constexpr Duration maintenance_interval = 50ms;
 /// A longer report is a pause of the process, not work.
 constexpr Duration busy_time_max = 100ms;
+/// Frames are rendered in batches, so the busy share of a few ticks or less says nothing about the load.
+constexpr Duration utilization_interval_min = 100ms;
 
 }  // namespace
 
@@ -143,10 +145,12 @@ EdgeStatistics EdgeNode::get_statistics() const {
 }
 
 SiteLoadSample EdgeNode::take_load_sample(TimePoint now) {
-  const Duration interval = std::max(now - std::exchange(load_sample_time_, now), Duration{1});
-  const double utilization = std::chrono::duration<double>(workers_.measure_work(sampled_work_).busy_time) / interval /
-                             static_cast<double>(settings_.worker_count);
-  return {static_cast<std::uint32_t>(site_admission_.take_peak_instance_count()), std::min(utilization, 1.0)};
+  if (const Duration interval = now - load_sample_time_; interval >= utilization_interval_min) {
+    load_sample_time_ = now;
+    sampled_utilization_ = std::chrono::duration<double>(workers_.measure_work(sampled_work_).busy_time) / interval /
+                           static_cast<double>(settings_.worker_count);
+  }
+  return {static_cast<std::uint32_t>(site_admission_.take_peak_instance_count()), std::min(sampled_utilization_, 1.0)};
 }
 
 }  // namespace twinrender

@@ -44,7 +44,7 @@ class EdgeNode {
 
   [[nodiscard]] const SiteRegistration& get_site_registration() const { return registrar_.get_registration(); }
   [[nodiscard]] EdgeStatistics get_statistics() const;
-  /// Returns the load since the last call.
+  /// Returns the load since the last call. A call within 100 ms of the last repeats its utilization.
   [[nodiscard]] SiteLoadSample take_load_sample(TimePoint now);
   /// Returns the attempts that clients reported since the last call. It retains a bounded number.
   [[nodiscard]] std::vector<ReportedAttempt> take_reported_attempts() { return exchange_.reported_attempts.take_all(); }
@@ -72,6 +72,7 @@ class EdgeNode {
   WorkTotals measured_work_;
   TimePoint load_sample_time_;
   WorkTotals sampled_work_;
+  double sampled_utilization_ = 0;
 };
 
 }  // namespace twinrender
