@@ -63,11 +63,6 @@ void StallPrior::update_surroundings(TimePoint now) {
   }
 }
 
-Duration StallPrior::get_site_gap(Duration gap_max, std::string_view site_id) const {
-  const SiteStalls stalls = get_site_stalls(site_id);
-  return std::max(stalls.site_gaps.get_gap(gap_max), stalls.boundary_gaps.get_gap(gap_max));
-}
-
 std::optional<StallReport> StallPrior::create_report(TimePoint now, std::uint8_t gap_ms) const {
   if (!selector_.has_position()) {
     return std::nullopt;

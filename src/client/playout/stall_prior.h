@@ -17,8 +17,6 @@ class StallPrior {
   /// two sites. It is 0 on a clean link. Either id may be empty.
   [[nodiscard]] Duration get_expected_gap(TimePoint now, Duration gap_max, std::string_view site_id,
                                           std::string_view other_site_id = {});
-  /// The same for any position around the site.
-  [[nodiscard]] Duration get_site_gap(Duration gap_max, std::string_view site_id) const;
 
   /// Call it at the end of a gap on the displayed stream. gap is how much later than usual its latest frame arrived.
   void record_gap(TimePoint now, Duration gap);

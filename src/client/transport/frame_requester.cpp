@@ -51,10 +51,11 @@ void FrameRequester::record_gaps(TimePoint now) {
   }
   while (const std::optional<Duration> gap = gap_meter_.measure_gap(now, context_, *source, requests_)) {
     context_.playout.record_gap(now, *gap);
+    context_.stalls.record_gap(now, *gap);
   }
 }
 
-PlayoutConditions FrameRequester::get_conditions(TimePoint /*now*/) const {
+PlayoutConditions FrameRequester::get_conditions(TimePoint now) const {
   const int stream_count = attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1;
   PlayoutConditions conditions{.presentation_delay = context_.timeline.get_delay(),
                                .latch_time = context_.timeline.get_latch_time(),
@@ -71,6 +72,11 @@ PlayoutConditions FrameRequester::get_conditions(TimePoint /*now*/) const {
     }
   }
   conditions.state_transit_time = attempts_.get_state_transit_time();
+  const Stream* source = attempts_.get_source();
+  conditions.expected_gap =
+      context_.stalls.get_expected_gap(now, PlayoutController::base_slack + context_.settings.tuning.latency_budget,
+                                       source != nullptr ? std::string_view(source->get_site().id) : std::string_view{},
+                                       attempts_.get_destination_site_id());
   return conditions;
 }
 

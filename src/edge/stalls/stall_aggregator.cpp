@@ -79,9 +79,12 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
 }
 
 GapProfile StallAggregator::get_site_gaps() const {
-  GapProfile profile = interior_gaps_.get_profile();
-  std::ranges::transform(profile.quantiles_ms, pauses_.get_profile().quantiles_ms, profile.quantiles_ms.begin(),
-                         std::ranges::max);
+  // Gaps that occur anywhere differ by radio, and each session soon knows its own, so it starts from their median.
+  const std::uint8_t median_ms = interior_gaps_.get_profile().quantiles_ms.front();
+  GapProfile profile = pauses_.get_profile();
+  for (std::uint8_t& quantile_ms : profile.quantiles_ms) {
+    quantile_ms = std::max(quantile_ms, median_ms);
+  }
   return profile;
 }
 
