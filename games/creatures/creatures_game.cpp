@@ -54,6 +54,9 @@ class CreaturesGame final : public Game {
                        .frame_format = creatures::get_scaled_format(frame_scale_),
                        .visible_entity_count_max = creatures::visible_entity_count_max,
                        .warmup_tick_count = 12,
+                       // Scaled frames are meant for h264, which takes most of this time. See journal/h264.md.
+                       .expected_frame_cost_us =
+                           frame_scale_ == 1 ? GameProfile{}.expected_frame_cost_us : 85 * frame_scale_ * frame_scale_,
                        .default_codec_name = "tile"};
   creatures::Rules rules_;
 };

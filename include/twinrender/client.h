@@ -1,7 +1,8 @@
 // The C API of libtwinrender_client: one player's connection. See docs/integration.md.
 //
-// No function waits for the network, resolves a name or throws. Each handle has one network thread and shares nothing
-// with other handles. Any thread may call any function, except during or after twinrender_client_destroy().
+// No function waits for the network, resolves a name or throws. Each handle has a network thread and a video thread,
+// and shares nothing with other handles. Any thread may call any function, except during or after
+// twinrender_client_destroy().
 #ifndef TWINRENDER_CLIENT_H
 #define TWINRENDER_CLIENT_H
 
@@ -57,7 +58,7 @@ typedef struct twinrender_settings {
   size_t site_count;  ///< At least 1. The serving site sends changes to the list.
   uint64_t compatibility_id;
   twinrender_frame_format frame_format;
-  const char* codec;  ///< "tile" or "lz4". Set either this or decode_frame.
+  const char* codec;  ///< "inter", "h264", "tile" or "lz4". Set either this or decode_frame.
   /// Decodes one frame, or returns false if encoded is malformed. Only twinrender_client_get_frame() calls it.
   bool (*decode_frame)(void* user_data, const uint8_t* encoded, size_t encoded_size, uint8_t* pixels, size_t size);
   /// The clock of every time in this API; null for CLOCK_MONOTONIC. It advances in real time and is from 0 to 2^61.
@@ -67,6 +68,33 @@ typedef struct twinrender_settings {
   const uint8_t* join_payload;  ///< For GameLogic::open_session.
   size_t join_payload_size;
 } twinrender_settings;
+
+/// An application's decoder for a codec with state, such as a hardware decoder for "h264". The handle's video thread
+/// calls create and decode, without the handle's lock. No callback may call this API.
+typedef struct twinrender_decoder {
+  /// Returns the state of one stream, or null on a failure that ends the handle. Two streams overlap in a handover.
+  void* (*create)(void* user_data);
+  /// Writes the picture to pixels, or returns false if encoded is malformed; the next frame is then a keyframe. Ticks
+  /// increase, and frames may be omitted, but never the reference: the frame of reference_tick, which is 0 for a
+  /// keyframe. The frame replaces the one in slot_index, from 0 to 4. For "h264", encoded is one Annex B access unit.
+  bool (*decode)(void* stream, uint64_t tick, uint64_t reference_tick, uint8_t slot_index, const uint8_t* encoded,
+                 size_t encoded_size, uint8_t* pixels, size_t size);
+  /// Runs on any thread that uses the handle, possibly during a call for another stream.
+  void (*destroy)(void* stream);
+  bool is_lossless;  ///< As the edge's codec.
+  void* user_data;
+} twinrender_decoder;
+
+/// The limits of the similarity gate. See docs/gate.md.
+typedef struct twinrender_gate_thresholds {
+  float mean_luma_difference_max;
+  float block_luma_difference_max;  ///< These three apply to a lossless codec.
+  float block_chroma_difference_max;
+  float window_ssim_min;
+  float cell_luma_difference_max;  ///< These three apply to a lossy codec.
+  float cell_chroma_difference_max;
+  float detail_ratio_max;
+} twinrender_gate_thresholds;
 
 /// Angles are in units of 1/65536 turn.
 typedef struct twinrender_pose {
@@ -132,6 +160,9 @@ size_t twinrender_get_frame_size(twinrender_frame_format format);
 /// Sets *client to a new handle, or to null on an error. It joins after the first twinrender_client_set_position().
 /// If another handle holds the session, such as one of a crashed process, this one resumes it and ends the other.
 twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client);
+/// The same with the application's decoder, which it copies. settings has neither codec nor decode_frame.
+twinrender_result twinrender_client_connect_with_decoder(const twinrender_settings* settings,
+                                                         const twinrender_decoder* decoder, twinrender_client** client);
 /// Ends the session and joins the network thread, which first sends the release. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 
@@ -155,10 +186,14 @@ twinrender_result twinrender_client_set_view_margin(twinrender_client* client, d
 twinrender_result twinrender_client_set_position(twinrender_client* client, double latitude, double longitude);
 /// refresh_rate_hz is from 10 to 1000. The default is 60.
 twinrender_result twinrender_client_set_refresh_rate(twinrender_client* client, double refresh_rate_hz);
+twinrender_gate_thresholds twinrender_get_default_gate_thresholds(void);
+/// Differences are from 0 to 255, window_ssim_min is from -1 to 1, and detail_ratio_max is from 1 to 1000.
+twinrender_result twinrender_client_set_gate_thresholds(twinrender_client* client,
+                                                        const twinrender_gate_thresholds* thresholds);
 /// Replaces credentials that are about to expire by others for the same session.
 twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials);
 
-/// Call it once per refresh, as late as possible; display_time_ns is at most 1 s ahead. Decodes the frame for that
+/// Call it once per refresh, as late as possible; display_time_ns is at most 1 s ahead. Copies the frame for that
 /// refresh into pixels, whose size is at least twinrender_get_frame_size(), and fills frame, which may be null.
 /// TWINRENDER_EMPTY means that the previous image stays; pixels is then unspecified.
 twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t display_time_ns, uint8_t* pixels,

@@ -9,6 +9,7 @@
 #include "loadgen/load_generator.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
+#include "video/scaled_game.h"
 
 namespace twinrender {
 namespace {
@@ -61,7 +62,7 @@ bool run_loadgen(LoadgenArguments arguments, const Game& game) {
     std::signal(signal_number, [](int) { is_interrupted = true; });
   }
   settings.should_stop = [] { return is_interrupted.load(); };
-  const std::uint64_t frame_count = run_load_generator(scenario, game, settings);
+  const std::uint64_t frame_count = run_load_generator(scenario, *scale_game(game, scenario.frame_scale), settings);
   // One of several generators may have no player, and their common report gives the verdict.
   if (frame_count == 0 && !is_interrupted && !arguments.start_unix_us) {
     throw std::runtime_error(fmt::format("no player displayed a frame; check that the cluster of {} is running",
@@ -87,6 +88,8 @@ void add_loadgen_command(CLI::App& app, CommandContext& context) {
   command->add_option("--strategy", arguments->strategy_name, "Override the scenario's handover strategy")
       ->check(CLI::IsMember(std::vector<std::string>(handover_strategy_names.begin(), handover_strategy_names.end())));
   command->add_option("--picture", settings.picture_path, "Write a PNG of one completed handover");
+  command->add_option("--capture", settings.capture_directory,
+                      "Write the first player's encoded streams to this directory");
   command->add_option_function<std::string>(
       "--relay", [&settings](const std::string& text) { settings.local_relay = resolve_address(text); },
       "This host's relay, as started by run --relay");

@@ -165,6 +165,8 @@ void add_run_command(CLI::App& app, CommandContext& context) {
   command.add_option("--strategy", settings.strategy, "Override the scenario's handover strategy")
       ->check(CLI::IsMember(std::vector<std::string>(handover_strategy_names.begin(), handover_strategy_names.end())));
   command.add_option("--picture", settings.picture_path, "Draw one handover into this PNG file");
+  command.add_option("--capture", settings.capture_directory,
+                     "Write the first player's encoded streams to this directory");
   command.add_option("--loadgen-threads", settings.loadgen_thread_count, "Threads of the load generator")
       ->check(CLI::Range(1, 1024));
   add_distributed_options(command, *options);

@@ -195,6 +195,7 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
       {"player_handovers_in_30_s_max", totals.handover_burst_max},
       {"player_attempts_in_30_s_max", totals.attempt_burst_max},
       {"frames_displayed", summary.frame_count},
+      {"frames_verified", summary.verified_frame_count},
       {"frames_measured", measured_count},
       {"skipped_tick_count", totals.skipped_tick_count},
       {"predicted_frames_percent", get_percent(summary.measured_predicted_frame_count, measured_count)},

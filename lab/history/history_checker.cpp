@@ -81,6 +81,10 @@ void HistoryChecker::record_frame(std::size_t player_index, const FrameRecord& f
     summary_.violations.add(Promise::frames, "{}: tick={} has state_tick={}, expected 0 to {} below it", player.id,
                             frame.tick, frame.state_tick, prediction_tick_count_max);
   }
+  if (frame.is_corrupt) {
+    summary_.violations.add(Promise::frames, "{}: tick={} differs from the rendered frame", player.id, frame.tick);
+  }
+  summary_.verified_frame_count += frame.is_verified ? 1 : 0;
   append_frame(player, frame);
   player.inputs.record_frame(frame);
   measure_frame(frame);

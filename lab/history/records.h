@@ -21,6 +21,9 @@ struct FrameRecord {
   // Both are absent in a history that was recorded without these columns.
   std::optional<std::int64_t> decoded_us;  ///< When the host had decoded the frame, in wall-clock time.
   std::optional<double> view_error_deg;
+  /// See ClientTuning::should_verify_frames. The history's tables record neither.
+  bool is_verified = false;
+  bool is_corrupt = false;
 };
 
 enum class InputKind : std::uint8_t { tap, move };

@@ -53,6 +53,7 @@ void HistorySummary::merge(HistorySummary other) {
   flicker_thousandths.merge(other.flicker_thousandths);
   extra_frames.merge(other.extra_frames);
   view_error_hundredths.merge(other.view_error_hundredths);
+  verified_frame_count += other.verified_frame_count;
   measured_decode_count += other.measured_decode_count;
   measured_late_decode_count += other.measured_late_decode_count;
   for (const ReasonCount& addition : other.reason_counts) {

@@ -123,6 +123,7 @@ struct HistorySummary {
   /// The frames with a decoded_us, and those of them that were decoded after their refresh.
   std::uint64_t measured_decode_count = 0;
   std::uint64_t measured_late_decode_count = 0;
+  std::uint64_t verified_frame_count = 0;
 
   void add_reason_count(const ReasonCount& addition);
   /// Adds the summary of other players of the same scenario.
@@ -135,7 +136,8 @@ struct HistorySummary {
   }
   /// The fields that follow those of visit_fields() in a file of format version 2.
   static void visit_version_2_fields(auto& self, auto& visit) {
-    visit(self.view_error_hundredths, self.measured_decode_count, self.measured_late_decode_count);
+    visit(self.view_error_hundredths, self.measured_decode_count, self.measured_late_decode_count,
+          self.verified_frame_count);
     for (auto& player : self.players) {
       visit(player.late_decode_gaps, player.blackouts, player.received_byte_count);
     }

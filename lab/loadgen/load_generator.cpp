@@ -153,11 +153,16 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
       .token_expiry_unix_s = system_clock::to_time_t(start_time + from_seconds(scenario.duration_s) + token_margin),
       .start_time = Clock::now() + (start_time - system_clock::now()),
       .overlap_recorder = settings.picture_path.empty() ? nullptr : &overlap_recorder,
-      .local_relay = settings.local_relay};
+      .local_relay = settings.local_relay,
+      .capture_directory = settings.capture_directory,
+      .captured_player_index = settings.player_indexes.empty() ? 0 : settings.player_indexes.front()};
 
   const std::vector<std::size_t>& player_indexes = settings.player_indexes;
   const std::size_t thread_count =
-      settings.thread_count > 0 ? settings.thread_count : choose_thread_count(player_indexes.size());
+      settings.thread_count > 0
+          ? settings.thread_count
+          : std::min(choose_thread_count(player_indexes.size() * scenario.estimate_frame_cost_factor()),
+                     std::max<std::size_t>(player_indexes.size(), 1));
   std::deque<WorkerThread> threads;
   for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
     std::vector<std::size_t> share;

@@ -26,6 +26,8 @@ struct LoadGeneratorSettings {
   std::optional<Address> local_relay;
   /// Empty for no picture.
   std::filesystem::path picture_path;
+  /// Receives the encoded streams of the first of player_indexes, unless it is empty. See create_capturing_codec().
+  std::filesystem::path capture_directory;
   /// Scenario time 0, which load generators on several machines share. Absent means at once.
   std::optional<std::chrono::system_clock::time_point> start_time;
   /// Receives one line of JSON per second.

@@ -35,7 +35,9 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
                                                 .input_sequence = frame->input_sequence + sequence_offset_,
                                                 .input_digest = frame->input_digest,
                                                 .decoded_us = to_scenario_us(decoded_time),
-                                                .view_error_deg = compute_view_error_deg(frame->pose, true_pose)});
+                                                .view_error_deg = compute_view_error_deg(frame->pose, true_pose),
+                                                .is_verified = frame->integrity != FrameIntegrity::unchecked,
+                                                .is_corrupt = frame->integrity == FrameIntegrity::corrupt});
 }
 
 void PlayerRecorder::record_event(TimePoint now, const ClientEvent& event) {

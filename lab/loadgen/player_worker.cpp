@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "loadgen/stream_capture.h"
 #include "protocol/datagram.h"
 #include "protocol/prefetch.h"
 #include "runtime/address_text.h"
@@ -97,6 +98,9 @@ void PlayerWorker::create_players(TimePoint now) {
                           .should_resume_after_rollback = true};
     if (OverlapRecorder* recorder = settings_.overlap_recorder) {
       options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
+    }
+    if (!settings_.capture_directory.empty() && player_index == settings_.captured_player_index) {
+      options.codec = create_capturing_codec(*context_.codec, settings_.capture_directory);
     }
     SharedSocket& socket = sockets_[slot_index % sockets_.size()];
     players_.push_back(std::make_unique<SimulatedPlayer>(context_, player_index, std::move(options), socket));

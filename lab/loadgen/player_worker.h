@@ -24,6 +24,8 @@ struct PlayerWorkerSettings {
   OverlapRecorder* overlap_recorder = nullptr;  ///< Optional.
   /// See LoadGeneratorSettings.
   std::optional<Address> local_relay;
+  std::filesystem::path capture_directory;
+  std::size_t captured_player_index = 0;
 };
 
 struct WorkerProgress {

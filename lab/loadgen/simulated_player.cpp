@@ -195,7 +195,8 @@ void SimulatedPlayer::create_client() {
                           .tuning = context_.scenario.client,
                           .first_packet_number = options_.first_packet_number};
   DatagramSender& link_sender = *this;
-  client_ = std::make_unique<Client>(std::move(settings), *context_.codec, link_sender, client_random_);
+  client_ = std::make_unique<Client>(std::move(settings), options_.codec ? *options_.codec : *context_.codec,
+                                     link_sender, client_random_);
   client_->set_overlap_observer(options_.overlap_observer);
   client_->set_pose(client_time_, head_.get_pose(client_time_));
   if (position) {

@@ -19,6 +19,8 @@ struct PlayerOptions {
   /// application itself.
   bool should_resume_after_rollback = false;
   std::uint64_t first_packet_number = 0;
+  /// Replaces PlayerContext::codec, unless it is null.
+  std::shared_ptr<StreamCodec> codec;
   /// See Client::set_overlap_observer().
   std::function<void(const OverlapSnapshot&)> overlap_observer;
   /// Receives each of the client's events. It must not call the player.

@@ -165,6 +165,9 @@ class HostRun {
     if (settings_.loadgen_thread_count > 0) {
       arguments.push_back(fmt::format("--threads={}", settings_.loadgen_thread_count));
     }
+    if (!settings_.capture_directory.empty()) {
+      arguments.push_back("--capture=" + settings_.capture_directory.string());
+    }
     if (!settings_.picture_path.empty()) {
       arguments.push_back("--picture=" + settings_.picture_path.string());
     }

@@ -29,6 +29,7 @@ struct RunSettings {
   /// Each is empty or 0 for the load generator's default.
   std::string strategy;
   std::filesystem::path picture_path;
+  std::filesystem::path capture_directory;
   std::size_t loadgen_thread_count = 0;
   /// Absent for a run on one machine.
   std::optional<DistributedRunSettings> distributed;

@@ -41,13 +41,16 @@ std::vector<NodeId> choose_feed_nodes(const Scenario& scenario, std::size_t site
 
 EdgeSettings create_edge_settings(const Scenario& scenario, const ScenarioSite& site, std::size_t core_count) {
   const std::size_t default_worker_count = std::clamp<std::size_t>(
-      (site.max_sessions + sessions_per_worker - 1) / sessions_per_worker, 1, std::min(core_count, worker_count_max));
+      (site.max_sessions * scenario.estimate_frame_cost_factor() + sessions_per_worker - 1) / sessions_per_worker, 1,
+      std::min(core_count, worker_count_max));
   return {.site = {.id = site.id, .position = site.position},
           .max_sessions = site.max_sessions,
           .worker_count = site.worker_count.value_or(default_worker_count),
           .poll_interval = scenario.edge_poll_interval,
           .is_admission_enabled = scenario.is_admission_enabled,
           .codec_name = scenario.codec_name,
+          .bitrate_kbit_per_s = scenario.bitrate_kbit_per_s,
+          .frame_scale = scenario.frame_scale,
           .render_extra_cost = site.render_extra_cost,
           .render_serial_cost = site.render_serial_cost,
           .defect = site.defect};

@@ -106,6 +106,12 @@ void read_client_tuning(TomlReader& reader, ClientTuning& tuning) {
   read_threshold("block_luma_difference_max", tuning.thresholds.block_luma_difference_max, 0, 255);
   read_threshold("block_chroma_difference_max", tuning.thresholds.block_chroma_difference_max, 0, 255);
   read_threshold("window_ssim_min", tuning.thresholds.window_ssim_min, -1, 1);
+  SignatureThresholds& lossy = tuning.signature_thresholds;
+  lossy.mean_luma_difference_max = tuning.thresholds.mean_luma_difference_max;
+  read_threshold("cell_luma_difference_max", lossy.cell_luma_difference_max, 0, 255);
+  read_threshold("cell_chroma_difference_max", lossy.cell_chroma_difference_max, 0, 255);
+  read_threshold("detail_ratio_max", lossy.detail_ratio_max, 1, 1000);
+  tuning.should_verify_frames = reader.find_boolean("verify_frames").value_or(tuning.should_verify_frames);
 }
 
 void read_settings(TomlReader& reader, Scenario& scenario) {
@@ -121,7 +127,7 @@ void read_settings(TomlReader& reader, Scenario& scenario) {
   scenario.logic_learners = reader.find_integer("logic_learners", 0, logic_learner_count_max).value_or(0);
   reader.read_table("client", [&](TomlReader& client) { read_client_tuning(client, scenario.client); });
   reader.read_table("edge", [&](TomlReader& edge) {
-    scenario.codec_name = edge.find_string("codec").value_or("");
+    read_video_keys(edge, scenario);
     scenario.is_admission_enabled = edge.find_boolean("admission").value_or(true);
     scenario.edge_poll_interval = read_edge_poll_interval(edge);
   });

@@ -7,6 +7,7 @@
 #include "client/client_settings.h"
 #include "protocol/site.h"
 #include "scenario/traces.h"
+#include "twinrender/stream_codec.h"
 
 namespace twinrender {
 
@@ -183,9 +184,15 @@ struct Scenario {
   ClientTuning client;
   /// The optional [edge] table. See EdgeSettings.
   std::string codec_name;
+  std::uint32_t bitrate_kbit_per_s = EncoderControl{}.bitrate_kbit_per_s;
+  std::uint32_t frame_scale = 1;
   bool is_admission_enabled = true;
   Duration edge_poll_interval = default_edge_poll_interval;
 
+  /// Returns about how many times more work a frame takes than the reference profile's, for default thread counts.
+  [[nodiscard]] std::size_t estimate_frame_cost_factor() const {
+    return std::size_t{frame_scale} * frame_scale * (codec_name == "h264" ? 6 : frame_scale > 1 ? 2 : 1);
+  }
   [[nodiscard]] Projection get_projection() const { return Projection(sites.front().position); }
 };
 

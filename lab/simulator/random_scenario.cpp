@@ -60,6 +60,7 @@ Scenario generate_random_scenario(std::size_t voter_count, SeededRandom& random)
                     .duration_s = duration_s,
                     .logic_voters = voter_count,
                     .logic_learners = draw_learner_count(random)};
+  scenario.client.should_verify_frames = true;
   const Projection projection({-37.8, 145});
   const std::size_t site_count = 3 + random() % 2;
   for (std::size_t site_index = 0; site_index < site_count; ++site_index) {

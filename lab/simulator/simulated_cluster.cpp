@@ -4,6 +4,7 @@
 #include "protocol/time.h"
 #include "simulator/run_evaluation.h"
 #include "simulator/scenario_faults.h"
+#include "video/scaled_game.h"
 
 namespace twinrender {
 namespace {
@@ -70,7 +71,8 @@ ScenarioPlayer get_remaining_route(ScenarioPlayer player, double time_s) {
 SimulatedCluster::SimulatedCluster(Scenario scenario, const Game& game, ClusterOptions options)
     : scenario_(add_spare_players(std::move(scenario), options.player_restart_count_max)),
       options_(std::move(options)),
-      context_(game, scenario_.seed,
+      game_(scale_game(game, scenario_.frame_scale)),
+      context_(*game_, scenario_.seed,
                1 + scenario_.logic_voters + scenario_.logic_learners + scenario_.sites.size() + spare_endpoint_count,
                options_.log_stream),
       token_key_{1, context_.random.draw<SecretKey>()},
@@ -195,6 +197,8 @@ std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_ind
                         .token_keys = {token_key_},
                         .feed_node_count = std::min(members_.size(), feed_node_count_max),
                         .codec_name = scenario_.codec_name,
+                        .bitrate_kbit_per_s = scenario_.bitrate_kbit_per_s,
+                        .frame_scale = scenario_.frame_scale,
                         .render_extra_cost = site.render_extra_cost,
                         .render_serial_cost = site.render_serial_cost,
                         .defect = site.defect};

@@ -120,6 +120,7 @@ class SimulatedCluster {
 
   Scenario scenario_;
   ClusterOptions options_;
+  std::shared_ptr<const Game> game_;
   SimulationContext context_;
   TokenKey token_key_;
   Duration start_time_{};

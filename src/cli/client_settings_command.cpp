@@ -3,11 +3,14 @@
 #include "cli/config_option.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
+#include "video/scaled_game.h"
 
 namespace twinrender {
 namespace {
 
-void print_client_settings(const ClusterConfig& config, const GameProfile& profile) {
+void print_client_settings(const ClusterConfig& config, const Game& game) {
+  const std::uint32_t frame_scale = config.edges.empty() ? 1 : config.edges[0].settings.frame_scale;
+  const GameProfile profile = scale_game(game, frame_scale)->get_profile();
   const auto get_codec_name = [&](const EdgeConfig& edge) {
     return edge.settings.codec_name.empty() ? profile.default_codec_name : edge.settings.codec_name;
   };
@@ -18,6 +21,11 @@ void print_client_settings(const ClusterConfig& config, const GameProfile& profi
     if (get_codec_name(edge) != codec_name) {
       throw InputError(fmt::format("site {:?} has codec={:?} and the first site has codec={:?}; a client has one codec",
                                    site.id, get_codec_name(edge), codec_name));
+    }
+    if (edge.settings.frame_scale != frame_scale) {
+      throw InputError(
+          fmt::format("site {:?} has frame_scale={} and the first site has frame_scale={}; a client has one frame size",
+                      site.id, edge.settings.frame_scale, frame_scale));
     }
     sites.push_back({{"id", site.id},
                      {"latitude", site.position.latitude},
@@ -39,7 +47,7 @@ void print_client_settings(const ClusterConfig& config, const GameProfile& profi
 void add_client_settings_command(CLI::App& app, CommandContext& context) {
   set_config_callback(
       *app.add_subcommand("client-settings", "Print the game's profile and the sites that a client needs, as JSON"),
-      [&context](const ClusterConfig& config) { print_client_settings(config, context.game.get_profile()); });
+      [&context](const ClusterConfig& config) { print_client_settings(config, context.game); });
 }
 
 }  // namespace twinrender

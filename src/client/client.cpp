@@ -25,9 +25,8 @@ class Client::Implementation {
   }
 
   void finish_video_work() {
-    static const UnlockedRunner run_at_once = [](const std::function<void()>& work) { work(); };
     while (!is_video_work_deferred && presenter.has_work()) {
-      presenter.run_work(run_at_once);
+      presenter.run_work(run_in_place);
     }
   }
 
@@ -137,6 +136,11 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   std::optional<PresentedFrame> frame = implementation_->presenter.present_frame(now, display_time, pixels);
   implementation_->finish_video_work();
   return frame;
+}
+
+void Client::set_gate_thresholds(const SimilarityThresholds& lossless, const SignatureThresholds& lossy) {
+  implementation_->context.settings.tuning.thresholds = lossless;
+  implementation_->context.settings.tuning.signature_thresholds = lossy;
 }
 
 void Client::defer_video_work() {

@@ -78,6 +78,7 @@ class Client {
   [[nodiscard]] Duration get_pose_lead() const;
   void set_position(TimePoint now, GeoPosition position);
   void set_refresh_interval(Duration refresh_interval);
+  void set_gate_thresholds(const SimilarityThresholds& lossless, const SignatureThresholds& lossy);
   /// Replaces credentials that are about to expire. Returns false if they name another session.
   bool set_credentials(const SessionCredentials& credentials);
 

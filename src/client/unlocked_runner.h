@@ -8,4 +8,9 @@ namespace twinrender {
 /// that another call uses, and its caller keeps no pointer to a stream or an attempt across the call.
 using UnlockedRunner = std::function<void(const std::function<void()>&)>;
 
+/// The UnlockedRunner of a host that keeps its lock, or has none.
+inline void run_in_place(const std::function<void()>& work) {
+  work();
+}
+
 }  // namespace twinrender

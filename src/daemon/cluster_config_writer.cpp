@@ -46,6 +46,8 @@ toml::table make_edge_table(const EdgeConfig& edge, const std::filesystem::path&
                     {"poll_interval_ms", settings.poll_interval / 1ms},
                     {"utilization_max", settings.utilization_max},
                     {"codec", settings.codec_name},
+                    {"bitrate_kbit_per_s", to_integer(settings.bitrate_kbit_per_s)},
+                    {"frame_scale", to_integer(settings.frame_scale)},
                     {"render_extra_cost", to_integer(settings.render_extra_cost)},
                     {"render_serial_cost", to_integer(settings.render_serial_cost)},
                     {"admission", settings.is_admission_enabled},

@@ -16,6 +16,7 @@
 #include "daemon/worker_loop.h"
 #include "protocol/errors.h"
 #include "runtime/system_random.h"
+#include "video/scaled_game.h"
 #include "video/stream_codecs.h"
 
 namespace twinrender {
@@ -244,12 +245,12 @@ void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, con
                      const NodeExtension& extension) {
   const EdgeConfig& config = cluster.get_edge(site_id);
   check_game_settings(config.settings, game);
-  EdgeDaemon(cluster, config, game, extension).run();
+  EdgeDaemon(cluster, config, *scale_game(game, config.settings.frame_scale), extension).run();
 }
 
 void check_game_settings(const EdgeSettings& settings, const Game& game) {
   try {
-    std::ignore = create_game_codec(game, settings.codec_name);
+    std::ignore = create_game_codec(*scale_game(game, settings.frame_scale), settings.codec_name);
     std::ignore = game.create_renderer({.defect = settings.defect == hidden_state_defect ? "" : settings.defect});
   } catch (const std::invalid_argument& error) {
     throw InputError(fmt::format("[[edge]] with site_id={}: {}", settings.site.id, error.what()));

@@ -12,7 +12,9 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 /// A rendered frame waits for at most this many others before it is sent.
-constexpr std::size_t batch_frame_count = 8;
+constexpr std::size_t batch_frame_count_max = 8;
+/// Slow frames make the batches smaller, so that one takes about this long at most.
+constexpr Duration batch_duration_max = 1ms;
 /// A busy worker reads its socket and the feed again after this time.
 constexpr Duration pass_duration_max = 2ms;
 constexpr Duration idle_threshold = 1s;
@@ -51,18 +53,24 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
     poll_site();
   }
   TimePoint now = Clock::now();
-  std::size_t frame_count = 0;
+  bool is_batch_full = false;
   do {
-    frame_count = node.poll_worker(worker_index_, now, batch_frame_count);
+    const std::size_t frame_count = node.poll_worker(worker_index_, now, batch_frame_count_);
     socket_->flush();
     event_count += frame_count;
-    now = Clock::now();
-  } while (frame_count == batch_frame_count && now - start_time < pass_duration_max);
+    is_batch_full = frame_count == batch_frame_count_;
+    const Duration batch_duration = Clock::now() - now;
+    now += batch_duration;
+    if (frame_count > 0) {
+      batch_frame_count_ =
+          batch_duration > batch_duration_max ? 1 : std::min(batch_frame_count_ + 1, batch_frame_count_max);
+    }
+  } while (is_batch_full && now - start_time < pass_duration_max);
   node.record_busy_time(worker_index_, now - start_time);
   if (event_count > 0) {
     activity_time_ = now;
   }
-  return frame_count == batch_frame_count;
+  return is_batch_full;
 }
 
 void WorkerLoop::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {

@@ -35,6 +35,7 @@ class WorkerLoop final : public DatagramSender {
   std::unique_ptr<UdpSocket> socket_;
   std::function<bool()> should_drop_datagram_;
   /// Of the last datagram or frame.
+  std::size_t batch_frame_count_ = 1;
   TimePoint activity_time_;
 };
 

@@ -47,6 +47,7 @@ void ClusterMonitor::update_snapshot() {
   if (!config_.edges.empty()) {
     snapshot.origin = config_.edges.front().settings.site.position;
     snapshot.codec_name = config_.edges.front().settings.codec_name;
+    snapshot.frame_scale = config_.edges.front().settings.frame_scale;
   }
   for (const auto& [status, error] : edge_replies) {
     if (status && status->is_ready()) {

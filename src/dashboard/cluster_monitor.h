@@ -11,6 +11,7 @@ struct ClusterSnapshot {
   std::filesystem::path keys_directory;
   GeoPosition origin;  ///< Of the game's coordinates: the first [[edge]] table, as in a scenario.
   std::string codec_name;
+  std::uint32_t frame_scale = 1;
   SiteList ready_sites;
   std::string view_json;
 };

@@ -5,6 +5,7 @@
 #include "imaging/rgb_image.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
+#include "video/scaled_game.h"
 
 namespace twinrender {
 namespace {
@@ -73,7 +74,9 @@ json describe_state(const FrameFormat& format, const DemoState& state, Tick know
 }  // namespace
 
 DemoPlayer::DemoPlayer(const Game& game, const ClusterMonitor& monitor)
-    : game_(game), monitor_(monitor), thread_(std::bind_front(&DemoPlayer::run_sessions, this)) {}
+    : game_(scale_game(game, monitor.get_snapshot()->frame_scale)),
+      monitor_(monitor),
+      thread_(std::bind_front(&DemoPlayer::run_sessions, this)) {}
 
 json DemoPlayer::watch_state(Tick known_pair_tick) {
   std::unique_lock lock(mutex_);
@@ -81,7 +84,7 @@ json DemoPlayer::watch_state(Tick known_pair_tick) {
   const DemoState state = state_;
   lock.unlock();
   watch_condition_.notify_one();
-  return describe_state(game_.get_profile().frame_format, state, known_pair_tick);
+  return describe_state(game_->get_profile().frame_format, state, known_pair_tick);
 }
 
 void DemoPlayer::queue_tap(double x) {
@@ -113,7 +116,7 @@ void DemoPlayer::run_sessions(const std::stop_token& stop) {
 }
 
 void DemoPlayer::play_session(const std::stop_token& stop) {
-  DemoSession session(game_, *monitor_.get_snapshot());
+  DemoSession session(*game_, *monitor_.get_snapshot());
   while (!stop.stop_requested()) {
     std::this_thread::sleep_for(step_interval);
     if (session.run_step(*monitor_.get_snapshot())) {

@@ -22,7 +22,7 @@ class DemoPlayer {
   void run_sessions(const std::stop_token& stop);
   void play_session(const std::stop_token& stop);
 
-  const Game& game_;
+  std::shared_ptr<const Game> game_;
   const ClusterMonitor& monitor_;
   std::mutex mutex_;
   std::condition_variable_any watch_condition_;

@@ -43,6 +43,8 @@ struct EdgeSettings {
   std::string codec_name;
   /// The most that a lossy codec sends to one client, without parity.
   std::uint32_t bitrate_kbit_per_s = EncoderControl{}.bitrate_kbit_per_s;
+  /// The host passes the game at this scale to EdgeNode. See Game::create_scaled_game().
+  std::uint32_t frame_scale = 1;
   /// For load tests. See RendererSettings::extra_cost and RendererSettings::serial_cost.
   std::uint32_t render_extra_cost = 0;
   std::uint32_t render_serial_cost = 0;

@@ -1,4 +1,5 @@
 #include "protocol/overloaded.h"
+#include "sdk/application_decoder.h"
 #include "sdk/settings_conversion.h"
 
 using namespace twinrender;
@@ -6,6 +7,8 @@ using namespace twinrender;
 // NOLINTNEXTLINE(readability-identifier-naming): the C header names it.
 struct twinrender_client {
   std::size_t frame_size;
+  /// Only twinrender_client_get_frame() may call twinrender_settings::decode_frame.
+  bool should_decode_in_get_frame;
   ThreadedClient connection;
 };
 
@@ -90,6 +93,25 @@ twinrender_event convert_event(const ClientEvent& client_event) {
   return event;
 }
 
+/// create_codec returns the StreamCodec for a FrameFormat.
+twinrender_result connect_client(const twinrender_settings* settings, twinrender_client** client,
+                                 const auto& create_codec) {
+  if (client != nullptr) {
+    *client = nullptr;
+  }
+  if (settings == nullptr || client == nullptr) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  return catch_errors([&] {
+    const ClientSettings converted = convert_settings(*settings);
+    const bool has_decode_frame = settings->decode_frame != nullptr;
+    *client = new twinrender_client{
+        converted.frame_format.get_frame_size(), has_decode_frame,
+        ThreadedClient(converted, create_codec(converted.frame_format), create_clock(*settings), !has_decode_frame)};
+    return TWINRENDER_OK;
+  });
+}
+
 }  // namespace
 
 const char* twinrender_describe_result(int result) {
@@ -108,7 +130,8 @@ const char* twinrender_describe_result(int result) {
     case TWINRENDER_ERROR_INVALID_FRAME_FORMAT:
       return "width and height must be multiples of 8 from 8 to 4096";
     case TWINRENDER_ERROR_INVALID_CODEC:
-      return "either codec must be \"inter\", \"h264\", \"tile\" or \"lz4\", or decode_frame must be set";
+      return "either codec must be \"inter\", \"h264\", \"tile\" or \"lz4\", or decode_frame must be set, or neither "
+             "and every callback of a twinrender_decoder";
     case TWINRENDER_ERROR_PAYLOAD_TOO_LARGE:
       return "the payload exceeds TWINRENDER_PAYLOAD_SIZE_MAX";
     case TWINRENDER_ERROR_QUEUE_FULL:
@@ -129,18 +152,18 @@ size_t twinrender_get_frame_size(twinrender_frame_format format) {
 }
 
 twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client) {
-  if (client != nullptr) {
-    *client = nullptr;
-  }
-  if (settings == nullptr || client == nullptr) {
-    return TWINRENDER_ERROR_INVALID_ARGUMENT;
-  }
-  return catch_errors([&] {
-    const ClientSettings converted = convert_settings(*settings);
-    *client = new twinrender_client{
-        converted.frame_format.get_frame_size(),
-        ThreadedClient(converted, create_decoder(*settings, converted.frame_format), create_clock(*settings))};
-    return TWINRENDER_OK;
+  return connect_client(settings, client, [&](const FrameFormat& format) { return create_decoder(*settings, format); });
+}
+
+twinrender_result twinrender_client_connect_with_decoder(const twinrender_settings* settings,
+                                                         const twinrender_decoder* decoder,
+                                                         twinrender_client** client) {
+  return connect_client(settings, client, [&](const FrameFormat& /*format*/) {
+    if (decoder == nullptr || decoder->create == nullptr || decoder->decode == nullptr || decoder->destroy == nullptr ||
+        settings->codec != nullptr || settings->decode_frame != nullptr) {
+      throw ArgumentError{TWINRENDER_ERROR_INVALID_CODEC};
+    }
+    return adapt_application_decoder(*decoder);
   });
 }
 
@@ -225,6 +248,31 @@ twinrender_result twinrender_client_set_refresh_rate(twinrender_client* client, 
   });
 }
 
+twinrender_gate_thresholds twinrender_get_default_gate_thresholds() {
+  constexpr SimilarityThresholds lossless;
+  constexpr SignatureThresholds lossy;
+  static_assert(lossless.mean_luma_difference_max == lossy.mean_luma_difference_max);
+  return {lossless.mean_luma_difference_max,
+          lossless.block_luma_difference_max,
+          lossless.block_chroma_difference_max,
+          lossless.window_ssim_min,
+          lossy.cell_luma_difference_max,
+          lossy.cell_chroma_difference_max,
+          lossy.detail_ratio_max};
+}
+
+twinrender_result twinrender_client_set_gate_thresholds(twinrender_client* client,
+                                                        const twinrender_gate_thresholds* thresholds) {
+  return call_client(
+      client, thresholds != nullptr && are_valid_thresholds(*thresholds), [&](Client& core, TimePoint /*now*/) {
+        core.set_gate_thresholds({thresholds->mean_luma_difference_max, thresholds->block_luma_difference_max,
+                                  thresholds->block_chroma_difference_max, thresholds->window_ssim_min},
+                                 {thresholds->mean_luma_difference_max, thresholds->cell_luma_difference_max,
+                                  thresholds->cell_chroma_difference_max, thresholds->detail_ratio_max});
+        return TWINRENDER_OK;
+      });
+}
+
 twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials) {
   return catch_errors([&] {
     const SessionCredentials parsed = parse_credentials(credentials);
@@ -244,6 +292,9 @@ twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t
     // The application was suspended after it had predicted display_time.
     if (display_time < now - time_offset_max) {
       return TWINRENDER_EMPTY;
+    }
+    while (client->should_decode_in_get_frame && core.has_video_work()) {
+      core.run_video_work(run_in_place);
     }
     const std::optional<PresentedFrame> presented = core.get_frame(now, display_time, {pixels, client->frame_size});
     if (presented && frame != nullptr) {

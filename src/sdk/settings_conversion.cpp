@@ -72,6 +72,15 @@ std::optional<FrameFormat> convert_frame_format(const twinrender_frame_format& f
              : std::nullopt;
 }
 
+bool are_valid_thresholds(const twinrender_gate_thresholds& thresholds) {
+  const std::array differences{thresholds.mean_luma_difference_max, thresholds.block_luma_difference_max,
+                               thresholds.block_chroma_difference_max, thresholds.cell_luma_difference_max,
+                               thresholds.cell_chroma_difference_max};
+  return std::ranges::all_of(differences, [](float difference) { return difference >= 0 && difference <= 255; }) &&
+         std::abs(thresholds.window_ssim_min) <= 1 && thresholds.detail_ratio_max >= 1 &&
+         thresholds.detail_ratio_max <= 1000;
+}
+
 SessionCredentials parse_credentials(const char* text) {
   check_argument(text != nullptr, TWINRENDER_ERROR_INVALID_CREDENTIALS);
   std::string_view digits = text;

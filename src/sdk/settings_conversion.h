@@ -12,6 +12,7 @@ struct ArgumentError {
 };
 
 [[nodiscard]] std::optional<FrameFormat> convert_frame_format(const twinrender_frame_format& format);
+[[nodiscard]] bool are_valid_thresholds(const twinrender_gate_thresholds& thresholds);
 
 [[nodiscard]] SessionCredentials parse_credentials(const char* text);
 [[nodiscard]] ClientSettings convert_settings(const twinrender_settings& settings);

@@ -46,13 +46,16 @@ void ThreadedClient::Wakeup::signal() const noexcept {
   eventfd_write(descriptor, 1);
 }
 
-ThreadedClient::ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock)
+ThreadedClient::ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock,
+                               bool has_video_thread)
     : codec_(std::move(codec)),
       clock_(std::move(clock)),
       socket_(open_socket(settings.sites->front().address)),
       client_(std::move(settings), *codec_, *this, random_) {
   client_.defer_video_work();
-  video_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_video_thread(stop_token); });
+  if (has_video_thread) {
+    video_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_video_thread(stop_token); });
+  }
   network_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_network_thread(stop_token); });
 }
 

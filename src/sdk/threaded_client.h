@@ -16,8 +16,9 @@ class ThreadedClient final : private DatagramSender {
  public:
   using Clock = std::function<TimePoint()>;
 
+  /// Without has_video_thread, the caller does the client's video work.
   /// Throws std::system_error if the system refuses a descriptor or a thread.
-  ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock);
+  ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock, bool has_video_thread);
   /// Closes the session.
   ~ThreadedClient() override;
 

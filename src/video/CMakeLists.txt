@@ -5,5 +5,5 @@ target_link_libraries(twinrender_h264 PUBLIC twinrender_imaging PRIVATE PkgConfi
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp inter/*.cpp)
 add_library(twinrender_video STATIC ${sources})
-target_link_libraries(twinrender_video PUBLIC twinrender_imaging PRIVATE twinrender_h264 hwy::hwy)
+target_link_libraries(twinrender_video PUBLIC twinrender_imaging PRIVATE fmt::fmt twinrender_h264 hwy::hwy)
 target_compile_definitions(twinrender_video PRIVATE ${TWINRENDER_HIGHWAY_DEFINITIONS})
