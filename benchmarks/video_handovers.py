@@ -33,8 +33,8 @@ COLUMNS = {"handovers": "handover_count", "completed%": "handover_completed_perc
 H264_LIMITS = {"freeze_p99_ms": 0, "flicker_p99": 1}
 REFERENCE_LIMITS = H264_LIMITS | {
     "bytes_per_frame": 1600, "tap_latency_p99_ms": 120, "pose_age_p99_ms": 50, "view_error_p99_deg": 1,
-    "predicted_frames_percent": 0.5, "missed_refreshes_percent": 0.05, "handover_overdue_percent": 5,
-    "handover_return_percent": 5, "ungated_switch_count": 0}
+    "predicted_frames_percent": 0.5, "missed_refreshes_percent": 0.05, "overdue_percent": 5,
+    "return_percent": 5, "ungated_switch_count": 0}
 
 Report = dict[str, Any]
 
@@ -91,7 +91,7 @@ def print_report(name: str, report: Report, misses: list[str]) -> bool:
 
 
 def count_frozen_handovers(report: Report) -> int:
-    return sum(count for freeze_ms, count in report["histograms"]["freeze_ms"] if freeze_ms > 0)
+    return sum(count for freeze_ms, count in report["distributions"]["freeze_ms"] if freeze_ms > 0)
 
 
 def run_reference(arguments: argparse.Namespace) -> bool:
@@ -152,13 +152,13 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("program", type=Path, help="the twinrender program")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
-    parser.add_argument("--library", type=Path, help="default: ../lib/libtwinrender_client.so from the program")
+    parser.add_argument("--library", type=Path, help="default: the client library of the program's build tree")
     parser.add_argument("--cases", nargs="+", choices=CASE_NAMES, default=CASE_NAMES)
     parser.add_argument("--pooled-handovers", type=int, default=20_000)
     parser.add_argument("--duration", type=int, help="of each run in seconds; default: 300 for reference, or 75")
     parser.add_argument("--load", type=float, default=1, help="multiplies the number of players")
     arguments = parser.parse_args()
-    arguments.library = arguments.library or arguments.program.parent.parent / "lib/libtwinrender_client.so"
+    arguments.library = arguments.library or arguments.program.parent.parent / "src/sdk/libtwinrender_client.so"
     arguments.output.mkdir(parents=True)
     print_row("run", list(COLUMNS), "")
     results = [run_reference(arguments) if name == "reference" else run_h264(arguments, name)
