@@ -40,7 +40,8 @@ spread a higher clock epoch. A command in the log has no such case.
 The simulator found two faults in that first version, in 5 of 500 seeds. The restored log applied inputs at reused ticks
 before the report had committed; now a report accompanies the inputs, and the sequencer holds them. After a rollback of
 33 ticks the log passed the edges before they reconnected, under the same term and so the same clock epoch, and they kept
-a clock that was 0.5 s ahead; now an epoch has 16 random bits.
+a clock that was 0.5 s ahead; now an epoch has 16 random bits. In 1 of 8,000 later seeds, an edge that had been cut off from the
+discarded history reconnected first, and its input went into a reused tick; now inputs wait 0.5 s after a cold restart.
 
 ## Sites and incarnations
 

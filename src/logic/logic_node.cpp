@@ -22,6 +22,8 @@ constexpr std::size_t forwarded_entry_count_max = 3;
 constexpr std::uint32_t initial_size_limit_factor = 4;
 /// A leader seals nothing while this many of its entries are uncommitted.
 constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
+/// After a cold restart, edges reconnect within this time and report whether the log is an older copy.
+constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
 constexpr std::size_t commit_latency_count_max = 4096;
 
 }  // namespace
@@ -201,6 +203,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     clock_.start_leading(now_, get_leader_epoch(), {state_.get_clock_epoch(), last_tick_time}, restart_tick);
     sealed_rules_version_ = state_.get_rules_version();
     sequencer_.emplace(state_);
+    if (last_sealed_tick_ != 0 && clock_.get_clock().get_epoch() == get_leader_epoch()) {
+      sequencer_->hold_inputs_through(restart_tick + reconnection_tick_count);
+    }
     load_controller_.emplace(settings_.entry_size_limit_min, get_applied_limits());
     sequencer_->set_limits(load_controller_->get_limits());
     accept_commands(std::exchange(queued_commands_, {}));

@@ -15,7 +15,8 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
     return add_input(*input, encoding);
   }
   if (const auto* advance = std::get_if<AdvanceClockCommand>(&command)) {
-    reported_tick_ = std::max(reported_tick_, advance->tick);
+    // A restored log repeats these ticks, which clients have displayed without the queued inputs.
+    hold_inputs_through(advance->tick);
   }
   if (other_records_.size() >= limits_.entry_size || get_queued_size() + encoding.size() > entry_size_max) {
     return false;
@@ -72,8 +73,8 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
       EntryRecord{.tick = header.tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
   const std::size_t size_limit = limits_.entry_size;
   const std::size_t remaining_size = size_limit - std::min(size_limit, other_records_.size());
-  const std::size_t input_size = dequeue_inputs(
-      header.tick > reported_tick_ ? std::max(remaining_size, size_limit / input_share_divisor) : 0, entry);
+  const std::size_t input_size =
+      dequeue_inputs(header.tick > held_tick_ ? std::max(remaining_size, size_limit / input_share_divisor) : 0, entry);
   // The inputs come first, so that a close does not precede its session's last input.
   other_records_.insert(other_records_.begin(), input_records_.begin(), input_records_.begin() + input_size);
   input_records_.erase(input_records_.begin(), input_records_.begin() + input_size);

@@ -17,6 +17,8 @@ class Sequencer {
     inputs_.prefetch_records(session_ids);
   }
   void set_limits(const LoadLimits& limits) { limits_ = limits; }
+  /// Makes inputs wait for an entry after tick.
+  void hold_inputs_through(Tick tick) { held_tick_ = std::max(held_tick_, tick); }
   /// Takes a valid command and its encoding. Returns false if too many commands are queued.
   bool add_command(const Command& command, ByteView encoding);
   /// Completes header with the queued commands and the limits, and returns its encoding. The entry is in flight until
@@ -69,8 +71,7 @@ class Sequencer {
   const LogicState& state_;
   LoadLimits limits_;
   std::size_t offered_size_ = 0;
-  /// The highest tick that an edge has seen. A restored log repeats the ticks up to it, and inputs wait for later ones.
-  Tick reported_tick_ = 0;
+  Tick held_tick_ = 0;
   /// Parallel to the Command records in input_records_.
   std::deque<QueuedInput> queued_inputs_;
   Bytes input_records_;

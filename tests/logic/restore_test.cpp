@@ -143,6 +143,15 @@ TEST_F(RestoreTest, edge_cannot_submit_an_operators_command) {
   EXPECT_EQ(*sites, SiteList{{"site"}});
 }
 
+TEST_F(RestoreTest, inputs_wait_after_a_cold_restart_until_edges_can_have_reported) {
+  const Tick last_tick = version->get_tick();
+  for (std::size_t index = 0; index < node_count; ++index) {
+    restart_node(index, game);
+  }
+  commit_tap();
+  EXPECT_GT(version->find_session(1)->unconfirmed_ticks.back(), last_tick + 2 * prediction_tick_count_max);
+}
+
 class ColdRestoreTest : public ScoringCluster, public testing::WithParamInterface<int> {};
 
 /// The parameter is the number of cold restarts after the copy, each of which raises the clock epoch.
