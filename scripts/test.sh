@@ -27,4 +27,11 @@ else
   # ctest lists a failing placeholder for each test program that is not built.
   set -- --exclude-regex '_NOT_BUILT$' "$@"
 fi
+# Installing Debian's prometheus package would start a server, so promtool is only unpacked.
+if [[ ! -x build/tools/usr/bin/promtool ]]; then
+  mkdir --parents build/tools
+  run_apt_get update
+  (cd build/tools && apt-get -qq download prometheus && dpkg-deb --extract prometheus_*.deb .)
+fi
+export PATH=$PWD/build/tools/usr/bin:$PATH
 ctest --test-dir build/release --parallel "$(nproc)" --output-on-failure --no-tests=error "$@"

@@ -130,7 +130,7 @@ void EntityStore::store_entity(Entity entity) {
       remove_from_cell(previous_key, entity.id);
       add_to_cell(key, entity.id);
       if (is_avatar(entity.id)) {
-        relocated_avatars_.push_back(entity.id);
+        relocated_avatars_.emplace_back(entity.id);
       }
     }
   } else {
