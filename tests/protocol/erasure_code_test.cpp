@@ -69,6 +69,32 @@ TEST(ErasureCode, any_data_count_shards_restore_the_payload_on_every_thread) {
   other_thread.get();
 }
 
+TEST(ErasureCode, a_payload_of_several_blocks_is_restored_once_from_any_order) {
+  SeededRandom random(1);
+  constexpr std::size_t payload_size = 250 * 70 - 9;
+  const ShardLayout layout = get_shard_layout(payload_size, 70);
+  ASSERT_EQ(layout.get_block_count(), 3U);
+  Bytes padded(layout.get_padded_size());
+  random.fill(MutableByteView(padded).first(payload_size));
+  PayloadAssembler assembler;
+  assembler.reset(payload_size, 70);
+  EXPECT_FALSE(assembler.add_shard(3, 0, Bytes(70)));
+  std::optional<Bytes> payload;
+  for (const std::size_t block_index : {2, 0, 1}) {
+    const auto [offset, block] = get_shard_block(layout, block_index);
+    const ByteView data = ByteView(padded).subspan(offset, block.get_padded_size());
+    Bytes parity(block.shard_size);
+    encode_parity(block, data, block.data_count, parity);
+    for (std::size_t index = 1; index < block.data_count; ++index) {
+      EXPECT_FALSE(assembler.add_shard(block_index, index, data.subspan(index * 70, 70)));
+    }
+    payload = assembler.add_shard(block_index, block.data_count, parity);
+    EXPECT_FALSE(assembler.add_shard(block_index, 0, data.first(70)));
+  }
+  padded.resize(payload_size);
+  EXPECT_EQ(payload, padded);
+}
+
 TEST(ErasureCode, invalid_duplicate_and_surplus_shards_are_ignored) {
   ShardAssembler assembler;
   assembler.add_shard(0, {});

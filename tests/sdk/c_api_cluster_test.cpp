@@ -104,9 +104,14 @@ class CApiClusterTest : public testing::Test {
                                std::size_t output_size) {
       return size == output_size && std::copy_n(encoded, size, output);
     };
-    const twinrender_settings settings{text.c_str(), &site, 1, 1, {16, 8, false}, nullptr, copy_frame, get_time_ns};
+    twinrender_settings settings{text.c_str(), &site, 1, 1, {16, 8, false}, nullptr, copy_frame, get_time_ns};
     twinrender_client* handle = nullptr;
-    ASSERT_EQ(twinrender_client_connect(&settings, &handle), TWINRENDER_OK);
+    if (decoder) {
+      settings.decode_frame = nullptr;
+      ASSERT_EQ(twinrender_client_connect_with_decoder(&settings, &*decoder, &handle), TWINRENDER_OK);
+    } else {
+      ASSERT_EQ(twinrender_client_connect(&settings, &handle), TWINRENDER_OK);
+    }
     client.reset(handle);
   }
 
@@ -207,6 +212,7 @@ class CApiClusterTest : public testing::Test {
   std::array<std::atomic<int>, 2> rendered_frame_counts{};
   std::vector<std::future<void>> nodes;
   std::optional<VersionRelay> relay;
+  std::optional<twinrender_decoder> decoder;
   ClientHandle client{nullptr, twinrender_client_destroy};
   std::array<std::uint8_t, 192> pixels{};
   twinrender_frame frame{};
@@ -230,6 +236,56 @@ TEST_F(CApiClusterTest, hands_over_between_ipv4_and_ipv6) {
   start_session(0);
   play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
   EXPECT_GT(rendered_frame_counts[1], 0);
+}
+
+TEST_F(CApiClusterTest, an_application_decoder_has_one_state_per_stream_and_runs_on_another_thread) {
+  struct Counts {
+    std::thread::id application_thread_id = std::this_thread::get_id();
+    std::atomic<int> created_count = 0;
+    std::atomic<int> destroyed_count = 0;
+  };
+  struct StreamState {
+    Counts& counts;
+    std::uint64_t tick = 0;
+  };
+  Counts counts;
+  const auto create = [](void* user_data) -> void* {
+    auto* state = new StreamState{*static_cast<Counts*>(user_data)};
+    ++state->counts.created_count;
+    return state;
+  };
+  const auto decode = [](void* stream, std::uint64_t tick, std::uint64_t /*reference_tick*/,
+                         std::uint8_t /*slot_index*/, const std::uint8_t* encoded, std::size_t size,
+                         std::uint8_t* output, std::size_t output_size) {
+    auto& state = *static_cast<StreamState*>(stream);
+    EXPECT_LT(std::exchange(state.tick, tick), tick);
+    EXPECT_NE(std::this_thread::get_id(), state.counts.application_thread_id);
+    return size == output_size && std::copy_n(encoded, size, output);
+  };
+  const auto destroy = [](void* stream) {
+    const std::unique_ptr<StreamState> state(static_cast<StreamState*>(stream));
+    ++state->counts.destroyed_count;
+  };
+  // A lossless stream has no signatures, so the gate opens only if is_lossless is honored.
+  decoder = {create, decode, destroy, true, &counts};
+  start_session(0);
+  play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
+  EXPECT_EQ(pixels.back(), 128);
+  client.reset();
+  EXPECT_GE(counts.created_count, 2);
+  EXPECT_EQ(counts.destroyed_count, counts.created_count);
+}
+
+TEST_F(CApiClusterTest, the_gate_applies_the_application_thresholds) {
+  games[1].frame_hook = [](const Scene&, ByteView, MutableByteView image) { image.back() = 0; };
+  start_session(0);
+  play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "cancelled", "similarity_below_threshold");
+  twinrender_gate_thresholds thresholds = twinrender_get_default_gate_thresholds();
+  thresholds.block_chroma_difference_max = 256;
+  EXPECT_EQ(twinrender_client_set_gate_thresholds(client.get(), &thresholds), TWINRENDER_ERROR_INVALID_ARGUMENT);
+  thresholds.block_chroma_difference_max = 255;
+  ASSERT_EQ(twinrender_client_set_gate_thresholds(client.get(), &thresholds), TWINRENDER_OK);
+  play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
 }
 
 TEST_F(CApiClusterTest, hands_over_and_shows_pose_and_input) {

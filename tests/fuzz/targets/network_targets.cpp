@@ -216,6 +216,7 @@ std::vector<Bytes> create_uplink_seeds() {
   return create_scripts<UplinkMessage>(
       {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}},
        ResendRequest{{update.request, last_update.request}}, StreamRelease{true}, PathChallenge{1},
+       FrameFeedback{{20, 20, 21, 0}}, FrameFeedback{{0, 0, 0, 20}},
        AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}});
 }
 

@@ -1,3 +1,4 @@
+#include "client/presentation/frame_comparison.h"
 #include "fuzz/fuzz_target.h"
 #include "video/frame_signature.h"
 #include "video/video_clip.h"
@@ -44,10 +45,67 @@ std::vector<Bytes> create_records(std::string_view codec_name) {
   return {records};
 }
 
+/// input is a sequence of shards. They are assembled, decoded and compared as a client does.
+bool receive_shards(ByteView input) {
+  const std::unique_ptr<StreamCodec> codec = create_stream_codec("inter", format);
+  FrameBuffer buffer(2 * block_data_shard_count_max * shard_size_max);
+  DecodeQueue queue(*codec, format.get_frame_size());
+  WireReader reader(input);
+  Tick tick = 0;
+  while (!reader.get_remainder().empty()) {
+    FrameShard shard;
+    reader(shard);
+    if (std::optional<AssembledFrame> assembled = reader.is_valid() ? buffer.add_shard({}, shard) : std::nullopt) {
+      tick = shard.tick;
+      queue.add_frame(std::move(assembled->frame));
+      queue.expire_through(subtract_saturated(tick, 3));
+      queue.discard_through(subtract_saturated(tick, 3));
+    }
+    while (queue.has_work()) {
+      queue.decode_next_frame(run_in_place);
+    }
+    buffer.discard_through(queue.get_feedback().decoded_tick);
+  }
+  const DecodedFramePointer frame = queue.find_frame(0, tick);
+  return reader.is_valid() && frame && compare_pair({format, SignatureThresholds{}}, *frame, *frame, true).is_match;
+}
+
+std::vector<Bytes> create_shard_sequences() {
+  std::vector<Bytes> seeds;
+  for (const std::size_t first_index : {0, 1}) {
+    VideoStream stream("inter", format);
+    Bytes frame(format.get_frame_size());
+    WireWriter writer(seeds.emplace_back());
+    for (api::Tick tick = 1; tick <= 4; ++tick) {
+      frame[tick * 50] = 200;
+      const auto [link, encoded] = stream.transmit_frame({tick, {}, frame, {}});
+      const FrameHeader header{.tick = tick,
+                               .state_tick = tick,
+                               .previous_tick = link.previous_tick,
+                               .reference_tick = link.reference_tick,
+                               .slot_index = link.slot_index};
+      Bytes payload;
+      WireWriter{payload}(header, StreamStatus{}, compute_signature(format, frame));
+      payload.insert(payload.end(), encoded.begin(), encoded.end());
+      const auto payload_size = static_cast<std::uint32_t>(payload.size());
+      const ShardLayout layout = get_shard_layout(payload_size, shard_size_max);
+      payload.resize(layout.get_padded_size() + layout.shard_size);
+      const MutableByteView shards = payload;
+      encode_parity(layout, shards.first(layout.get_padded_size()), layout.data_count, shards.last(layout.shard_size));
+      for (std::size_t index = first_index; index < first_index + layout.data_count; ++index) {
+        writer(FrameShard{tick, payload_size, static_cast<std::uint8_t>(index), 0,
+                          shards.subspan(index * layout.shard_size, layout.shard_size)});
+      }
+    }
+  }
+  return seeds;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_video_targets() {
   return {
+      {"frames", receive_shards, create_shard_sequences},
       {"inter", [](ByteView input) { return decode_records("inter", input); }, [] { return create_records("inter"); }},
       {"h264", [](ByteView input) { return decode_records("h264", input); }, [] { return create_records("h264"); }}};
 }

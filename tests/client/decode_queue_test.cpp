@@ -1,0 +1,71 @@
+#include "client/transport/decode_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "twinrender/codecs.h"
+
+namespace twinrender {
+namespace {
+
+class DecodeQueueTest : public testing::Test {
+ protected:
+  /// Encodes ticks 1 to 3, each referencing the one before. Every sample of a frame equals its tick.
+  DecodeQueueTest() {
+    const std::unique_ptr<StreamEncoder> encoder = codec->create_encoder();
+    for (api::Tick tick = 1; tick <= 3; ++tick) {
+      Bytes payload(codec->get_encoded_size_max());
+      const auto [link, size] = encoder->encode({tick, {}, Bytes(format.get_frame_size(), tick), {}}, payload);
+      payload.resize(size);
+      frames[tick] = {.header = {.tick = tick,
+                                 .previous_tick = link.previous_tick,
+                                 .reference_tick = link.reference_tick,
+                                 .slot_index = link.slot_index},
+                      .payload = std::move(payload)};
+    }
+  }
+
+  void receive_frame(Tick tick, const UnlockedRunner& runner = run_in_place) {
+    queue.add_frame(frames.at(tick));
+    while (queue.has_work()) {
+      queue.decode_next_frame(runner);
+    }
+  }
+
+  /// Returns a sample of the newest picture, or 0.
+  [[nodiscard]] int get_newest_sample() const {
+    const DecodedFramePointer frame = queue.find_frame(1, 3);
+    return frame ? frame->pixels.back() : 0;
+  }
+
+  static constexpr FrameFormat format{16, 8};
+  std::unique_ptr<StreamCodec> codec = create_stream_codec("inter", format);
+  DecodeQueue queue{*codec, format.get_frame_size()};
+  std::map<Tick, ReceivedFrame> frames;
+};
+
+TEST_F(DecodeQueueTest, withholds_a_frame_until_its_reference_arrives_even_after_that_has_expired) {
+  receive_frame(1);
+  queue.expire_through(2);
+  queue.discard_through(2);
+  receive_frame(3);
+  EXPECT_EQ(get_newest_sample(), 0);
+  EXPECT_EQ(queue.get_feedback().blocked_tick, 3U);
+  receive_frame(2);
+  EXPECT_EQ(get_newest_sample(), 3);
+  EXPECT_EQ(queue.find_frame(2, 2), nullptr);
+}
+
+TEST_F(DecodeQueueTest, decodes_a_reference_that_arrives_while_the_lock_is_released) {
+  receive_frame(1);
+  bool has_arrived = false;
+  receive_frame(3, [&](const std::function<void()>& work) {
+    work();
+    if (!std::exchange(has_arrived, true)) {
+      queue.add_frame(frames.at(2));
+    }
+  });
+  EXPECT_EQ(get_newest_sample(), 3);
+}
+
+}  // namespace
+}  // namespace twinrender

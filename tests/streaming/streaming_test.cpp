@@ -1,0 +1,121 @@
+// Video from the edge's renderer to the client's display, in the simulator.
+#include "radios/radio_fixture.h"
+#include "support/creatures_fixture.h"
+
+namespace twinrender {
+namespace {
+
+Scenario create_video_riders(std::size_t player_count, std::string codec_name) {
+  Scenario scenario = create_riders(player_count);
+  scenario.codec_name = std::move(codec_name);
+  scenario.client.should_verify_frames = true;
+  return scenario;
+}
+
+/// The creatures, with one wrong bit in every 100th decoded picture.
+class MiscodedGame final : public Game {
+ public:
+  [[nodiscard]] const GameProfile& get_profile() const override { return base_.get_profile(); }
+  [[nodiscard]] const GameLogic& get_logic() const override { return base_.get_logic(); }
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
+    return base_.create_renderer(settings);
+  }
+  [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
+    return std::make_unique<FaultyCodec>(base_.create_codec(name));
+  }
+  [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
+    return base_.encode_move(position, velocity);
+  }
+  [[nodiscard]] Bytes encode_tap(const ViewPose& pose) const override { return base_.encode_tap(pose); }
+
+ private:
+  struct FaultyCodec final : FrameCodec {
+    explicit FaultyCodec(std::unique_ptr<FrameCodec> codec) : base(std::move(codec)) {}
+
+    [[nodiscard]] std::size_t get_encoded_size_max() const override { return base->get_encoded_size_max(); }
+    std::size_t encode(ByteView frame, MutableByteView encoded) override { return base->encode(frame, encoded); }
+    bool decode(ByteView encoded, MutableByteView frame) override {
+      const bool is_decoded = base->decode(encoded, frame);
+      frame.back() ^= ++frame_count % 100 == 0 ? 1 : 0;
+      return is_decoded;
+    }
+
+    std::unique_ptr<FrameCodec> base;
+    int frame_count = 0;
+  };
+
+  const Game& base_ = get_creatures_game();
+};
+
+TEST(FrameVerification, detects_one_wrong_bit) {
+  const Evaluation evaluation = run_scenario(create_video_riders(1, "tile"), MiscodedGame());
+  EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::ElementsAre(Promise::frames));
+}
+
+TEST(InterStream, hands_over_without_a_freeze_in_half_of_the_bytes_of_tile) {
+  const Evaluation inter = run_scenario(create_video_riders(5, "inter"), get_creatures_game());
+  const Evaluation tile = run_scenario(create_video_riders(5, "tile"), get_creatures_game());
+  expect_handovers_without_freeze(inter, 5);
+  EXPECT_EQ(inter.get_figure("frames_verified"), inter.get_figure("frames_displayed"));
+  EXPECT_LT(2 * inter.get_figure("bytes_per_frame").value(), tile.get_figure("bytes_per_frame").value());
+}
+
+TEST(InterStream, displays_only_exact_frames_and_resumes_under_heavy_loss) {
+  for (const bool is_retransmission_enabled : {true, false}) {
+    Scenario scenario = create_video_riders(5, "inter");
+    scenario.client.is_retransmission_enabled = is_retransmission_enabled;
+    scenario.link.loss_percent = 20;
+    scenario.link.loss_burst_packets = 6;
+    scenario.link.jitter_ms = 5;
+    const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+    EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::IsSubsetOf({Promise::freeze, Promise::gate}));
+    EXPECT_EQ(evaluation.get_figure("frames_verified"), evaluation.get_figure("frames_displayed"));
+    EXPECT_GT(evaluation.get_figure("frames_displayed"), 5 * 600 / 2);
+  }
+}
+
+TEST(InterStream, paces_frames_of_several_erasure_blocks) {
+  Scenario scenario = create_video_riders(1, "inter");
+  scenario.frame_scale = 10;
+  scenario.link.loss_percent = 0.2;
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  std::map<Duration, std::size_t> sizes_by_time;
+  std::size_t total_size = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    const std::size_t size = datagram.direction == LinkDirection::downlink ? datagram.data.size() : 0;
+    sizes_by_time[cluster.get_time()] += size;
+    total_size += size;
+    return true;
+  });
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_player_counters().frame_count == 20; }, 2s));
+  const std::size_t frame_size = total_size / cluster.get_site("s1").get_statistics().rendered_frame_count;
+  EXPECT_GT(frame_size, 2 * block_data_shard_count_max * shard_size_max);
+  EXPECT_LT(std::ranges::max(std::views::values(sizes_by_time)), frame_size);
+  EXPECT_EQ(cluster.evaluate_run().violations.get_entry(Promise::frames).count, 0);
+}
+
+TEST(H264Stream, hands_over_through_the_signature_gate) {
+  Scenario scenario = create_video_riders(2, "h264");
+  scenario.frame_scale = 2;
+  scenario.bitrate_kbit_per_s = 1000;
+  const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+  expect_handovers_without_freeze(evaluation, 2);
+  EXPECT_LE(evaluation.get_figure("flicker_p99").value(), 1);
+  // The bitrate is 2,083 bytes per frame, without parity and twins.
+  EXPECT_THAT(evaluation.get_figure("bytes_per_frame").value(), testing::AllOf(testing::Gt(2000), testing::Lt(4200)));
+}
+
+TEST(H264Stream, rejects_a_defective_twin_and_accepts_one_with_other_noise) {
+  for (const auto& [defect, handover_count] : {std::pair("pixel_noise", 1), {"half_resolution", 0}}) {
+    Scenario scenario = create_video_riders(1, "h264");
+    scenario.frame_scale = 2;
+    scenario.bitrate_kbit_per_s = 1000;
+    scenario.sites[1].defect = defect;
+    const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+    EXPECT_EQ(evaluation.get_figure("handover_count"), handover_count) << defect;
+    EXPECT_EQ(evaluation.get_figure("handover_cancelled_count") > 0, handover_count == 0) << defect;
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
