@@ -82,11 +82,13 @@ def find_misses(report: Report, exit_status: int, maxima: dict[str, float]) -> l
 
 
 def print_row(name: str, cells: list[object], verdict: str) -> None:
-    print(f"{name:13}", *(f"{cell!s:>{max(len(title), 7)}}" for title, cell in zip(COLUMNS, cells)), verdict, flush=True)
+    texts = [f"{cell!s:>{max(len(title), 7)}}" for title, cell in zip(COLUMNS, cells)]
+    print(f"{name:13}", *texts, verdict, flush=True)
 
 
 def print_report(name: str, report: Report, misses: list[str]) -> bool:
-    print_row(name, [report.get(key, "-") for key in COLUMNS.values()], "MISSED " + ",".join(misses) if misses else "ok")
+    verdict = "MISSED " + ",".join(misses) if misses else "ok"
+    print_row(name, [report.get(key, "-") for key in COLUMNS.values()], verdict)
     return not misses
 
 

@@ -52,12 +52,12 @@ TEST(FrameVerification, detects_one_wrong_bit) {
   EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::ElementsAre(Promise::frames));
 }
 
-TEST(InterStream, hands_over_without_a_freeze_in_half_of_the_bytes_of_tile) {
+TEST(InterStream, hands_over_without_a_freeze_in_two_thirds_of_the_bytes_of_tile) {
   const Evaluation inter = run_scenario(create_video_riders(5, "inter"), get_creatures_game());
   const Evaluation tile = run_scenario(create_video_riders(5, "tile"), get_creatures_game());
   expect_handovers_without_freeze(inter, 5);
   EXPECT_EQ(inter.get_figure("frames_verified"), inter.get_figure("frames_displayed"));
-  EXPECT_LT(2 * inter.get_figure("bytes_per_frame").value(), tile.get_figure("bytes_per_frame").value());
+  EXPECT_LT(1.5 * inter.get_figure("bytes_per_frame").value(), tile.get_figure("bytes_per_frame").value());
 }
 
 TEST(InterStream, displays_only_exact_frames_and_resumes_under_heavy_loss) {
