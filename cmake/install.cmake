@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 install(TARGETS twinrender COMPONENT program)
-install(FILES packaging/cluster.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT program)
+install(FILES packaging/cluster.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT program)
 install(FILES packaging/twinrender-edge@.service packaging/twinrender-logic@.service
   DESTINATION lib/systemd/system COMPONENT program)
 install(FILES packaging/common.conf DESTINATION lib/systemd/system/twinrender-.service.d COMPONENT program)

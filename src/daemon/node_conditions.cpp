@@ -12,12 +12,14 @@ constexpr std::chrono::days certificate_warning_period{60};
 
 std::string describe_awaited_voters(const LogicStatus& status) {
   const std::vector<NodeId>& ids = status.diagnostics.awaited_voter_ids;
-  return ids.empty() ? ""
-                     : fmt::format(
-                           "the rejoin gate waits for voter {}. Start it. If its disk is lost, start it with an empty "
-                           "data directory. If it has been removed, delete it from this node's configuration. Use "
-                           "--bootstrap only if the whole cluster is new",
-                           fmt::join(ids, ", "));
+  // A halted node asks no voter, so starting one would change nothing.
+  return ids.empty() || status.replica.halt
+             ? ""
+             : fmt::format(
+                   "the rejoin gate waits for voter {}. Start it. If its disk is lost, start it with an empty "
+                   "data directory. If it has been removed, delete it from this node's configuration. Use "
+                   "--bootstrap only if the whole cluster is new",
+                   fmt::join(ids, ", "));
 }
 
 std::string describe_missing_membership(const LogicStatus& status) {

@@ -1,0 +1,77 @@
+# Prometheus alert rules for one cluster. Scrape every node's admin_address in a job whose name starts with "twinrender".
+# docs/operations.md explains each condition.
+groups:
+  - name: twinrender
+    rules:
+      - alert: TwinrenderNodeDown
+        expr: up{job=~"twinrender.*"} == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Check its machine, and its log with journalctl."
+
+      - alert: TwinrenderNodeNotReady
+        expr: twinrender_ready == 0 unless twinrender_edge_draining == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} runs and does not serve"
+          description: "`twinrender status` shows its feed and its conditions."
+
+      - alert: TwinrenderNoLeader
+        expr: max(twinrender_logic_leader) == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The logic tier has no leader, so every picture has stopped"
+          description: "Start a majority of the voters."
+
+      - alert: TwinrenderRejoinGateBlocked
+        expr: twinrender_condition{code="awaiting_voters"} == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} waits for other voters"
+          description: "`twinrender status` names them. Start them, without --bootstrap."
+
+      - alert: TwinrenderReplicaDiverged
+        expr: twinrender_condition{code=~"diverged|disputed"} == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: "The state hash of {{ $labels.instance }} differs from that of the others"
+          description: "Restart it with the build that wrote the log."
+
+      - alert: TwinrenderNodeFailed
+        expr: twinrender_condition{code=~"missing_rules|disk_blocked|site_lost"} == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has the condition {{ $labels.code }}"
+          description: "`twinrender status` gives the remedy."
+
+      - alert: TwinrenderCertificateExpiring
+        expr: twinrender_condition{code="certificate_expiring"} == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 60 days, or has expired"
+          description: "Run `twinrender keys renew`."
+
+      - alert: TwinrenderHandoversFreeze
+        expr: >-
+          sum(rate(twinrender_edge_handover_freeze_seconds_bucket{le="0.015"}[5m]))
+          / sum(rate(twinrender_edge_handover_freeze_seconds_count[5m])) < 0.99
+          and sum(increase(twinrender_edge_handover_freeze_seconds_count[5m])) >= 100
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "More than 1% of the handovers miss a refresh"
+          description: "Check the load, feed lag and socket drops of the edges."
