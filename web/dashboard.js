@@ -4,6 +4,7 @@ const clusterPollIntervalMs = 1000;
 const playerPollIntervalMs = 33;
 const requestTimeoutMs = 5000;
 const historyDurationS = 100;
+const clickDistanceMax = 10;
 // In the order of the site table.
 const siteStateColors = { unreachable: "failure", "not ready": "warning", draining: "muted", ready: "success" };
 const scoreLabels = {
@@ -17,6 +18,7 @@ let cluster = null;
 let player = null;
 let knownPairTick = 0;
 let projectOnMap = null;
+let mapPress = {};
 const playerMarker = createSvg("circle", { class: "player", r: 7 });
 
 // The token is in the URL's fragment, which a browser never sends.
@@ -52,7 +54,7 @@ function formatSecondsAsMs(seconds) {
 }
 
 function getLoad(site) {
-  return site.error ? 0 : Math.max(site.instance_count / Math.max(site.capacity, 1), site.utilization);
+  return site.load ?? 0;
 }
 
 function drawClusterTiles() {
@@ -110,9 +112,11 @@ function createSiteRow(site) {
     formatNumber(100 * site.utilization, "%", 0), formatSecondsAsMs(site.feed_lag_s)];
 }
 
+// A filter is a whole id as a JSON string, or else a part of an id or the start of a state.
 function drawSites() {
-  const filter = getElement("site-filter").value.toLowerCase();
-  const isMatch = (site) => site.id.toLowerCase().includes(filter) || site.state === filter;
+  const filter = getElement("site-filter").value.trim();
+  const isMatch = (site) => filter === JSON.stringify(site.id) || site.id.toLowerCase().includes(filter.toLowerCase()) ||
+    site.state.startsWith(filter.toLowerCase());
   const getRank = (site) => Object.keys(siteStateColors).indexOf(site.state);
   const listedSites = cluster.sites.filter(isMatch)
     .sort((first, second) => getRank(first) - getRank(second) || getLoad(second) - getLoad(first));
@@ -122,12 +126,22 @@ function drawSites() {
   projectOnMap = drawMap(getElement("map"), cluster.sites.map((site) => ({
     ...site, instanceCount: site.instance_count ?? 0, load: getLoad(site), isUnreachable: Boolean(site.error),
     color: site.state === "ready" ? undefined : site.error ? "failure" : "muted",
-    isSelected: filter ? isMatch(site) : Boolean(site.error),
+    isSelected: filter ? isMatch(site) : Boolean(site.error), isHighlighted: Boolean(filter) && isMatch(site),
     description: site.error ?? `${site.state}, ${site.instance_count} of ${site.capacity} instances`,
   })), cluster.flows, [
     { label: "not ready or draining", color: "muted" }, { label: "✕ unreachable", color: "failure" },
-    { label: "demo player", color: "secondary" }]);
+    ...player ? [{ label: "demo player", color: "secondary" }] : []]);
   drawPlayerMarker();
+}
+
+// An undefined siteId clears the filter.
+function selectSite(siteId) {
+  getElement("site-filter").value = JSON.stringify(siteId) ?? "";
+  getSelection().removeAllRanges();
+  drawSites();
+  if (siteId !== undefined) {
+    getElement("sites").scrollIntoView({ block: "nearest" });
+  }
 }
 
 function createLogicRow(node) {
@@ -233,9 +247,14 @@ getElement("tap").addEventListener("click", (event) => {
   const x = event.detail === 0 ? 0.5 : Math.min(Math.max(event.offsetX / event.currentTarget.clientWidth, 0), 1);
   sendRequest("api/tap", { method: "POST", body: JSON.stringify({ x }) }).catch((error) => showError(error.message));
 });
+// A redraw between press and release would suppress a click event. A touch that scrolls ends without pointerup.
 getElement("map").addEventListener("pointerdown", (event) => {
-  getElement("site-filter").value = event.target.closest(".site")?.dataset.id ?? "";
-  drawSites();
+  mapPress = { x: event.clientX, y: event.clientY, siteId: event.target.closest(".site")?.dataset.id };
+});
+getElement("map").addEventListener("pointerup", (event) => {
+  if (event.button === 0 && Math.hypot(event.clientX - mapPress.x, event.clientY - mapPress.y) <= clickDistanceMax) {
+    selectSite(mapPress.siteId);
+  }
 });
 getElement("site-filter").addEventListener("input", drawSites);
 addEventListener("resize", () => cluster && drawCluster());

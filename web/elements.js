@@ -64,8 +64,13 @@ function drawPlaceholder(container, text) {
   container.replaceChildren(createHtml("p", { class: "empty" }, text));
 }
 
-// The last cell of a short row spans the remaining columns.
+// The last cell of a short row spans the remaining columns. A table stays as it is while text in it is selected.
 function drawTable(container, headers, rows, placeholder = "None") {
+  const selection = getSelection();
+  const hasSelection = !selection.isCollapsed && selection.containsNode(container, true);
+  if (container.classList.toggle("paused", hasSelection) || container.querySelector("td:active")) {
+    return;
+  }
   if (rows.length === 0) {
     drawPlaceholder(container, placeholder);
     return;
@@ -73,7 +78,7 @@ function drawTable(container, headers, rows, placeholder = "None") {
   const createCell = (cell, index, row) => {
     const attributes = typeof cell === "string" ? { title: cell } : {};
     if (index === row.length - 1 && row.length < headers.length) {
-      attributes.colspan = headers.length - index;
+      return createHtml("td", { ...attributes, colspan: headers.length - index }, createHtml("div", {}, cell));
     }
     return createHtml("td", attributes, cell);
   };

@@ -49,7 +49,8 @@ function createFlow([x1, y1], [x2, y2], width, tooltip) {
 function createSiteMarker(site, [x, y], radius, hasLabel) {
   const arm = radius * 0.45;
   return createSvg("g", {
-    class: `site ${site.color ?? getLoadColor(site.load)}`, "data-id": site.id, transform: `translate(${x} ${y})`,
+    class: `site ${site.color ?? getLoadColor(site.load)}${site.isHighlighted ? " highlighted" : ""}`,
+    "data-id": site.id, transform: `translate(${x} ${y})`,
   },
   createSvg("title", {}, `${site.id}: ${site.description}`),
   createSvg("circle", { r: radius }),
@@ -57,8 +58,9 @@ function createSiteMarker(site, [x, y], radius, hasLabel) {
   hasLabel ? createSvg("text", { y: radius + 13, "text-anchor": "middle" }, truncateText(site.id, 14)) : []);
 }
 
-// sites: [{id, latitude, longitude, instanceCount, load, description, color, isUnreachable, isSelected}], where color
-// overrides that of the load. flows: [{source_site_id, destination_site_id, count}]. Returns the projection's function.
+// sites: [{id, latitude, longitude, instanceCount, load, description, color, isUnreachable, isSelected,
+// isHighlighted}], where color overrides that of the load. flows: [{source_site_id, destination_site_id, count}].
+// Returns the projection's function.
 function drawMap(container, sites, flows, extraLegend = []) {
   if (sites.length === 0) {
     drawPlaceholder(container, "No sites");

@@ -43,6 +43,10 @@ std::string format_milliseconds(Duration duration) {
   return fmt::format("{:.1f} ms", std::chrono::duration<double, std::milli>(duration).count());
 }
 
+std::string format_percent(double share) {
+  return fmt::format("{:.0f}%", 100 * share);
+}
+
 Row make_status_row(const LogicStatus& status) {
   const LogicStatistics& statistics = status.statistics;
   const CommitLatency& latency = status.commit_latency;
@@ -54,9 +58,9 @@ Row make_status_row(const LogicStatus& status) {
 Row make_status_row(const EdgeStatus& status) {
   const EdgeStatistics& statistics = status.statistics;
   return make_row(status.site.id, status.get_state_name(), statistics.instance_count, statistics.twin_count,
-                  statistics.capacity, fmt::format("{:.0f}%", 100 * status.utilization),
+                  statistics.capacity, format_percent(status.get_load()),
                   statistics.feed_lag ? format_milliseconds(*statistics.feed_lag) : "no feed",
-                  statistics.are_migrations_paused ? "paused" : "on");
+                  statistics.are_migrations_paused ? "paused" : "on", format_percent(status.utilization));
 }
 
 NodeId get_id(const LogicConfig& node) {
@@ -138,8 +142,8 @@ bool print_status(const ClusterConfig& config, bool is_json) {
                  format_cluster_id(leader->consensus.cluster_id));
     }
     fmt::print("\n");
-    print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS"}, config.edges,
-                  edges);
+    print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS", "CPU"},
+                  config.edges, edges);
     print_conditions(logic_nodes, edges);
   }
   return is_cluster_healthy(logic_nodes, edges);

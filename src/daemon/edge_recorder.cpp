@@ -39,7 +39,9 @@ void EdgeRecorder::record_report(const EdgeReport& report, const EventLog& log) 
   }
   const std::scoped_lock lock(mutex_);
   utilization_ = report.load.utilization;
-  std::ranges::copy(report.attempts, std::back_inserter(recent_attempts_));
+  for (const ReportedAttempt& attempt : report.attempts) {
+    recent_attempts_.emplace_back(attempt).unix_us = report.unix_us;
+  }
   while (recent_attempts_.size() > recent_attempt_count_max) {
     recent_attempts_.pop_front();
   }

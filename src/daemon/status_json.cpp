@@ -88,6 +88,9 @@ void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
           {"flicker", summary.flicker},
           {"freeze", summary.freeze},
           {"divergent_tick", summary.divergent_tick}};
+  if (attempt.unix_us != 0) {
+    json["unix_us"] = attempt.unix_us;
+  }
 }
 
 void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
@@ -96,6 +99,7 @@ void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
   summary.kind = parse_enum<AttemptKind>(attempt_kind_names, json.at("kind"));
   summary.outcome = parse_enum<AttemptOutcome>(attempt_outcome_names, json.at("outcome"));
   summary.reason = parse_enum<AttemptReason>(attempt_reason_names, json.at("reason"));
+  read_field(json, "unix_us", attempt.unix_us);
   read_field(json, "epoch", summary.epoch);
   read_field(json, "source_site_id", summary.source_site_id);
   read_field(json, "destination_site_id", summary.destination_site_id);

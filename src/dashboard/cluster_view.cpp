@@ -28,6 +28,7 @@ json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& repl
                  {"instance_count", statistics.instance_count},
                  {"twin_count", statistics.twin_count},
                  {"capacity", statistics.capacity},
+                 {"load", reply.status->get_load()},
                  {"utilization", reply.status->utilization},
                  {"feed_lag_s", statistics.feed_lag ? json(to_seconds(*statistics.feed_lag)) : json()},
                  {"are_migrations_paused", statistics.are_migrations_paused}});
@@ -128,7 +129,11 @@ void ClusterView::add_attempts(double unix_s, const EdgeStatus& status, const Ed
       continue;
     }
     if (previous == nullptr) {
-      attempts_.push_back({std::nullopt, attempt});
+      const auto report_unix_s = attempt.unix_us == 0
+                                     ? std::nullopt
+                                     : std::optional(std::min(static_cast<double>(attempt.unix_us) / 1e6, unix_s));
+      attempts_.insert(std::ranges::lower_bound(attempts_, report_unix_s, std::greater(), &TimedAttempt::unix_s),
+                       {report_unix_s, attempt});
     } else if (std::ranges::count(previous->recent_attempts, get_attempt_key(attempt), get_attempt_key) == 0) {
       attempts_.push_front({unix_s, attempt});
     }

@@ -17,7 +17,7 @@ class ClusterView {
 
  private:
   struct TimedAttempt {
-    std::optional<double> unix_s;  ///< Absent if the site's first reply already held it.
+    std::optional<double> unix_s;  ///< When it first appeared, or for a site's first reply, the edge's time.
     ReportedAttempt attempt;
   };
   struct HistorySample {

@@ -37,6 +37,7 @@ struct SiteLoadSample {
 struct ReportedAttempt {
   SessionId session_id = 0;
   AttemptSummary summary;
+  std::int64_t unix_us = 0;  ///< When the host recorded it, or 0 before that.
 };
 
 }  // namespace twinrender

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "daemon/status_json.h"
+
 namespace twinrender {
 namespace {
 
@@ -57,6 +59,25 @@ TEST_F(ClusterViewTest, lists_each_attempt_once_and_expires_its_flow) {
   }
   EXPECT_TRUE(view["flows"].empty());
   EXPECT_EQ(view["history"].size(), 100);
+}
+
+TEST(ClusterView, the_first_view_shows_the_latest_attempts_of_all_sites) {
+  ClusterConfig config;
+  EdgeReplies replies;
+  for (const std::int64_t site_index : {0, 1}) {
+    EdgeStatus status{.site = {.id = std::to_string(site_index)}};
+    for (std::int64_t index = 0; index < 16; ++index) {
+      status.recent_attempts.push_back(
+          {1, {.kind = AttemptKind::handover}, (100 + 2 * index + site_index) * 1'000'000});
+    }
+    config.edges.push_back({{}, {.site = status.site}});
+    replies.push_back({json(status).get<EdgeStatus>()});
+  }
+  const json attempts = ClusterView().update_view(1000, config, {}, replies)["attempts"];
+  ASSERT_EQ(attempts.size(), 12);
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    EXPECT_EQ(attempts[index]["unix_s"], 131 - index);
+  }
 }
 
 }  // namespace

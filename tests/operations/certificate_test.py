@@ -19,7 +19,8 @@ class CertificateTest(ProcessFixture):
         self.keys_directory = self.cluster_directory / "keys"
 
     def get_remaining_days(self, name: NodeName) -> int:
-        [expiry_s] = re.findall(r"^twinrender_certificate_expiry_timestamp_seconds (\d+)$", self.get_metrics(name), re.M)
+        metrics = self.get_metrics(name)
+        [expiry_s] = re.findall(r"^twinrender_certificate_expiry_timestamp_seconds (\d+)$", metrics, re.M)
         return round((int(expiry_s) - time.time()) / DAY_S)
 
     def verify_strictly(self) -> None:

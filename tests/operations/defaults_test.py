@@ -8,7 +8,7 @@ import time
 import unittest
 
 from cluster_fixture import PROGRAM, TIMEOUT_S, request_api, wait_until
-from process_fixture import ProcessFixture
+from process_fixture import NodeName, ProcessFixture
 
 
 class DefaultsTest(ProcessFixture):
@@ -29,7 +29,8 @@ class DefaultsTest(ProcessFixture):
     def test_status_fails_until_every_node_is_ready(self) -> None:
         self.write_config([1])
         self.run_command("keys", "generate")
-        for name in (1, "a", "b"):
+        names: list[NodeName] = [1, "a", "b"]
+        for name in names:
             self.start_node(name)
             self.get_node_status(name)
         self.assertIn("--bootstrap", wait_until(lambda: self.get_node_status(1)["conditions"])[0]["message"])
