@@ -13,7 +13,7 @@ Tokens are stateless and the game's backend issues them, so no node knows all of
 | Each edge counts live instances per key | A player in a tunnel, or whose edge has just died | No |
 | Each edge keeps, per key, the authenticated token that expires last | Tokens that no client has presented yet; an edge's restart | Yes. It includes every live session with an unexpired token, at one comparison per handshake |
 | The key file's modification time bounds when the key stopped issuing | Every later change restarts the wait | Only for a key without the next field |
-| The key file records `issuing_end_unix_s`, and the operator states the longest lifetime | A lifetime above the stated one, if no edge saw such a token | Yes, with the default lifetime of `token issue` |
+| The key file records `issuing_end_unix_s`, and the operator states the longest lifetime | A lifetime above the stated one, if no edge saw such a token | Yes, with a default of one day |
 
 An edge that does not reply counts as a use. `--force` skips all checks. A rewrite copies the owner, group and mode to
 the temporary file before the rename, and fails without a change if it may not. It holds a lock on the directory, since

@@ -1,4 +1,5 @@
 #include "commands/lab_commands.h"
+#include "daemon/edge_start_check.h"
 #include "determinism/determinism_check.h"
 #include "determinism/input_stream.h"
 #include "protocol/errors.h"
@@ -14,6 +15,7 @@ struct DeterminismArguments {
   std::size_t rendered_player_count = 4;
   std::filesystem::path output_path;
   std::filesystem::path reference_path;
+  std::optional<std::string> codec_name;
   bool is_forced = false;
 };
 
@@ -46,6 +48,8 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   const Scenario scenario = arguments.scenario_path.empty()
                                 ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
                                 : load_scenario(arguments.scenario_path);
+  check_edge_start({.site = {.id = "determinism"}, .codec_name = arguments.codec_name.value_or(scenario.codec_name)},
+                   game);
   const DeterminismResult result = check_determinism(game, scenario, arguments.rendered_player_count);
   const auto divergence = result.divergence ? result.divergence : find_divergence(result.checksums, reference);
   if (divergence) {
@@ -87,6 +91,10 @@ void add_determinism_command(CLI::App& app, CommandContext& context) {
       ->excludes(scenario);
   add_number("--rendered-players", arguments->rendered_player_count, "Number of players whose frames are compared")
       ->check(CLI::Range(0, 10'000));
+  command
+      ->add_option("--codec", arguments->codec_name,
+                   "An edge must start with this codec; default: the scenario's or the game's")
+      ->type_name("NAME");
   command->add_option("--output", arguments->output_path, "Write the checksums of every tick to this file");
   command->add_flag("--force", arguments->is_forced, "Replace an --output file that has other content");
   command->add_option("--compare", arguments->reference_path, "Compare with the --output of another build or machine");

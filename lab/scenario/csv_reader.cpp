@@ -126,6 +126,10 @@ Number CsvReader::get_number(std::size_t column, Number minimum, Number maximum)
     if (is_real && csv_get_delim(parser_.get()) == ';') {
       std::ranges::replace(text, ',', '.');
     }
+    // pandas writes an integer column that has an empty cell as 2.0. More zeros may be a thousands group.
+    if (!is_real && text.ends_with(".0")) {
+      text.resize(text.size() - 2);
+    }
     if (!parse_number(text, value)) {
       throw_error(fmt::format("{} is {:?}; expected {}", column_names_[column], get_text(column),
                               is_real ? "a number with a decimal point, such as 12.5"

@@ -2,6 +2,7 @@
 
 #include "cli/config_option.h"
 #include "daemon/daemons.h"
+#include "daemon/edge_start_check.h"
 
 namespace twinrender {
 
@@ -27,7 +28,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
                            ->add_subcommand("validate", "Check the file without starting a node");
   set_config_callback(*validate, [&context](const ClusterConfig& config) {
     for (const EdgeConfig& edge_config : config.edges) {
-      check_game_settings(edge_config.settings, context.game);
+      check_edge_start(edge_config.settings, context.game);
     }
     fmt::print("valid: {} logic nodes, {} edges\n", config.logic_nodes.size(), config.edges.size());
   });

@@ -11,7 +11,4 @@ void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_boots
 void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game,
                      const NodeExtension& extension = create_empty_hooks);
 
-/// Throws InputError if game lacks the edge's codec or defect.
-void check_game_settings(const EdgeSettings& settings, const Game& game);
-
 }  // namespace twinrender

@@ -5,6 +5,7 @@
 #include "daemon/admin_requests.h"
 #include "daemon/daemons.h"
 #include "daemon/edge_recorder.h"
+#include "daemon/edge_start_check.h"
 #include "daemon/event_loop_call.h"
 #include "daemon/feed_network.h"
 #include "daemon/host_requirements.h"
@@ -17,7 +18,6 @@
 #include "protocol/errors.h"
 #include "runtime/system_random.h"
 #include "video/scaled_game.h"
-#include "video/stream_codecs.h"
 
 namespace twinrender {
 namespace {
@@ -244,17 +244,8 @@ class EdgeDaemon {
 void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game,
                      const NodeExtension& extension) {
   const EdgeConfig& config = cluster.get_edge(site_id);
-  check_game_settings(config.settings, game);
+  check_edge_start(config.settings, game);
   EdgeDaemon(cluster, config, *scale_game(game, config.settings.frame_scale), extension).run();
-}
-
-void check_game_settings(const EdgeSettings& settings, const Game& game) {
-  try {
-    std::ignore = create_game_codec(*scale_game(game, settings.frame_scale), settings.codec_name);
-    std::ignore = game.create_renderer({.defect = settings.defect == hidden_state_defect ? "" : settings.defect});
-  } catch (const std::invalid_argument& error) {
-    throw InputError(fmt::format("[[edge]] with site_id={}: {}", settings.site.id, error.what()));
-  }
 }
 
 }  // namespace twinrender

@@ -184,5 +184,12 @@ TEST_F(LoadScenarioTest, a_deep_dotted_key_is_an_error_and_other_dots_are_not) {
             2.5);
 }
 
+TEST_F(LoadScenarioTest, an_integer_may_end_in_one_decimal_zero) {
+  write_file("sites.csv", fmt::format("{}s1,48,11,139.0,1\n", sites_header));
+  EXPECT_EQ(load_with("").sites.at(0).max_sessions, 139);
+  write_file("sites.csv", fmt::format("{}s1,48,11,2.000,1\n", sites_header));
+  EXPECT_THAT([&] { load_with(""); }, throws_input_error("max_sessions is \"2.000\"; expected an integer"));
+}
+
 }  // namespace
 }  // namespace twinrender

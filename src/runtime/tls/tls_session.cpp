@@ -38,7 +38,7 @@ std::int64_t verify_own_chain(SSL_CTX* context, const TlsFiles& files) {
 }
 
 std::string describe_failure(const SSL* ssl) {
-  const std::string cause = take_openssl_error();
+  std::string cause = take_openssl_error();
   const auto result = SSL_get_verify_result(ssl);
   if (result == X509_V_OK) {
     return cause;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "edge/edge_settings.h"
+
+namespace twinrender {
+
+/// Constructs an edge without a network, so that every check of a real start applies: the codec, the frame size and the
+/// renderer's settings. Throws InputError with the site and the cause.
+void check_edge_start(EdgeSettings settings, const Game& game);
+
+}  // namespace twinrender
