@@ -6,6 +6,7 @@
 #include "client/presentation/presentation_timeline.h"
 #include "client/rate/clock_filter.h"
 #include "client/rate/rate_controller.h"
+#include "client/rate/uplink_controller.h"
 #include "client/transport/input_queue.h"
 #include "protocol/incarnation.h"
 #include "twinrender/game.h"
@@ -21,6 +22,7 @@ struct ClientContext {
         sender(datagram_sender),
         random(random_source),
         timeline(settings.refresh_interval),
+        rate(settings.frame_format, codec.is_lossless()),
         playout(settings.tuning),
         selector(settings.tuning.selection_policy, settings.sites, random.draw<std::uint64_t>()),
         incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
@@ -32,6 +34,7 @@ struct ClientContext {
   PresentationTimeline timeline;
   ClockFilter clock_filter;
   RateController rate;
+  UplinkController uplink;
   PlayoutController playout;
   InputQueue inputs;
   EventQueue events;

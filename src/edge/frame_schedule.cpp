@@ -3,7 +3,7 @@
 namespace twinrender {
 namespace {
 
-/// An instance stops sending this many ticks after its last pose, so that a client notices a broken uplink.
+/// An instance stops sending this many ticks after its last update, so that a client notices a broken uplink.
 constexpr TickCount unrequested_tick_count_max = 12;
 /// The client's downlink margin lets a frame that leaves this late still arrive in time.
 constexpr Duration lateness_max = 12ms;
@@ -12,6 +12,8 @@ constexpr Duration advanced_lateness_max = 60ms;
 /// A state that would still trail by this many ticks at the deadline has stalled, so waiting only loses margin.
 constexpr TickCount stalled_state_tick_count = 3;
 constexpr Duration render_budget_max = 1s;
+/// On a very long path, a late frame is better than one whose state cannot be predicted.
+constexpr Duration prediction_time_max = get_tick_duration(prediction_tick_count_max - 6);
 /// Bounds the distance of a tick from the first one of its timeline, so that time arithmetic cannot overflow.
 constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
@@ -28,7 +30,8 @@ bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval
                                              tick - state_tick <= prediction_tick_count_max));
 }
 
-void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval) {
+void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval,
+                               std::optional<TimePoint> seal_time) {
   const Tick tick = update.request.tick;
   const bool is_newer_timeline = !timeline_id_ || static_cast<std::int8_t>(update.timeline_id - *timeline_id_) > 0;
   if (is_newer_timeline) {
@@ -48,12 +51,16 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     return;
   }
   const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
+  const TimePoint deadline =
+      seal_time ? std::clamp(now + budget, *seal_time - prediction_time_max, *seal_time + update.seal_budget_ms * 1ms)
+                : now + budget;
   const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
-  origin_deadline_.add_sample(now, now + budget - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_)));
+  origin_deadline_.add_sample(now, deadline - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_)));
   if (origin_deadline_.get_value() + poll_interval < previous_deadline) {
     advance_time_ = now;
   }
   store_request(update.request);
+  confirmed_tick_ = tick + static_cast<TickCount>(std::max<std::int64_t>(count_ticks(now - get_deadline(tick)), 0));
 }
 
 void FrameSchedule::add_repeated_request(const FrameRequest& request) {
@@ -76,7 +83,8 @@ TimePoint FrameSchedule::get_deadline(Tick tick) const {
 }
 
 PendingFrame FrameSchedule::get_pending_frame() const {
-  if (!timeline_id_ || next_tick_ - std::min(next_tick_, newest_request_tick_) > unrequested_tick_count_max) {
+  if (!timeline_id_ ||
+      next_tick_ - std::min(next_tick_, std::max(newest_request_tick_, confirmed_tick_)) > unrequested_tick_count_max) {
     return {};
   }
   return {get_deadline(next_tick_), next_tick_, static_cast<std::uint8_t>(next_tick_ - get_state_tick_max()),

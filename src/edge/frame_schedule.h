@@ -20,7 +20,9 @@ struct PendingFrame {
 /// its state have both arrived, so the uplink margin that the pose did not need protects the downlink.
 class FrameSchedule {
  public:
-  void add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval);
+  /// seal_time is that of the update's tick. It is absent if the client follows another tick clock than the edge.
+  void add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval,
+                  std::optional<TimePoint> seal_time = std::nullopt);
   /// Takes a repeated request, unless its tick has been finished or lies far ahead.
   void add_repeated_request(const FrameRequest& request);
   [[nodiscard]] PendingFrame get_pending_frame() const;
@@ -39,7 +41,7 @@ class FrameSchedule {
   [[nodiscard]] const FrameRequest& get_request() const;
   [[nodiscard]] TimePoint get_deadline(Tick tick) const;
 
-  std::array<FrameRequest, 16> requests_{};
+  std::array<FrameRequest, 32> requests_{};
   std::optional<std::uint8_t> timeline_id_;
   /// The deadline of tick origin_tick_.
   WindowedMinimum<TimePoint> origin_deadline_{250ms};
@@ -47,6 +49,8 @@ class FrameSchedule {
   /// When an update last made the deadlines advance.
   TimePoint advance_time_ = distant_past;
   Tick newest_request_tick_ = 0;
+  /// The newest tick that had been requested, or whose deadline had passed, when an update last arrived.
+  Tick confirmed_tick_ = 0;
   Tick next_tick_ = 0;
   Tick rendered_tick_ = 0;
   Tick rendered_state_tick_ = 0;

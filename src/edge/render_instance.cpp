@@ -103,7 +103,11 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
   client_clock_epoch_ = update.clock_epoch;
   frame_rate_ = std::max<std::uint8_t>(update.frame_rate, 1);
-  schedule_.add_update(now, update, context_.poll_interval);
+  const TickClock& clock = context_.view->clock;
+  const bool has_same_clock =
+      clock.get_epoch() != 0 && update.clock_epoch == static_cast<std::uint8_t>(clock.get_epoch());
+  schedule_.add_update(now, update, context_.poll_interval,
+                       has_same_clock ? std::optional(clock.get_seal_time(update.request.tick)) : std::nullopt);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
   encoder_.handle_update(update);
   if (update.stall_report && stall_report_limiter_.try_accept(now, *update.stall_report)) {

@@ -78,6 +78,8 @@ struct StreamUpdate {
   FrameRequest request;
   /// The frame must leave the edge at most this long after the earliest possible arrival of this update.
   Duration render_budget{};
+  /// However late the update arrives, the frame must leave the edge at most this long after the seal of its tick.
+  std::uint8_t seal_budget_ms = std::numeric_limits<std::uint8_t>::max();
   std::uint8_t parity_count = 0;
   bool may_request_resend = false;
   std::uint8_t frame_rate = ticks_per_second;  ///< See is_tick_rendered.
@@ -94,9 +96,9 @@ struct StreamUpdate {
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
-          self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum, self.inputs,
-          self.stall_report, self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
-          self.should_send_checksum);
+          self.seal_budget_ms, self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum,
+          self.inputs, self.stall_report, self.feedback, self.unacknowledged_tick_count_max,
+          Compact(self.bitrate_kbit_per_s), self.should_send_checksum);
   }
 };
 

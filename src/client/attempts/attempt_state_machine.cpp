@@ -113,13 +113,17 @@ void AttemptStateMachine::assess_source(TimePoint now) {
   }
   source_->record_next_tick(now, context_.requested_tick + 1);
   const StreamStatus& status = source_->get_status();
-  // An edge may spend the extra slack on waiting for a request or a state.
+  // A source that has delivered its frames early may use that time to wait for a request or a state.
+  const TimePoint delivered_time =
+      std::min(context_.timeline.get_arrival_deadline(source_->get_newest_tick()) - PlayoutController::base_slack,
+               source_->get_receive_time() + get_tick_duration(prediction_tick_count_max));
+  const TimePoint activity_time = std::max(source_->get_activity_time(), delivered_time);
   health_ = detector_.assess_health(now,
-                                    {.activity_time = source_->get_activity_time() + context_.rate.get_pacing_gap() +
-                                                      context_.playout.get_extra_slack(),
+                                    {.activity_time = activity_time + context_.rate.get_pacing_gap(),
                                      .state_tick = status.state_tick,
                                      .feed_delay = status.feed_delay,
                                      .round_trip = source_->get_round_trip(),
+                                     .queueing_delay = context_.rate.get_excess_delay(),
                                      .has_ended = source_->get_end().has_value()},
                                     get_sealing_tick(status.clock));
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
@@ -151,7 +155,7 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
   }
   state.deadline = settling_ ? std::min(now + selection_interval, settling_->deadline) : now + selection_interval;
   const bool must_leave = source_->get_status().should_leave || source_->has_slow_feed();
-  const bool may_leave = must_leave || context_.rate.get_spare_shard_count(2) >= 1;
+  const bool may_leave = must_leave || context_.rate.can_carry_twin();
   std::optional<SiteDescriptor> site =
       may_leave && !settling_ ? context_.selector.propose_handover(now, must_leave) : std::nullopt;
   is_handover_expected_ = may_leave && (site || context_.selector.is_leaving_cell(now));
@@ -199,7 +203,7 @@ void AttemptStateMachine::advance(TimePoint now, Matching& state) {
     fail_attempt(now, *reason);
   } else if (is_replacing_source()) {
     enter_twin_state(now);
-  } else if (source_->is_congested() && get_twin()->is_congested()) {
+  } else if (context_.rate.should_cancel_twin()) {
     fail_attempt(now, AttemptReason::link_congested);
   } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
     fail_attempt(now, AttemptReason::twin_lossy);

@@ -11,6 +11,10 @@ namespace {
 constexpr TickCount lead_tick_count_min = 10;
 /// Bounds the spread of the times at which edges reconnect after a logic outage.
 constexpr Duration reconnect_spread_max = 1s;
+/// A source that has returned from a longer silence than this is on a link that stalls, and its next silence may be
+/// twice as much longer.
+constexpr Duration ordinary_silence_max = 100ms;
+constexpr Duration timeout_extension_max = 600ms;
 
 }  // namespace
 
@@ -30,6 +34,11 @@ SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& s
 }
 
 SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& source) {
+  if (source.activity_time > activity_time_) {
+    const Duration silence = activity_time_ == distant_past ? Duration{} : source.activity_time - activity_time_;
+    silences_.add_sample(now, silence);
+    activity_time_ = source.activity_time;
+  }
   silence_suspicion_time_ = source.activity_time + base_timeout;
   if (witness_time_ < silence_suspicion_time_) {
     witness_time_.reset();
@@ -39,7 +48,10 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
     return SourceHealth::healthy;
   }
   // After a radio outage or an address change, the source resumes one round trip later than a probe's reply.
-  deadline_ = witness_time_ ? *witness_time_ + base_timeout + source.round_trip : never;
+  const Duration extension =
+      std::clamp(std::max(2 * (silences_.get_value() - ordinary_silence_max), source.queueing_delay), Duration{},
+                 timeout_extension_max);
+  deadline_ = witness_time_ ? *witness_time_ + base_timeout + source.round_trip + extension : never;
   return now >= deadline_ ? SourceHealth::silent : SourceHealth::suspect;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/handover.h"
+#include "protocol/windowed_extremum.h"
 
 namespace twinrender {
 
@@ -20,6 +21,8 @@ struct SourceSample {
   Tick state_tick = 0;
   Duration feed_delay{};
   Duration round_trip{};
+  /// The delay of the latest datagram above the path's least.
+  Duration queueing_delay{};
   bool has_ended = false;
 };
 
@@ -32,7 +35,8 @@ class FailureDetector {
   static constexpr Duration base_timeout = 45ms;
 
   void record_witness(TimePoint now, Tick state_tick);
-  /// current_tick is the tick that the leader was sealing when source.state_tick was last received.
+  /// current_tick is the tick that the leader was sealing when the source sent source.state_tick, so a slow path does
+  /// not make a state look stale.
   SourceHealth assess_health(TimePoint now, const SourceSample& source, Tick current_tick);
 
   /// Returns the time at which assess_health() changes its result unless a datagram arrives.
@@ -52,6 +56,9 @@ class FailureDetector {
   SourceHealth assess_lag(TimePoint now, const SourceSample& source, Tick current_tick);
 
   TimePoint deadline_ = never;
+  TimePoint activity_time_ = distant_past;
+  /// The longest recent silence that has ended.
+  WindowedExtremum<Duration, std::greater<>> silences_{2s};
   /// When the current silence became suspect, and when a witness was first heard since then.
   TimePoint silence_suspicion_time_ = never;
   std::optional<TimePoint> witness_time_;

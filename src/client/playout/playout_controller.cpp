@@ -104,7 +104,7 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
   if (conditions.expected_gap > Duration{} && conditions.expected_gap <= slack_max) {
     slack = std::max(slack, conditions.expected_gap + handover_gap_margin);
   }
-  slack = std::min(slack, slack_max);
+  slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), slack_max);
   if (conditions.is_near_handover || conditions.is_near_boundary) {
     slack = std::max(slack, base_slack + tuning_.handover_extra_lead);
   }
@@ -133,12 +133,9 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
     lead = std::max(lead, std::min(rounded_lead, round_trip + base_slack + budget));
   }
   // On a very long path, a late frame is better than a request that the edge cannot predict.
-  lead = std::min(lead, conditions.presentation_delay + predictable_time +
-                            std::max(round_trip - conditions.state_transit_time, Duration{}));
-  // A frame may wait in the radio's queue behind the other stream's.
-  const Duration queueing_time = (conditions.stream_count - 1) * conditions.budget.transmission_time;
-  plan_.downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2) + queueing_time;
-  plan_.pose_lead = std::max(gap_slack_ > Duration{} ? lead : lead + queueing_time, plan_.pose_lead - release);
+  lead = std::min(lead, conditions.presentation_delay + predictable_time);
+  plan_.downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2);
+  plan_.pose_lead = std::max(lead, plan_.pose_lead - release);
 
   const auto get_state_lag = [&](Duration presentation_delay) {
     const std::int64_t clean_lag =

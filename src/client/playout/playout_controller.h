@@ -13,6 +13,8 @@ struct ProtectionBudget {
   int resend_spare_shard_count = std::numeric_limits<std::uint8_t>::max();
   /// How long one frame occupies the downlink.
   Duration transmission_time{};
+  /// How much later than usual a frame may arrive, because it is large or follows a large one.
+  Duration queueing_time{};
   bool is_congested = false;
 };
 
@@ -72,8 +74,6 @@ class PlayoutController {
 
   /// Returns the presentation delay with which the frames of a site need no state lag on a clean link.
   [[nodiscard]] Duration get_required_delay(Duration state_transit_time) const;
-  /// Returns by how much the slack exceeds that of a clean link.
-  [[nodiscard]] Duration get_extra_slack() const { return std::max(gap_slack_ - base_slack, Duration{}); }
   [[nodiscard]] const RequestPlan& get_plan() const { return plan_; }
   [[nodiscard]] std::uint64_t get_lost_datagram_count() const { return lost_datagram_count_; }
 

@@ -21,9 +21,9 @@ void DispersionEstimator::add_sample(TimePoint now, double ns_per_byte) {
   square_sum_ = retained_share * square_sum_ + ns_per_byte * ns_per_byte;
 }
 
-double DispersionEstimator::get_ns_per_byte(TimePoint now) const {
+std::optional<double> DispersionEstimator::get_ns_per_byte(TimePoint now) const {
   if (weight_ * get_retained_share(now) < weight_min) {
-    return 0;
+    return std::nullopt;
   }
   const double mean = sum_ / weight_;
   const double variance = std::max(square_sum_ / weight_ - mean * mean, 0.0);

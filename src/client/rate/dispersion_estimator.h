@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -10,8 +12,8 @@ class DispersionEstimator {
  public:
   void add_sample(TimePoint now, double ns_per_byte);
   /// Returns a lower confidence bound, so that jitter alone does not look like a bottleneck. Without enough recent
-  /// samples it is 0.
-  [[nodiscard]] double get_ns_per_byte(TimePoint now) const;
+  /// samples it returns nothing.
+  [[nodiscard]] std::optional<double> get_ns_per_byte(TimePoint now) const;
 
  private:
   [[nodiscard]] double get_retained_share(TimePoint now) const;

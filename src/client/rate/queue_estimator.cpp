@@ -4,8 +4,10 @@ namespace twinrender {
 namespace {
 
 constexpr double time_constant_ns = Duration(250ms).count();
+/// Forgets a slow link soon after a fast one has replaced it.
+constexpr double retained_share_per_frame = 1 - 1.0 / 12;
 /// The backlog of a stall on a fast link is delivered sooner.
-constexpr double busy_ns_min = Duration(40ms).count();
+constexpr Duration busy_time_min = 40ms;
 /// Exceeds the jitter and the resolution of the send times.
 constexpr Duration wait_time_min = 5ms;
 /// With fewer paired shards than this share of the bytes, nothing tells a longer path from a queue.
@@ -20,10 +22,13 @@ void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacin
   }
   if (wait_time_ == Duration{}) {
     all_shards_ = paired_shards_ = {};
+    busy_time_ = {};
     return;
   }
   const auto spacing_ns = static_cast<double>(spacing.count());
-  const double retained_share = 1 / (1 + spacing_ns / time_constant_ns);
+  busy_time_ += spacing;
+  const double retained_share =
+      std::min(1 / (1 + spacing_ns / time_constant_ns), arrival.frame_size > 0 ? retained_share_per_frame : 1);
   const auto size = static_cast<double>(arrival.packet_size);
   all_shards_ = {retained_share * all_shards_.ns + spacing_ns, retained_share * all_shards_.size + size};
   paired_shards_ = {retained_share * paired_shards_.ns, retained_share * paired_shards_.size};
@@ -34,7 +39,7 @@ void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacin
 }
 
 bool QueueEstimator::has_queue() const {
-  return wait_time_ >= wait_time_min && all_shards_.ns >= busy_ns_min &&
+  return wait_time_ >= wait_time_min && busy_time_ >= busy_time_min &&
          (paired_shards_.size < paired_share_min * all_shards_.size ||
           paired_shards_.ns >= busy_share_min * paired_shards_.size * get_ns_per_byte());
 }

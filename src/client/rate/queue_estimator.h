@@ -26,6 +26,7 @@ class QueueEstimator {
   };
 
   Duration wait_time_{};
+  Duration busy_time_{};
   Totals all_shards_;
   /// The shards that followed another one of the same frame.
   Totals paired_shards_;

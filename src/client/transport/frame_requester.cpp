@@ -65,6 +65,7 @@ PlayoutConditions FrameRequester::get_conditions(TimePoint now) const {
                                .budget = {context_.rate.get_spare_shard_count(stream_count),
                                           context_.rate.get_spare_shard_count(2 * stream_count),
                                           context_.rate.get_transmission_time(context_.playout.get_plan().parity_count),
+                                          context_.rate.get_queueing_time(context_.playout.get_plan().parity_count),
                                           context_.rate.is_congested()}};
   for (const Stream* stream : attempts_.get_streams()) {
     if (stream != nullptr) {
@@ -100,8 +101,14 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   update.timeline_id = timeline_id_ + pause_count_;
   update.request = create_request(now, plan);
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
-  context_.rate.set_streams(attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1, 0);
+  if (tick % context_.uplink.get_update_interval() != 0) {
+    return;
+  }
+  update.bitrate_kbit_per_s = context_.rate.get_bitrate_kbit_per_s(
+      attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1);
   update.frame_rate = context_.rate.get_frame_rate();
+  update.seal_budget_ms = static_cast<std::uint8_t>(std::clamp<std::int64_t>(
+      (context_.timeline.get_delay() - plan.downlink_margin / 2) / 1ms, 0, update.seal_budget_ms));
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
   if (is_tick_rendered(tick, update.frame_rate)) {
     requests_.add_request({update.request, now});

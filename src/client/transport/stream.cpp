@@ -92,6 +92,9 @@ void Stream::handle_status(TimePoint now, const StreamStatus& status) {
 
 void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock) {
   round_trip_.add_sample(now, round_trip, context_.rate.is_congested());
+  if (is_valid_reading(clock)) {
+    context_.uplink.record_delay(now, clock.tick_time - (now.time_since_epoch() - round_trip));
+  }
   // A standing queue or a longer path is not jitter.
   if (!round_trip_.is_delayed()) {
     context_.playout.record_queueing_delay(round_trip - get_round_trip());

@@ -68,8 +68,6 @@ class Stream {
   [[nodiscard]] std::uint32_t get_site_update_checksum() const { return site_update_checksum_; }
   /// Returns the path's least round trip.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_round_trip(); }
-  /// True if the last several round trips have all waited in a queue.
-  [[nodiscard]] bool is_congested() const { return round_trip_.is_delayed() && context_.rate.is_congested(); }
 
  private:
   void handle_shard(TimePoint now, const FrameShard& shard);

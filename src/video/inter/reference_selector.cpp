@@ -26,8 +26,12 @@ FrameLink ReferenceSelector::select_link(Tick tick, const EncoderControl& contro
     acknowledged_tick_ = 0;
   }
   const Tick previous_tick = chain_.get_previous_tick();
+  // A stream's first frames follow one keyframe, since a keyframe per tick until the first feedback would fill a queue.
+  const Tick base_tick =
+      std::max(chain_.get_feedback().decoded_tick,
+               control.unacknowledged_tick_count_max > 0 && acknowledged_tick_ == 0 ? chain_.get_keyframe_tick() : 0);
   const bool starts_chain = chain_.needs_keyframe() || chain_.is_chain_broken() ||
-                            previous_tick - chain_.get_feedback().decoded_tick > control.unacknowledged_tick_count_max;
+                            previous_tick - base_tick > control.unacknowledged_tick_count_max;
   const Tick long_term_tick = *std::max_element(slot_ticks_.begin() + 1, slot_ticks_.end());
   const bool is_long_term = starts_chain || tick - long_term_tick >= long_term_interval_tick_count;
   const FrameLink link{tick, previous_tick, starts_chain ? acknowledged_tick_ : previous_tick,
