@@ -51,9 +51,14 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     return;
   }
   const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
-  const TimePoint deadline =
-      seal_time ? std::clamp(now + budget, *seal_time - prediction_time_max, *seal_time + update.seal_budget_ms * 1ms)
-                : now + budget;
+  TimePoint deadline = now + budget;
+  origin_seal_deadline_ = distant_past;
+  if (seal_time) {
+    // A clock that comes over a slow feed is late, so it postpones no frame beyond the arrival of its update.
+    const TimePoint seal_deadline = *seal_time + update.seal_budget_ms * 1ms;
+    deadline = std::clamp(deadline, std::min(*seal_time - prediction_time_max, now), seal_deadline);
+    origin_seal_deadline_ = seal_deadline - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_));
+  }
   const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
   origin_deadline_.add_sample(now, deadline - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_)));
   if (origin_deadline_.get_value() + poll_interval < previous_deadline) {
@@ -91,10 +96,17 @@ PendingFrame FrameSchedule::get_pending_frame() const {
           newest_request_tick_ >= next_tick_};
 }
 
+bool FrameSchedule::is_far_from_refresh(TimePoint now) const {
+  const TimePoint seal_deadline =
+      origin_seal_deadline_ + get_tick_duration(static_cast<std::int64_t>(next_tick_ - origin_tick_));
+  return seal_deadline > now + tick_period && get_deadline(next_tick_) > now - prediction_time_max;
+}
+
 void FrameSchedule::skip_late_ticks(TimePoint now, Duration poll_interval) {
   // The newest requested tick is rendered even if late: after a rise in path delay, every frame is late.
   const TimePoint deadline_min = now - (now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
-  while (next_tick_ != newest_request_tick_ && get_pending_frame().deadline < deadline_min) {
+  while (next_tick_ != newest_request_tick_ && get_pending_frame().deadline < deadline_min &&
+         !is_far_from_refresh(now)) {
     ++next_tick_;
   }
 }

@@ -40,11 +40,16 @@ class FrameSchedule {
   /// Returns the request for the pending tick. If that is lost, it returns the next later one, or else the latest.
   [[nodiscard]] const FrameRequest& get_request() const;
   [[nodiscard]] TimePoint get_deadline(Tick tick) const;
+  /// True if the pending tick has time to spare by the tick clock. When a long path shortens, the first updates still
+  /// carry its budget, so their deadlines are too early.
+  [[nodiscard]] bool is_far_from_refresh(TimePoint now) const;
 
   std::array<FrameRequest, 32> requests_{};
   std::optional<std::uint8_t> timeline_id_;
   /// The deadline of tick origin_tick_.
   WindowedMinimum<TimePoint> origin_deadline_{250ms};
+  /// See StreamUpdate::seal_budget_ms.
+  TimePoint origin_seal_deadline_ = distant_past;
   Tick origin_tick_ = 0;
   /// When an update last made the deadlines advance.
   TimePoint advance_time_ = distant_past;

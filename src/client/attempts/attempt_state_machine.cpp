@@ -118,14 +118,17 @@ void AttemptStateMachine::assess_source(TimePoint now) {
       std::min(context_.timeline.get_arrival_deadline(source_->get_newest_tick()) - PlayoutController::base_slack,
                source_->get_receive_time() + get_tick_duration(prediction_tick_count_max));
   const TimePoint activity_time = std::max(source_->get_activity_time(), delivered_time);
-  health_ = detector_.assess_health(now,
-                                    {.activity_time = activity_time + context_.rate.get_pacing_gap(),
-                                     .state_tick = status.state_tick,
-                                     .feed_delay = status.feed_delay,
-                                     .round_trip = source_->get_round_trip(),
-                                     .queueing_delay = context_.rate.get_excess_delay(),
-                                     .has_ended = source_->get_end().has_value()},
-                                    get_sealing_tick(status.clock));
+  // The site's clock is late if its feed is slow, and the echoed time is early if the uplink is.
+  const TimePoint send_time_min = std::clamp(TimePoint(status.echoed_time), now - 1min, now);
+  health_ = detector_.assess_health(
+      now,
+      {.activity_time = activity_time + context_.rate.get_pacing_gap(),
+       .state_tick = status.state_tick,
+       .feed_delay = status.feed_delay,
+       .round_trip = source_->get_round_trip(),
+       .queueing_delay = context_.rate.get_excess_delay(),
+       .has_ended = source_->get_end().has_value()},
+      std::max(get_sealing_tick(status.clock), context_.timeline.get_current_tick(send_time_min)));
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
     context_.timeline.record_required_delay(now, context_.playout.get_required_delay(get_state_transit_time()));
     is_near_boundary_ =

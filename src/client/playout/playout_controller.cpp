@@ -18,7 +18,7 @@ constexpr Duration pose_age_max = 49ms;
 /// is this much less than a multiple of the tick.
 constexpr Duration pose_sampling_time = 500us;
 constexpr Duration clean_lead_max = 2 * tick_period - pose_sampling_time;
-constexpr Duration predictable_time = get_tick_duration(prediction_tick_count_max - 4);
+constexpr Duration predictable_time = get_tick_duration(prediction_tick_count_max - 6);
 /// A site reports its median feed delay. Nearly every tick arrives within this of it.
 constexpr Duration feed_margin = 5ms;
 /// Covers the jitter between two gaps of one cause. Rounding the lead up to whole ticks adds half a tick on average.
