@@ -9,3 +9,12 @@ target_link_libraries(lanterns PRIVATE twinrender::server)
 
 add_executable(play play.c)
 target_link_libraries(play PRIVATE twinrender::client)
+
+find_package(SDL2 CONFIG QUIET)
+if(SDL2_FOUND)
+  add_executable(desktop desktop/avatar.c desktop/main.c desktop/view.c)
+  # SDL2test has the font.
+  target_link_libraries(desktop PRIVATE twinrender::client SDL2::SDL2test SDL2::SDL2 m)
+else()
+  message(STATUS "Skipping the desktop client, which needs SDL2 (libsdl2-dev)")
+endif()

@@ -2,14 +2,10 @@
 #define _POSIX_C_SOURCE 200809L  // NOLINT(bugprone-reserved-identifier): POSIX names it.
 
 #include <inttypes.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <time.h>
-#include <twinrender/client.h>
 
-enum { refresh_rate_hz = 60, ride_duration_s = 12, stop_duration_s = 8, timeout_s = 240, first_site_argument = 7 };
-static const int64_t ns_per_s = 1000000000;
+#include "client_support.h"
+
+enum { refresh_rate_hz = 60, ride_duration_s = 12, stop_duration_s = 8, timeout_s = 240 };
 
 struct Progress {
   uint64_t displayed_tick;
@@ -18,35 +14,6 @@ struct Progress {
   uint64_t acknowledged_sequence;
   bool has_handed_over;
 };
-
-static void exit_unless(bool condition, const char* message) {
-  if (!condition) {
-    // NOLINTNEXTLINE(clang-analyzer-security.insecureAPI.*): glibc has no fprintf_s().
-    fprintf(stderr, "error: %s\n", message);
-    exit(EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe): only this thread calls it.
-  }
-}
-
-/// Returns false for TWINRENDER_EMPTY.
-static bool check_result(twinrender_result result) {
-  exit_unless(result >= 0, twinrender_describe_result(result));
-  return result == TWINRENDER_OK;
-}
-
-static int64_t get_time_ns(void) {
-  struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC, &now);
-  return now.tv_sec * ns_per_s + now.tv_nsec;
-}
-
-/// Stands for xrWaitFrame(): sleeps until 1 ms before the next refresh, and returns that refresh's display time.
-static int64_t wait_for_refresh(void) {
-  const int64_t interval_ns = ns_per_s / refresh_rate_hz;
-  const int64_t wake_ns = (get_time_ns() / interval_ns + 1) * interval_ns;
-  const struct timespec wake_time = {wake_ns / ns_per_s, wake_ns % ns_per_s};
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake_time, NULL);
-  return wake_ns + ns_per_s / 1000;
-}
 
 /// Stands for a GPS receiver on a tram that shuttles between two sites, starting a third of the way along.
 static void set_position(twinrender_client* client, const twinrender_site* sites, double time_s) {
@@ -70,6 +37,8 @@ static void handle_events(twinrender_client* client, struct Progress* progress) 
     } else if (event.type == TWINRENDER_EVENT_JOIN_REFUSED) {
       printf("join refused: %s\n", event.reason);
       exit_unless(strcmp(event.reason, "incompatible") != 0, "the sites run another game or protocol version");
+    } else if (event.type == TWINRENDER_EVENT_FRAMES_STOPPED) {
+      printf("no frames: %s\n", event.reason);
     } else if (event.type == TWINRENDER_EVENT_HANDOVER_FINISHED) {
       printf("handover to %s %s: %s, freeze %.1f ms\n", event.site_id, event.outcome, event.reason,
              (double)event.freeze_ns / 1e6);
@@ -84,7 +53,7 @@ static void play(twinrender_client* client, const twinrender_settings* settings)
   struct Progress progress = {0};
   const int64_t start_ns = get_time_ns();
   for (int index = 0; !progress.has_handed_over || progress.acknowledged_sequence < progress.sent_sequence; ++index) {
-    const int64_t display_time_ns = wait_for_refresh();
+    const int64_t display_time_ns = wait_for_refresh(refresh_rate_hz, ns_per_s / 1000);
     twinrender_frame frame;
     if (check_result(twinrender_client_get_frame(client, display_time_ns, pixels, frame_size, &frame))) {
       // An engine uploads pixels here, and reprojects them from frame.pose.
@@ -109,26 +78,15 @@ static void play(twinrender_client* client, const twinrender_settings* settings)
 }
 
 int main(int argc, char** argv) {
-  twinrender_site sites[2];
-  exit_unless(argc >= first_site_argument + 2 * 4,
-              "usage: play CREDENTIALS COMPATIBILITY_ID WIDTH HEIGHT HAS_ALPHA CODEC "
-              "SITE_ID LATITUDE LONGITUDE ADDRESS SITE_ID LATITUDE LONGITUDE ADDRESS");
-  for (int index = 0; index < 2; ++index) {
-    char** values = &argv[first_site_argument + 4 * index];
-    sites[index] = (twinrender_site){values[0], strtod(values[1], NULL), strtod(values[2], NULL), values[3]};
-  }
-  const twinrender_settings settings = {
-      .credentials = argv[1],
-      .sites = sites,
-      .site_count = 2,
-      .compatibility_id = strtoull(argv[2], NULL, 10),
-      .frame_format = {strtoul(argv[3], NULL, 10), strtoul(argv[4], NULL, 10), strcmp(argv[5], "true") == 0},
-      .codec = argv[6]};
+  twinrender_site* sites = NULL;
+  const twinrender_settings settings = parse_settings(argc, argv, &sites);
+  exit_unless(settings.site_count >= 2, "the ride needs two sites");
 
   twinrender_client* client = NULL;
   check_result(twinrender_client_connect(&settings, &client));
   check_result(twinrender_client_set_refresh_rate(client, refresh_rate_hz));
   play(client, &settings);
   twinrender_client_destroy(client);
+  free(sites);
   return EXIT_SUCCESS;
 }

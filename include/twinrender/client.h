@@ -118,7 +118,7 @@ typedef struct twinrender_frame {
   char site_id[TWINRENDER_SITE_ID_SIZE_MAX + 1];
 } twinrender_frame;
 
-/// Each names the fields of twinrender_event that it sets. The others are zero or empty.
+/// Each names the fields of twinrender_event that it sets. The others are zero or empty. Ignore unknown types.
 typedef enum twinrender_event_type {
   TWINRENDER_EVENT_INPUT_ACKNOWLEDGED = 1,  ///< input_sequence, tick
   /// These three set outcome, reason, site_id and freeze_ns. A completed attempt is reported 1 s after its switch.
@@ -131,6 +131,10 @@ typedef enum twinrender_event_type {
   /// with the same credentials resumes the session from the restored state.
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
+  /// reason, from the table in docs/integration.md. No new frame has come for 1 s, since the last one or since the
+  /// connect. The client keeps trying, and repeats this event whenever the reason changes.
+  TWINRENDER_EVENT_FRAMES_STOPPED = 8,
+  TWINRENDER_EVENT_FRAMES_RESUMED = 9,  ///< freeze_ns. The first new frame after TWINRENDER_EVENT_FRAMES_STOPPED.
 } twinrender_event_type;
 
 typedef struct twinrender_event {
@@ -190,6 +194,8 @@ twinrender_gate_thresholds twinrender_get_default_gate_thresholds(void);
 /// Differences are from 0 to 255, window_ssim_min is from -1 to 1, and detail_ratio_max is from 1 to 1000.
 twinrender_result twinrender_client_set_gate_thresholds(twinrender_client* client,
                                                         const twinrender_gate_thresholds* thresholds);
+/// The most latency that the client adds in order to bridge stalls and loss, from 0 to 200 ms. The default is 110 ms.
+twinrender_result twinrender_client_set_latency_budget(twinrender_client* client, int64_t latency_budget_ns);
 /// Replaces credentials that are about to expire by others for the same session.
 twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials);
 

@@ -194,6 +194,9 @@ void SimulatedPlayer::create_client() {
                           .refresh_interval = options_.refresh_interval,
                           .tuning = context_.scenario.client,
                           .first_packet_number = options_.first_packet_number};
+  if (options_.configure_client) {
+    options_.configure_client(settings);
+  }
   DatagramSender& link_sender = *this;
   client_ = std::make_unique<Client>(std::move(settings), options_.codec ? *options_.codec : *context_.codec,
                                      link_sender, client_random_);

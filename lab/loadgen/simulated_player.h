@@ -21,6 +21,8 @@ struct PlayerOptions {
   std::uint64_t first_packet_number = 0;
   /// Replaces PlayerContext::codec, unless it is null.
   std::shared_ptr<StreamCodec> codec;
+  /// Changes the settings before the client starts.
+  std::function<void(ClientSettings&)> configure_client;
   /// See Client::set_overlap_observer().
   std::function<void(const OverlapSnapshot&)> overlap_observer;
   /// Receives each of the client's events. It must not call the player.

@@ -60,6 +60,7 @@ class SimulatedCluster {
   [[nodiscard]] SimulatedLogicNode* find_leader() const;
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] SimulationContext& get_context() { return context_; }
+  [[nodiscard]] const TokenKey& get_token_key() const { return token_key_; }
   void set_datagram_filter(DatagramFilter filter) { datagram_filter_ = std::move(filter); }
 
   /// Starts another process with the credentials and the remaining route of player, and leaves player as it is. The new

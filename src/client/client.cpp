@@ -1,10 +1,17 @@
 #include "client/client.h"
 
+#include "client/outage_reporter.h"
 #include "client/presentation/presenter.h"
 #include "client/transport/frame_requester.h"
 #include "protocol/prefetch.h"
 
 namespace twinrender {
+namespace {
+
+/// Of the timeouts before the first position.
+constexpr Duration idle_interval = 100ms;
+
+}  // namespace
 
 class Client::Implementation {
  public:
@@ -19,7 +26,12 @@ class Client::Implementation {
     if (header->type == DatagramType::handshake_reply) {
       // An admission needs its first update at once.
       deadline = now;
-      return attempts.handle_handshake(now, datagram);
+      const std::optional<OpenedReply> opened = open_handshake_reply(context, datagram);
+      if (opened) {
+        outages.record_reply(now, *opened);
+        attempts.handle_reply(now, opened->reply);
+      }
+      return opened.has_value();
     }
     return header->type == DatagramType::downlink && attempts.handle_stream_datagram(now, header->epoch, datagram);
   }
@@ -32,11 +44,12 @@ class Client::Implementation {
 
   ClientContext context;
   bool is_video_work_deferred = false;
-  TimePoint deadline = never;
+  TimePoint deadline;
   std::uint64_t rejected_datagram_count = 0;
   AttemptStateMachine attempts{context};
   Presenter presenter{context, attempts};
   FrameRequester requester{context, attempts};
+  OutageReporter outages{context};
 };
 
 Client::Client(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
@@ -76,14 +89,18 @@ Duration Client::get_pose_lead() const {
 }
 
 void Client::set_position(TimePoint now, GeoPosition position) {
-  implementation_->context.selector.add_position(now, position);
-  if (implementation_->deadline == never) {
+  if (!implementation_->context.selector.has_position()) {
     implementation_->deadline = now;
   }
+  implementation_->context.selector.add_position(now, position);
 }
 
 void Client::set_refresh_interval(Duration refresh_interval) {
   implementation_->context.timeline.set_refresh_interval(refresh_interval);
+}
+
+void Client::set_latency_budget(Duration latency_budget) {
+  implementation_->context.settings.tuning.latency_budget = latency_budget;
 }
 
 bool Client::set_credentials(const SessionCredentials& credentials) {
@@ -117,6 +134,13 @@ void Client::handle_timeout(TimePoint now) {
   }
   client.context.selector.handle_timeout(now);
   client.attempts.advance_state(now);
+  if (!client.attempts.is_closed()) {
+    client.outages.handle_timeout(now, client.attempts.get_streams());
+  }
+  if (!client.context.selector.has_position()) {
+    client.deadline = now + idle_interval;
+    return;
+  }
   const bool has_stream = client.attempts.get_source() != nullptr || client.attempts.get_twin() != nullptr;
   const TimePoint request_time = has_stream && client.context.timeline.is_started() && !client.attempts.is_closed()
                                      ? client.requester.send_requests(now)
@@ -134,6 +158,7 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
     return std::nullopt;
   }
   std::optional<PresentedFrame> frame = implementation_->presenter.present_frame(now, display_time, pixels);
+  implementation_->outages.record_refresh(now, frame.has_value());
   implementation_->finish_video_work();
   return frame;
 }

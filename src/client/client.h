@@ -79,6 +79,8 @@ class Client {
   void set_position(TimePoint now, GeoPosition position);
   void set_refresh_interval(Duration refresh_interval);
   void set_gate_thresholds(const SimilarityThresholds& lossless, const SignatureThresholds& lossy);
+  /// See ClientTuning::latency_budget.
+  void set_latency_budget(Duration latency_budget);
   /// Replaces credentials that are about to expire. Returns false if they name another session.
   bool set_credentials(const SessionCredentials& credentials);
 

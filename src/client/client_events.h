@@ -38,7 +38,47 @@ struct SitesChanged {
   std::shared_ptr<const SiteList> sites;
 };
 
-using ClientEvent = std::variant<InputAcknowledged, AttemptFinished, JoinRefused, SessionExpired, SitesChanged>;
+/// Why no frame comes. Of several that apply, as at different sites, the first is reported. docs/integration.md
+/// explains each.
+enum class OutageReason : std::uint8_t {
+  no_sites,
+  no_position,
+  no_refresh,
+  undecodable_frames,
+  token_expired,
+  wrong_compatibility_id,
+  round_trip_too_long,
+  no_capacity,
+  refused,
+  logic_outage,
+  frames_lost,
+  draining,
+  wrong_protocol,
+  wrong_frame_format,
+  wrong_codec,
+  no_reply,
+};
+inline constexpr auto outage_reason_names = std::to_array<std::string_view>(
+    {"no_sites", "no_position", "no_refresh", "undecodable_frames", "token_expired", "wrong_compatibility_id",
+     "round_trip_too_long", "no_capacity", "refused", "logic_outage", "frames_lost", "draining", "wrong_protocol",
+     "wrong_frame_format", "wrong_codec", "no_reply"});
+
+constexpr std::string_view get_name(OutageReason value) {
+  return get_enum_name(outage_reason_names, value);
+}
+
+/// No new frame has come for 1 s. The client keeps trying, and repeats this event whenever the reason changes.
+struct FramesStopped {
+  OutageReason reason{};
+};
+
+/// The first new frame after FramesStopped.
+struct FramesResumed {
+  Duration gap{};
+};
+
+using ClientEvent = std::variant<InputAcknowledged, AttemptFinished, JoinRefused, SessionExpired, SitesChanged,
+                                 FramesStopped, FramesResumed>;
 
 /// Discards the oldest event if the application leaves more than event_count_max unread.
 class EventQueue {

@@ -8,6 +8,8 @@
 
 namespace twinrender {
 
+inline constexpr Duration latency_budget_max = 200ms;
+
 /// The behavior that a scenario or an application may tune.
 struct ClientTuning {
   HandoverStrategy strategy = HandoverStrategy::gated;
@@ -39,6 +41,8 @@ struct ClientSettings {
   Bytes join_payload;
   std::uint64_t compatibility_id = 0;
   FrameFormat frame_format;
+  /// A site with another codec is incompatible. Empty for an application's own decoder, which is not checked.
+  std::string codec_name;
   Duration refresh_interval = tick_period;
   ClientTuning tuning;
   std::uint64_t first_packet_number = 0;

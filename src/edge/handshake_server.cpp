@@ -39,14 +39,21 @@ bool HandshakeServer::is_cookie_valid(TimePoint now, const Address& source, Sess
 
 bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   const std::optional<SessionToken> token = parse_handshake_token(datagram);
-  const auto session_key = token && now_unix_s_ ? derive_session_key(token_keys_, *token, *now_unix_s_) : std::nullopt;
+  const auto session_key = token && now_unix_s_ ? derive_session_key(token_keys_, *token) : std::nullopt;
   const std::optional<Bytes> plaintext = session_key ? open_handshake(*session_key, datagram) : std::nullopt;
   if (!plaintext || plaintext->size() < handshake_plaintext_size) {
     return false;
   }
-  record_token(*token);
   const SessionCredentials credentials{*token, *session_key};
   HandshakeReply reply{.prefix = *decode_message<HandshakePrefix>(*plaintext)};
+  if (*now_unix_s_ >= token->expiry_unix_s) {
+    // The sender has proved that it holds the token's key, and learns nothing of the site.
+    reply.prefix.version = client_protocol_version;
+    reply.status.unavailability = AttemptReason::token_expired;
+    send_reply(source, credentials, reply);
+    return false;
+  }
+  record_token(*token);
 
   // The reply to another version carries this edge's version, which the client reports as incompatible.
   if (std::exchange(reply.prefix.version, client_protocol_version) == client_protocol_version) {
@@ -66,11 +73,16 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Byte
     reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token->session_id, issue_time)};
   }
 
+  send_reply(source, credentials, reply);
+  return true;
+}
+
+void HandshakeServer::send_reply(const Address& destination, const SessionCredentials& credentials,
+                                 const HandshakeReply& reply) {
   const Bytes encoded = encode_message(reply);
   check_invariant(encoded.size() <= handshake_plaintext_size, "reply_size={} exceeds handshake_plaintext_size={}",
                   encoded.size(), handshake_plaintext_size);
-  sender_.send_datagram(source, seal_handshake(DatagramType::handshake_reply, credentials, encoded, random_));
-  return true;
+  sender_.send_datagram(destination, seal_handshake(DatagramType::handshake_reply, credentials, encoded, random_));
 }
 
 }  // namespace twinrender

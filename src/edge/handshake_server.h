@@ -31,10 +31,12 @@ class HandshakeServer {
   /// Returns, for each token key, the authenticated token that expires last.
   [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const { return last_expiring_tokens_; }
 
-  /// Returns false, and sends nothing, if datagram is malformed or not authentic.
+  /// Returns false, and sends nothing, if datagram is malformed or not authentic. An authentic one whose token has
+  /// expired also yields false, and a reply that says only that.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
 
  private:
+  void send_reply(const Address& destination, const SessionCredentials& credentials, const HandshakeReply& reply);
   void record_token(const SessionToken& token);
   [[nodiscard]] bool is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
                                      const AddressCookie& cookie) const;

@@ -11,6 +11,8 @@ constexpr Duration session_admission_interval = 50ms;
 }  // namespace
 
 SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
+  const std::string_view codec_name =
+      site_.settings.codec_name.empty() ? site_.profile.default_codec_name : site_.settings.codec_name;
   return {.clock = site_.feed.get_clock().read(now),
           .state_tick = site_.view.get_state_tick(),
           .feed_delay = site_.view.feed_delay,
@@ -18,7 +20,8 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
           .join_spare_count = policy_.get_spare_count(now, AttemptKind::join),
           .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
           .handover_unavailability = get_unavailability(now, AttemptKind::handover),
-          .stalls = site_.view.stalls};
+          .stalls = site_.view.stalls,
+          .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)}};
 }
 
 std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,

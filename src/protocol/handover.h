@@ -49,8 +49,11 @@ enum class AttemptReason : std::uint8_t {
   // Ends of a session, besides session_closed.
   session_replaced,
   session_rolled_back,
+  // Further refusals.
+  token_expired,
+  round_trip_too_long,
 };
-inline constexpr std::array<std::string_view, 23> attempt_reason_names{
+inline constexpr std::array<std::string_view, 25> attempt_reason_names{
     "closer_site",        "source_draining",
     "source_silent",      "source_lagging",
     "first_instance",     "no_capacity",
@@ -62,7 +65,7 @@ inline constexpr std::array<std::string_view, 23> attempt_reason_names{
     "twin_ended",         "source_returned",
     "link_congested",     "session_closed",
     "twin_lossy",         "session_replaced",
-    "session_rolled_back"};
+    "session_rolled_back", "token_expired", "round_trip_too_long"};
 
 /// Returns "unknown" for a value outside names, which a peer may send.
 template <typename Enum, std::size_t count>

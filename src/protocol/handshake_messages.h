@@ -4,6 +4,7 @@
 #include "protocol/commands.h"
 #include "protocol/handover.h"
 #include "protocol/tick_clock.h"
+#include "protocol/wire.h"
 
 namespace twinrender {
 
@@ -68,6 +69,20 @@ struct HandshakeRequest {
   static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.attach, self.overflow); }
 };
 
+/// What a client must agree with in order to decode a site's frames.
+struct StreamFormat {
+  FrameFormat frame_format;
+  std::uint32_t codec_id = 0;  ///< See compute_codec_id().
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(Compact(self.frame_format.width), Compact(self.frame_format.height), self.frame_format.has_alpha,
+          self.codec_id);
+  }
+};
+
+/// Returns 0 for the empty name of a game that does not name its codec.
+[[nodiscard]] std::uint32_t compute_codec_id(std::string_view codec_name);
+
 struct SiteStatus {
   AddressCookie cookie;
   TickClockReading clock;
@@ -80,10 +95,11 @@ struct SiteStatus {
   /// Why the site would refuse every handover.
   std::optional<AttemptReason> handover_unavailability;
   SiteStalls stalls;
+  StreamFormat stream_format;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
-          self.recovery_spare_count, self.handover_unavailability, self.stalls);
+          self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format);
   }
 };
 

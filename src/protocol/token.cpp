@@ -12,11 +12,10 @@ SessionCredentials issue_credentials(const TokenKey& key, SessionId session_id, 
   return {token, derive_key(key.secret, "twinrender session", token)};
 }
 
-std::optional<SecretKey> derive_session_key(std::span<const TokenKey> keys, const SessionToken& token,
-                                            std::int64_t now_unix_s) {
+std::optional<SecretKey> derive_session_key(std::span<const TokenKey> keys, const SessionToken& token) {
   const auto key = std::ranges::find(keys, token.key_id, &TokenKey::id);
   const bool is_session_id_valid = token.session_id != 0 && (token.session_id.get_value() & game_entity_bit) == 0;
-  if (key == keys.end() || !is_session_id_valid || now_unix_s >= token.expiry_unix_s) {
+  if (key == keys.end() || !is_session_id_valid) {
     return std::nullopt;
   }
   return issue_credentials(*key, token.session_id, token.expiry_unix_s).session_key;

@@ -35,8 +35,7 @@ struct SessionCredentials {
 [[nodiscard]] SessionCredentials issue_credentials(const TokenKey& key, SessionId session_id,
                                                    std::int64_t expiry_unix_s);
 
-/// Returns nothing if token has expired, names no key in keys, or has an invalid session_id.
-[[nodiscard]] std::optional<SecretKey> derive_session_key(std::span<const TokenKey> keys, const SessionToken& token,
-                                                          std::int64_t now_unix_s);
+/// Returns nothing if token names no key in keys, or has an invalid session_id. The caller checks the expiry.
+[[nodiscard]] std::optional<SecretKey> derive_session_key(std::span<const TokenKey> keys, const SessionToken& token);
 
 }  // namespace twinrender

@@ -88,6 +88,14 @@ twinrender_event convert_event(const ClientEvent& client_event) {
                           event.type = TWINRENDER_EVENT_SESSION_EXPIRED;
                           copy_text(get_name(expiry.reason), event.reason);
                         },
+                        [&](const FramesStopped& stop) {
+                          event.type = TWINRENDER_EVENT_FRAMES_STOPPED;
+                          copy_text(get_name(stop.reason), event.reason);
+                        },
+                        [&](const FramesResumed& resumption) {
+                          event.type = TWINRENDER_EVENT_FRAMES_RESUMED;
+                          event.freeze_ns = resumption.gap.count();
+                        },
                         [&](const SitesChanged&) { event.type = TWINRENDER_EVENT_SITES_CHANGED; }},
              client_event);
   return event;
@@ -271,6 +279,16 @@ twinrender_result twinrender_client_set_gate_thresholds(twinrender_client* clien
                                   thresholds->cell_chroma_difference_max, thresholds->detail_ratio_max});
         return TWINRENDER_OK;
       });
+    return TWINRENDER_OK;
+  });
+}
+
+twinrender_result twinrender_client_set_latency_budget(twinrender_client* client, int64_t latency_budget_ns) {
+  const Duration budget(latency_budget_ns);
+  return call_client(client, budget >= Duration{} && budget <= latency_budget_max, [&](Client& core, TimePoint /*now*/) {
+    core.set_latency_budget(budget);
+    return TWINRENDER_OK;
+  });
 }
 
 twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials) {

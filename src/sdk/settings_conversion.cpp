@@ -105,7 +105,8 @@ ClientSettings convert_settings(const twinrender_settings& settings) {
           .sites = std::make_shared<SiteList>(convert_sites(settings)),
           .join_payload = {settings.join_payload, settings.join_payload + settings.join_payload_size},
           .compatibility_id = settings.compatibility_id,
-          .frame_format = *format};
+          .frame_format = *format,
+          .codec_name = settings.codec != nullptr ? settings.codec : ""};
 }
 
 std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings, const FrameFormat& format) {

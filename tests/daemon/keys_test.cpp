@@ -58,12 +58,12 @@ TEST_F(KeysTest, rotation_accepts_a_key_before_it_issues_and_until_it_is_retired
   activate_token_key(path, new_id, 50);
   const SessionCredentials credentials = issue_credentials(load_token_keys(path).front(), 2, 100);
   EXPECT_EQ(credentials.token.key_id, new_id);
-  EXPECT_EQ(derive_session_key(keys_before_activation, credentials.token, 0), credentials.session_key);
-  EXPECT_TRUE(derive_session_key(load_token_keys(path), old_token, 0));
+  EXPECT_EQ(derive_session_key(keys_before_activation, credentials.token), credentials.session_key);
+  EXPECT_TRUE(derive_session_key(load_token_keys(path), old_token));
 
   EXPECT_THROW(retire_token_key(path, new_id), InputError);
   retire_token_key(path, old_key.id);
-  EXPECT_FALSE(derive_session_key(load_token_keys(path), old_token, 0));
+  EXPECT_FALSE(derive_session_key(load_token_keys(path), old_token));
   EXPECT_THROW(activate_token_key(path, old_key.id, 60), InputError);
 }
 

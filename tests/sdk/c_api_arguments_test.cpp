@@ -66,6 +66,7 @@ TEST_F(CApiArgumentsTest, invalid_calls_fail_and_leave_the_handle_usable) {
   ASSERT_EQ(connect_client(), TWINRENDER_OK);
   twinrender_client* handle = client.get();
   twinrender_status status;
+  const twinrender_pose pose{};
   ASSERT_EQ(twinrender_get_frame_size(settings.frame_format), buffer.size());
   for (const twinrender_result result : {
            twinrender_client_connect(&settings, nullptr),
@@ -73,6 +74,13 @@ TEST_F(CApiArgumentsTest, invalid_calls_fail_and_leave_the_handle_usable) {
            twinrender_client_get_status(handle, nullptr),
            twinrender_client_poll_event(handle, nullptr),
            twinrender_client_set_pose(handle, nullptr),
+           twinrender_client_set_pose_sample(handle, &pose, INT64_MAX),
+           twinrender_client_set_pose_sample(handle, &pose, INT64_MIN),
+           twinrender_client_get_pose_lead(handle, nullptr),
+           twinrender_client_set_view_margin(handle, -1),
+           twinrender_client_set_view_margin(handle, NAN),
+           twinrender_client_set_latency_budget(handle, -1),
+           twinrender_client_set_latency_budget(handle, 200'000'001),
            twinrender_client_send_input(handle, nullptr, 1, nullptr),
            twinrender_client_set_position(handle, 91, 0),
            twinrender_client_set_position(handle, 0, NAN),

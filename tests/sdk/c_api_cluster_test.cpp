@@ -327,7 +327,43 @@ TEST_F(CApiClusterTest, a_join_with_another_protocol_version_is_refused) {
   change_east_protocol_version();
   start_session(1);
   play_until_event(TWINRENDER_EVENT_JOIN_REFUSED, "", "incompatible");
+  play_until_event(TWINRENDER_EVENT_FRAMES_STOPPED, "", "wrong_protocol");
   EXPECT_EQ(rendered_frame_counts[1], 0);
+}
+
+TEST_F(CApiClusterTest, an_expired_token_is_reported_and_frames_resume_with_new_credentials) {
+  const std::string valid_credentials = format_credentials(credentials);
+  credentials = issue_credentials(load_token_keys(config.keys_directory).front(), 7, std::time(nullptr) - 3600);
+  start_session(0);
+  play_until_event(TWINRENDER_EVENT_FRAMES_STOPPED, "", "token_expired");
+  ASSERT_EQ(twinrender_client_set_credentials(client.get(), valid_credentials.c_str()), TWINRENDER_OK);
+  play_until_event(TWINRENDER_EVENT_FRAMES_RESUMED, "", "");
+  EXPECT_GT(frame.tick, 0);
+}
+
+TEST_F(CApiClusterTest, renders_the_pose_that_the_application_has_predicted_with_a_view_margin) {
+  start_session(0);
+  ASSERT_EQ(twinrender_client_set_latency_budget(client.get(), 0), TWINRENDER_OK);
+  ASSERT_EQ(twinrender_client_set_pose_prediction(client.get(), false), TWINRENDER_OK);
+  ASSERT_EQ(twinrender_client_set_view_margin(client.get(), 100), TWINRENDER_OK);
+  std::map<std::int64_t, std::uint16_t> yaws;
+  play_until([&] {
+    const twinrender_pose pose{.yaw = static_cast<std::uint16_t>(100 * yaws.size()), .field_of_view = 16384};
+    const std::int64_t sample_time_ns = get_time_ns(nullptr) - 1000;
+    if (twinrender_client_set_pose_sample(client.get(), &pose, sample_time_ns) == TWINRENDER_OK) {
+      yaws[sample_time_ns] = pose.yaw;
+    }
+    return frame.pose.yaw > 1000 && frame.pose.field_of_view > 16384;
+  });
+  EXPECT_EQ(frame.pose.yaw, yaws.at(frame.pose_time_ns));
+}
+
+TEST_F(CApiClusterTest, a_missing_position_is_reported) {
+  connect_client(0);
+  twinrender_event event{};
+  wait_until([&] { return twinrender_client_poll_event(client.get(), &event) == TWINRENDER_OK; });
+  EXPECT_EQ(event.type, TWINRENDER_EVENT_FRAMES_STOPPED);
+  EXPECT_STREQ(event.reason, "no_position");
 }
 
 TEST_F(CApiClusterTest, a_twin_with_another_protocol_version_is_refused_before_it_renders) {

@@ -12,7 +12,12 @@ TEST_F(Authentication, token_is_rejected_from_its_expiry_on) {
   const SessionCredentials brief = ScriptedCluster::create_credentials(1, 2);
   const AttachRequest request = create_attach(brief, 1);
   cluster.run_for(2s);
-  expect_rejection(seal_request(brief, request));
+  const HandshakeReply reply = exchange_request(brief, seal_request(brief, request));
+  EXPECT_EQ(encode_message(reply),
+            encode_message(HandshakeReply{.status = {.unavailability = AttemptReason::token_expired}}));
+  EXPECT_EQ(cluster.get_edge(0).get_statistics().rejected_datagram_count, 1);
+  expect_rejection(seal_request({brief.token, other_credentials.session_key}));
+  expect_rejection(seal_request(brief, std::nullopt, handshake_plaintext_size - 1));
   EXPECT_EQ(count_edge_instances(), 0U);
 }
 

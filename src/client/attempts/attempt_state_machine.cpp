@@ -25,28 +25,23 @@ constexpr Duration settling_time = 1s;
 
 }  // namespace
 
-bool AttemptStateMachine::handle_handshake(TimePoint now, ByteView datagram) {
-  const std::optional<HandshakeReply> reply = open_handshake_reply(context_, datagram);
-  if (!reply) {
-    return false;
-  }
-  const Candidate* candidate = search_ ? search_->handle_reply(now, *reply) : nullptr;
+void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& reply) {
+  const Candidate* candidate = search_ ? search_->handle_reply(now, reply) : nullptr;
   if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
-    candidate = probing->scheduler.handle_reply(now, *reply);
+    candidate = probing->scheduler.handle_reply(now, reply);
   }
   if (candidate != nullptr) {
-    record_probe_result(now, reply->status, candidate->round_trip);
-    context_.stalls.set_site_stalls(candidate->site.id, reply->status.stalls);
+    record_probe_result(now, reply.status, candidate->round_trip);
+    context_.stalls.set_site_stalls(candidate->site.id, reply.status.stalls);
   }
-  if (std::holds_alternative<Requesting>(state_) && attempt_->destination.tag == reply->prefix.tag) {
-    attempt_->destination.status = reply->status;
-    context_.stalls.set_site_stalls(attempt_->destination.site.id, reply->status.stalls);
-    if (reply->attach && reply->attach->epoch == attempt_->request.epoch) {
-      handle_attach_reply(now, *reply->attach);
+  if (std::holds_alternative<Requesting>(state_) && attempt_->destination.tag == reply.prefix.tag) {
+    attempt_->destination.status = reply.status;
+    context_.stalls.set_site_stalls(attempt_->destination.site.id, reply.status.stalls);
+    if (reply.attach && reply.attach->epoch == attempt_->request.epoch) {
+      handle_attach_reply(now, *reply.attach);
     }
   }
   advance_state(now);
-  return true;
 }
 
 void AttemptStateMachine::record_probe_result(TimePoint now, const SiteStatus& status, Duration round_trip) {

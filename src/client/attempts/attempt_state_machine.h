@@ -15,8 +15,8 @@ class AttemptStateMachine {
  public:
   explicit AttemptStateMachine(ClientContext& context) : context_(context) {}
 
-  /// These two return false if datagram is malformed or not authentic.
-  bool handle_handshake(TimePoint now, ByteView datagram);
+  void handle_reply(TimePoint now, const HandshakeReply& reply);
+  /// Returns false if datagram is malformed or not authentic.
   bool handle_stream_datagram(TimePoint now, StreamEpoch stream_epoch, MutableByteView datagram);
   /// Call it at least once per tick, and at get_deadline().
   void advance_state(TimePoint now);

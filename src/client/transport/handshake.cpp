@@ -3,6 +3,23 @@
 #include "protocol/wire.h"
 
 namespace twinrender {
+namespace {
+
+std::optional<OutageReason> find_mismatch(const ClientSettings& settings, const SiteStatus& status) {
+  if (status.unavailability == AttemptReason::token_expired) {
+    return std::nullopt;
+  }
+  if (status.stream_format.frame_format != settings.frame_format) {
+    return OutageReason::wrong_frame_format;
+  }
+  const std::uint32_t codec_id = status.stream_format.codec_id;
+  if (!settings.codec_name.empty() && codec_id != 0 && codec_id != compute_codec_id(settings.codec_name)) {
+    return OutageReason::wrong_codec;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 void send_handshake(TimePoint now, ClientContext& context, const Candidate& destination, HandshakeRequest request) {
   request.prefix = {.tag = destination.tag, .send_time = now.time_since_epoch()};
@@ -13,15 +30,24 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
       seal_handshake(DatagramType::handshake_request, context.settings.credentials, plaintext, context.random));
 }
 
-std::optional<HandshakeReply> open_handshake_reply(const ClientContext& context, ByteView datagram) {
+std::optional<OpenedReply> open_handshake_reply(const ClientContext& context, ByteView datagram) {
   const std::optional<Bytes> plaintext = open_handshake(context.settings.credentials.session_key, datagram);
   const auto prefix = plaintext ? decode_message<HandshakePrefix>(*plaintext) : std::nullopt;
   if (!prefix) {
     return std::nullopt;
   }
-  return prefix->version == client_protocol_version
-             ? decode_message<HandshakeReply>(*plaintext)
-             : HandshakeReply{*prefix, {.unavailability = AttemptReason::incompatible}};
+  if (prefix->version != client_protocol_version) {
+    return OpenedReply{{*prefix, {.unavailability = AttemptReason::incompatible}}, OutageReason::wrong_protocol};
+  }
+  std::optional<HandshakeReply> reply = decode_message<HandshakeReply>(*plaintext);
+  if (!reply) {
+    return std::nullopt;
+  }
+  const std::optional<OutageReason> mismatch = find_mismatch(context.settings, reply->status);
+  if (mismatch) {
+    reply->status.unavailability = AttemptReason::incompatible;
+  }
+  return OpenedReply{*reply, mismatch};
 }
 
 }  // namespace twinrender

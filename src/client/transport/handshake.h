@@ -7,7 +7,14 @@ namespace twinrender {
 
 /// Sends request, whose prefix it sets, to destination.
 void send_handshake(TimePoint now, ClientContext& context, const Candidate& destination, HandshakeRequest request);
-/// Returns nothing if datagram is malformed or not authentic. Another protocol version reads as an incompatible site.
-[[nodiscard]] std::optional<HandshakeReply> open_handshake_reply(const ClientContext& context, ByteView datagram);
+
+struct OpenedReply {
+  HandshakeReply reply;
+  /// How the site differs from this client, if it does. Its status then reads as unavailable and incompatible.
+  std::optional<OutageReason> mismatch;
+};
+
+/// Returns nothing if datagram is malformed or not authentic.
+[[nodiscard]] std::optional<OpenedReply> open_handshake_reply(const ClientContext& context, ByteView datagram);
 
 }  // namespace twinrender
