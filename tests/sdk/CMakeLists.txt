@@ -2,10 +2,18 @@ twinrender_add_test(sdk twinrender::client twinrender_program twinrender_creatur
 
 # Applies this project's warnings and linters to the examples.
 add_library(example_objects OBJECT ${PROJECT_SOURCE_DIR}/examples/lanterns.cpp ${PROJECT_SOURCE_DIR}/examples/play.c)
+find_package(SDL2 CONFIG QUIET)
+if(SDL2_FOUND)
+  file(GLOB desktop_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/desktop/*.c)
+  target_sources(example_objects PRIVATE ${desktop_sources})
+  target_link_libraries(example_objects PRIVATE SDL2::SDL2)
+endif()
 target_include_directories(example_objects PRIVATE ${PROJECT_SOURCE_DIR}/include)
 
 # A program without the sanitizer's runtime cannot link an instrumented library.
 if(NOT TWINRENDER_SANITIZERS)
   add_test(NAME sdk.installed_package COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_package_test.sh ${PROJECT_BINARY_DIR})
-  set_tests_properties(sdk.installed_package PROPERTIES TIMEOUT 900 PROCESSORS 2)
+  add_test(NAME sdk.installed_desktop_client
+    COMMAND xvfb-run --auto-servernum ${CMAKE_CURRENT_SOURCE_DIR}/desktop_client_test.sh ${PROJECT_BINARY_DIR})
+  set_tests_properties(sdk.installed_package sdk.installed_desktop_client PROPERTIES TIMEOUT 900 PROCESSORS 2)
 endif()

@@ -9,7 +9,8 @@ cd "$directory"
 set -x
 
 cmake --install "$1" --prefix prefix >/dev/null
-cmake -S prefix/share/twinrender/examples -B build -G Ninja -DCMAKE_BUILD_TYPE=Release "-DCMAKE_PREFIX_PATH=$PWD/prefix"
+cmake -S prefix/share/twinrender/examples -B build -G Ninja -DCMAKE_BUILD_TYPE=Release "-DCMAKE_PREFIX_PATH=$PWD/prefix" \
+  -DCMAKE_DISABLE_FIND_PACKAGE_SDL2=ON
 cmake --build build
 prefix/bin/twinrender config validate --config prefix/share/twinrender/cluster.toml
 
