@@ -48,7 +48,7 @@ void authenticate_handshake(benchmark::State& state) {
   const Bytes request =
       seal_handshake(DatagramType::handshake_request, issue_credentials(keys[0], 1, 100), Bytes(256), random);
   for ([[maybe_unused]] auto iteration : state) {
-    benchmark::DoNotOptimize(open_handshake(*derive_session_key(keys, *parse_handshake_token(request), 0), request));
+    benchmark::DoNotOptimize(open_handshake(*derive_session_key(keys, *parse_handshake_token(request)), request));
   }
 }
 BENCHMARK(authenticate_handshake);

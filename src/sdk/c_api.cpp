@@ -279,16 +279,15 @@ twinrender_result twinrender_client_set_gate_thresholds(twinrender_client* clien
                                   thresholds->cell_chroma_difference_max, thresholds->detail_ratio_max});
         return TWINRENDER_OK;
       });
-    return TWINRENDER_OK;
-  });
 }
 
 twinrender_result twinrender_client_set_latency_budget(twinrender_client* client, int64_t latency_budget_ns) {
   const Duration budget(latency_budget_ns);
-  return call_client(client, budget >= Duration{} && budget <= latency_budget_max, [&](Client& core, TimePoint /*now*/) {
-    core.set_latency_budget(budget);
-    return TWINRENDER_OK;
-  });
+  return call_client(client, budget >= Duration{} && budget <= latency_budget_max,
+                     [&](Client& core, TimePoint /*now*/) {
+                       core.set_latency_budget(budget);
+                       return TWINRENDER_OK;
+                     });
 }
 
 twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials) {

@@ -191,19 +191,12 @@ TEST_F(OutageEventTest, a_long_round_trip_delays_the_join) {
 }
 
 TEST_F(OutageEventTest, a_round_trip_that_is_too_long_for_any_frame) {
-  override_link(&LinkParameters::base_delay_ms, 750);
-  play_until_fault();
+  scenario.link.base_delay_ms = 750;
+  start_cluster();
   cluster->advance_time(2s);
-  EXPECT_EQ(events.empty() ? "" : events.back(), "round_trip_too_long");
-  cluster->advance_time(6s);
-  EXPECT_EQ(events.empty() ? "" : events.back(), "resumed");
-}
-
-TEST_F(OutageEventTest, X) {
-  for (double d : {200,300,400,500,600,750,1000}) for (double start : {0.0, 3.0}) { cluster.reset(); events.clear();
-  scenario.link_events={{.start_s=start,.end_s=8,.overrides={{&LinkParameters::base_delay_ms,d}}}};
-  start_cluster(); printf("rtt %g start %g:", 2*d, start); for(int i=0;i<150;i++){cluster->advance_time(100ms); for(auto&e:std::exchange(events,{})) printf(" %.1f %s",i*.1+.1,e.c_str());}
-  printf(" frames %lu\n", cluster->get_player_counters().frame_count);}
+  EXPECT_THAT(std::exchange(events, {}), ElementsAre("no_reply", "round_trip_too_long"));
+  cluster->advance_time(15s);
+  EXPECT_THAT(events, IsEmpty());
 }
 
 TEST_F(OutageEventTest, an_expired_token_at_the_join) {
@@ -234,8 +227,9 @@ TEST_F(OutageEventTest, an_application_that_asks_for_no_frame) {
   } sender;
   SeededRandom random(1);
   const std::unique_ptr<StreamCodec> codec = create_game_codec(get_creatures_game(), "");
-  Client client({.sites = std::make_shared<SiteList>(1), .frame_format = get_creatures_game().get_profile().frame_format},
-                *codec, sender, random);
+  Client client(
+      {.sites = std::make_shared<SiteList>(1), .frame_format = get_creatures_game().get_profile().frame_format}, *codec,
+      sender, random);
   client.set_position(TimePoint(1s), {});
   for (TimePoint now(1s); now < TimePoint(3s); now = client.get_deadline()) {
     client.handle_timeout(now);
