@@ -84,6 +84,8 @@ static void draw_frame(const struct View* view, const struct Avatar* avatar) {
   const int down_shift = (int)lround((avatar->pitch - rendered_pitch) / angle_per_view_pixel);
   const SDL_Rect target = {(view_width - width) / 2 + right_shift, (view_height - height) / 2 + down_shift, width,
                            height};
+  // The unshifted frame fills the border that the shift uncovers.
+  SDL_RenderCopy(view->renderer, view->texture, NULL, NULL);
   SDL_RenderCopy(view->renderer, view->texture, NULL, &target);
 }
 

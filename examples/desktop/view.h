@@ -8,8 +8,8 @@
 
 enum { view_width = 1152, view_height = 648, message_count = 6, message_size = 256 };
 
-/// The view shows 81 of the frame's 90 degrees. The rest is the margin for reprojection.
-static const double angle_per_view_pixel = angle_per_turn / 4.0 / 1280;
+/// The game's field of view is always a quarter turn.
+static const double angle_per_view_pixel = angle_per_turn / 4.0 / view_width;
 
 struct View {
   SDL_Window* window;
