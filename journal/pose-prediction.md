@@ -51,3 +51,10 @@ The first version trained on every second sample at 60 Hz. With each sample pass
 On the recorded head, prediction pays for 35 to 75 ms of pose age, and the rest needs reprojection. A view margin of 90°/s
 covers its p99 error at each of these ages. The margin is off by default, since an application that does not reproject would
 display the wider frame as a zoom.
+
+Simulated rush hour with 200 players who set their pose once per refresh, at p99:
+
+| Link | Pose age | Synthetic head | Recorded head |
+| --- | --- | --- | --- |
+| Reference | 36 ms | 0.2° | 3.1° |
+| A stall of 110 ms every second | 152 ms | 2.2° | 13.4° |
