@@ -43,6 +43,7 @@ class EdgeNode {
   }
 
   [[nodiscard]] const SiteRegistration& get_site_registration() const { return registrar_.get_registration(); }
+  [[nodiscard]] const StallAggregator& get_stalls() const { return stalls_; }
   [[nodiscard]] EdgeStatistics get_statistics() const;
   /// Returns the load since the last call. A call within 100 ms of the last repeats its utilization.
   [[nodiscard]] SiteLoadSample take_load_sample(TimePoint now);

@@ -9,14 +9,17 @@ constexpr double error_deviation_count = 3;
 constexpr Duration error_travel_time = 500ms;
 /// Until the filter has settled, the player may be in a vehicle whose velocity is unknown.
 constexpr double unsettled_error_m = 30;
+/// While positions are missing, a player may go in any direction, at its last speed plus this.
+constexpr double walking_speed_m_per_s = 1.5;
 
 double get_dot_product(PlanePosition first, PlanePosition second) {
   return first.east_m * second.east_m + first.north_m * second.north_m;
 }
 
-double get_error_m(const PositionFilter& filter) {
+double get_error_m(const PositionFilter& filter, TimePoint now) {
+  const double missing_s = to_seconds(now - filter.limit_to_evidence(now));
   return error_deviation_count * filter.get_noise_m() + filter.get_speed() * to_seconds(error_travel_time) +
-         (filter.is_settled() ? 0 : unsettled_error_m);
+         missing_s * (filter.get_speed() + walking_speed_m_per_s) + (filter.is_settled() ? 0 : unsettled_error_m);
 }
 
 }  // namespace
@@ -26,7 +29,7 @@ StallLocator::StallLocator(const SiteSelector& selector, TimePoint now, Duration
       sites_(selector.get_nearby_sites()),
       start_(selector.get_filter().predict_position(now)),
       end_(selector.get_filter().predict_position(now + horizon)),
-      error_m_(get_error_m(selector.get_filter())) {}
+      error_m_(get_error_m(selector.get_filter(), now)) {}
 
 CoarsePosition StallLocator::get_position() const {
   return CoarsePosition::from_degrees(projection_.unproject(start_));

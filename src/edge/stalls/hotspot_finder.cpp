@@ -20,11 +20,16 @@ void HotspotFinder::add_report(const ReportedStall& stall) {
   const PlanePosition position = projection_.project(stall.report.position.to_degrees());
   if (stall.report.gap_ms != 0) {
     add_gap(stall, position);
-    return;
   }
+  const bool is_baseline = !is_in_hotspot(stall.report.position);
+  const std::uint64_t exposure_s = stall.report.gap_ms == 0 ? exposure_interval.count() : 0;
   for (Cluster& cluster : clusters_) {
     if (is_in_radius(position, cluster.center)) {
-      cluster.statistics.add_exposure(exposure_interval.count());
+      cluster.statistics.add_exposure(exposure_s);
+      cluster.remaining_visit_s = exposure_interval.count() + 1;
+    } else if (is_baseline && cluster.remaining_visit_s > 0) {
+      cluster.baseline.add_exposure(exposure_s);
+      cluster.baseline.add_gap(stall.report.gap_ms);
     }
   }
 }
@@ -36,7 +41,9 @@ void HotspotFinder::add_gap(const ReportedStall& stall, PlanePosition position) 
     if (clusters_.size() == cluster_count_max) {
       clusters_.pop_back();
     }
-    cluster = clusters_.insert(clusters_.end(), {.center = position, .statistics = GapStatistics(hotspot_test)});
+    cluster = clusters_.insert(
+        clusters_.end(),
+        {.center = position, .statistics = GapStatistics(hotspot_test), .baseline = GapStatistics(hotspot_test)});
   }
   if (cluster->reporters.try_accept(stall.session_id)) {
     const double weight = 1 / static_cast<double>(cluster->statistics.get_gap_count() + 1);
@@ -45,10 +52,12 @@ void HotspotFinder::add_gap(const ReportedStall& stall, PlanePosition position) 
   }
 }
 
-void HotspotFinder::finish_second(const GapStatistics& baseline) {
+void HotspotFinder::finish_second() {
   for (Cluster& cluster : clusters_) {
     cluster.statistics.finish_second();
-    cluster.profile = cluster.statistics.get_profile(&baseline);
+    cluster.baseline.finish_second();
+    cluster.remaining_visit_s = std::max(cluster.remaining_visit_s - 1, 0);
+    cluster.profile = cluster.statistics.get_profile(&cluster.baseline);
   }
   std::erase_if(clusters_, [](const Cluster& cluster) { return cluster.statistics.get_gap_count() == 0; });
   std::ranges::stable_sort(clusters_, std::greater{}, [](const Cluster& cluster) {

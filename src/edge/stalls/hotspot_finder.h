@@ -12,8 +12,8 @@ class HotspotFinder {
   explicit HotspotFinder(GeoPosition site_position) : projection_(site_position) {}
 
   void add_report(const ReportedStall& stall);
-  /// Call it once per second. baseline holds the site's gaps outside hotspots.
-  void finish_second(const GapStatistics& baseline);
+  /// Call it once per second.
+  void finish_second();
 
   [[nodiscard]] bool is_in_hotspot(CoarsePosition position) const;
   /// Returns those with the most gaps, up to hotspots_per_site_max.
@@ -23,6 +23,9 @@ class HotspotFinder {
   struct Cluster {
     PlanePosition center;
     GapStatistics statistics;
+    /// The reports from elsewhere, except from hotspots, of the times when the cluster had players.
+    GapStatistics baseline;
+    int remaining_visit_s = 0;
     RecentReporters reporters;
     GapProfile profile;  ///< Empty unless the cluster is a hotspot.
   };

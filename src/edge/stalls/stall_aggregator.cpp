@@ -69,7 +69,7 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
   pauses_.finish_second();
   interior_gaps_.add_sample(interior_.sample);
   interior_gaps_.finish_second();
-  hotspot_finder_.finish_second(interior_gaps_);
+  hotspot_finder_.finish_second();
   return ReportStallsCommand{.boot_id = boot_id_,
                              .request_tick = state_tick,
                              .site_position = site_position_,

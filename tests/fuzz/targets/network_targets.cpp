@@ -211,7 +211,9 @@ std::vector<Bytes> create_uplink_seeds() {
   update.request.tick = 20;
   update.parity_count = parity_count_max;
   update.may_request_resend = true;
+  update.stall_report = StallReport{{-1, 1}, true, 40};
   StreamUpdate last_update = update;
+  last_update.stall_report = StallReport{{std::numeric_limits<std::int32_t>::min(), 0}, false, 255};
   last_update.request.tick = std::numeric_limits<Tick>::max();
   return create_scripts<UplinkMessage>(
       {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}},
@@ -225,14 +227,20 @@ std::vector<Bytes> create_downlink_seeds() {
   return create_scripts<DownlinkMessage>(
       {FrameShard{30, 100, 1, 2, shard},
        StreamStatus{.clock = {9, 1s}, .first_acknowledged_sequence = 1, .acknowledged_ticks = {5, 6}},
-       SiteUpdate{1, {0, 0}, 500, {{"s3", {0, 0.001}, {.port = 1}}}}, PathChallenge{1},
-       StreamEnd{AttemptReason::session_closed}});
+       SiteUpdate{1,
+                  {0, 0},
+                  500,
+                  {{"s3", {0, 0.001}, {.port = 1}}},
+                  {{{30, 50, 255}}, {{90, 0, 0}}},
+                  {{{0, 1}, {{30, 50, 90}}}}},
+       PathChallenge{1}, StreamEnd{AttemptReason::session_closed}});
 }
 
 std::vector<Bytes> create_feed_request_seeds() {
-  const Bytes commands =
-      encode_commands({make_join(2, 5), make_tap(1, 2), DetachCommand{1, 1}, RenewCommand{1}, CloseCommand{2, 1},
-                       RegisterSiteCommand{{"s3", {1, 1}}}, RemoveSiteCommand{"s2"}});
+  const Bytes commands = encode_commands(
+      {make_join(2, 5), make_tap(1, 2), DetachCommand{1, 1}, RenewCommand{1}, CloseCommand{2, 1},
+       RegisterSiteCommand{{"s3", {1, 1}}}, RemoveSiteCommand{"s2"},
+       ReportStallsCommand{5, 1, {0, 1}, {2, {0, 40, 255}}, {65'535, {150}}, {{{-1, 1}, {{30, 50, 90}}}}}});
   return create_scripts<FeedRequest>({{.view_range_cm = get_tiny_game().get_profile().view_range_cm,
                                        .boot_id = 5,
                                        .subscription_id = 9,
@@ -246,16 +254,18 @@ std::vector<Bytes> create_feed_response_seeds() {
       encode_message(CellChange{0, {4}, {reinterpret_cast<const std::uint8_t*>(&avatar), sizeof avatar}});
   const Bytes inputs = encode_message(FeedInput{fuzzed_session_id, 1, {}});
   return create_scripts<FeedResponse>(
-      {FeedPong{1000s, {9, 1s}, 60}, FeedUpdate{.subscription_id = 1,
-                                                .clock = {9, 1s},
-                                                .tick = 60,
-                                                .is_snapshot = true,
-                                                .cell_changes = cells,
-                                                .dropped_cell_keys = {3},
-                                                .inputs = inputs,
-                                                .sessions = {{fuzzed_session_id, {1}}},
-                                                .rejections = {{fuzzed_session_id, 2}},
-                                                .site_changes = {RemoveSiteCommand{"s1"}}}});
+      {FeedPong{1000s, {9, 1s}, 60},
+       FeedUpdate{.subscription_id = 1,
+                  .clock = {9, 1s},
+                  .tick = 60,
+                  .is_snapshot = true,
+                  .cell_changes = cells,
+                  .dropped_cell_keys = {3},
+                  .inputs = inputs,
+                  .sessions = {{fuzzed_session_id, {1}}},
+                  .rejections = {{fuzzed_session_id, 2}},
+                  .site_changes = {RemoveSiteCommand{"s1"}},
+                  .stall_digest = StallDigest{{{30, 50, 90}}, std::vector<Hotspot>(200)}}});
 }
 
 std::vector<Bytes> create_peer_seeds() {
