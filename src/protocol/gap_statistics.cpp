@@ -11,6 +11,8 @@ constexpr std::uint64_t unit = 1U << 16U;
 constexpr Duration threshold_step = 4ms;
 /// Gaps stand out from a baseline only beyond this multiple of its rate.
 constexpr std::uint64_t baseline_factor = 3;
+/// Exposure is sampled, so a small one may have been missed altogether.
+constexpr std::uint64_t exposure_error_s = 2 * exposure_interval.count();
 /// Outside the peak, so that a single stray gap beside a one-off event is no recurrence.
 constexpr std::uint64_t recurring_gap_count_min = 2;
 /// One in this many gaps may exceed the respective quantile of a GapProfile.
@@ -85,7 +87,7 @@ std::uint64_t GapStatistics::count_recurring_gaps(std::size_t index, const GapSt
   if (baseline != nullptr && index < baseline->thresholds_.size()) {
     const std::uint64_t baseline_rate =
         baseline->thresholds_[index].gap_count / std::max<std::uint64_t>(1, round_count(baseline->exposure_));
-    explained_count += baseline_factor * baseline_rate * round_count(exposure_);
+    explained_count += baseline_factor * baseline_rate * (round_count(exposure_) + exposure_error_s);
   }
   return threshold.gap_count - std::min(threshold.gap_count, explained_count);
 }

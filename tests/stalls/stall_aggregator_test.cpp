@@ -92,10 +92,22 @@ TEST_F(StallAggregatorTest, gaps_that_the_boundaries_explain_make_no_hotspot) {
   EXPECT_EQ(aggregator.get_hotspots().size(), 1);
 }
 
+TEST_F(StallAggregatorTest, gaps_that_the_edges_pauses_explain_are_no_evidence_for_a_position) {
+  run_seconds(10, [&](int) {
+    aggregator.record_poll(now);
+    aggregator.record_poll(now + 44ms);
+  });
+  EXPECT_EQ(aggregator.get_stalls().site_gaps.get_gap(), 42ms);
+  run_seconds(10, [&](int) { add_vehicle(create_report(200, 56, true)); });
+  EXPECT_EQ(boundary_gap_count, 0);
+  EXPECT_TRUE(aggregator.get_hotspots().empty());
+}
+
 TEST_F(StallAggregatorTest, command_stays_bounded_under_a_flood) {
   run_seconds(30, [&](int) {
     for (int index = 0; index < 100; ++index) {
       add_vehicle(create_report(100.0 * index, 150, true));
+      add_vehicle(create_report(-100, 0));
       add_vehicle({{std::numeric_limits<std::int32_t>::min(), index}, true, 150});
     }
   });

@@ -39,25 +39,47 @@ void StallAggregator::record_poll(TimePoint now) {
 
 void StallAggregator::add_report(const ReportedStall& stall) {
   const StallReport& report = stall.report;
-  const std::chrono::milliseconds gap(report.gap_ms);
-  const bool is_gap = report.gap_ms != 0;
-  if (is_gap && !encode_gap(gap)) {
-    return;
+  if (report.gap_ms == 0) {
+    add_exposure(stall);
+  } else if (encode_gap(std::chrono::milliseconds(report.gap_ms))) {
+    add_gap(stall);
   }
-  // A gap that the city's boundaries explain makes no hotspot, and one that a hotspot explains raises no site's lead.
-  if (!is_gap || !report.is_near_boundary || gap > stalls_.boundary_gaps.get_gap()) {
+}
+
+void StallAggregator::add_exposure(const ReportedStall& stall) {
+  hotspot_finder_.add_report(stall);
+  if (Region* region = find_region(stall.report)) {
+    region->sample.exposure_s = static_cast<std::uint16_t>(std::min<std::int64_t>(
+        region->sample.exposure_s + exposure_interval.count(), std::numeric_limits<std::uint16_t>::max()));
+    interior_gaps_.add_exposure(region == &interior_ ? exposure_interval.count() : 0);
+  }
+}
+
+void StallAggregator::add_gap(const ReportedStall& stall) {
+  const StallReport& report = stall.report;
+  const std::chrono::milliseconds gap(report.gap_ms);
+  // Gaps of one cause differ by up to a tick. Those that occur all over the site say nothing about a position.
+  const bool is_site_wide = gap <= stalls_.site_gaps.get_gap() + tick_period;
+  if (!is_site_wide && (!report.is_near_boundary || gap > stalls_.boundary_gaps.get_gap())) {
     hotspot_finder_.add_report(stall);
   }
-  if (!report.is_near_boundary && hotspot_finder_.is_in_hotspot(report.position)) {
+  Region* region = find_region(report);
+  if (region == nullptr || !region->reporters.try_accept(stall.session_id)) {
     return;
   }
-  Region& region = report.is_near_boundary ? boundary_ : interior_;
-  if (!is_gap) {
-    region.sample.exposure_s = static_cast<std::uint16_t>(std::min<std::int64_t>(
-        region.sample.exposure_s + exposure_interval.count(), std::numeric_limits<std::uint16_t>::max()));
-  } else if (region.sample.gaps_ms.size() < gaps_per_sample_max && region.reporters.try_accept(stall.session_id)) {
-    region.sample.gaps_ms.push_back(report.gap_ms);
+  if (region == &interior_) {
+    interior_gaps_.add_gap(report.gap_ms);
   }
+  if (!is_site_wide && region->sample.gaps_ms.size() < gaps_per_sample_max) {
+    region->sample.gaps_ms.push_back(report.gap_ms);
+  }
+}
+
+StallAggregator::Region* StallAggregator::find_region(const StallReport& report) {
+  if (report.is_near_boundary) {
+    return &boundary_;
+  }
+  return hotspot_finder_.is_in_hotspot(report.position) ? nullptr : &interior_;
 }
 
 std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, Tick state_tick) {
@@ -67,7 +89,6 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
   command_time_ = advance_on_grid(command_time_.value_or(now), command_interval, now);
   pauses_.add_exposure(1);
   pauses_.finish_second();
-  interior_gaps_.add_sample(interior_.sample);
   interior_gaps_.finish_second();
   hotspot_finder_.finish_second();
   return ReportStallsCommand{.boot_id = boot_id_,

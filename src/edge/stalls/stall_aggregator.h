@@ -28,6 +28,10 @@ class StallAggregator {
     RecentReporters reporters;
   };
 
+  void add_exposure(const ReportedStall& stall);
+  void add_gap(const ReportedStall& stall);
+  /// Returns null for the interior's hotspots, whose gaps must not raise the lead of the whole site.
+  [[nodiscard]] Region* find_region(const StallReport& report);
   [[nodiscard]] GapProfile get_site_gaps() const;
 
   CoarsePosition site_position_;
