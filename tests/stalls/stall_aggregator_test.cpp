@@ -70,7 +70,7 @@ TEST_F(StallAggregatorTest, three_sessions_alone_teach_nothing) {
   EXPECT_EQ(boundary_gap_count, 3);
 }
 
-TEST_F(StallAggregatorTest, gaps_everywhere_yield_their_median_and_no_hotspot) {
+TEST_F(StallAggregatorTest, gaps_everywhere_yield_a_start_value_below_their_median_and_no_hotspot) {
   run_seconds(60, [&](int) {
     for (const double east_m : {100, 200, 300}) {
       for (const std::uint8_t gap_ms : {30, 42, 42, 42, 130, 0, 0}) {
@@ -78,7 +78,7 @@ TEST_F(StallAggregatorTest, gaps_everywhere_yield_their_median_and_no_hotspot) {
       }
     }
   });
-  EXPECT_EQ(aggregator.get_stalls().site_gaps.get_gap(), 42ms);
+  EXPECT_EQ(aggregator.get_stalls().site_gaps.get_gap(), 34ms);
   run_seconds(200, [&](int) { ASSERT_TRUE(aggregator.get_hotspots().empty()); });
   EXPECT_TRUE(aggregator.get_stalls().site_gaps.is_empty());
 }

@@ -8,6 +8,8 @@ namespace {
 
 /// These gaps cost every player of the site latency all the time, so they must be frequent and are soon forgotten.
 constexpr RecurrenceTest site_test{.decay_shift = 5, .episode_count_min = 3, .exposure_per_gap_max_s = 50};
+/// A client adds this much more margin to an expected gap than to its own gaps, which the start value must not exceed.
+constexpr int start_value_discount_ms = 8;
 constexpr Duration command_interval = 1s;
 /// Each change is sent to every client, so one that only shortens, moves or removes something waits this long.
 constexpr Duration relaxation_interval = 10s;
@@ -100,11 +102,11 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
 }
 
 GapProfile StallAggregator::get_site_gaps() const {
-  // Gaps that occur anywhere differ by radio, and each session soon knows its own, so it starts from their median.
-  const std::uint8_t median_ms = interior_gaps_.get_profile().quantiles_ms.front();
+  // Gaps that occur anywhere differ by radio, and each session soon knows its own, so this is only a start value.
+  const int median_ms = interior_gaps_.get_profile().quantiles_ms.front();
   GapProfile profile = pauses_.get_profile();
   for (std::uint8_t& quantile_ms : profile.quantiles_ms) {
-    quantile_ms = std::max(quantile_ms, median_ms);
+    quantile_ms = static_cast<std::uint8_t>(std::max<int>(quantile_ms, median_ms - start_value_discount_ms));
   }
   return profile;
 }
