@@ -1,0 +1,70 @@
+# Learning stalls across players
+
+## Problem
+
+A radio blacks out when it changes its cell: 40 ms at the median and 98 ms at p99 (Hassan et al., SIGCOMM 2022). Most
+sessions see one such blackout in minutes, so a session's own history never bridges it. With 1,000 simulated players,
+freeze p99 was 33 ms with blackouts of 40 ms, and 67 ms with 26 to 88 ms (carried over, not repeated). A fixed extra lead
+costs latency on every clean link, and needs an operator who knows the radio.
+
+## Design
+
+[The manual](../docs/feed.md#stalls) has the rules. One class of integer statistics, `GapStatistics`, serves all four
+causes. It counts, for each length, the gaps that are at least that long, so every test applies per length: short loss
+bursts everywhere do not hide long blackouts at boundaries, and one long hiccup does not lengthen a short recurring gap.
+
+These options were rejected on paper, without measurements.
+
+| Option | Why not |
+| --- | --- |
+| Boundary statistics per site | About 13 vehicles cross in the first 20 s of 15 sites, so most sites would have seen one or none. |
+| A grid of cells in the log | It stores single reports, and noise splits one spot's evidence among cells. |
+| A quorum of distinct players | One hiccup of a host reaches thousands. Recurrence in time is what tells it from a radio. |
+| Telling lost from held packets | The controller measures both as lateness and reacts alike, so the flag had no reader. |
+| Broadcasting changes to edges | Answering each edge's report needs no change tracking, and repairs any loss within 1 s. |
+| A setting that seeds the log | `handover_extra_lead_ms` already is a floor near boundaries from the first second. |
+
+## Results
+
+Simulated rush hour of 2,000 players with 20 s of warm-up. Seed 1 ran the bundled game for 50 s, before the corrections
+below. Seeds 2 and 3 ran the tiny game for 60 s, with all but the last.
+
+| Blackouts | Seed | Count | Bridged | Missed refreshes | Freeze p99 | Tap p99 | Predicted frames |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40 ms | 1 | | 100% | 0.0002% | 0 | 127 ms | 31% |
+| 40 ms | 2 | 1,188 | 100% | 0.0001% | 0 | 126 ms | 24% |
+| 40 ms | 3 | 1,096 | 100% | 0.0001% | 0 | 123 ms | 24% |
+| 26 to 88 ms | 1 | | 100% | 0.0002% | 0 | 169 ms | 31% |
+| 26 to 88 ms | 2 | 1,188 | 100% | 0.0001% | 0 | 166 ms | 24% |
+| 26 to 88 ms | 3 | 1,095 | 100% | 0.0000% | 0 | 166 ms | 24% |
+
+The last column is the price: a quarter of all play is within the position error or 1 s of a boundary. With 600 players,
+the boundary profile appeared within 10 s, and nothing was learned in 55 s on the reference link.
+
+| Cost in a loop, with warm caches | Clean | Busy |
+| --- | --- | --- |
+| Edge with 133 players; busy is 16 gaps per second | 5 µs per s | 21 µs per s |
+| Node with 300 sites that feeds 150; busy is 8 hotspots at every site | 0.24 ms per s | 7.3 ms per s |
+| Share of the log at 40,000 players, computed | 0.4% | 1.5% |
+
+## What went wrong
+
+- The first baseline of a hotspot was the site's own statistics. A zone that every player of a site passed was most of
+  that baseline, never stood out, and raised the whole site's lead instead. Each cluster now has a baseline without itself.
+- That baseline kept collecting clean exposure while the cluster was empty, so a spot that was visited only during
+  site-wide trouble became a hotspot afterwards. It now counts only while the cluster has players.
+- An 80 ms Wi-Fi stall every second produced 12 false hotspots, since clusters had gaps before their first sample of
+  exposure. Pauses of 40 ms produced four, and a boundary profile of 62 ms. Allowing for 4 s of unsampled exposure, and
+  ignoring gaps within a tick of the site's own, together removed the hotspots. The boundary profile still appeared in one
+  of six samples, and bursts of loss still made one hotspot for a while.
+- Arrays of fixed size added 2 KB of zeros to every snapshot. Only thresholds with counts are stored now.
+- The start value for gaps all over a site trades a joiner's first freezes against latency. With the Wi-Fi stall, 400
+  players and one seed:
+
+| Start value | Missed refreshes | Tap p99 |
+| --- | --- | --- |
+| None | 0.0081% | 200 ms |
+| The median | 0.0004% | 207 ms |
+| The median minus 8 ms (chosen) | 0.0004% | 202 ms |
+
+With loss in bursts of 20 ms, the three gave 0.059%, 0.052% and 0.064%, which one seed cannot tell apart.
