@@ -11,6 +11,8 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
   control_ = {update.bitrate_kbit_per_s == 0 ? bitrate_max : std::min(update.bitrate_kbit_per_s, bitrate_max),
               update.unacknowledged_tick_count_max};
   should_send_checksum_ = update.should_send_checksum;
+  has_missed_update_ = has_missed_update_ || update.request.tick > requested_tick_ + 1;
+  requested_tick_ = std::max(requested_tick_, update.request.tick);
   handle_feedback(update.feedback);
 }
 
@@ -22,10 +24,15 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
   } else if (!is_lossless && is_in_handover) {
     signature = compute_signature(context_.game.get_profile().frame_format, context_.pixels);
   }
+  // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
+  EncoderControl control = control_;
+  if (std::exchange(has_missed_update_, false) || header.tick > requested_tick_) {
+    control.unacknowledged_tick_count_max = 0;
+  }
   // The prefix names the references, so it is written after the image, and ends where that starts.
   const MutableByteView buffer = context_.payload;
   const EncodedFrame encoded =
-      encoder_->encode({header.tick, header.pose.pose, context_.pixels, control_},
+      encoder_->encode({header.tick, header.pose.pose, context_.pixels, control},
                        buffer.subspan(frame_prefix_size_max, context_.codec->get_encoded_size_max()));
   header.previous_tick = encoded.link.previous_tick;
   header.reference_tick = encoded.link.reference_tick;

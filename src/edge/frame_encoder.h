@@ -24,6 +24,9 @@ class FrameEncoder {
   WorkerContext& context_;
   std::unique_ptr<StreamEncoder> encoder_;
   EncoderControl control_;
+  Tick requested_tick_ = 0;
+  /// An update has been missed since the last frame.
+  bool has_missed_update_ = false;
   bool should_send_checksum_ = false;
 };
 

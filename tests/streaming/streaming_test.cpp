@@ -74,6 +74,20 @@ TEST(InterStream, displays_only_exact_frames_and_resumes_under_heavy_loss) {
   }
 }
 
+TEST(InterStream, a_blackout_misses_as_few_refreshes_as_with_independent_frames) {
+  const auto count_missed_refreshes = [](std::string codec_name) {
+    Scenario scenario = create_video_riders(20, std::move(codec_name));
+    scenario.link_events = {{.start_s = 2, .end_s = 2.06, .overrides = {{&LinkParameters::loss_percent, 100}}}};
+    SimulatedCluster cluster(scenario, get_creatures_game());
+    cluster.advance_time(3s);
+    return cluster.get_player_counters().missed_refresh_count;
+  };
+  const std::uint64_t tile_count = count_missed_refreshes("tile");
+  EXPECT_GE(tile_count, 40U);
+  // Waiting for the client's report of the loss would add at least one refresh for each of the 20 players.
+  EXPECT_LT(count_missed_refreshes("inter"), tile_count + 10);
+}
+
 TEST(InterStream, paces_frames_of_several_erasure_blocks) {
   Scenario scenario = create_video_riders(1, "inter");
   scenario.frame_scale = 10;
