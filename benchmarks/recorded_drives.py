@@ -76,8 +76,9 @@ def measure_trace(trace_path: Path, directory: Path, arguments: argparse.Namespa
     trace = read_trace(trace_path, MAHIMAHI_DELAY_MS, arguments.frame_bytes)
     scenario_path = write_scenario(directory, trace_path, trace, arguments)
     history_directory = directory / "result" / "history"
-    command = (["run", scenario_path, "--output", history_directory.parent, "--history"] if arguments.real else
-               ["simulate", "--scenario", scenario_path, "--history", history_directory])
+    command: list[str | Path] = (
+        ["run", scenario_path, "--output", history_directory.parent, "--history"] if arguments.real else
+        ["simulate", "--scenario", scenario_path, "--history", history_directory])
     result = subprocess.run([arguments.program.resolve(), *command], capture_output=True, text=True)
     # Status 1 is a violated promise, which a freeze is.
     if result.returncode not in (0, 1):
@@ -91,13 +92,13 @@ def measure_trace(trace_path: Path, directory: Path, arguments: argparse.Namespa
             display_times_ms.setdefault(row["player_id"], []).append(int(row["display_us"]) / 1000)
             pose_ages_ms.append((int(row["display_us"]) - int(row["pose_us"])) / 1000)
     missed_count = arguments.players * refresh_count - len(pose_ages_ms)
-    freeze_ms = max(end - start for times in display_times_ms.values() for start, end in zip(times, times[1:])) - TICK_MS
+    gap_ms = max(end - start for times in display_times_ms.values() for start, end in zip(times, times[1:]))
     bounds = [sum(compute_bound(trace, 1000 * WARMUP_S + trace.period_ms * index / arguments.players, refresh_count,
                                 arguments.budget_ms, needs_pose) for index in range(arguments.players))
               for needs_pose in (True, False)]
     recoveries = [row for row in read_table(history_directory, "handovers") if row["kind"] == "recovery"]
     return [trace_path.name, str(arguments.players * refresh_count), str(missed_count), str(bounds[0]),
-            f"{missed_count / bounds[0]:.2f}" if bounds[0] else "-", str(bounds[1]), f"{freeze_ms:.0f}",
+            f"{missed_count / bounds[0]:.2f}" if bounds[0] else "-", str(bounds[1]), f"{gap_ms - TICK_MS:.0f}",
             f"{sorted(pose_ages_ms)[len(pose_ages_ms) * 99 // 100]:.0f}",
             str(sum(row["outcome"] == "completed" for row in recoveries)), str(len(recoveries))]
 

@@ -134,7 +134,7 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
   }
   // On a very long path, a late frame is better than a request that the edge cannot predict.
   lead = std::min(lead, conditions.presentation_delay + predictable_time);
-  plan_.downlink_margin = std::min(get_downlink_margin(), (lead - round_trip) / 2);
+  plan_.downlink_margin = std::min(get_downlink_margin(), std::max(lead - round_trip, slack_min) / 2);
   plan_.pose_lead = std::max(lead, plan_.pose_lead - release);
 
   const auto get_state_lag = [&](Duration presentation_delay) {

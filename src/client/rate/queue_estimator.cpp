@@ -8,6 +8,8 @@ constexpr double time_constant_ns = Duration(250ms).count();
 constexpr double retained_share_per_frame = 1 - 1.0 / 12;
 /// The backlog of a stall on a fast link is delivered sooner.
 constexpr Duration busy_time_min = 40ms;
+/// Fewer shards need not include a pair.
+constexpr int shard_count_min = 3;
 /// Exceeds the jitter and the resolution of the send times.
 constexpr Duration wait_time_min = 5ms;
 /// With fewer paired shards than this share of the bytes, nothing tells a longer path from a queue.
@@ -23,10 +25,12 @@ void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacin
   if (wait_time_ == Duration{}) {
     all_shards_ = paired_shards_ = {};
     busy_time_ = {};
+    shard_count_ = 0;
     return;
   }
   const auto spacing_ns = static_cast<double>(spacing.count());
   busy_time_ += spacing;
+  shard_count_ = std::min(shard_count_ + 1, shard_count_min);
   const double retained_share =
       std::min(1 / (1 + spacing_ns / time_constant_ns), arrival.frame_size > 0 ? retained_share_per_frame : 1);
   const auto size = static_cast<double>(arrival.packet_size);
@@ -39,7 +43,7 @@ void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacin
 }
 
 bool QueueEstimator::has_queue() const {
-  return wait_time_ >= wait_time_min && busy_time_ >= busy_time_min &&
+  return wait_time_ >= wait_time_min && busy_time_ >= busy_time_min && shard_count_ >= shard_count_min &&
          (paired_shards_.size < paired_share_min * all_shards_.size ||
           paired_shards_.ns >= busy_share_min * paired_shards_.size * get_ns_per_byte());
 }

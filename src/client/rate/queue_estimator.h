@@ -27,6 +27,7 @@ class QueueEstimator {
 
   Duration wait_time_{};
   Duration busy_time_{};
+  int shard_count_ = 0;
   Totals all_shards_;
   /// The shards that followed another one of the same frame.
   Totals paired_shards_;

@@ -11,7 +11,7 @@ constexpr Duration drain_time = 400ms;
 constexpr double utilization_min = 0.4;
 /// A capacity that is no longer measured is probed: it doubles in this time, and then ever
 /// faster.
-constexpr Duration probe_time = 1s;
+constexpr Duration probe_time = 600ms;
 constexpr double ns_per_byte_min = 1;
 constexpr double size_weight = 1.0 / 8;
 constexpr double frame_rate_min = 4;
@@ -29,8 +29,13 @@ constexpr int large_frame_count = 3;
 /// More lead hides a queue up to these limits, so a few large frames cost no frame and no twin. A twin yields first.
 constexpr Duration wait_time_max = 80ms;
 constexpr Duration overload_time_max = 250ms;
+/// An overload that follows another this soon is no exception.
+constexpr Duration overload_memory = 1s;
 constexpr Duration twin_wait_time_max = 70ms;
 constexpr Duration twin_overload_time_max = 200ms;
+/// For this long after a queue, a silent link is taken for a slow one, which is about to deliver this many frames.
+constexpr Duration bottleneck_memory = 10s;
+constexpr double silent_frame_count = 12;
 
 }  // namespace
 
@@ -63,6 +68,17 @@ void RateController::record_arrival(TimePoint now, const ShardArrival& arrival) 
   overload_.update_state(now, get_frame_share(1) < 1, get_wait_time() > wait_time_max, overload_time_max);
 }
 
+void RateController::record_silence(TimePoint now) {
+  if (frame_size_ == 0 || now - queue_measurement_.time > bottleneck_memory) {
+    return;
+  }
+  const double silence_ns = static_cast<double>((now - arrival_time_).count());
+  if (const double ns_per_byte = silence_ns / (silent_frame_count * frame_size_); ns_per_byte > ns_per_byte_) {
+    ns_per_byte_ = ns_per_byte;
+    overload_.update_state(now, get_frame_share(1) < 1, true, {});
+  }
+}
+
 double RateController::Measurement::get_ns_per_byte(TimePoint now) const {
   const double age = to_seconds(now - time) / to_seconds(probe_time);
   return age < 4 && ns_per_byte > 0 ? ns_per_byte * std::exp2(-age * age) : 0;
@@ -70,7 +86,9 @@ double RateController::Measurement::get_ns_per_byte(TimePoint now) const {
 
 void RateController::Overload::update_state(TimePoint now, bool is_over_budget, bool is_urgent, Duration timeout) {
   start_time = is_over_budget ? std::min(start_time, now) : never;
-  is_confirmed = is_over_budget && (is_confirmed || is_urgent || now - start_time >= timeout);
+  is_confirmed =
+      is_over_budget && (now - confirmation_time < overload_memory || is_urgent || now - start_time >= timeout);
+  confirmation_time = is_confirmed ? now : confirmation_time;
 }
 
 void RateController::record_frame_size(TimePoint now, const ShardArrival& arrival) {

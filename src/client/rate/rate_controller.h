@@ -12,6 +12,8 @@ class RateController {
   RateController(const FrameFormat& format, bool is_lossless);
 
   void record_arrival(TimePoint now, const ShardArrival& arrival);
+  /// Call it once per tick. Otherwise a link that has stopped would be filled at the full rate until it returns.
+  void record_silence(TimePoint now);
 
   /// Returns how many shards per tick fit beside the data shards of frame_count frames. Negative on overload.
   [[nodiscard]] int get_spare_shard_count(int frame_count) const;
@@ -47,6 +49,7 @@ class RateController {
     void update_state(TimePoint now, bool is_over_budget, bool is_urgent, Duration timeout);
 
     TimePoint start_time = never;
+    TimePoint confirmation_time = distant_past;
     bool is_confirmed = false;
   };
 

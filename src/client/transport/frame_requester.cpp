@@ -12,11 +12,14 @@ constexpr int input_repeat_count = 6;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
 constexpr TickCount correction_tick_count_max = 12;
 constexpr TickCount pose_history_interval_tick_count = 3;
+/// A resend is larger than its frame, and the link must still carry the stream beside the resends.
+constexpr int resend_time_ratio = 4;
 
 }  // namespace
 
 TimePoint FrameRequester::send_requests(TimePoint now) {
   const PresentationTimeline& timeline = context_.timeline;
+  context_.rate.record_silence(now);
   record_gaps(now);
   const PlayoutConditions conditions = get_conditions(now);
   const RequestPlan& plan = context_.playout.plan_requests(now, conditions);
@@ -196,7 +199,8 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
                                              stream->get_receive_time() + transmission_time);
       if (may_send && now >= resend_time) {
         resend.requests.push_back(sent->request);
-        resend_check_time_ = now + resend_interval + transmission_time;
+        resend_check_time_ =
+            now + resend_interval + resend_time_ratio * std::ssize(resend.requests) * transmission_time;
       }
       check_time = std::min(check_time, resend_time);
     }
