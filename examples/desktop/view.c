@@ -28,7 +28,9 @@ void open_view(struct View* view, twinrender_frame_format format) {
   check_sdl(view->renderer != NULL);
   view->texture = SDL_CreateTexture(view->renderer, SDL_PIXELFORMAT_IYUV, SDL_TEXTUREACCESS_STREAMING,
                                     (int)format.width, (int)format.height);
-  check_sdl(view->texture != NULL);
+  view->scaled_texture =
+      SDL_CreateTexture(view->renderer, SDL_PIXELFORMAT_RGB888, SDL_TEXTUREACCESS_TARGET, view_width, view_height);
+  check_sdl(view->texture != NULL && view->scaled_texture != NULL);
   SDL_SetYUVConversionMode(SDL_YUV_CONVERSION_BT601);
   SDL_SetRenderDrawBlendMode(view->renderer, SDL_BLENDMODE_BLEND);
 }
@@ -42,6 +44,9 @@ void close_view(struct View* view) {
 
 void upload_frame(struct View* view, const twinrender_frame* frame, const uint8_t* pixels) {
   check_sdl(SDL_UpdateTexture(view->texture, NULL, pixels, (int)view->format.width) == 0);
+  check_sdl(SDL_SetRenderTarget(view->renderer, view->scaled_texture) == 0);
+  SDL_RenderCopy(view->renderer, view->texture, NULL, NULL);
+  SDL_SetRenderTarget(view->renderer, NULL);
   view->frame = *frame;
 }
 
@@ -78,15 +83,12 @@ static void draw_frame(const struct View* view, const struct Avatar* avatar) {
   // The renderer snaps the pose to whole pixels.
   const double rendered_yaw = trunc(view->frame.pose.yaw / angle_per_frame_pixel) * angle_per_frame_pixel;
   const double rendered_pitch = trunc(view->frame.pose.pitch / angle_per_frame_pixel) * angle_per_frame_pixel;
-  const int width = (int)lround(view->format.width * angle_per_frame_pixel / angle_per_view_pixel);
-  const int height = (int)lround(view->format.height * angle_per_frame_pixel / angle_per_view_pixel);
   const int right_shift = (int)lround(remainder(rendered_yaw - avatar->yaw, angle_per_turn) / angle_per_view_pixel);
   const int down_shift = (int)lround((avatar->pitch - rendered_pitch) / angle_per_view_pixel);
-  const SDL_Rect target = {(view_width - width) / 2 + right_shift, (view_height - height) / 2 + down_shift, width,
-                           height};
+  const SDL_Rect target = {right_shift, down_shift, view_width, view_height};
   // The unshifted frame fills the border that the shift uncovers.
-  SDL_RenderCopy(view->renderer, view->texture, NULL, NULL);
-  SDL_RenderCopy(view->renderer, view->texture, NULL, &target);
+  SDL_RenderCopy(view->renderer, view->scaled_texture, NULL, NULL);
+  SDL_RenderCopy(view->renderer, view->scaled_texture, NULL, &target);
 }
 
 /// North is up, and the avatar is in the center.

@@ -15,6 +15,8 @@ struct View {
   SDL_Window* window;
   SDL_Renderer* renderer;
   SDL_Texture* texture;
+  /// At the view's size. A copy that both scales and clips would make the picture wobble as it shifts.
+  SDL_Texture* scaled_texture;
   twinrender_frame_format format;
   twinrender_frame frame;  ///< In texture. Its tick is 0 before the first.
   char messages[message_count][message_size];
