@@ -3,7 +3,7 @@
 ## Problem
 
 The transport assumed independent frames of at most 229 KB, decoded in `get_frame` under the client's lock (9.5 ms for two
-720p streams). Header, status and shard fields took 132 bytes of a one-shard frame, against an `inter` image of about 500.
+720p streams). Header, status and shard fields took 132 bytes of a one-shard frame, against an `inter` image of 618.
 All figures here are simulated, on generated rush hours.
 
 ## Decoding outside the lock

@@ -189,9 +189,12 @@ SimulatedEdge& SimulatedCluster::start_duplicate_edge(const SimulatedEdge& edge)
 
 std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_index, const Address& address) {
   const ScenarioSite& site = scenario_.sites[site_index];
+  // A scaled frame takes milliseconds, so one worker would serve only a few sessions.
+  const std::size_t default_worker_count =
+      scenario_.frame_scale > 1 ? std::clamp<std::size_t>(site.max_sessions, 1, worker_count_max) : 1;
   EdgeSettings settings{.site = {site.id, site.position, address},
                         .max_sessions = site.max_sessions,
-                        .worker_count = site.worker_count.value_or(1),
+                        .worker_count = site.worker_count.value_or(default_worker_count),
                         .poll_interval = scenario_.edge_poll_interval,
                         .is_admission_enabled = scenario_.is_admission_enabled,
                         .token_keys = {token_key_},

@@ -70,7 +70,7 @@ class LossyTwinExperiment {
         continue;
       }
       if (Transition transition(format_, source_stream.picture, twin_stream.picture, true, lossy_block_offset_max);
-          transition.predict_flicker() <= 1) {
+          transition.predict_flicker() <= lossy_predicted_flicker_max) {
         for (api::Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
           transmit(twin_stream, tick + ticks_after, render_tick(*twin, tick + ticks_after));
           transition.apply(ticks_after, twin_stream.picture);

@@ -4,9 +4,6 @@ namespace twinrender {
 namespace {
 
 constexpr float visible_flicker = 1;
-/// The quantization errors of two lossy streams change from frame to frame, which a prediction from one pair omits.
-/// See journal/lossy-gate.md.
-constexpr float lossy_predicted_flicker_max = 0.8F;
 
 }  // namespace
 
