@@ -131,13 +131,21 @@ TEST_P(RateControl, link_that_stalls_again_and_again_causes_no_recovery) {
 }
 
 TEST_P(RateControl, resends_during_a_delay_spike_do_not_fill_a_limited_link) {
-  scenario.link.bandwidth_kbit_per_s = 10 * get_data_kbit_per_s();
-  scenario.link.queue_packets = 4000;
-  // The stalls teach the client a lead in which resends fit.
-  scenario.link.stall_ms = 80;
-  scenario.link.stall_period_s = 0.5;
-  run_events({create_event(1, &LinkParameters::base_delay_ms, 200)});
-  EXPECT_LT(measure_playback(1, 10).gap_max, 300ms);
+  scenario.link.bandwidth_kbit_per_s = 8000;
+  // Resends fit into this lead. They are counted, since the queue that they cause looks like more of the spike.
+  scenario.client.handover_extra_lead = 80ms;
+  scenario.players.clear();
+  add_players(scenario, player_count, 148, 148);
+  scenario.link_events = {create_event(1, &LinkParameters::base_delay_ms, 200)};
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  cluster.advance_time(2s);
+  double bit_count = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    bit_count += datagram.direction == LinkDirection::downlink ? 8.0 * static_cast<double>(datagram.data.size()) : 0;
+    return true;
+  });
+  cluster.advance_time(500ms);
+  EXPECT_LT(bit_count / 1000 / player_count / 0.5, scenario.link.bandwidth_kbit_per_s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Codecs, RateControl, testing::Values("inter", "tile"));

@@ -55,6 +55,7 @@ void RateController::record_arrival(TimePoint now, const ShardArrival& arrival) 
   if (const std::optional<double> ns_per_byte = dispersion_.get_ns_per_byte(now)) {
     dispersion_measurement_ = {now, *ns_per_byte};
   }
+  has_overflowed_ = has_overflowed_ && queue_.has_queue();
   if (queue_.has_queue()) {
     queue_measurement_ = {now, queue_.get_ns_per_byte()};
   }
@@ -101,7 +102,7 @@ void RateController::record_frame_size(TimePoint now, const ShardArrival& arriva
 }
 
 double RateController::get_budget_size() const {
-  const double drain_share = to_seconds(get_wait_time()) / to_seconds(drain_time);
+  const double drain_share = has_overflowed_ ? 1 : to_seconds(get_wait_time()) / to_seconds(drain_time);
   return std::max(utilization_max - drain_share, utilization_min) * static_cast<double>(tick_period.count()) /
          ns_per_byte_;
 }

@@ -6,12 +6,14 @@
 namespace twinrender {
 
 /// Bounds the downlink's queue. It keeps a byte budget per tick, which first limits parity, resends and twins, then a
-/// lossy codec's bitrate, and last the frame rate. Loss is no input. See journal/rate-control.md.
+/// lossy codec's bitrate, and last the frame rate. Loss without a queue is no input. See journal/rate-control.md.
 class RateController {
  public:
   RateController(const FrameFormat& format, bool is_lossless);
 
   void record_arrival(TimePoint now, const ShardArrival& arrival);
+  /// A loss while a queue exists may be its overflow, so the queue is drained as fast as a long one.
+  void record_loss() { has_overflowed_ = is_congested(); }
   /// Call it once per tick. Otherwise a link that has stopped would be filled at the full rate until it returns.
   void record_silence(TimePoint now);
 
@@ -76,6 +78,7 @@ class RateController {
   double frame_size_ = 0;
   double frame_size_deviation_ = 0;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
+  bool has_overflowed_ = false;
   Overload overload_;
   Overload twin_overload_;
   double bitrate_min_kbit_per_s_;  ///< 0 for a lossless codec.

@@ -187,6 +187,11 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
     if (!first_frame) {
       continue;
     }
+    // A path that delays by more than the slack would deliver every request, and every resend too late.
+    const Duration slack = context_.playout.get_plan().pose_lead - stream->get_round_trip();
+    if (std::max(context_.rate.get_excess_delay(), now - stream->get_receive_time() - tick_period) > slack) {
+      continue;
+    }
     ResendRequest resend;
     const Tick expired_tick = context_.timeline.get_tick_at_deadline(now + stream->get_round_trip());
     for (Tick tick = std::max(expired_tick, first_frame->tick) + 1; tick <= context_.requested_tick; ++tick) {

@@ -16,6 +16,9 @@ class LossCounter {
     missing_count_min_ = std::min(missing_count_min_, expected_count_ - ++received_count_);
   }
 
+  /// True if an earlier datagram than packet_number has not arrived, and no later one has either.
+  [[nodiscard]] bool follows_gap(std::uint64_t packet_number) const { return packet_number > expected_count_; }
+
   /// Returns how many more datagrams have been missing ever since the previous call. A reordered one has not.
   std::uint64_t take_loss_count() {
     const std::uint64_t lost_count = std::exchange(missing_count_min_, expected_count_ - received_count_);

@@ -32,6 +32,9 @@ bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
     return false;
   }
   receive_time_ = now;
+  if (losses_.follows_gap(opened->packet_number)) {
+    context_.rate.record_loss();
+  }
   losses_.record_packet(opened->packet_number);
   std::visit(Overloaded{
                  [&](const FrameShard& shard) { handle_shard(now, shard); },

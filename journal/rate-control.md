@@ -1,0 +1,78 @@
+# Rate control, queues and delay spikes
+
+## Problem
+
+At 1.5 Mbit/s behind a queue of 256 packets, no frame was displayed for the rest of the run: congestion lowered only
+parity, round trips above 500 ms were ignored, and a frame more than 12 ticks late was discarded. 200 ms more delay for
+1 s caused ungated recoveries, a further freeze after the link was normal, and another 2 to 4 s later. All figures here
+are simulated.
+
+## Design
+
+- **A queue is measured one way.** Each shard carries the edge's send time in 2 bytes. Round trips were rejected: they
+  need a complete frame, which a full queue rarely delivers, and they mix in the uplink.
+- **A longer path is not a queue.** Both raise the delay, but only a busy link spaces the shards of one frame. Without
+  that check the spike tests fail. Where frames are single datagrams, a delay that stays constant for 360 ms becomes
+  the path's.
+- **The budget** is 90% of the capacity, and down to 40% while a queue drains or has overflowed. The capacity is the
+  queue's delivery rate, or a lower confidence bound from the shards' spacing. Unmeasured, it doubles in 0.6 s and then
+  ever faster. Parity, resends and twins get what the frames leave; then the bitrate falls, and last the frame rate.
+- **Late frames are displayed**, whatever their age, unless the application was suspended.
+- **The edge bounds its deadlines by the tick clock**, and renders for 12 ticks after an update's arrival, not after its
+  tick. The client's lead stops at what can be predicted.
+- **Clock readings count only at the least round trip of 15 to 30 s.** Half of a longer one may be all uplink.
+- **The failure timeout grows** by the queue's delay, and after a recent silence above 100 ms. Staleness is judged at
+  the time of sending.
+
+## What each step gained
+
+Six players. A spike is one way, in both directions.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Budget and late frames: refreshes with a frame at 1.5 Mbit/s, `tile` | None | 99.7% |
+| Deadlines by the tick clock, with no silence counted while frames are ahead: longest freeze in a 1 s spike | 1,767 ms, 110 recovery attempts | 1,000 ms, none |
+| The same, with fewer updates: frames per second on a 30 kbit/s uplink | 5 | 55 |
+| No skipping of ticks with time to spare: refreshes missed after a 200 ms spike | 5 | 0 |
+| Resends paced by their transmission time: longest freeze in a 200 ms spike at 4 Mbit/s | 433 ms | 200 ms |
+| No resends while the delay exceeds the slack: bytes sent in such a spike at 8 Mbit/s | 11.8 Mbit/s | 4.1 Mbit/s |
+| A silent bottleneck counts as slow: ratio to the bound on the LTE drive | 2.86 | 1.93 |
+| A queue needs three shards: the same on the LTE drive, and on the 5G arterial drive | 1.93, 4.30 | 1.78, 1.58 |
+
+## Failures and wrong guesses
+
+- Lowering the frame rate as soon as frames exceeded the budget froze handovers on links with room for two streams,
+  since `inter` frames vary from 300 to 3,000 bytes. Now lead hides up to 80 ms of queue first.
+- A stream sent a keyframe per tick until its first feedback: three of 3.2 KB at each handover. It now sends one.
+- Without parity there are no pairs, and the estimate from their spacing vanished, which admitted a twin. It now ages
+  like any measurement.
+- The freeze after a spike was first blamed on the edge's ring of 16 requests. Doubling it changed nothing; the first
+  updates on the short path still carried the long path's budget.
+- Following the latest frames' size instead of the mean gained nothing on shallow queues, and lengthened gaps on deep ones.
+- On the LTE drive, probing in 0.3 to 1 s, draining in 0.4 to 1.5 s and three strengths of the silence rule all gave 1.69
+  to 1.78.
+
+## Recorded drives
+
+`benchmarks/recorded_drives.py`, ten players, `inter`. The aim of 1.25 times the bound is **missed**.
+
+| Trace | Missed refreshes | Bound | Ratio | Bound with stale poses | Recovery attempts |
+| --- | --- | --- | --- | --- | --- |
+| CICV5G arterial, 72 s | 234 | 147 | 1.59 | 30 | 0 |
+| CICV5G urban, 244 s | 226 | 90 | 2.51 | 10 | 0 |
+| Mahimahi LTE driving, 120 s | 8,616 | 5,052 | 1.71 | 5,052 | 0 |
+
+The 5G drives have two or three spikes of 130 to 160 ms one way, 20 to 120 s apart. The longest freeze, 150 ms, is the
+spike itself. The oracle holds the whole budget throughout, whereas the playout controller spends none on gaps that it
+cannot bridge. On the LTE drive the oracle knows each outage beforehand, and its frames stay at 850 bytes, whereas real
+ones grow when they are sparse.
+
+## Limits
+
+- What was sent before a queue is detected must still pass it. After a fall to 150 kbit/s that took up to 6 s, in which
+  frames were displayed late. So it did at 300 kbit/s for a player in a handover, since a released stream's datagrams
+  are not counted.
+- A queue of 4 to 6 packets at 240 to 300 kbit/s overflows when the head turns, and `inter` then freezes for about 250 ms, and
+  for up to 600 ms when the bandwidth falls.
+- A spike on the path to one site only looks like that site's death, and causes a recovery.
+- A link without room for two streams postpones handovers, also those of a draining site.
