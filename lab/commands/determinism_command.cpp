@@ -48,8 +48,10 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   const Scenario scenario = arguments.scenario_path.empty()
                                 ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
                                 : load_scenario(arguments.scenario_path);
-  check_edge_start({.site = {.id = "determinism"}, .codec_name = arguments.codec_name.value_or(scenario.codec_name)},
-                   game);
+  EdgeSettings settings;
+  settings.site.id = "determinism";
+  settings.codec_name = arguments.codec_name.value_or(scenario.codec_name);
+  check_edge_start(settings, game);
   const DeterminismResult result = check_determinism(game, scenario, arguments.rendered_player_count);
   const auto divergence = result.divergence ? result.divergence : find_divergence(result.checksums, reference);
   if (divergence) {

@@ -237,10 +237,13 @@ std::vector<Bytes> create_downlink_seeds() {
 }
 
 std::vector<Bytes> create_feed_request_seeds() {
-  const Bytes commands = encode_commands(
-      {make_join(2, 5), make_tap(1, 2), DetachCommand{1, 1}, RenewCommand{1}, CloseCommand{2, 1},
-       RegisterSiteCommand{{"s3", {1, 1}}}, RemoveSiteCommand{"s2"},
-       ReportStallsCommand{5, 1, {0, 1}, {2, {0, 40, 255}}, {65'535, {150}}, {{{-1, 1}, {{30, 50, 90}}}}}});
+  ReportStallsCommand report{.boot_id = 5, .request_tick = 1, .site_position = {0, 1}};
+  report.boundary_sample = {2, {0, 40, 255}};
+  report.interior_sample = {65'535, {150}};
+  report.hotspots.push_back({{-1, 1}, {{30, 50, 90}}});
+  const Bytes commands =
+      encode_commands({make_join(2, 5), make_tap(1, 2), DetachCommand{1, 1}, RenewCommand{1}, CloseCommand{2, 1},
+                       RegisterSiteCommand{{"s3", {1, 1}}}, RemoveSiteCommand{"s2"}, report});
   return create_scripts<FeedRequest>({{.view_range_cm = get_tiny_game().get_profile().view_range_cm,
                                        .boot_id = 5,
                                        .subscription_id = 9,
