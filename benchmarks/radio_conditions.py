@@ -100,10 +100,11 @@ def play_scenario(arguments: argparse.Namespace, scenario_path: Path, directory:
 
 def list_misses(condition: Condition, report: dict[str, Any]) -> list[str]:
     upper_limits = {"freeze_p99_ms": 0} | condition.upper_limits
-    return (["promises"] * report["exit_status"]
-            + [name for name, guard in report[condition.guards_key].items() if not guard["has_passed"]]
-            + [name for name, limit in upper_limits.items() if report[name] is None or report[name] > limit]
-            + [name for name, limit in condition.lower_limits.items() if report[name] is None or report[name] < limit])
+    misses = ["promises"] * report["exit_status"]
+    misses += [name for name, guard in report[condition.guards_key].items() if not guard["has_passed"]]
+    misses += [name for name, limit in upper_limits.items() if report[name] is None or report[name] > limit]
+    misses += [name for name, limit in condition.lower_limits.items() if report[name] is None or report[name] < limit]
+    return list(dict.fromkeys(misses))
 
 
 def run_condition(arguments: argparse.Namespace, name: str, seed: int) -> tuple[list[str], list[str]]:

@@ -169,7 +169,6 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
       {"freeze_p99_ms", get_percentile(totals.completed_freezes_ms, 99)},
       {"freeze_p999_ms", get_percentile(totals.completed_freezes_ms, 99.9)},
       {"freeze_max_ms", get_percentile(totals.completed_freezes_ms, 100)},
-      {"freeze_after_request_max_ms", get_percentile(totals.freezes_after_request_ms, 100)},
       {"cancelled_freeze_p99_ms", get_percentile(totals.cancelled_freezes_ms, 99)},
       {"pooled_freeze_p99_ms", get_pooled_freeze_p99_ms(totals)},
       {"freeze_with_faults_and_outages_p99_ms", get_percentile(totals.unfiltered_completed_freezes_ms, 99)},

@@ -221,8 +221,6 @@ void PlayerEvaluator::evaluate_handover(const AttemptEntry& attempt) {
     totals_.refused_count += attempt.outcome == AttemptOutcome::refused ? 1 : 0;
     return;
   }
-  totals_.freezes_after_request_ms.push_back(
-      get_longest_freeze_ms(gaps_, {static_cast<double>(attempt.start_us), window.end_us}, false));
   totals_.unfiltered_attempt_freezes_ms.push_back(get_longest_freeze_ms(gaps_, window, true));
 }
 

@@ -19,7 +19,6 @@ struct PlayerTotals {
   std::vector<double> cancelled_freezes_ms;
   std::vector<double> unexplained_recovery_freezes_ms;
   std::vector<double> completed_freezes_with_late_decodes_ms;
-  std::vector<double> freezes_after_request_ms;  ///< Of completed and cancelled handovers.
   /// With every gap.
   std::vector<double> unfiltered_completed_freezes_ms;
   std::vector<double> unfiltered_attempt_freezes_ms;  ///< Completed and cancelled handovers, and recoveries.

@@ -99,6 +99,9 @@ void read_client_tuning(TomlReader& reader, ClientTuning& tuning) {
   tuning.is_retransmission_enabled = reader.find_boolean("retransmission").value_or(tuning.is_retransmission_enabled);
   tuning.is_adaptive_parity_enabled =
       reader.find_boolean("adaptive_parity").value_or(tuning.is_adaptive_parity_enabled);
+  if (const std::optional<double> budget_ms = reader.find_real("latency_budget_ms", 0, 200)) {
+    tuning.latency_budget = std::chrono::round<Duration>(*budget_ms * 1.0ms);
+  }
   if (const std::optional<double> lead_ms = reader.find_real("handover_extra_lead_ms", 0, 80)) {
     tuning.handover_extra_lead = std::chrono::round<Duration>(*lead_ms * 1.0ms);
   }

@@ -60,12 +60,10 @@ TEST(Figures, count_a_late_decode_as_a_missed_refresh_beside_the_headline) {
   expect_figures(test, {{"freeze_p99_ms", 16.666}, {"freeze_with_late_decodes_p99_ms", 49.999}});
 }
 
-TEST(Figures, separate_a_freeze_before_the_request_from_one_after_it) {
+TEST(Figures, count_a_freeze_before_the_request) {
   TestHistory test;
   test.remove_frames(320, 322);
-  expect_figures(test, {{"freeze_max_ms", 33.333}, {"freeze_after_request_max_ms", 0}, {"overlap_p50_ms", 500}});
-  test.remove_frames(330, 331);
-  expect_figures(test, {{"freeze_after_request_max_ms", 16.666}});
+  expect_figures(test, {{"freeze_max_ms", 33.333}, {"overlap_p50_ms", 500}});
 }
 
 TEST(Figures, count_the_blackouts_that_cost_no_refresh) {

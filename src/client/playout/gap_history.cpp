@@ -14,8 +14,8 @@ constexpr Duration quiet_time_min = 10s;
 constexpr std::size_t tail_gap_count = 10;
 /// Gaps of one length differ by their phase against the ticks, which looks like a tail of about this scale.
 constexpr Duration phase_scale = tick_period / 4;
-constexpr Duration rare_gap_interval = 200s;
-constexpr Duration extreme_gap_interval = 1h;
+constexpr Duration rare_gap_interval = 15min;
+constexpr Duration extreme_gap_interval = 4h;
 
 }  // namespace
 

@@ -10,7 +10,7 @@ namespace twinrender {
 struct GapForecast {
   /// The second longest recent gap. One gap alone is no evidence of another.
   Duration recurring_length{};
-  /// These two extrapolate the tail: to one longer gap in a few minutes, and to one in about an hour.
+  /// These two extrapolate the tail: to one longer gap in a quarter of an hour, and to one in a few hours.
   Duration rare_length{};
   Duration extreme_length{};
 };
