@@ -28,6 +28,30 @@ TEST(FrameSchedule, renders_once_pose_and_state_have_arrived) {
   EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 14ms, 499, poll_interval));
 }
 
+TEST(FrameSchedule, state_lag_needs_an_older_state_but_never_one_before_the_last_frame) {
+  FrameSchedule schedule;
+  StreamUpdate update = create_update(500);
+  update.request.state_lag = 2;
+  schedule.add_update(start_time, update, poll_interval);
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 497, poll_interval));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time, 498, poll_interval));
+  EXPECT_EQ(schedule.get_state_tick_max(), 498U);
+  finish_frame(schedule);
+  schedule.add_repeated_request({.tick = 501, .state_lag = 255});
+  EXPECT_EQ(schedule.get_state_tick_max(), 498U);
+}
+
+TEST(FrameSchedule, a_repeated_request_replaces_a_lost_one_unless_it_lies_far_ahead) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_update(500), poll_interval);
+  finish_frame(schedule);
+  schedule.add_repeated_request(create_update(5000).request);
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time, 501, poll_interval));
+  schedule.add_repeated_request(create_update(501).request);
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time, 501, poll_interval));
+  EXPECT_EQ(schedule.get_pose().pose.yaw, 501);
+}
+
 TEST(FrameSchedule, a_lost_pose_falls_back_to_the_previous_one_at_the_deadline) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500), poll_interval);

@@ -7,7 +7,7 @@
 
 namespace twinrender {
 
-/// With one pose per refresh, pose age is 52 ms on the reference link. See journal/figure-definitions.md.
+/// Makes the device sample its pose at each request, instead of once per refresh.
 inline void enable_pose_tracker(std::size_t /*player_index*/, PlayerOptions& options) {
   options.has_pose_tracker = true;
 }

@@ -1,0 +1,145 @@
+#include "client/playout/playout_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+class Playout : public testing::Test {
+ protected:
+  /// Plans once per tick for duration, and returns the last plan.
+  RequestPlan run_for(Duration duration) {
+    RequestPlan plan = controller.plan_requests(now, conditions);
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      now += tick_period;
+      plan = controller.plan_requests(now, conditions);
+    }
+    return plan;
+  }
+
+  /// Records one gap per second.
+  RequestPlan record_gaps(std::initializer_list<int> lengths_ms) {
+    for (const int length_ms : lengths_ms) {
+      run_for(1s);
+      controller.record_gap(now, length_ms * 1ms);
+    }
+    return run_for({});
+  }
+
+  [[nodiscard]] Duration get_slack(const RequestPlan& plan) const { return plan.pose_lead - conditions.round_trip; }
+
+  void expect_clean_timing(const RequestPlan& plan) const {
+    EXPECT_LT(plan.pose_lead, 2 * tick_period);
+    EXPECT_GT(get_slack(plan), 20ms);
+    EXPECT_EQ(plan.state_lag, 0U);
+  }
+
+  TimePoint now{100s};
+  ClientTuning tuning;
+  PlayoutController controller{tuning};
+  PlayoutConditions conditions{
+      .round_trip = 8ms, .state_transit_time = 12ms, .presentation_delay = 44ms, .latch_time = 2ms};
+};
+
+TEST_F(Playout, a_clean_link_gets_one_parity_shard_and_nothing_else) {
+  const RequestPlan plan = run_for(1s);
+  expect_clean_timing(plan);
+  EXPECT_EQ(plan.parity_count, 1);
+  EXPECT_FALSE(plan.overdue_time);
+}
+
+TEST_F(Playout, a_handover_on_a_clean_link_gets_protection_but_no_lead) {
+  conditions.is_near_handover = true;
+  const RequestPlan plan = run_for(1s);
+  expect_clean_timing(plan);
+  EXPECT_EQ(plan.parity_count, 2);
+  EXPECT_TRUE(plan.overdue_time);
+}
+
+TEST_F(Playout, one_gap_turns_resends_on_and_a_second_adds_lead) {
+  RequestPlan plan = record_gaps({70});
+  expect_clean_timing(plan);
+  EXPECT_TRUE(plan.overdue_time);
+  plan = record_gaps({70});
+  EXPECT_GT(get_slack(plan), 70ms);
+  EXPECT_LT(get_slack(plan), 72ms + tick_period);
+  EXPECT_EQ(plan.state_lag, 3U);
+}
+
+TEST_F(Playout, one_outlier_does_not_raise_the_lead) {
+  EXPECT_LT(get_slack(record_gaps({40, 41, 130, 39, 40})), 43ms + tick_period);
+}
+
+TEST_F(Playout, spread_lengths_are_extrapolated_and_more_so_near_a_handover) {
+  const Duration slack = get_slack(record_gaps({36, 44, 37, 70, 39, 52, 36, 61, 41, 47}));
+  EXPECT_GT(slack, 80ms);
+  conditions.is_near_handover = true;
+  EXPECT_GT(get_slack(run_for({})), slack);
+}
+
+TEST_F(Playout, the_budget_bounds_lead_and_state_lag) {
+  tuning.latency_budget = 40ms;
+  conditions.is_near_handover = true;
+  const RequestPlan plan = record_gaps({30, 66, 40, 65, 64, 31});
+  EXPECT_EQ(get_slack(plan), PlayoutController::base_slack + 40ms);
+  EXPECT_EQ(plan.state_lag, 2U);
+}
+
+TEST_F(Playout, gaps_beyond_the_budget_cost_nothing) {
+  conditions.expected_gap = 150ms;
+  expect_clean_timing(record_gaps({150, 300, 160, 200}));
+}
+
+TEST_F(Playout, lead_is_given_back_gradually_once_the_gaps_have_ended) {
+  Duration lead = record_gaps({70, 70, 70, 70}).pose_lead;
+  EXPECT_EQ(run_for(8s).pose_lead, lead);
+  for (int count = 0; count < 4 * ticks_per_second; ++count) {
+    const Duration previous_lead = std::exchange(lead, run_for(tick_period).pose_lead);
+    EXPECT_LT(previous_lead - lead, tick_period / 2);
+  }
+  expect_clean_timing(run_for({}));
+}
+
+TEST_F(Playout, an_expected_gap_is_bridged_without_own_evidence) {
+  conditions.expected_gap = 50ms;
+  const RequestPlan plan = run_for({});
+  EXPECT_GT(get_slack(plan), 55ms);
+  EXPECT_TRUE(plan.overdue_time);
+}
+
+TEST_F(Playout, the_extra_lead_is_a_floor_near_boundaries_even_without_a_budget) {
+  tuning.handover_extra_lead = 40ms;
+  tuning.latency_budget = {};
+  expect_clean_timing(run_for(1s));
+  conditions.is_near_boundary = true;
+  const RequestPlan plan = run_for({});
+  EXPECT_GE(get_slack(plan), PlayoutController::base_slack + 40ms);
+  EXPECT_EQ(plan.state_lag, 3U);
+}
+
+TEST_F(Playout, a_slow_site_gets_state_lag_that_does_not_alternate) {
+  conditions.state_transit_time = 28ms;
+  EXPECT_EQ(run_for({}).state_lag, 1U);
+  conditions.state_transit_time = 27ms;
+  EXPECT_EQ(run_for({}).state_lag, 1U);
+  conditions.state_transit_time = 20ms;
+  EXPECT_EQ(run_for({}).state_lag, 0U);
+}
+
+TEST_F(Playout, independent_loss_adds_parity_within_the_spare_bandwidth) {
+  for (int count = 0; count < 600; ++count) {
+    controller.record_losses(now, count % 6 == 0 ? 1 : 0);
+    run_for(tick_period);
+  }
+  EXPECT_GE(run_for({}).parity_count, 2);
+  conditions.budget = {.spare_shard_count = 1, .resend_spare_shard_count = 0};
+  const RequestPlan plan = run_for({});
+  EXPECT_EQ(plan.parity_count, 1);
+  EXPECT_FALSE(plan.overdue_time);
+  EXPECT_EQ(plan.unacknowledged_tick_count_max, 0);
+  conditions.budget.is_congested = true;
+  EXPECT_GT(run_for({}).unacknowledged_tick_count_max, 0);
+}
+
+}  // namespace
+}  // namespace twinrender
