@@ -194,9 +194,13 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
     }
     ResendRequest resend;
     const Tick expired_tick = context_.timeline.get_tick_at_deadline(now + stream->get_round_trip());
-    for (Tick tick = std::max(expired_tick, first_frame->tick) + 1; tick <= context_.requested_tick; ++tick) {
+    const Tick settled_tick = std::max<Tick>({stream->get_feedback().decoded_tick, first_frame->tick,
+                                        subtract_saturated(context_.requested_tick, requests_per_resend_max)});
+    for (Tick tick = settled_tick + 1; tick <= context_.requested_tick; ++tick) {
       const SentRequest* sent = requests_.find_request(tick);
-      if (sent == nullptr || stream->has_frame(tick) || resend.requests.size() == requests_per_resend_max) {
+      // A frame that has missed its refresh is still needed by the later ones that have arrived and reference it.
+      const bool is_needed = tick > expired_tick || tick < stream->get_newest_tick();
+      if (sent == nullptr || !is_needed || stream->has_frame(tick)) {
         continue;
       }
       // While the downlink still delivers, the frame is queued rather than lost, and a resend would delay the next one.

@@ -24,7 +24,7 @@ class FrameRequester {
   /// Returns the request for ClientContext::requested_tick.
   [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestPlan& plan);
   void send_updates(TimePoint now, const RequestPlan& plan);
-  /// Asks again for frames that are overdue but can still make their refresh. Returns the time of the next check.
+  /// Asks again for frames that are overdue and still needed. Returns the time of the next check.
   TimePoint request_resends(TimePoint now, Duration overdue_time, Duration transmission_time);
   /// Sends a new input again, well before its acknowledgement can be missed. Returns the time of the next repetition.
   TimePoint repeat_inputs(TimePoint now);
