@@ -77,6 +77,23 @@ TEST_F(Playout, spread_lengths_are_extrapolated_and_more_so_near_a_handover) {
   EXPECT_GT(get_slack(run_for({})), slack);
 }
 
+TEST_F(Playout, random_loss_bursts_are_assumed_to_have_a_tail_and_periodic_blackouts_are_not) {
+  const auto record_bursts = [&](std::initializer_list<int> intervals_ms) {
+    for (const int interval_ms : intervals_ms) {
+      run_for(interval_ms * 1ms);
+      controller.record_losses(now, 4);
+      controller.record_gap(now, 40ms);
+    }
+    return run_for({});
+  };
+  const RequestPlan periodic_plan = record_bursts({1000, 1000, 1000, 1000, 1000, 1000});
+  EXPECT_LT(get_slack(periodic_plan), 43ms + tick_period);
+  EXPECT_GT(periodic_plan.unacknowledged_tick_count_max, 0);
+  const RequestPlan random_plan = record_bursts({200, 2500, 300, 1200});
+  EXPECT_GT(get_slack(random_plan), 80ms);
+  EXPECT_EQ(random_plan.unacknowledged_tick_count_max, 0);
+}
+
 TEST_F(Playout, the_budget_bounds_lead_and_state_lag) {
   tuning.latency_budget = 40ms;
   conditions.is_near_handover = true;

@@ -14,7 +14,8 @@ Scenario create_warm_ride(const LinkParameters& link = {}) {
   return scenario;
 }
 
-/// These riders are near a handover ten times as often as in a rush hour, so the median latency stands for the p99 there.
+/// These riders are near a handover ten times as often as in a rush hour, so the median latency stands for the p99
+/// there.
 void expect_gaps_bridged(const Evaluation& evaluation, double tap_latency_p50_max_ms) {
   expect_handovers_without_freeze(evaluation, rider_count);
   EXPECT_LE(evaluation.get_figure("missed_refreshes_percent"), 0.05);
@@ -50,12 +51,13 @@ TEST_P(PlayoutCodec, bridges_a_blackout_in_every_second) {
 }
 
 TEST_P(PlayoutCodec, bridges_bursts_of_packets_on_a_long_path) {
-  expect_gaps_bridged(run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_packets = 4})),
-                      160);
+  expect_gaps_bridged(
+      run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_packets = 4})), 160);
 }
 
 TEST_P(PlayoutCodec, bridges_bursts_in_time_on_a_long_path) {
-  expect_gaps_bridged(run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20})), 180);
+  expect_gaps_bridged(run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20})),
+                      180);
 }
 
 TEST_P(PlayoutCodec, bridges_the_pauses_of_every_edge) {

@@ -14,13 +14,19 @@ constexpr Duration quiet_time_min = 10s;
 constexpr std::size_t tail_gap_count = 10;
 /// Gaps of one length differ by their phase against the ticks, which looks like a tail of about this scale.
 constexpr Duration phase_scale = tick_period / 4;
+/// Ten gaps underestimate the scale of random bursts by half in one session of ten, and those sessions would miss most
+/// of the refreshes. The estimate therefore starts from this many gaps of the scale of a radio's retransmissions.
+constexpr int prior_gap_count = 3;
+constexpr Duration prior_scale = 25ms;
+constexpr std::size_t random_gap_count_min = 5;
 constexpr Duration rare_gap_interval = 15min;
 constexpr Duration extreme_gap_interval = 4h;
 
 }  // namespace
 
-void GapHistory::record_gap(TimePoint now, Duration length) {
+void GapHistory::record_gap(TimePoint now, Duration length, bool has_loss_bursts) {
   update_forecast(now);
+  has_loss_bursts_ = has_loss_bursts;
   if (gaps_.size() == gap_count_max) {
     gaps_.erase(gaps_.begin());
   }
@@ -48,6 +54,16 @@ TimePoint GapHistory::get_expiry_time() const {
                   gaps_.back().time + std::max(quiet_interval_count * mean_interval, quiet_time_min));
 }
 
+bool GapHistory::is_random_process() const {
+  // Two fifths of a Poisson process's intervals are below half of their mean, and none of a periodic one's.
+  const Duration mean_interval = (gaps_.back().time - gaps_.front().time) / (std::ssize(gaps_) - 1);
+  int short_interval_count = 0;
+  for (std::size_t index = 1; index < gaps_.size(); ++index) {
+    short_interval_count += gaps_[index].time - gaps_[index - 1].time < mean_interval / 2 ? 1 : 0;
+  }
+  return gaps_.size() >= random_gap_count_min && mean_interval < quiet_time_min / 2 && short_interval_count >= 2;
+}
+
 GapForecast GapHistory::compute_forecast() const {
   if (gaps_.size() < 2) {
     return {};
@@ -61,14 +77,19 @@ GapForecast GapHistory::compute_forecast() const {
     excess_sum += std::min(gap.length, recurring_length) - threshold;
   }
   // The divisor is that of a full tail, so that a few gaps of different causes are not extrapolated far.
-  const double scale_s = std::max(to_seconds(excess_sum) / (tail_gap_count - 2) - to_seconds(phase_scale), 0.0);
+  constexpr int fitted_count = tail_gap_count - 2;
+  const bool is_unbounded = has_loss_bursts_ && is_random_process();
+  const double scale_s =
+      to_seconds(is_unbounded ? (excess_sum + prior_gap_count * prior_scale) / (fitted_count + prior_gap_count)
+                              : std::max(excess_sum / fitted_count - phase_scale, Duration{}));
   const Duration observed_time = std::max(gaps_.back().time - gaps_.front().time, quiet_time_min);
   const double tail_gaps_per_s = static_cast<double>(tail.size()) / to_seconds(observed_time);
   const auto extrapolate_length = [&](Duration interval) {
     return std::max(recurring_length,
                     threshold + from_seconds(scale_s * std::log(tail_gaps_per_s * to_seconds(interval))));
   };
-  return {recurring_length, extrapolate_length(rare_gap_interval), extrapolate_length(extreme_gap_interval)};
+  return {recurring_length, extrapolate_length(rare_gap_interval), extrapolate_length(extreme_gap_interval),
+          is_unbounded};
 }
 
 }  // namespace twinrender

@@ -13,13 +13,15 @@ struct GapForecast {
   /// These two extrapolate the tail: to one longer gap in a quarter of an hour, and to one in a few hours.
   Duration rare_length{};
   Duration extreme_length{};
+  /// True if the gaps come from random loss bursts, whose lengths have no upper bound.
+  bool is_unbounded = false;
 };
 
 /// Holds a session's recent gaps and estimates the tail of their lengths by peaks over threshold: it fits an
 /// exponential distribution to the longest ones. A periodic stall has almost no tail, and loss bursts have a long one.
 class GapHistory {
  public:
-  void record_gap(TimePoint now, Duration length);
+  void record_gap(TimePoint now, Duration length, bool has_loss_bursts);
   /// Forgets the gaps that have aged, and returns the forecast from the others.
   const GapForecast& update_forecast(TimePoint now);
 
@@ -30,11 +32,14 @@ class GapHistory {
   };
 
   [[nodiscard]] TimePoint get_expiry_time() const;
+  /// True if the gaps are frequent and not periodic.
+  [[nodiscard]] bool is_random_process() const;
   [[nodiscard]] GapForecast compute_forecast() const;
 
   std::vector<Gap> gaps_;  ///< Oldest first.
   GapForecast forecast_;
   TimePoint expiry_time_ = never;
+  bool has_loss_bursts_ = false;
 };
 
 }  // namespace twinrender

@@ -66,8 +66,8 @@ void PlayoutController::record_losses(TimePoint now, std::uint64_t loss_count) {
 
 void PlayoutController::record_gap(TimePoint now, Duration length) {
   if (length <= base_slack + tuning_.latency_budget) {
-    gaps_.record_gap(now, length);
-    burst_time_ = now;
+    gaps_.record_gap(now, length, now - burst_time_ < burst_memory);
+    gap_time_ = now;
   }
 }
 
@@ -97,9 +97,11 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
     const Duration extrapolation_max =
         base_slack + from_seconds(extrapolation_budget_share * to_seconds(tuning_.latency_budget));
     // Handovers take a few percent of the time, so their slack hardly moves the percentiles of latency.
-    slack = conditions.is_near_handover
-                ? forecast.extreme_length + handover_gap_margin
-                : std::max(forecast.recurring_length + gap_margin, std::min(forecast.rare_length, extrapolation_max));
+    slack = conditions.is_near_handover ? forecast.extreme_length + handover_gap_margin
+                                        : std::min(forecast.rare_length, extrapolation_max);
+    if (!forecast.is_unbounded) {
+      slack = std::max(slack, forecast.recurring_length + gap_margin);
+    }
   }
   if (conditions.expected_gap > Duration{} && conditions.expected_gap <= slack_max) {
     slack = std::max(slack, conditions.expected_gap + handover_gap_margin);
@@ -157,7 +159,8 @@ void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& 
   const Duration overdue_time = overdue_time_min + get_jitter_margin() / 2 + budget.transmission_time;
   const bool should_resend =
       tuning_.is_retransmission_enabled &&
-      (loss_share >= lossy_loss_share || gap_slack_ > Duration{} || now - burst_time_ < burst_memory) &&
+      (loss_share >= lossy_loss_share || gap_slack_ > Duration{} ||
+       now - std::max(burst_time_, gap_time_) < burst_memory) &&
       budget.resend_spare_shard_count >= stream_count * (2 + static_cast<int>(resend_extra_shard_count)) &&
       plan_.pose_lead >= 2 * conditions.round_trip + overdue_time;
   plan_.overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt;
@@ -173,12 +176,13 @@ void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& 
   plan_.twin_parity_count =
       static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count - parity_count, 0, preferred_count));
 
-  // Only a resend repairs a chain of references in time. Without one, each frame references an acknowledged frame,
-  // unless a queue delays the acknowledgements: older references would enlarge the frames and prolong it.
-  const bool should_chain = should_resend || losses_.get_loss_share() < lossy_loss_share || budget.is_congested ||
-                            budget.spare_shard_count <= 0;
+  // A lost frame takes its successors with it unless a resend is in time, so under such loss each frame references an
+  // acknowledged one. Behind a queue, older references would enlarge the frames and prolong it.
+  const bool has_unrepaired_loss = should_resend
+                                       ? conditions.is_codec_lossless && gaps_.update_forecast(now).is_unbounded
+                                       : losses_.get_loss_share() >= lossy_loss_share;
+  const bool should_chain = !has_unrepaired_loss || budget.is_congested || budget.spare_shard_count <= 0;
   plan_.unacknowledged_tick_count_max = should_chain ? chain_tick_count_max : 0;
-  static const bool x = getenv("X0"); if (x && gap_slack_ > Duration{} && should_resend) plan_.unacknowledged_tick_count_max = 0;
 }
 
 }  // namespace twinrender

@@ -28,6 +28,7 @@ struct PlayoutConditions {
   /// True in and shortly before the window in which a freeze counts against a handover.
   bool is_near_handover = false;
   bool is_near_boundary = false;
+  bool is_codec_lossless = true;
   /// The gap that other sessions' reports predict here, or 0.
   Duration expected_gap{};
   ProtectionBudget budget;
@@ -90,7 +91,8 @@ class PlayoutController {
   LossModel losses_;
   Duration mean_queueing_delay_{};
   std::uint64_t lost_datagram_count_ = 0;
-  TimePoint burst_time_ = distant_past;  ///< Of the latest gap, or loss of several datagrams in a tick.
+  TimePoint burst_time_ = distant_past;  ///< Of the latest loss of several datagrams in one tick.
+  TimePoint gap_time_ = distant_past;
   Duration gap_slack_{};
   RequestPlan plan_;
   TimePoint plan_time_ = distant_past;

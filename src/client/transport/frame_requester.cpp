@@ -65,6 +65,7 @@ PlayoutConditions FrameRequester::get_conditions(TimePoint now) const {
                                .stream_count = stream_count,
                                .is_near_handover = attempts_.is_near_handover(),
                                .is_near_boundary = attempts_.is_near_boundary(),
+                               .is_codec_lossless = context_.codec.is_lossless(),
                                .budget = {context_.rate.get_spare_shard_count(stream_count),
                                           context_.rate.get_spare_shard_count(2 * stream_count),
                                           context_.rate.get_transmission_time(context_.playout.get_plan().parity_count),
@@ -195,7 +196,7 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
     ResendRequest resend;
     const Tick expired_tick = context_.timeline.get_tick_at_deadline(now + stream->get_round_trip());
     const Tick settled_tick = std::max<Tick>({stream->get_feedback().decoded_tick, first_frame->tick,
-                                        subtract_saturated(context_.requested_tick, requests_per_resend_max)});
+                                              subtract_saturated(context_.requested_tick, requests_per_resend_max)});
     for (Tick tick = settled_tick + 1; tick <= context_.requested_tick; ++tick) {
       const SentRequest* sent = requests_.find_request(tick);
       // A frame that has missed its refresh is still needed by the later ones that have arrived and reference it.
