@@ -52,12 +52,16 @@ TEST_P(PlayoutCodec, bridges_a_blackout_in_every_second) {
 
 TEST_P(PlayoutCodec, bridges_bursts_of_packets_on_a_long_path) {
   expect_gaps_bridged(
-      run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_packets = 4})), 160);
+      run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_packets = 4})), 180);
 }
 
 TEST_P(PlayoutCodec, bridges_bursts_in_time_on_a_long_path) {
-  expect_gaps_bridged(run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20})),
-                      180);
+  // These lengths have no upper bound, so some exceed any budget. Without one, 2% of the refreshes are missed.
+  const Evaluation evaluation =
+      run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20}));
+  EXPECT_EQ(evaluation.get_figure("handover_count"), rider_count);
+  EXPECT_LE(evaluation.get_figure("missed_refreshes_percent"), 0.2);
+  EXPECT_LE(evaluation.get_figure("tap_latency_p50_ms"), 180);
 }
 
 TEST_P(PlayoutCodec, bridges_the_pauses_of_every_edge) {

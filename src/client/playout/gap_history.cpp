@@ -12,8 +12,12 @@ constexpr int quiet_interval_count = 8;
 constexpr Duration quiet_time_min = 10s;
 /// The number of longest gaps to which the tail is fitted.
 constexpr std::size_t tail_gap_count = 10;
-/// Gaps of one length differ by their phase against the ticks, which looks like a tail of about this scale.
-constexpr Duration phase_scale = tick_period / 4;
+/// The recurring length may be exceeded once in this time, and by one gap in eight.
+constexpr Duration exceedance_interval = 15s;
+constexpr std::size_t gap_count_per_exceedance = 8;
+/// Gaps of one length differ by jitter and by their phase against the ticks, which looks like a tail of about this
+/// scale.
+constexpr Duration phase_scale = tick_period / 2;
 /// Ten gaps underestimate the scale of random bursts by half in one session of ten, and those sessions would miss most
 /// of the refreshes. The estimate therefore starts from this many gaps of the scale of a radio's retransmissions.
 constexpr int prior_gap_count = 3;
@@ -70,11 +74,11 @@ GapForecast GapHistory::compute_forecast() const {
   }
   std::vector<Gap> tail(std::min(gaps_.size(), tail_gap_count));
   std::ranges::partial_sort_copy(gaps_, tail, std::greater{}, &Gap::length, &Gap::length);
-  const Duration recurring_length = tail[1].length;
+  const Duration second_length = tail[1].length;
   const Duration threshold = tail.back().length;
   Duration excess_sum{};
   for (const Gap& gap : tail) {
-    excess_sum += std::min(gap.length, recurring_length) - threshold;
+    excess_sum += std::min(gap.length, second_length) - threshold;
   }
   // The divisor is that of a full tail, so that a few gaps of different causes are not extrapolated far.
   constexpr int fitted_count = tail_gap_count - 2;
@@ -85,11 +89,13 @@ GapForecast GapHistory::compute_forecast() const {
   const Duration observed_time = std::max(gaps_.back().time - gaps_.front().time, quiet_time_min);
   const double tail_gaps_per_s = static_cast<double>(tail.size()) / to_seconds(observed_time);
   const auto extrapolate_length = [&](Duration interval) {
-    return std::max(recurring_length,
-                    threshold + from_seconds(scale_s * std::log(tail_gaps_per_s * to_seconds(interval))));
+    return threshold + from_seconds(scale_s * std::log(tail_gaps_per_s * to_seconds(interval)));
   };
-  return {recurring_length, extrapolate_length(rare_gap_interval), extrapolate_length(extreme_gap_interval),
-          is_unbounded};
+  const std::size_t exceedance_count =
+      std::min(static_cast<std::size_t>(observed_time / exceedance_interval), gaps_.size() / gap_count_per_exceedance);
+  const Duration recurring_length = tail[std::max<std::size_t>(exceedance_count, 1)].length;
+  return {recurring_length, std::max(recurring_length, extrapolate_length(rare_gap_interval)),
+          std::max(second_length, extrapolate_length(extreme_gap_interval)), is_unbounded};
 }
 
 }  // namespace twinrender

@@ -6,9 +6,9 @@
 
 namespace twinrender {
 
-/// The lengths that a session's next gaps are expected to stay below. Both are 0 without recurring gaps.
+/// The lengths that a session's next gaps are expected to stay below. All are 0 without recurring gaps.
 struct GapForecast {
-  /// The second longest recent gap. One gap alone is no evidence of another.
+  /// Few recent gaps were longer, and at least one was as long: one gap alone is no evidence of another.
   Duration recurring_length{};
   /// These two extrapolate the tail: to one longer gap in a quarter of an hour, and to one in a few hours.
   Duration rare_length{};

@@ -23,7 +23,7 @@ constexpr Duration predictable_time = get_tick_duration(prediction_tick_count_ma
 constexpr Duration feed_margin = 5ms;
 /// Covers the jitter between two gaps of one cause. Rounding the lead up to whole ticks adds half a tick on average.
 constexpr Duration gap_margin = 2ms;
-/// A handover changes the path, and with it a gap's phase against the ticks. Other sessions' gaps differ likewise.
+/// A handover changes the path, and with it a gap's phase against the ticks.
 constexpr Duration handover_gap_margin = 10ms;
 /// The share of the latency budget that an extrapolation may spend away from handovers.
 constexpr double extrapolation_budget_share = 0.7;
@@ -104,7 +104,7 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
     }
   }
   if (conditions.expected_gap > Duration{} && conditions.expected_gap <= slack_max) {
-    slack = std::max(slack, conditions.expected_gap + handover_gap_margin);
+    slack = std::max(slack, conditions.expected_gap + (conditions.is_near_handover ? handover_gap_margin : gap_margin));
   }
   slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), slack_max);
   if (conditions.is_near_handover || conditions.is_near_boundary) {
