@@ -10,6 +10,10 @@ namespace {
 constexpr std::size_t retained_frame_count = 16;
 /// A request that arrives sooner after a transmission of its frame is a duplicate, or has crossed the frame.
 constexpr Duration resend_interval_min = 3ms;
+/// Resends add at most about half to an instance's traffic, or an overload that delays frames would sustain itself.
+/// These are the least mean intervals of a resend without extra shards, and with them.
+constexpr Duration resend_cost = 2 * tick_period;
+constexpr Duration extended_resend_cost = 6 * tick_period;
 constexpr Duration challenge_interval = 25ms;
 static_assert(block_data_shard_count_max / parity_group_shard_count * parity_count_max +
                   2 * block_data_shard_count_max + resend_extra_shard_count <=
@@ -78,7 +82,7 @@ void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
                                        get_shard_layout(payload.size(), shard_size_max).get_padded_size());
   std::ranges::fill(padded_payload.subspan(payload.size()), 0);
   const FrameShard header{.tick = tick, .payload_size = static_cast<std::uint32_t>(payload.size())};
-  send_shards(now, header, padded_payload, parity_count_, false);
+  send_shards(now, header, padded_payload, parity_count_, std::nullopt);
   if (!retained_frames_.empty()) {
     RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
     retained.header = header;
@@ -94,16 +98,19 @@ void Downlink::resend_frame(TimePoint now, Tick tick) {
   }
   RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
   if (retained.header.tick != tick || retained.padded_payload.empty() ||
-      now - retained.send_time < resend_interval_min) {
+      now - retained.send_time < resend_interval_min || resend_allowance_.get_balance(now) < resend_cost) {
     return;
   }
   retained.send_time = now;
-  send_shards(now, retained.header, retained.padded_payload, retained.parity_count, true);
+  const bool is_extended = resend_allowance_.get_balance(now) >= resend_allowance_max * 3 / 4;
+  resend_allowance_.spend(now, is_extended ? extended_resend_cost : resend_cost);
+  send_shards(now, retained.header, retained.padded_payload, retained.parity_count,
+              is_extended ? resend_extra_shard_count : 0);
   context_.counters.retransmitted_frames.add(1);
 }
 
 void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count,
-                           bool is_resend) {
+                           std::optional<std::size_t> resend_extra_count) {
   const ShardLayout layout = get_shard_layout(header.payload_size, shard_size_max);
   header.send_time_ms = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
   const bool is_paced = !pacer_.is_empty() || layout.data_count > ShardPacer::burst_shard_count_min;
@@ -114,8 +121,8 @@ void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_pay
     header.block_index = static_cast<std::uint8_t>(block_index);
     header.shard_count = static_cast<std::uint8_t>(data_count + group_count * parity_count);
     add_block(header, block.layout, padded_payload.subspan(block.offset, block.layout.get_padded_size()),
-              is_resend ? header.shard_count : 0,
-              header.shard_count + (is_resend ? data_count + resend_extra_shard_count : 0), is_paced);
+              resend_extra_count ? header.shard_count : 0,
+              header.shard_count + (resend_extra_count ? data_count + *resend_extra_count : 0), is_paced);
   }
   if (is_paced) {
     send_paced_shards(now);

@@ -3,6 +3,7 @@
 #include "edge/instance_record.h"
 #include "edge/shard_pacer.h"
 #include "edge/worker_context.h"
+#include "protocol/burst_allowance.h"
 
 namespace twinrender {
 
@@ -26,6 +27,8 @@ class Downlink {
   void send_paced_shards(TimePoint now);
 
  private:
+  static constexpr Duration resend_allowance_max = 3s;
+
   struct RetainedFrame {
     FrameShard header;
     Bytes padded_payload;
@@ -39,7 +42,9 @@ class Downlink {
   };
 
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
-  void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count, bool is_resend);
+  /// resend_extra_count is set for a resend, which has that many shards more than the frame has data shards.
+  void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count,
+                   std::optional<std::size_t> resend_extra_count);
   /// Seals or queues the shards of one block from first_index to end_index.
   void add_block(FrameShard header, const ShardLayout& layout, ByteView data, std::size_t first_index,
                  std::size_t end_index, bool is_paced);
@@ -54,6 +59,7 @@ class Downlink {
   std::size_t parity_count_ = 0;
   /// Indexed by tick modulo size. Empty unless the client may request a resend.
   std::vector<RetainedFrame> retained_frames_;
+  BurstAllowance resend_allowance_{resend_allowance_max};
   ShardPacer pacer_;
 };
 

@@ -25,6 +25,8 @@ constexpr Duration feed_margin = 5ms;
 constexpr Duration gap_margin = 2ms;
 /// A handover changes the path, and with it a gap's phase against the ticks.
 constexpr Duration handover_gap_margin = 10ms;
+/// About the least time from the end of a stall until the edge has read a request that it held.
+constexpr Duration held_request_time = 5ms;
 /// The share of the latency budget that an extrapolation may spend away from handovers.
 constexpr double extrapolation_budget_share = 0.7;
 /// The lead falls by 1 ms in this many, so that the requests never pause.
@@ -139,10 +141,15 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
   plan_.downlink_margin = std::min(get_downlink_margin(), std::max(lead - round_trip, slack_min) / 2);
   plan_.pose_lead = std::max(lead, plan_.pose_lead - release);
 
+  // A gap without loss includes the held request's way to the edge. A frame does not depend on that, since the edge
+  // renders with an older pose at its deadline, so the state can be later.
+  const bool is_held = now - burst_time_ >= burst_memory && gap_slack_ > conditions.expected_gap + gap_margin &&
+                       tuning_.handover_extra_lead == Duration{};
+  const Duration state_slack = gap_slack_ - (is_held ? held_request_time : Duration{});
   const auto get_state_lag = [&](Duration presentation_delay) {
     const std::int64_t clean_lag =
         count_started_ticks(get_required_delay(conditions.state_transit_time) - presentation_delay);
-    const std::int64_t gap_lag = count_started_ticks(conditions.state_transit_time + gap_slack_ - presentation_delay);
+    const std::int64_t gap_lag = count_started_ticks(conditions.state_transit_time + state_slack - presentation_delay);
     return std::min(static_cast<TickCount>(std::clamp(gap_lag, clean_lag, clean_lag + count_ticks(budget))),
                     state_lag_max);
   };

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration pause_min = get_tick_duration(4);
 /// An overdue frame is requested this often, without waiting for a round trip, since the link may return at any time.
 constexpr Duration resend_interval = 5ms;
+/// The least mean interval of those requests, so that they do not add much to the load of a host that is late.
+constexpr Duration resend_request_cost = 2 * tick_period;
 /// While resends are on, a new input is repeated this many times, or a loss burst would delay it by several ticks.
 constexpr int input_repeat_count = 6;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
@@ -182,6 +184,7 @@ StreamRole FrameRequester::get_role(const Stream& stream) const {
 
 TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, Duration transmission_time) {
   const bool may_send = now >= resend_check_time_;
+  std::ptrdiff_t request_count = 0;
   TimePoint check_time = never;
   for (Stream* stream : attempts_.get_streams()) {
     const std::optional<FirstFrame> first_frame = stream != nullptr ? stream->get_first_frame() : std::nullopt;
@@ -204,19 +207,24 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
       if (sent == nullptr || !is_needed || stream->has_frame(tick)) {
         continue;
       }
-      // While the downlink still delivers, the frame is queued rather than lost, and a resend would delay the next one.
+      // While the downlink still delivers earlier frames, this one is delayed rather than lost.
+      const Duration silence = tick < stream->get_newest_tick() ? transmission_time : tick_period;
       const TimePoint resend_time = std::max(get_earliest_arrival(context_.timeline, *stream, *sent) + overdue_time,
-                                             stream->get_receive_time() + transmission_time);
+                                             stream->get_receive_time() + silence);
       if (may_send && now >= resend_time) {
         resend.requests.push_back(sent->request);
-        resend_check_time_ =
-            now + resend_interval + resend_time_ratio * std::ssize(resend.requests) * transmission_time;
       }
       check_time = std::min(check_time, resend_time);
     }
     if (!resend.requests.empty()) {
       stream->send_message(resend);
+      request_count += std::ssize(resend.requests);
     }
+  }
+  if (request_count > 0) {
+    resend_allowance_.spend(now, resend_request_cost);
+    resend_check_time_ =
+        std::max(now + resend_interval + resend_time_ratio * request_count * transmission_time, resend_allowance_.get_refill_time(resend_request_cost));
   }
   return std::max(check_time, resend_check_time_);
 }

@@ -3,6 +3,7 @@
 #include "client/attempts/attempt_state_machine.h"
 #include "client/playout/gap_meter.h"
 #include "client/transport/pose_tracker.h"
+#include "protocol/burst_allowance.h"
 
 namespace twinrender {
 
@@ -37,6 +38,7 @@ class FrameRequester {
   std::uint8_t pause_count_ = 0;  ///< Of pauses in the updates, with wraparound.
   TimePoint update_time_ = distant_past;
   TimePoint resend_check_time_ = distant_past;
+  BurstAllowance resend_allowance_{2s};
   Tick requested_state_tick_ = 0;
   Tick input_tick_ = 0;
   int input_repeat_count_ = 0;  ///< Remaining.
