@@ -42,13 +42,15 @@ class Playout : public testing::Test {
 };
 
 TEST_F(Playout, a_clean_link_gets_one_parity_shard_and_nothing_else) {
-  const RequestPlan plan = run_for(1s);
+  EXPECT_TRUE(run_for({}).overdue_time);
+  const RequestPlan plan = run_for(30s);
   expect_clean_timing(plan);
   EXPECT_EQ(plan.parity_count, 1);
   EXPECT_FALSE(plan.overdue_time);
 }
 
 TEST_F(Playout, a_handover_on_a_clean_link_gets_protection_but_no_lead) {
+  run_for(30s);
   conditions.is_near_handover = true;
   const RequestPlan plan = run_for(1s);
   expect_clean_timing(plan);
@@ -57,6 +59,7 @@ TEST_F(Playout, a_handover_on_a_clean_link_gets_protection_but_no_lead) {
 }
 
 TEST_F(Playout, one_gap_turns_resends_on_and_a_second_adds_lead) {
+  run_for(30s);
   RequestPlan plan = record_gaps({70});
   expect_clean_timing(plan);
   EXPECT_TRUE(plan.overdue_time);

@@ -175,9 +175,9 @@ TEST(Counters, handover_crosses_every_power_of_two_with_reordering) {
     };
     FrameLog log;
     // The boundary lies among the compared pairs, 3 ticks before the switch.
-    const Evaluation evaluation =
-        run_scenario(scenario, get_tiny_game(),
-                     {.first_tick = boundary + 4 - switch_tick, .configure_player = configure_player, .history = &log});
+    const Evaluation evaluation = run_scenario(
+        scenario, get_tiny_game(),
+        {.first_tick = boundary + 4 - switch_tick.get_value(), .configure_player = configure_player, .history = &log});
     expect_handovers_without_freeze(evaluation, 1);
     const Tick tick = std::ranges::find(log.get_frames(), 2, &FrameRecord::stream_epoch)->tick;
     EXPECT_GT(tick, boundary);

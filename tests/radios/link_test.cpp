@@ -89,6 +89,7 @@ TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
   expect_handovers_without_freeze(evaluation, 80);
   EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
+  EXPECT_THAT(list_missed_guards(evaluation.real_conditions_guards), testing::IsEmpty());
 
   scenario.client.is_adaptive_parity_enabled = false;
   scenario.client.is_retransmission_enabled = false;
@@ -142,6 +143,27 @@ TEST(PathDelay, handover_after_a_change_has_no_freeze) {
     scenario.link_events = {
         {.start_s = 2.5, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
     expect_handovers_without_freeze(run_scenario(scenario), 20);
+  }
+}
+
+TEST(PathDelay, change_just_before_a_request_causes_no_freeze_after_it) {
+  for (const auto& [old_delay_ms, new_delay_ms] : {std::pair{1, 40}, {40, 1}, {3, 15}, {15, 3}}) {
+    SCOPED_TRACE(fmt::format("delay_ms={} to {}", old_delay_ms, new_delay_ms));
+    Scenario scenario = create_riders(20);
+    scenario.link.base_delay_ms = old_delay_ms;
+    scenario.link_events = {{.start_s = 3, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
+    FrameLog log;
+    SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = 10, .history = &log});
+    cluster.run_to_end();
+    const Evaluation evaluation = cluster.evaluate_run();
+    EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::IsSubsetOf({Promise::freeze}));
+    EXPECT_EQ(evaluation.get_figure("handover_count"), 20);
+    EXPECT_EQ(evaluation.get_figure("handover_cancelled_count"), 0);
+    EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
+    for (std::size_t index = 0; index < scenario.players.size(); ++index) {
+      const std::int64_t request_us = cluster.get_attempts(scenario.players[index].id).front().start_us;
+      EXPECT_LT(get_longest_gap(log.get_frames(index), request_us), tick_period + 1ms);
+    }
   }
 }
 

@@ -119,6 +119,18 @@ TEST(Playout, serves_a_slow_site_beyond_the_reach_of_the_join_by_state_lag) {
   EXPECT_EQ(get_state_lag_max(log.get_frames(), 58, 60), 0);
 }
 
+TEST(Resends, add_little_traffic_when_most_frames_are_overdue) {
+  const auto count_bytes = [](double jitter_ms) {
+    Scenario scenario = create_street(1, 20);
+    add_players(scenario, 4, 0, 0);
+    scenario.link = {.jitter_ms = jitter_ms, .loss_percent = 0, .stall_ms = jitter_ms * 20, .stall_period_s = 0.12};
+    scenario.client.is_adaptive_parity_enabled = false;
+    const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+    return *evaluation.get_figure("bytes_per_frame") * *evaluation.get_figure("frames_displayed");
+  };
+  EXPECT_LT(count_bytes(4), 1.7 * count_bytes(0));
+}
+
 /// Returns a street on which the players keep all of the default budget as state lag.
 Scenario create_lagged_players() {
   Scenario scenario = create_street(2, 10);

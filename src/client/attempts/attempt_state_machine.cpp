@@ -364,7 +364,7 @@ Duration AttemptStateMachine::get_state_transit_time() const {
     return twinrender::get_state_transit_time(stream.get_status().feed_delay, stream.get_round_trip());
   };
   Duration transit_time =
-      source_ && !(get_twin() != nullptr && has_source_failed()) ? get_transit_time(*source_) : Duration{};
+      source_ && (get_twin() == nullptr || !has_source_failed()) ? get_transit_time(*source_) : Duration{};
   if (const Stream* twin = get_twin()) {
     const Candidate& destination = attempt_->destination;
     transit_time = std::max(

@@ -160,6 +160,7 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
 void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& conditions) {
   // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it.
   const ProtectionBudget& budget = conditions.budget;
+  gap_time_ = gap_time_.value_or(now);
   const int stream_count = conditions.stream_count;
   const double loss_share =
       std::max(losses_.get_loss_share(), conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
@@ -167,7 +168,7 @@ void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& 
   const bool should_resend =
       tuning_.is_retransmission_enabled &&
       (loss_share >= lossy_loss_share || gap_slack_ > Duration{} ||
-       now - std::max(burst_time_, gap_time_) < burst_memory) &&
+       now - std::max(burst_time_, *gap_time_) < burst_memory) &&
       budget.resend_spare_shard_count >= stream_count * (2 + static_cast<int>(resend_extra_shard_count)) &&
       plan_.pose_lead >= 2 * conditions.round_trip + overdue_time;
   plan_.overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt;
