@@ -102,7 +102,7 @@ void Downlink::resend_frame(TimePoint now, Tick tick) {
     return;
   }
   retained.send_time = now;
-  const bool is_extended = resend_allowance_.get_balance(now) >= resend_allowance_max * 3 / 4;
+  const bool is_extended = resend_allowance_.get_balance(now) >= resend_allowance_max * 7 / 8;
   resend_allowance_.spend(now, is_extended ? extended_resend_cost : resend_cost);
   send_shards(now, retained.header, retained.padded_payload, retained.parity_count,
               is_extended ? resend_extra_shard_count : 0);

@@ -27,7 +27,7 @@ class Downlink {
   void send_paced_shards(TimePoint now);
 
  private:
-  static constexpr Duration resend_allowance_max = 3s;
+  static constexpr Duration resend_allowance_max = 6s;
 
   struct RetainedFrame {
     FrameShard header;

@@ -27,8 +27,10 @@ constexpr Duration gap_margin = 2ms;
 constexpr Duration handover_gap_margin = 10ms;
 /// About the least time from the end of a stall until the edge has read a request that it held.
 constexpr Duration held_request_time = 5ms;
-/// The share of the latency budget that an extrapolation may spend away from handovers.
+/// The shares of the latency budget that an extrapolation may spend, away from a handover and near one. Rounding to
+/// whole ticks takes about the rest.
 constexpr double extrapolation_budget_share = 0.7;
+constexpr double handover_extrapolation_budget_share = 0.85;
 /// The lead falls by 1 ms in this many, so that the requests never pause.
 constexpr int release_time_per_lead = 4;
 /// Keeps the state lag from alternating between two values.

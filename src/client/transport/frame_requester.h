@@ -38,7 +38,7 @@ class FrameRequester {
   std::uint8_t pause_count_ = 0;  ///< Of pauses in the updates, with wraparound.
   TimePoint update_time_ = distant_past;
   TimePoint resend_check_time_ = distant_past;
-  BurstAllowance resend_allowance_{2s};
+  BurstAllowance resend_allowance_{3s};
   Tick requested_state_tick_ = 0;
   Tick input_tick_ = 0;
   int input_repeat_count_ = 0;  ///< Remaining.
