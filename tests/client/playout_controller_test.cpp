@@ -74,7 +74,7 @@ TEST_F(Playout, one_outlier_does_not_raise_the_lead) {
 }
 
 TEST_F(Playout, spread_lengths_are_extrapolated_and_more_so_near_a_handover) {
-  const Duration slack = get_slack(record_gaps({36, 44, 37, 70, 39, 52, 36, 61, 41, 47}));
+  const Duration slack = get_slack(record_gaps({36, 49, 37, 78, 39, 57, 36, 69, 41, 50}));
   EXPECT_GT(slack, 80ms);
   conditions.is_near_handover = true;
   EXPECT_GT(get_slack(run_for({})), slack);
@@ -84,7 +84,7 @@ TEST_F(Playout, random_loss_bursts_are_assumed_to_have_a_tail_and_periodic_black
   const auto record_bursts = [&](std::initializer_list<int> intervals_ms) {
     for (const int interval_ms : intervals_ms) {
       run_for(interval_ms * 1ms);
-      controller.record_losses(now, 4);
+      controller.record_losses(now, 3);
       controller.record_gap(now, 40ms);
     }
     return run_for({});
@@ -95,6 +95,14 @@ TEST_F(Playout, random_loss_bursts_are_assumed_to_have_a_tail_and_periodic_black
   const RequestPlan random_plan = record_bursts({200, 2500, 300, 1200});
   EXPECT_GT(get_slack(random_plan), 80ms);
   EXPECT_EQ(random_plan.unacknowledged_tick_count_max, 0);
+}
+
+TEST_F(Playout, one_long_burst_adds_the_time_for_a_series_of_resends_and_an_outage_does_not) {
+  controller.record_losses(now, 40);
+  expect_clean_timing(run_for(1s));
+  controller.record_losses(now, 6);
+  EXPECT_GT(get_slack(run_for(1s)), 45ms);
+  expect_clean_timing(run_for(20s));
 }
 
 TEST_F(Playout, the_budget_bounds_lead_and_state_lag) {

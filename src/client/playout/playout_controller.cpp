@@ -26,7 +26,7 @@ constexpr Duration gap_margin = 2ms;
 /// A handover changes the path, and with it a gap's phase against the ticks.
 constexpr Duration handover_gap_margin = 10ms;
 /// About the least time from the end of a stall until the edge has read a request that it held.
-constexpr Duration held_request_time = 5ms;
+constexpr Duration held_request_time = 3ms;
 /// The shares of the latency budget that an extrapolation may spend, away from a handover and near one. Rounding to
 /// whole ticks takes about the rest.
 constexpr double extrapolation_budget_share = 0.7;
@@ -44,6 +44,11 @@ constexpr double clean_loss_share = 0.001;
 constexpr double lossy_loss_share = 0.005;
 /// Resends cost no latency, so one burst turns them on for this long.
 constexpr Duration burst_memory = 20s;
+/// So many losses in one tick are neither independent nor an outage. Most such bursts are repaired without a gap, so
+/// the gaps would show only much later that some need a series of resends, which takes long_burst_repair_time.
+constexpr std::uint64_t long_burst_count_min = 4;
+constexpr std::uint64_t long_burst_count_max = 15;
+constexpr Duration long_burst_repair_time = 35ms;
 /// The shares of the frames that parity may fail to repair.
 constexpr double residual_share = 1e-4;
 constexpr double handover_residual_share = 1e-6;
@@ -63,6 +68,9 @@ void PlayoutController::record_queueing_delay(Duration queueing_delay) {
 }
 
 void PlayoutController::record_losses(TimePoint now, std::uint64_t loss_count) {
+  if (loss_count >= long_burst_count_min && loss_count <= long_burst_count_max) {
+    long_burst_time_ = now;
+  }
   burst_time_ = loss_count > 1 ? now : burst_time_;
   lost_datagram_count_ += loss_count;
   losses_.record_losses(loss_count, plan_.parity_count);
@@ -98,17 +106,23 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
   const GapForecast& forecast = gaps_.update_forecast(now);
   Duration slack{};
   if (forecast.recurring_length > Duration{}) {
-    const Duration extrapolation_max =
-        base_slack + from_seconds(extrapolation_budget_share * to_seconds(tuning_.latency_budget));
-    // Handovers take a few percent of the time, so their slack hardly moves the percentiles of latency.
-    slack = conditions.is_near_handover ? forecast.extreme_length + handover_gap_margin
-                                        : std::min(forecast.rare_length, extrapolation_max);
+    // Handovers take a small share of the time, so their slack moves the percentiles of latency least.
+    const bool is_near = conditions.is_near_handover;
+    const double share = is_near ? handover_extrapolation_budget_share : extrapolation_budget_share;
+    slack = std::min(is_near ? forecast.extreme_length + handover_gap_margin : forecast.rare_length,
+                     base_slack + from_seconds(share * to_seconds(tuning_.latency_budget)));
     if (!forecast.is_unbounded) {
-      slack = std::max(slack, forecast.recurring_length + gap_margin);
+      slack = std::max(slack, forecast.recurring_length + (is_near ? handover_gap_margin : gap_margin));
     }
   }
   if (conditions.expected_gap > Duration{} && conditions.expected_gap <= slack_max) {
-    slack = std::max(slack, conditions.expected_gap + (conditions.is_near_handover ? handover_gap_margin : gap_margin));
+    // Unless the session has met such gaps itself, their phase against its ticks is unknown.
+    const bool is_confirmed =
+        !conditions.is_near_handover && forecast.recurring_length + tick_period >= conditions.expected_gap;
+    slack = std::max(slack, conditions.expected_gap + (is_confirmed ? gap_margin : handover_gap_margin));
+  }
+  if (now - long_burst_time_ < burst_memory && plan_.overdue_time) {
+    slack = std::max(slack, *plan_.overdue_time + conditions.round_trip + long_burst_repair_time);
   }
   slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), slack_max);
   if (conditions.is_near_handover || conditions.is_near_boundary) {

@@ -197,6 +197,7 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
       continue;
     }
     ResendRequest resend;
+    const std::optional<FrameArrival> newest = stream->find_arrival(stream->get_newest_tick());
     const Tick expired_tick = context_.timeline.get_tick_at_deadline(now + stream->get_round_trip());
     const Tick settled_tick = std::max<Tick>({stream->get_feedback().decoded_tick, first_frame->tick,
                                               subtract_saturated(context_.requested_tick, requests_per_resend_max)});
@@ -208,9 +209,9 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
         continue;
       }
       // While the downlink still delivers earlier frames, this one is delayed rather than lost.
-      const Duration silence = tick < stream->get_newest_tick() ? transmission_time : tick_period;
-      const TimePoint resend_time = std::max(get_earliest_arrival(context_.timeline, *stream, *sent) + overdue_time,
-                                             stream->get_receive_time() + silence);
+      const TimePoint delivery_end_time = newest && newest->tick < tick ? newest->time + tick_period : distant_past;
+      const TimePoint resend_time = std::max({get_earliest_arrival(context_.timeline, *stream, *sent) + overdue_time,
+                                              stream->get_receive_time() + transmission_time, delivery_end_time});
       if (may_send && now >= resend_time) {
         resend.requests.push_back(sent->request);
       }
