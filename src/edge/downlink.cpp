@@ -11,12 +11,12 @@ constexpr std::size_t retained_frame_count = 16;
 /// A request that arrives sooner after a transmission of its frame is a duplicate, or has crossed the frame.
 constexpr Duration resend_interval_min = 3ms;
 /// Resends add at most about half to an instance's traffic, or an overload that delays frames would sustain itself.
-/// These are the least mean intervals of a resend without extra shards, and with them.
+/// A resend takes these from the allowance, which gains one second per second.
 constexpr Duration resend_cost = 2 * tick_period;
-constexpr Duration extended_resend_cost = 6 * tick_period;
+constexpr Duration extra_shards_cost = 4 * tick_period;
 constexpr Duration challenge_interval = 25ms;
 static_assert(block_data_shard_count_max / parity_group_shard_count * parity_count_max +
-                  2 * block_data_shard_count_max + resend_extra_shard_count <=
+                  2 * block_data_shard_count_max + 2 * resend_extra_shard_count <=
               shard_count_max);
 
 }  // namespace
@@ -102,10 +102,13 @@ void Downlink::resend_frame(TimePoint now, Tick tick) {
     return;
   }
   retained.send_time = now;
-  const bool is_extended = resend_allowance_.get_balance(now) >= resend_allowance_max * 7 / 8;
-  resend_allowance_.spend(now, is_extended ? extended_resend_cost : resend_cost);
-  send_shards(now, retained.header, retained.padded_payload, retained.parity_count,
-              is_extended ? resend_extra_shard_count : 0);
+  // The first resends of a burst are the largest, since a short slack leaves time for no others.
+  const Duration spent = resend_allowance_max - resend_allowance_.get_balance(now);
+  const std::size_t extra_count = spent < 2 * extra_shards_cost      ? 2 * resend_extra_shard_count
+                                  : spent < resend_allowance_max / 3 ? resend_extra_shard_count
+                                                                     : 0;
+  resend_allowance_.spend(now, resend_cost + (extra_count > 0 ? extra_shards_cost : Duration{}));
+  send_shards(now, retained.header, retained.padded_payload, retained.parity_count, extra_count);
   context_.counters.retransmitted_frames.add(1);
 }
 

@@ -42,7 +42,6 @@ class Playout : public testing::Test {
 };
 
 TEST_F(Playout, a_clean_link_gets_one_parity_shard_and_nothing_else) {
-  EXPECT_TRUE(run_for({}).overdue_time);
   const RequestPlan plan = run_for(30s);
   expect_clean_timing(plan);
   EXPECT_EQ(plan.parity_count, 1);

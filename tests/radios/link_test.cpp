@@ -89,7 +89,7 @@ TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
   expect_handovers_without_freeze(evaluation, 80);
   EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
-  EXPECT_THAT(list_missed_guards(evaluation.real_conditions_guards), testing::IsEmpty());
+  EXPECT_LE(evaluation.get_figure("view_error_p99_deg"), 4);
 
   scenario.client.is_adaptive_parity_enabled = false;
   scenario.client.is_retransmission_enabled = false;

@@ -44,10 +44,12 @@ constexpr double clean_loss_share = 0.001;
 constexpr double lossy_loss_share = 0.005;
 /// Resends cost no latency, so one burst turns them on for this long.
 constexpr Duration burst_memory = 20s;
-/// So many losses in one tick are neither independent nor an outage. Most such bursts are repaired without a gap, so
-/// the gaps would show only much later that some need a series of resends, which takes long_burst_repair_time.
-constexpr std::uint64_t long_burst_count_min = 4;
+/// So many losses beyond the parity are neither independent nor an outage. Most such bursts are repaired without a gap,
+/// so the gaps would show only much later that some need a series of resends, which takes long_burst_repair_time.
+constexpr std::uint64_t long_burst_excess_count = 3;
 constexpr std::uint64_t long_burst_count_max = 15;
+/// Above this share, independent losses cluster like that too, and parity is the cheaper remedy.
+constexpr double long_burst_loss_share_max = 0.02;
 constexpr Duration long_burst_repair_time = 35ms;
 /// The shares of the frames that parity may fail to repair.
 constexpr double residual_share = 1e-4;
@@ -68,7 +70,7 @@ void PlayoutController::record_queueing_delay(Duration queueing_delay) {
 }
 
 void PlayoutController::record_losses(TimePoint now, std::uint64_t loss_count) {
-  if (loss_count >= long_burst_count_min && loss_count <= long_burst_count_max) {
+  if (loss_count >= plan_.parity_count + long_burst_excess_count && loss_count <= long_burst_count_max) {
     long_burst_time_ = now;
   }
   burst_time_ = loss_count > 1 ? now : burst_time_;
@@ -121,7 +123,8 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
         !conditions.is_near_handover && forecast.recurring_length + tick_period >= conditions.expected_gap;
     slack = std::max(slack, conditions.expected_gap + (is_confirmed ? gap_margin : handover_gap_margin));
   }
-  if (now - long_burst_time_ < burst_memory && plan_.overdue_time) {
+  if (now - long_burst_time_ < burst_memory && plan_.overdue_time &&
+      losses_.get_loss_share() < long_burst_loss_share_max) {
     slack = std::max(slack, *plan_.overdue_time + conditions.round_trip + long_burst_repair_time);
   }
   slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), slack_max);
@@ -176,7 +179,6 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
 void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& conditions) {
   // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it.
   const ProtectionBudget& budget = conditions.budget;
-  gap_time_ = gap_time_.value_or(now);
   const int stream_count = conditions.stream_count;
   const double loss_share =
       std::max(losses_.get_loss_share(), conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
@@ -184,7 +186,7 @@ void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& 
   const bool should_resend =
       tuning_.is_retransmission_enabled &&
       (loss_share >= lossy_loss_share || gap_slack_ > Duration{} ||
-       now - std::max(burst_time_, *gap_time_) < burst_memory) &&
+       now - std::max(burst_time_, gap_time_) < burst_memory) &&
       budget.resend_spare_shard_count >= stream_count * (2 + static_cast<int>(resend_extra_shard_count)) &&
       plan_.pose_lead >= 2 * conditions.round_trip + overdue_time;
   plan_.overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt;

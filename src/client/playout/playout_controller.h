@@ -93,8 +93,7 @@ class PlayoutController {
   std::uint64_t lost_datagram_count_ = 0;
   TimePoint burst_time_ = distant_past;  ///< Of the latest loss of several datagrams in one tick.
   TimePoint long_burst_time_ = distant_past;
-  /// Of the latest gap, or of the first plan, since a new link is not yet known to be clean.
-  std::optional<TimePoint> gap_time_;
+  TimePoint gap_time_ = distant_past;
   Duration gap_slack_{};
   RequestPlan plan_;
   TimePoint plan_time_ = distant_past;

@@ -224,8 +224,8 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
   }
   if (request_count > 0) {
     resend_allowance_.spend(now, resend_request_cost);
-    resend_check_time_ =
-        std::max(now + resend_interval + resend_time_ratio * request_count * transmission_time, resend_allowance_.get_refill_time(resend_request_cost));
+    resend_check_time_ = std::max(now + resend_interval + resend_time_ratio * request_count * transmission_time,
+                                  resend_allowance_.get_refill_time(resend_request_cost));
   }
   return std::max(check_time, resend_check_time_);
 }
