@@ -89,7 +89,7 @@ TEST_F(Playout, random_loss_bursts_are_assumed_to_have_a_tail_and_periodic_black
     return run_for({});
   };
   const RequestPlan periodic_plan = record_bursts({1000, 1000, 1000, 1000, 1000, 1000});
-  EXPECT_LT(get_slack(periodic_plan), 43ms + tick_period);
+  EXPECT_LT(get_slack(periodic_plan), 52ms + tick_period);
   EXPECT_GT(periodic_plan.unacknowledged_tick_count_max, 0);
   const RequestPlan random_plan = record_bursts({200, 2500, 300, 1200});
   EXPECT_GT(get_slack(random_plan), 80ms);

@@ -14,12 +14,16 @@ class LossModel {
   void record_losses(std::uint64_t loss_count, int parity_count);
 
   [[nodiscard]] double get_loss_share() const { return loss_share_; }
+  /// True if the recent losses, outages aside, came at least two at a time on average.
+  [[nodiscard]] bool is_bursty() const { return mean_burst_length_ >= 2; }
   /// Returns the least parity count, from 1, with which at most residual_share of the frames are lost at loss_share.
   [[nodiscard]] int get_parity_count(double loss_share, double residual_share) const;
 
  private:
   double mean_data_shard_count_ = 1;
   double loss_share_ = 0;
+  double mean_burst_length_ = 0;
+  int burst_count_ = 0;  ///< In mean_burst_length_.
 };
 
 }  // namespace twinrender

@@ -44,13 +44,9 @@ constexpr double clean_loss_share = 0.001;
 constexpr double lossy_loss_share = 0.005;
 /// Resends cost no latency, so one burst turns them on for this long.
 constexpr Duration burst_memory = 20s;
-/// So many losses beyond the parity are neither independent nor an outage. Most such bursts are repaired without a gap,
-/// so the gaps would show only much later that some need a series of resends, which takes long_burst_repair_time.
-constexpr std::uint64_t long_burst_excess_count = 3;
-constexpr std::uint64_t long_burst_count_max = 15;
-/// Above this share, independent losses cluster like that too, and parity is the cheaper remedy.
-constexpr double long_burst_loss_share_max = 0.02;
-constexpr Duration long_burst_repair_time = 35ms;
+/// Most loss bursts are repaired without a gap, so the gaps would show only much later that some need a series of
+/// resends, which takes this long.
+constexpr Duration burst_repair_time = 35ms;
 /// The shares of the frames that parity may fail to repair.
 constexpr double residual_share = 1e-4;
 constexpr double handover_residual_share = 1e-6;
@@ -70,9 +66,6 @@ void PlayoutController::record_queueing_delay(Duration queueing_delay) {
 }
 
 void PlayoutController::record_losses(TimePoint now, std::uint64_t loss_count) {
-  if (loss_count >= plan_.parity_count + long_burst_excess_count && loss_count <= long_burst_count_max) {
-    long_burst_time_ = now;
-  }
   burst_time_ = loss_count > 1 ? now : burst_time_;
   lost_datagram_count_ += loss_count;
   losses_.record_losses(loss_count, plan_.parity_count);
@@ -123,9 +116,8 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
         !conditions.is_near_handover && forecast.recurring_length + tick_period >= conditions.expected_gap;
     slack = std::max(slack, conditions.expected_gap + (is_confirmed ? gap_margin : handover_gap_margin));
   }
-  if (now - long_burst_time_ < burst_memory && plan_.overdue_time &&
-      losses_.get_loss_share() < long_burst_loss_share_max) {
-    slack = std::max(slack, *plan_.overdue_time + conditions.round_trip + long_burst_repair_time);
+  if (now - burst_time_ < burst_memory && losses_.is_bursty() && plan_.overdue_time) {
+    slack = std::max(slack, *plan_.overdue_time + conditions.round_trip + burst_repair_time);
   }
   slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), slack_max);
   if (conditions.is_near_handover || conditions.is_near_boundary) {

@@ -92,7 +92,6 @@ class PlayoutController {
   Duration mean_queueing_delay_{};
   std::uint64_t lost_datagram_count_ = 0;
   TimePoint burst_time_ = distant_past;  ///< Of the latest loss of several datagrams in one tick.
-  TimePoint long_burst_time_ = distant_past;
   TimePoint gap_time_ = distant_past;
   Duration gap_slack_{};
   RequestPlan plan_;
