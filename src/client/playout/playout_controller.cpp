@@ -116,8 +116,8 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
         !conditions.is_near_handover && forecast.recurring_length + tick_period >= conditions.expected_gap;
     slack = std::max(slack, conditions.expected_gap + (is_confirmed ? gap_margin : handover_gap_margin));
   }
-  if (now - burst_time_ < burst_memory && losses_.is_bursty() && plan_.overdue_time) {
-    slack = std::max(slack, *plan_.overdue_time + conditions.round_trip + burst_repair_time);
+  if (now - burst_time_ < burst_memory && losses_.is_bursty() && may_resend(conditions)) {
+    slack = std::max(slack, overdue_time_min + conditions.round_trip + burst_repair_time);
   }
   slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), slack_max);
   if (conditions.is_near_handover || conditions.is_near_boundary) {
@@ -168,6 +168,12 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
                                get_state_lag(conditions.presentation_delay - state_lag_hysteresis));
 }
 
+bool PlayoutController::may_resend(const PlayoutConditions& conditions) const {
+  return tuning_.is_retransmission_enabled &&
+         conditions.budget.resend_spare_shard_count >=
+             conditions.stream_count * (2 + static_cast<int>(resend_extra_shard_count));
+}
+
 void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& conditions) {
   // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it.
   const ProtectionBudget& budget = conditions.budget;
@@ -175,12 +181,11 @@ void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& 
   const double loss_share =
       std::max(losses_.get_loss_share(), conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
   const Duration overdue_time = overdue_time_min + get_jitter_margin() / 2 + budget.transmission_time;
-  const bool should_resend =
-      tuning_.is_retransmission_enabled &&
-      (loss_share >= lossy_loss_share || gap_slack_ > Duration{} ||
-       now - std::max(burst_time_, gap_time_) < burst_memory) &&
-      budget.resend_spare_shard_count >= stream_count * (2 + static_cast<int>(resend_extra_shard_count)) &&
-      plan_.pose_lead >= 2 * conditions.round_trip + overdue_time;
+  const bool should_resend = may_resend(conditions) &&
+                             (loss_share >= lossy_loss_share || gap_slack_ > Duration{} ||
+                              now - std::max(burst_time_, gap_time_) < burst_memory) &&
+
+                             plan_.pose_lead >= 2 * conditions.round_trip + overdue_time;
   plan_.overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt;
 
   const int preferred_count =

@@ -81,6 +81,8 @@ class PlayoutController {
  private:
   /// Returns the slack that bridges the expected gaps, or 0.
   [[nodiscard]] Duration choose_gap_slack(TimePoint now, const PlayoutConditions& conditions);
+  /// True if the settings and the spare bandwidth allow resends.
+  [[nodiscard]] bool may_resend(const PlayoutConditions& conditions) const;
   void plan_timing(TimePoint now, const PlayoutConditions& conditions);
   void plan_protection(TimePoint now, const PlayoutConditions& conditions);
   [[nodiscard]] Duration get_jitter_margin() const;
