@@ -122,7 +122,7 @@ float Transition::predict_flicker() const {
 void Transition::apply(Tick ticks_after, MutableByteView frame) {
   const ByteView alpha = get_alpha_plane(format_, frame);
   const BlockMeans twin_means = compute_block_means(format_, frame, alpha);
-  add_correction(get_weight(ticks_after), frame);
+  blend(ticks_after, frame);
   BlockMeans residual = subtract_means(compute_block_means(format_, frame, alpha), twin_means);
 
   // The previous frame stayed on the display during skipped ticks.
@@ -134,7 +134,7 @@ void Transition::apply(Tick ticks_after, MutableByteView frame) {
   flicker_ = std::max(flicker_, measure_flicker(oldest, residual));
   oldest = std::move(residual);
   last_ticks_after_ = ticks_after;
-  is_finished_ = ticks_after > blend_tick_count_;
+  is_finished_ = is_final_tick(ticks_after);
 }
 
 }  // namespace twinrender

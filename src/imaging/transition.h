@@ -25,6 +25,10 @@ class Transition {
   [[nodiscard]] float predict_flicker() const;
   /// Turns the twin's frame, ticks_after >= 1 ticks after the pair, into the displayed frame.
   void apply(api::Tick ticks_after, MutableByteView frame);
+  /// The same without measuring flicker. It may run during apply() on another thread.
+  void blend(api::Tick ticks_after, MutableByteView frame) const { add_correction(get_weight(ticks_after), frame); }
+  /// True if the frame ticks_after ticks after the pair is displayed unchanged, which ends the transition.
+  [[nodiscard]] bool is_final_tick(api::Tick ticks_after) const { return ticks_after > blend_tick_count_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Returns the largest flicker of the frames so far. Above 1 is visible.
   [[nodiscard]] float get_flicker() const { return flicker_; }

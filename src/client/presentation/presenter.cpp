@@ -51,7 +51,7 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     integrity =
         compute_pixel_checksum(pixels) == *header.pixel_checksum ? FrameIntegrity::intact : FrameIntegrity::corrupt;
   }
-  apply_transition(*frame, pixels);
+  apply_transition(frame, pixels);
   return PresentedFrame{.pixels = pixels,
                         .tick = header.tick,
                         .state_tick = header.state_tick,
@@ -86,7 +86,20 @@ void Presenter::run_work(const UnlockedRunner& run_unlocked) {
     }
   } else if (pending_pair_) {
     compare_pending_pair(run_unlocked);
+  } else if (!blended_frames_.empty()) {
+    measure_blended_frame(run_unlocked);
   }
+}
+
+void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
+  const BlendedFrame blended = std::move(blended_frames_.front());
+  blended_frames_.erase(blended_frames_.begin());
+  // The blend is repeated on a copy, since the displayed pixels belong to the application.
+  run_unlocked([&] {
+    AlignedBytes pixels = blended.frame->pixels;
+    blended.transition->transition.apply(blended.frame->header.tick - blended.transition->pair_tick, pixels);
+  });
+  attempts_.record_flicker(blended.transition->transition.get_flicker());
 }
 
 void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
@@ -161,7 +174,7 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
   }
   std::optional<Transition> transition =
       has_passed_gate ? gate.take_transition() : create_hard_cut(source_frame, frame->pixels);
-  transition_ = transition ? std::make_unique<SwitchTransition>(SwitchTransition{
+  transition_ = transition ? std::make_shared<SwitchTransition>(SwitchTransition{
                                  std::move(*transition), frame->header.tick - 1, gate.get_match_count()})
                            : nullptr;
   attempts_.switch_to_twin(now, display_time, has_passed_gate);
@@ -197,22 +210,23 @@ void Presenter::pair_with_twin(const DecodedFramePointer& source_frame) {
   }
 }
 
-void Presenter::apply_transition(const DecodedFrame& frame, MutableByteView pixels) {
+void Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteView pixels) {
   if (!transition_) {
     return;
   }
-  const Tick tick = frame.header.tick;
-  Transition& transition = transition_->transition;
-  transition.apply(tick - transition_->pair_tick, pixels);
-  attempts_.record_flicker(transition.get_flicker());
+  const Tick tick = frame->header.tick;
+  const Transition& transition = transition_->transition;
+  const TickCount ticks_after = tick - transition_->pair_tick;
+  transition.blend(ticks_after, pixels);
+  blended_frames_.push_back({transition_, frame});
   if (observer_) {
     observer_({.tick = tick,
-               .twin = frame.pixels,
+               .twin = frame->pixels,
                .displayed = pixels,
                .matched_frame_count = transition_->matched_frame_count,
                .has_switched = true});
   }
-  if (transition.is_finished()) {
+  if (transition.is_final_tick(ticks_after)) {
     transition_.reset();
   }
 }

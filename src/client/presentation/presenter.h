@@ -15,7 +15,9 @@ class Presenter {
   [[nodiscard]] std::optional<PresentedFrame> present_frame(TimePoint now, TimePoint display_time,
                                                             MutableByteView pixels);
   /// See Client::run_video_work().
-  [[nodiscard]] bool has_work() const { return pending_pair_ || find_stream_to_decode() != nullptr; }
+  [[nodiscard]] bool has_work() const {
+    return pending_pair_ || !blended_frames_.empty() || find_stream_to_decode() != nullptr;
+  }
   void run_work(const UnlockedRunner& run_unlocked);
   void set_observer(std::function<void(const OverlapSnapshot&)> observer) { observer_ = std::move(observer); }
 
@@ -34,6 +36,13 @@ class Presenter {
     DecodedFramePointer twin;
   };
 
+  /// A frame that was displayed with a blend, and whose flicker is yet to be measured.
+  struct BlendedFrame {
+    std::shared_ptr<SwitchTransition> transition;
+    DecodedFramePointer frame;
+  };
+
+  void measure_blended_frame(const UnlockedRunner& run_unlocked);
   [[nodiscard]] Stream* find_stream_to_decode() const;
   void compare_pending_pair(const UnlockedRunner& run_unlocked);
   [[nodiscard]] bool should_defer_correction(TimePoint display_time);
@@ -45,7 +54,7 @@ class Presenter {
   [[nodiscard]] std::optional<Transition> create_hard_cut(const DecodedFramePointer& source_frame,
                                                           ByteView twin_pixels) const;
   void pair_with_twin(const DecodedFramePointer& source_frame);
-  void apply_transition(const DecodedFrame& frame, MutableByteView pixels);
+  void apply_transition(const DecodedFramePointer& frame, MutableByteView pixels);
   void record_refresh(TimePoint now, Tick due_tick, bool has_new_frame);
 
   ClientContext& context_;
@@ -59,7 +68,8 @@ class Presenter {
   TimePoint handover_display_time_ = distant_past;  ///< Of the latest refresh during a handover.
   Duration freeze_{};
   std::optional<FramePair> pending_pair_;
-  std::unique_ptr<SwitchTransition> transition_;
+  std::shared_ptr<SwitchTransition> transition_;
+  std::vector<BlendedFrame> blended_frames_;  ///< Oldest first.
   std::function<void(const OverlapSnapshot&)> observer_;
 };
 

@@ -1,6 +1,13 @@
 #include "client/transport/decode_queue.h"
 
 namespace twinrender {
+namespace {
+
+/// The allocator may return a larger block to the kernel, which takes long. It reuses a smaller one while it is cached.
+constexpr std::size_t reused_frame_size_min = 128U << 10U;
+constexpr std::size_t spare_frame_count_max = 4;
+
+}  // namespace
 
 void DecodeQueue::add_frame(ReceivedFrame frame) {
   const Tick tick = frame.header.tick;
@@ -20,7 +27,22 @@ void DecodeQueue::expire_through(Tick tick) {
 
 void DecodeQueue::discard_through(Tick tick) {
   discarded_tick_ = std::max(discarded_tick_, tick);
-  std::erase_if(decoded_frames_, [&](const DecodedFramePointer& frame) { return frame->header.tick <= tick; });
+  std::erase_if(decoded_frames_, [&](const DecodedFramePointer& frame) {
+    if (frame->header.tick <= tick && frame_size_ >= reused_frame_size_min &&
+        spare_frames_.size() < spare_frame_count_max) {
+      spare_frames_.push_back(frame);
+    }
+    return frame->header.tick <= tick;
+  });
+}
+
+void DecodeQueue::reuse_spare_frame() {
+  // References are only dropped under the lock, so the count is exact.
+  const auto spare = std::ranges::find_if(spare_frames_, [](const auto& frame) { return frame.use_count() == 1; });
+  if (!output_ && spare != spare_frames_.end()) {
+    output_ = std::const_pointer_cast<DecodedFrame>(*spare);
+    spare_frames_.erase(spare);
+  }
 }
 
 DecodedFramePointer DecodeQueue::find_frame(Tick first_tick, Tick last_tick) const {
@@ -45,6 +67,7 @@ DecodeResult DecodeQueue::decode_frame(const ReceivedFrame& frame, Tick expired_
 
 void DecodeQueue::decode_next_frame(const UnlockedRunner& run_unlocked) {
   has_work_ = false;
+  reuse_spare_frame();
   for (auto entry = received_frames_.begin(); entry != received_frames_.end();) {
     auto node = received_frames_.extract(entry);
     struct {

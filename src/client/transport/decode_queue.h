@@ -37,6 +37,7 @@ class DecodeQueue {
   void decode_next_frame(const UnlockedRunner& run_unlocked);
 
  private:
+  void reuse_spare_frame();
   /// Leaves the picture in output_.
   [[nodiscard]] DecodeResult decode_frame(const ReceivedFrame& frame, Tick expired_tick);
 
@@ -44,12 +45,14 @@ class DecodeQueue {
   std::size_t frame_size_;
   std::map<Tick, ReceivedFrame> received_frames_;
   std::vector<DecodedFramePointer> decoded_frames_;  ///< By ascending tick.
+  /// Discarded large pictures, for reuse.
+  std::vector<DecodedFramePointer> spare_frames_;
   DecoderFeedback feedback_;
   Tick expired_tick_ = 0;
   Tick discarded_tick_ = 0;
   bool has_work_ = false;
 
-  /// Only decode_frame() writes these two.
+  /// Only decode_next_frame() uses these two.
   std::optional<ChainDecoder> decoder_;
   std::shared_ptr<DecodedFrame> output_;
 };
