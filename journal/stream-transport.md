@@ -4,7 +4,7 @@
 
 The transport assumed independent frames of at most 229 KB, decoded in `get_frame` under the client's lock (9.5 ms for two
 720p streams). Header, status and shard fields took 132 bytes of a one-shard frame, against an `inter` image of 618.
-All figures here are simulated, on generated rush hours.
+Bytes and missed refreshes here are simulated, on generated rush hours.
 
 ## Decoding outside the lock
 
@@ -16,6 +16,11 @@ thread of its own. `get_frame` copies a picture and applies the blend.
 - A pair is compared after its refresh, not when it is decoded. Only then is it known that both frames met the deadline, and
   the result is not needed before the next refresh.
 - `decode_frame` was documented as called only by `get_frame`, so a handle with that callback has no video thread.
+
+At 720p the first version of `get_frame` took 1,031 and 1,179 µs at p99 on real processes. The first guesses were the
+measurement of flicker and the release of a 1.4 MB picture. Both left `get_frame`, yet its median CPU time was then 1,110 µs
+on a loaded machine, where `memmove` took 161: `std::ranges::copy` from a const range compiles to a byte loop with GCC 12
+at -O2. With `std::copy_n` it takes 250 µs at the median and 497 at p99. The first two changes were not measured alone.
 
 ## Bytes
 

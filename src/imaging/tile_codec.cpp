@@ -72,7 +72,7 @@ bool TileCodec::decode(ByteView encoded, MutableByteView frame) {
     return false;
   }
   // Whatever the masks say, they consume at most get_encoded_size_max() bytes, which packed_ has.
-  std::ranges::copy(encoded, packed_.begin());
+  std::copy_n(encoded.data(), encoded.size(), packed_.data());
   std::size_t consumed_size = residual_masks_.size() / 8;
   consumed_size += unpack_nonzero(packed_.data(), &packed_[consumed_size], residual_masks_);
   consumed_size += unpack_nonzero(residual_masks_.data(), &packed_[consumed_size], residuals_);

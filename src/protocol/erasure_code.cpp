@@ -124,7 +124,7 @@ void ShardAssembler::add_shard(std::size_t index, ByteView shard) {
     slot_index = layout_.data_count + parity_indexes_.size();
     parity_indexes_.push_back(index);
   }
-  std::ranges::copy(shard, &data_[slot_index * layout_.shard_size]);
+  std::copy_n(shard.data(), shard.size(), &data_[slot_index * layout_.shard_size]);
   if (is_complete() && !parity_indexes_.empty()) {
     restore_missing_shards();
   }

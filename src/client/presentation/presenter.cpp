@@ -45,7 +45,8 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
   }
 
   const FrameHeader& header = frame->header;
-  std::ranges::copy(frame->pixels, pixels.begin());
+  // In libstdc++ 12, std::ranges::copy from a const range copies byte by byte.
+  std::copy_n(frame->pixels.data(), frame->pixels.size(), pixels.data());
   FrameIntegrity integrity = FrameIntegrity::unchecked;
   if (header.pixel_checksum) {
     integrity =

@@ -138,7 +138,7 @@ bool ResidualCoder::read(ByteView encoded) {
     return false;
   }
   // Whatever the masks say, they consume fewer bytes than packed_ has.
-  std::ranges::copy(encoded, packed_.begin());
+  std::copy_n(encoded.data(), encoded.size(), packed_.data());
   std::copy_n(packed_.begin(), root_size_, levels_.back().begin());
   std::size_t size = root_size_;
   for (std::size_t index = levels_.size() - 1; index > 0; --index) {
