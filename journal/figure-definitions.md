@@ -46,6 +46,8 @@ keep their earlier device, with `PlayerOptions::has_pose_tracker`.
 drift. Waiting another 0.5 s before the request would only hide it. The four tests concerned assert what they did
 before, through `freeze_after_request_max_ms`, until the presentation delay no longer changes at a handover.
 
+Both have since been fixed, and that figure removed; see [playout](playout.md).
+
 ## Earlier results
 
 Writing every run to a staging directory would have moved the logs of a first run, and the checkpoints that `report` and

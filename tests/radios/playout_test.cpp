@@ -56,7 +56,7 @@ TEST_P(PlayoutCodec, bridges_bursts_of_packets_on_a_long_path) {
 }
 
 TEST_P(PlayoutCodec, bridges_bursts_in_time_on_a_long_path) {
-  // These lengths have no upper bound, so some exceed any budget. Without one, 2% of the refreshes are missed.
+  // These lengths have no upper bound, so some exceed any budget. Without one, 3% of the refreshes are missed.
   const Evaluation evaluation =
       run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20}));
   EXPECT_EQ(evaluation.get_figure("handover_count"), rider_count);
