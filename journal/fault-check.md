@@ -265,3 +265,89 @@ third review also found that [a promotion could lose entries](rejoin-gate.md), w
 Its two corrections, for chained outages and for taps during a suspension, apply only to simulated runs. The first
 excuses an input only if no 2 s without an outage follow it, and the second removes exactly the suspended interval. Both
 were read and found right. Real runs keep the stricter rule, and held it with two outages 0.5 s apart.
+
+## The check after the inter-frame codec
+
+This is the latest check. A model that had written none of the code wrote 52 scenarios, a third history checker, a game
+whose frames show the taps that its rules applied, and a client that uses only the installed C API. Six mutations of a
+passing history each failed all three checkers. Causes are model-labelled.
+
+A scenario has 6 sites, 38 s with 5 s of warm-up, 1 to 20 taps per player and second, and one kind of fault: kills, pauses
+and isolation of sources, destinations, leaders or followers; old and empty disks; tier restarts; drains; failovers during
+drains, blackouts, radio outages or edge faults; or a random mixture. The codec is `inter`, but for one run with `tile`
+and two with `h264` and 60 players.
+
+### Final round
+
+Commit f9b780f, generator seed 9203, 300 players, each scenario once on its own 8-core AMD EPYC virtual machine: 30 million
+frames, 4.4 million inputs and 21,465 handovers. The three verdicts agreed in every run.
+
+| Promise | Result |
+| --- | --- |
+| Inputs apply once, in order, at one tick; ticks rise; one stream; the gate; capacity | Held in all 52 |
+| First frames, recoveries and acknowledgements within 2 s | Held. The longest took 1.5 s. |
+| Frames within 2 s of a link's return, and 5 s of the tier's | Held: 0.43 and 1.5 s |
+| A draining site gets no arrivals, and becomes empty | Held |
+| Handover freeze, reference link | Held in all 14. One of 6,155 handovers froze. Gaps at edge faults: p50 167 ms, maximum 383 ms with a leader fault. |
+| Handover freeze, real radio conditions | **Failed in 36 of 38**, also without any node fault |
+| Guards without faults, reference link | Held, but for **1,983 bytes per frame** against 1,600. These players tap more than those of `rush-hour`. |
+
+In 14 of the failed runs the load generator's one thread was saturated (31 to 38 CPU seconds in 38 s, lag p99 18 to
+63 ms), and the p99 freeze was 83 to 783 ms. To test that cause, each ran once more on the same machine with
+`--loadgen-threads 3`. The lag fell to at most 1.5 ms, the p99 freeze to at most 117 ms, and **13 still failed**. So 300
+players per thread is too many, and is not the only cause. Without node faults:
+
+| Link | Frozen handovers | p99 freeze | When |
+| --- | --- | --- | --- |
+| Blackouts of 30 to 60 ms at cell boundaries (3 threads) | 63 of 379 | 50 ms | All in the first 12 s |
+| Stalls of 40 ms every 2 s | 5 of 411 | 17 ms | All in the first 7 s |
+| Blackouts of 40 ms every 3 s | 4 of 436 | 0 | |
+| 1% loss in bursts of 20 ms (3 threads) | 13 of 383 | 50 ms | Throughout |
+| A recorded urban 5G link | 34 of 405 | 117 ms | Throughout |
+
+The first two are the time that clients and sites take to learn the gaps, which outlasts a warm-up of 5 s.
+
+On a `cluster up` cluster with 300 simulated players, every one of these held:
+
+| Procedure | Check |
+| --- | --- |
+| 8 applications crash and restart: alone, six times in a row, or with their edge, the leader or the whole tier | In 128 processes with 12,571 acknowledged taps, the pixels showed each tap once, in order, at its acknowledged tick. First frames took at most 484 ms. |
+| A second process starts while the first runs or is paused | The first gets `session_replaced`. |
+| `restore`: plain, with a leader kill, into a new cluster after the loss of all disks, and from a cold copy | Each application gets `session_rolled_back`, and resumes with the copy's tap count. |
+| Rolling restart | The applications continue. |
+| Upgrade from 0.1.0's data | Equal counts of sessions and applied inputs; then joins, a failover, an empty disk and a backup. 0.1.0 still opens the copy. |
+| 0.1.0's examples, unchanged | They build against the installation and complete a handover. |
+
+Three of those applications' 26 handovers reported a freeze. They were not matched against the outages of that run.
+
+### Simulator
+
+`simulate --seed 200001 --seeds 20000` on the same commit failed 1 seed with 3 voters and 2 with 5.
+
+| Voters, seed | Failure | Cause |
+| --- | --- | --- |
+| 3, 204605 | A voter never catches up | By the trace, the simulator's: a diverged node halts 48 ms after the faults end, so nothing restarts it. |
+| 5, 208218 | A session ends although it lost nothing | Probably the oracle's: the cold copy revives an uncommitted entry 116 ticks beyond its last commit, and the oracle allows 30. |
+| 5, 210628 | No frame for 5.9 s across a tier restart, 0.5 s beyond the limit | Confirmed: a crashed process's clock reading, delayed by 0.57 s, reaches a restarted node. The new leader continues that clock, 0.55 s behind the edges. TCP does not deliver a message across a restart of its receiver, so a real cluster would need a stall on a new connection while every other node dies. |
+
+### Earlier rounds
+
+| Commit, seed | Runs | Result |
+| --- | --- | --- |
+| 4e92a11, 9101 | 28 with 40 players, about half with `tile`, at a load average of 50 to 105 on 32 cores | No violation of safety, and equal verdicts. 26 failed the freeze, and one with `h264` also the 2 s limit, at a lag p99 of 4 to 148 ms. The procedures held. |
+| 5da12d8, 9102 | 50 with 120 players, simulated | No violation of safety. The 14 on the reference link passed, and the other 36 failed the freeze. |
+
+### Second reading
+
+Commits 7e96c1b, 3007b66, 79c6044 and b579c51 were read for safety, and a84ceea for hidden overload. None has a fault of that
+kind. Of the tests that changed since 6f7e7c6:
+
+| Test | Verdict |
+| --- | --- |
+| `PathDelay.handover_after_a_change` | Looser, since its step came 0.5 s earlier. The former timing is back as a second test. |
+| `BurstLoss` | Pose age (52 ms) is no longer a guard under burst loss, so the change is justified. On 4e92a11 its run missed 0.070% of the refreshes, above the guard of 0.05%, which it never asserted. |
+| `RateControl.queue_of_any_depth_drains_and_the_frame_rate_returns` | New. Its limit of 250 ms for the shallowest queue follows the measured result; see [rate control](rate-control.md). |
+| Tap backlog, `SharedBandwidth`, the other `PathDelay` tests, `Clocks.drift` | Stricter |
+| Token expiry, and the rest | As strict |
+
+Not checked: membership changes, key rotation, rules rollouts, power loss on real disks, and runs across hosts.
