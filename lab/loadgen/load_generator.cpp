@@ -25,7 +25,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 /// Leaves room for all of a thread's players to recover at once. See journal/load-generator.md.
-constexpr std::size_t players_per_thread = 300;
+constexpr std::size_t players_per_thread = 150;
 /// Covers the start of the threads.
 constexpr Duration start_delay = 200ms;
 constexpr Duration token_margin = 1h;

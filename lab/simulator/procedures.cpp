@@ -157,7 +157,7 @@ Procedure restore_backup(SimulatedCluster& cluster, std::shared_ptr<const Backup
 
 TierCopy take_cold_copy(SimulatedCluster& cluster) {
   cluster.get_context().trace.log("all disks are copied at tick={}", cluster.get_applied_tick());
-  TierCopy copy{.tick = cluster.get_applied_tick()};
+  TierCopy copy{.tick = cluster.get_applied_tick(), .uncommitted_tick_count = cluster.count_ticks_since_commit()};
   for (const auto& node : cluster.get_logic_nodes()) {
     const bool was_running = node->is_running();
     node->crash();
@@ -174,7 +174,7 @@ void restore_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration dow
     node->replace_disk(copy.disks.at(node->get_id()));
     cluster.schedule_at(cluster.get_time() + downtime, [&started = *node] { started.start(); });
   }
-  cluster.record_disk_restore(copy.tick);
+  cluster.record_disk_restore(copy.tick, copy.uncommitted_tick_count);
 }
 
 }  // namespace twinrender

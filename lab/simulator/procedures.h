@@ -33,6 +33,8 @@ void append_steps(Procedure& procedure, Procedure steps);
 struct TierCopy {
   std::map<NodeId, SimulatedDisk::Files> disks;
   Tick tick = 0;
+  /// The disks may hold uncommitted entries of this many further ticks.
+  TickCount uncommitted_tick_count = 0;
 };
 
 /// Stops the logic tier, copies every disk and starts the tier again.

@@ -213,8 +213,11 @@ void RandomFaults::diverge_replica() {
       node.start();
     }
   };
-  start_procedure(cluster_,
-                  {has_stopped, create_delay_step(cluster_, draw_duration()), create_action_step(restart_node)});
+  // An outage can postpone the halt. The restart, like every repair, is due by fault_end_time.
+  const auto is_restart_due = [this, has_delay_ended = create_delay_step(cluster_, draw_duration())] {
+    return has_delay_ended() || cluster_.get_time() >= fault_end_time;
+  };
+  start_procedure(cluster_, {has_stopped, is_restart_due, create_action_step(restart_node)});
 }
 
 void RandomFaults::try_start_procedure(Procedure procedure) {

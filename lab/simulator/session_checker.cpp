@@ -17,9 +17,9 @@ void SessionChecker::add_process(std::string name, SessionId session_id) {
   processes_.push_back({.name = std::move(name), .session_id = session_id, .first_restore_index = restores_.size()});
 }
 
-void SessionChecker::record_restore(Tick restored_tick, Tick last_tick) {
+void SessionChecker::record_restore(Tick restored_tick, Tick last_tick, TickCount uncommitted_tick_count) {
   ledger_.roll_back(restored_tick, last_tick);
-  restores_.push_back({restored_tick, last_tick});
+  restores_.push_back({restored_tick, last_tick, uncommitted_tick_count});
 }
 
 void SessionChecker::record_applied_tick(Tick tick) {
@@ -142,7 +142,8 @@ void SessionChecker::check_end(const Process& process, bool has_successor) const
     // A cold copy can hold an entry that the abandoned history replaced. A new leader's ticks start beyond these.
     const bool has_revived_input =
         std::ranges::any_of(ledger_.get_session(process.session_id).inputs, [&](const InputLedger::Input& input) {
-          return restore.has_rolled_back(input.tick) && input.tick <= restore.restored_tick + prediction_tick_count_max;
+          return restore.has_rolled_back(input.tick) &&
+                 input.tick <= restore.restored_tick + restore.uncommitted_tick_count + prediction_tick_count_max;
         });
     // Only a frame proves that the process's attach was in the restored state.
     return has_lost_input || has_revived_input || process.first_state_tick == 0 ||

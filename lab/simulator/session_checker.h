@@ -18,7 +18,7 @@ class SessionChecker final : public HistorySink {
   /// The process has the next player_index.
   void add_process(std::string name, SessionId session_id);
   /// The logic tier had applied last_tick, and now continues from restored_tick.
-  void record_restore(Tick restored_tick, Tick last_tick);
+  void record_restore(Tick restored_tick, Tick last_tick, TickCount uncommitted_tick_count = 0);
   /// The ticks that the log skips after a restore's last_tick show the state before them, and so count as rolled back.
   void record_applied_tick(Tick tick);
   /// Returns whether the process is owed no more service, provided that check_sessions() accepts the end.
@@ -55,6 +55,7 @@ class SessionChecker final : public HistorySink {
   struct Restore {
     Tick restored_tick = 0;
     Tick last_tick = 0;
+    TickCount uncommitted_tick_count = 0;  ///< The ticks that had passed without a commit when the copy was taken.
     bool has_later_tick = false;
 
     [[nodiscard]] bool has_rolled_back(Tick tick) const { return restored_tick < tick && tick <= last_tick; }

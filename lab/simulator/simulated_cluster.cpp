@@ -293,13 +293,13 @@ SimulatedDevice& SimulatedCluster::restart_player(const SimulatedDevice& player)
   return *devices_.back();
 }
 
-void SimulatedCluster::record_disk_restore(Tick restored_tick) {
+void SimulatedCluster::record_disk_restore(Tick restored_tick, TickCount uncommitted_tick_count) {
   context_.trace.log("the logic tier is restored from tick={} to tick={}", applied_tick_, restored_tick);
   ++context_.restore_count;
   context_.trace.count_event("cold copies restored");
   context_.ledger.rewind(restored_tick);
   invariant_checker_.record_restore(restored_tick);
-  session_checker_.record_restore(restored_tick, std::exchange(applied_tick_, restored_tick));
+  session_checker_.record_restore(restored_tick, std::exchange(applied_tick_, restored_tick), uncommitted_tick_count);
 }
 
 void SimulatedCluster::record_backup_restore(Tick restore_tick) {
@@ -325,7 +325,10 @@ void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
   if (node.get_disk_contents() == DiskContents::foreign) {
     return;
   }
-  applied_tick_ = std::max(applied_tick_, tick);
+  if (tick > applied_tick_) {
+    applied_tick_ = tick;
+    commit_time_ = context_.scheduler.get_time();
+  }
   session_checker_.record_applied_tick(tick);
   if (const Tick restore_tick = node.get_node().get_replica_status().last_restore_tick;
       restore_tick > backup_restore_tick_) {

@@ -15,8 +15,16 @@ class LogicClock {
  public:
   [[nodiscard]] const TickClock& get_clock() const { return clock_; }
 
-  /// For a node that does not lead.
-  void add_reading(TimePoint now, const TickClockReading& reading, bool is_from_leader) {
+  /// Returns true if this process has led, or has heard a leader's clock.
+  [[nodiscard]] bool is_first_hand() const { return is_first_hand_; }
+
+  /// For a node that does not lead. is_first_hand is the sender's.
+  void add_reading(TimePoint now, const TickClockReading& reading, bool is_from_leader, bool is_first_hand) {
+    if (is_first_hand) {
+      is_first_hand_ = is_first_hand_ || is_from_leader;
+      first_witness_time_ = std::min(first_witness_time_, now);
+      has_live_witness_ = now - first_witness_time_ >= witness_duration_min;
+    }
     const TickClockReading own = clock_.read(now);
     if (is_from_leader || std::tie(reading.epoch, reading.tick_time) > std::tie(own.epoch, own.tick_time)) {
       clock_.add_reading(now, reading, 0s);
@@ -27,7 +35,9 @@ class LogicClock {
   /// and otherwise starts leader_epoch at restart_tick.
   void start_leading(TimePoint now, std::uint64_t leader_epoch, const TickClockReading& last_entry, Tick restart_tick) {
     const TickClockReading own = clock_.read(now);
-    if (own.epoch == 0 || own.epoch < last_entry.epoch || own.tick_time + estimate_lag_max < last_entry.tick_time) {
+    const bool is_confirmed = std::exchange(is_first_hand_, true) || has_live_witness_;
+    if (!is_confirmed || own.epoch == 0 || own.epoch < last_entry.epoch ||
+        own.tick_time + estimate_lag_max < last_entry.tick_time) {
       set_reading(now, {leader_epoch, get_tick_duration(static_cast<std::int64_t>(restart_tick))});
     }
   }
@@ -51,6 +61,8 @@ class LogicClock {
  private:
   /// A new leader waits at most this long for its estimate to reach the last committed tick.
   static constexpr Duration estimate_lag_max = 100ms;
+  /// A peer that sends for this long runs. One burst may be the delayed last messages of a crashed process.
+  static constexpr Duration witness_duration_min = 50ms;
 
   void set_reading(TimePoint now, const TickClockReading& reading) {
     clock_ = {};
@@ -58,6 +70,9 @@ class LogicClock {
   }
 
   TickClock clock_;
+  bool is_first_hand_ = false;
+  TimePoint first_witness_time_ = never;
+  bool has_live_witness_ = false;
 };
 
 }  // namespace twinrender

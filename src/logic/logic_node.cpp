@@ -83,8 +83,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
-    peers_.send_to_peer(
-        peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body, cluster_id_, get_report()}));
+    peers_.send_to_peer(peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body, cluster_id_,
+                                                          get_report(), clock_.is_first_hand()}));
   }
 
   void handle_peer_message(NodeId sender_id, ByteView encoding) {
@@ -103,7 +103,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       if (sequencer_) {
         clock_.supersede_epoch(now_, get_leader_epoch(), message->clock.epoch);
       } else {
-        clock_.add_reading(now_, message->clock, sender_id == leader_id);
+        clock_.add_reading(now_, message->clock, sender_id == leader_id, message->is_clock_first_hand);
       }
     }
     if (message->kind == EnvelopeKind::consensus) {

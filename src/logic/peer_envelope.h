@@ -23,9 +23,10 @@ struct PeerEnvelope {
   /// A node of another cluster reads only a message of Consensus, which refuses it.
   ClusterId cluster_id = 0;
   ReplicaReport report;
+  bool is_clock_first_hand = false;  ///< See LogicClock.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.clock, self.kind, self.body, self.cluster_id, self.report);
+    visit(self.clock, self.kind, self.body, self.cluster_id, self.report, self.is_clock_first_hand);
   }
 };
 
