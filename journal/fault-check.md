@@ -351,3 +351,11 @@ kind. Of the tests that changed since 6f7e7c6:
 | Token expiry, and the rest | As strict |
 
 Not checked: membership changes, key rotation, rules rollouts, power loss on real disks, and runs across hosts.
+
+### The three failed seeds
+
+a7bc41c addresses all three causes, after which the same 20,000 seeds, and 16 more, pass on 3 and on
+5 voters. The simulated operator restarts a halted node by the end of the faults. The session checker allows for the ticks
+that had passed without a commit when a cold copy was taken. A new leader continues a clock that it knows only second hand
+if a peer that heard the old leader has sent for 50 ms. That commit had no second reader, and the check on real processes
+was not repeated on it.

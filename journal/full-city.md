@@ -80,3 +80,19 @@ compressed entries, and a leader that sheds inputs when its commits slow down, s
 
 The leader's bandwidth was [confirmed later on one machine](logic-tier-speed.md), where those three changes were made.
 The full run was not repeated.
+
+## One connected city
+
+Measured before the playout controller and `inter` existed, and not repeated: 40,000 players on Melbourne's trams, 300
+sites and about 245 handovers per second for 60 s, on 173 virtual machines with none left out. The variants were throwaway
+patches, with frames subsampled to 64x36 and a fixed extra lead. The freeze window started at the request.
+
+| Variant | Freeze p99 | Freeze p99.9 | Missed refreshes | Tap latency p99 |
+| --- | --- | --- | --- | --- |
+| ff23b87, two runs | 50, 50 ms | 150, 83 ms | 0.24%, 0.16% | 113, 117 ms |
+| Small frames | 33 ms | 83 ms | 0.09% | 110 ms |
+| 30 ms more lead | 67 ms | 117 ms | 0.12% | 144 ms |
+| Small frames, one parity shard, 12 ms more lead | 83 ms | 200 ms | 0.16% | 129 ms |
+| Small frames, one parity shard, 30 ms more lead, two runs | 0, 0 | 117, 83 ms | 0.02%, 0.02% | 134, 137 ms |
+
+Neither fewer bytes nor more lead sufficed alone.
