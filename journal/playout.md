@@ -73,3 +73,62 @@ load generator lagged by up to 340 ms, bytes then stayed below 2.4 KB and missed
 - The stall and burst conditions are within 1 to 10 ms of the 200 ms guard in virtual time, and real processes add about as much.
 - A step from 3 to 30 ms one way exceeds a clean link's slack, and freezes the handovers that span it for 33 ms. Bridging it
   needs 30 ms more lead in every handover, which breaks the guards on pose age and predicted frames.
+
+## Real processes with 2,000 players
+
+First, f9b780f with three runs at once, each on 10 cores. During the first five conditions the edges and the load generator
+took over 9 of the 10 cores, and the generator lagged by 60 to 530 ms at p99. The later conditions, and three longer
+reference runs after them, took about 8.5 cores and lagged by a few milliseconds. Why the machine was slower during those
+seven minutes is not known. The runs show that overload still feeds itself: the reference link's bytes per frame rose sixfold.
+
+| Condition | Seed | Handovers | Freeze p99 | Freeze p99.9 | Missed % | Bridged % | Tap p50 | Tap p99 | Pose age p99 | View error p99 | Predicted % | Bytes | Ungated | Missed limits |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| backhaul | 1 | 1726 | 0 | 0 | 0.0001 |  | 98 | 124 | 36 | 0.19 | 0.1692 | 1422.9 | 0 | none |
+| backhaul | 2 | 1602 | 0 | 0 | 0.0002 |  | 99 | 125 | 36 | 0.19 | 0.9675 | 1435.3 | 0 | none |
+| backhaul | 3 | 1686 | 0 | 0 | 0.0003 |  | 101 | 126 | 36 | 0.19 | 0.3404 | 1422.1 | 0 | none |
+| blackout-26-88 | 1 | 1765 | 433.333 | 600 | 8.9069 | 35.6018 | 170 | 359 | 202 | 2.78 | 99.9348 | 2645.2 | 1 | promises and several guards |
+| blackout-26-88 | 2 | 1687 | 366.666 | 466.667 | 7.6431 | 39.477 | 172 | 354 | 202 | 2.57 | 99.9151 | 2618.2 | 3 | promises and several guards |
+| blackout-26-88 | 3 | 1958 | 316.666 | 566.667 | 9.2668 | 44.3811 | 169 | 349 | 202 | 2.66 | 99.939 | 2600.7 | 3 | promises and several guards |
+| blackout-40 | 1 | 3471 | 1350 | 2350 | 38.671 | 20.3252 | 226 | 982 | 286 | 6.53 | 99.8487 | 6284.8 | 11 | promises and several guards |
+| blackout-40 | 2 | 4526 | 766.667 | 1166.67 | 29.2532 | 21.6475 | 208 | 698 | 269 | 5.31 | 99.9865 | 5300.3 | 35 | promises and several guards |
+| blackout-40 | 3 | 5479 | 1066.67 | 1616.67 | 30.2391 | 21.6324 | 212 | 893 | 269 | 5.6 | 99.9591 | 5484.7 | 44 | promises and several guards |
+| burst-packets | 1 | 1719 | 299.999 | 633.333 | 5.2884 |  | 188 | 370 | 202 | 2.83 | 99.9941 | 2763.3 | 4 | promises and several guards |
+| burst-packets | 2 | 1751 | 266.667 | 533.333 | 3.4434 |  | 189 | 335 | 186 | 2.59 | 99.995 | 2716.2 | 4 | promises and several guards |
+| burst-packets | 3 | 1845 | 250 | 333.333 | 4.7513 |  | 187 | 355 | 186 | 2.74 | 99.9957 | 2721.8 | 0 | promises and several guards |
+| burst-time | 1 | 1745 | 250 | 1583.33 | 2.7752 |  | 181 | 332 | 169 | 2.4 | 99.9899 | 2546.4 | 2 | promises and several guards |
+| burst-time | 2 | 1628 | 166.667 | 350 | 1.5335 |  | 181 | 277 | 169 | 2.29 | 99.9855 | 2572.9 | 0 | promises and several guards |
+| burst-time | 3 | 1769 | 316.666 | 733.333 | 3.9211 |  | 182 | 345 | 186 | 2.56 | 99.9967 | 2653.3 | 3 | promises and several guards |
+| edge-pause | 1 | 1732 | 0 | 16.667 | 0.0252 |  | 98 | 149 | 119 | 0.65 | 97.1021 | 1673.6 | 0 | none |
+| edge-pause | 2 | 1592 | 0 | 0 | 0.0027 |  | 99 | 132 | 86 | 0.63 | 95.2631 | 1672.1 | 0 | none |
+| edge-pause | 3 | 1695 | 0 | 0 | 0.0025 |  | 96 | 132 | 86 | 0.62 | 91.4777 | 1621.3 | 0 | none |
+| reference | 1 | 3217 | 2150 | 4900 | 59.7341 |  | 347 | 3091 | 352 | 8.66 | 99.3521 | 8216.4 | 61 | promises and several guards |
+| reference | 2 | 3116 | 2833.33 | 4266.67 | 59.7991 |  | 344 | 2673 | 352 | 8.83 | 99.664 | 8495.4 | 15 | promises and several guards |
+| reference | 3 | 1685 | 1983.33 | 4116.67 | 61.4803 |  | 342 | 2356 | 352 | 9.38 | 99.8956 | 8702.7 | 9 | promises and several guards |
+| wifi-stall | 1 | 1738 | 0 | 0 | 0.0103 |  | 132 | 200 | 119 | 1.28 | 100 | 1897.8 | 0 | none |
+| wifi-stall | 2 | 1592 | 0 | 16.666 | 0.0143 |  | 133 | 201 | 119 | 1.26 | 100 | 1914.4 | 0 | tap_latency_p99_ms |
+| wifi-stall | 3 | 1686 | 0 | 0 | 0.0125 |  | 130 | 199 | 119 | 1.27 | 100 | 1881.4 | 0 | none |
+
+Then those five conditions on a7bc41c, whose load generator has 150 players per thread instead of 300, with two runs at
+once on 16 cores each:
+
+| Condition | Seed | Handovers | Freeze p99 | Freeze p99.9 | Missed % | Bridged % | Tap p50 | Tap p99 | Pose age p99 | View error p99 | Predicted % | Bytes | Ungated | Missed limits |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| blackout-26-88 | 1 | 1728 | 0 | 0 | 0.0002 | 99.6956 | 82 | 173 | 136 | 0.89 | 31.1282 | 1459.8 | 0 | none |
+| blackout-26-88 | 2 | 1603 | 0 | 0 | 0.0001 | 100 | 79 | 173 | 136 | 0.83 | 27.5214 | 1469.2 | 0 | none |
+| blackout-26-88 | 3 | 1680 | 0 | 0 | 0.0002 | 99.8859 | 78 | 168 | 136 | 0.81 | 28.6625 | 1453.6 | 0 | none |
+| blackout-40 | 1 | 1724 | 0 | 0 | 0.0002 | 99.8986 | 81 | 128 | 86 | 0.41 | 30.3935 | 1455.8 | 0 | none |
+| blackout-40 | 2 | 1598 | 0 | 0 | 0.0002 | 100 | 80 | 127 | 86 | 0.38 | 26.8979 | 1468 | 0 | none |
+| blackout-40 | 3 | 1684 | 0 | 50 | 0.0003 | 99.6577 | 78 | 122 | 86 | 0.37 | 26.3355 | 1449.6 | 0 | none |
+| burst-packets | 1 | 1732 | 0 | 0 | 0.0004 |  | 169 | 197 | 152 | 2.17 | 99.99 | 2165.4 | 0 | none |
+| burst-packets | 2 | 1593 | 0 | 0 | 0.0005 |  | 170 | 197 | 152 | 2.15 | 99.9971 | 2182.8 | 0 | none |
+| burst-packets | 3 | 1672 | 0 | 0 | 0.0004 |  | 168 | 194 | 152 | 2.16 | 99.9997 | 2161.3 | 0 | none |
+| burst-time | 1 | 1731 | 0 | 116.666 | 0.0233 |  | 169 | 199 | 152 | 2.18 | 99.9917 | 2259 | 0 | none |
+| burst-time | 2 | 1598 | 0 | 83.333 | 0.0212 |  | 171 | 200 | 152 | 2.16 | 99.9995 | 2273.4 | 0 | none |
+| burst-time | 3 | 1686 | 0 | 99.999 | 0.024 |  | 168 | 196 | 152 | 2.17 | 99.9997 | 2251.8 | 0 | none |
+| reference | 1 | 1726 | 0 | 0 | 0.0002 |  | 76 | 95 | 36 | 0.19 | 0.0853 | 1421 | 0 | none |
+| reference | 2 | 1591 | 0 | 0 | 0.0003 |  | 75 | 94 | 36 | 0.19 | 0.0521 | 1432.6 | 0 | none |
+| reference | 3 | 1694 | 0 | 0 | 0.0003 |  | 74 | 93 | 36 | 0.19 | 0.0296 | 1419.8 | 0 | none |
+
+Open: a delay step from 3 to 30 ms freezes 33 ms at p99; the recorded drives miss 1.62, 2.40 and 1.68 times their bound
+(simulated); H.264 at 1280x720 on the reference link froze a handover in both of its runs. Sessions per edge core fell from
+592 to 430 with `inter` and the controller together. With `tile` and the controller, on a noisy host, the ratio was 0.96.
