@@ -357,5 +357,12 @@ Not checked: membership changes, key rotation, rules rollouts, power loss on rea
 a7bc41c addresses all three causes, after which the same 20,000 seeds, and 16 more, pass on 3 and on
 5 voters. The simulated operator restarts a halted node by the end of the faults. The session checker allows for the ticks
 that had passed without a commit when a cold copy was taken. A new leader continues a clock that it knows only second hand
-if a peer that heard the old leader has sent for 50 ms. That commit had no second reader, and the check on real processes
-was not repeated on it.
+if a peer that heard the old leader has sent for 50 ms.
+
+The check was repeated on a7bc41c with generator seed 9304. The three checkers agreed in all 52 runs, and none violated
+safety or a recovery limit. All 14 on the reference link passed, with 0 of 6,209 handovers frozen. 35 of the 38 with radio
+impairments failed the freeze, at 17 to 133 ms. The load generator's lag p99 was at most 3.6 ms.
+
+A second reader found that commit safe, with two remainders. Two delayed messages of a crashed leader, or of two crashed
+peers, can still pass the clock's check, which costs time only. The session checker's allowance is wider than necessary
+for a copy taken during an outage, and has no unit test; the copied logs' highest tick would be the exact bound.
