@@ -13,7 +13,7 @@
 
 namespace twinrender {
 
-inline constexpr std::uint8_t feed_protocol_version = 3;
+inline constexpr std::uint8_t feed_protocol_version = 4;
 
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;

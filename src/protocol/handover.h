@@ -52,8 +52,12 @@ enum class AttemptReason : std::uint8_t {
   // Further refusals.
   token_expired,
   round_trip_too_long,
+  // The end of an instance whose renderer or encoder has thrown.
+  renderer_failed,
+  // Why a completed handover left a server that had asked for its evacuation.
+  source_slow,
 };
-inline constexpr std::array<std::string_view, 25> attempt_reason_names{"closer_site",
+inline constexpr std::array<std::string_view, 27> attempt_reason_names{"closer_site",
                                                                        "source_draining",
                                                                        "source_silent",
                                                                        "source_lagging",
@@ -77,7 +81,9 @@ inline constexpr std::array<std::string_view, 25> attempt_reason_names{"closer_s
                                                                        "session_replaced",
                                                                        "session_rolled_back",
                                                                        "token_expired",
-                                                                       "round_trip_too_long"};
+                                                                       "round_trip_too_long",
+                                                                       "renderer_failed",
+                                                                       "source_slow"};
 
 /// Returns "unknown" for a value outside names, which a peer may send.
 template <typename Enum, std::size_t count>

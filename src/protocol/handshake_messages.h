@@ -9,7 +9,7 @@
 namespace twinrender {
 
 /// Rises only with a change that appending fields cannot express.
-inline constexpr std::uint16_t client_protocol_version = 3;
+inline constexpr std::uint16_t client_protocol_version = 4;
 
 /// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 192;
@@ -96,10 +96,12 @@ struct SiteStatus {
   std::optional<AttemptReason> handover_unavailability;
   SiteStalls stalls;
   StreamFormat stream_format;
+  /// The server stalls, loses CPU time or delivers late. It still admits, for clients that have no healthy choice.
+  bool is_slow = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
-          self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format);
+          self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format, self.is_slow);
   }
 };
 

@@ -154,12 +154,18 @@ struct StreamStatus {
   absl::InlinedVector<Tick, 4> acknowledged_ticks;
   /// The edge's setting, or 0 for a lossless codec.
   std::uint32_t bitrate_max_kbit_per_s = 0;
+  /// The worker's own queue or a stall of its thread has recently delayed frames, so their lateness is not the link's.
+  bool is_edge_late = false;
+  /// The server is slow, and asks this session to move if a healthy sibling or a close neighbour has room.
+  bool should_evacuate = false;
+  /// Below ticks_per_second while the server has too little capacity for this session. See is_tick_rendered.
+  std::uint8_t frame_rate_max = ticks_per_second;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.echoed_time, Compact(self.clock.epoch), Compact(self.clock.tick_time), Compact(self.state_tick),
           Compact(self.feed_delay), Compact(self.site_instance_count), self.pressure, self.has_pose_history,
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
-          Compact(self.bitrate_max_kbit_per_s));
+          Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max);
   }
 };
 
