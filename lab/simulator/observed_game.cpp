@@ -47,7 +47,7 @@ class ObservedGame::ObservedRules final : public GameLogic {
 };
 
 ObservedGame::ObservedGame(const Game& game, InputLedger& ledger)
-    : game_(game),
+    : ForwardingGame(game),
       ledger_(ledger),
       writer_id_(ledger.create_writer_id()),
       rules_(std::make_unique<ObservedRules>(*this, game.get_logic())) {}

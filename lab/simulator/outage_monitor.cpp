@@ -85,8 +85,8 @@ bool OutageMonitor::has_failed(const SimulatedEdge& edge) const {
   const auto can_exchange_with = [&](EndpointIndex other) {
     return context_.network.can_exchange(edge.get_endpoint(), other);
   };
-  return !edge.is_responsive() || edge.is_feed_throttled() || !can_exchange_with(ServerNetwork::radio_endpoint) ||
-         std::ranges::none_of(logic_nodes_, [&](const auto& node) {
+  return !edge.is_responsive() || edge.is_feed_throttled() || edge.has_throwing_call() ||
+         !can_exchange_with(ServerNetwork::radio_endpoint) || std::ranges::none_of(logic_nodes_, [&](const auto& node) {
            return is_voter(*node) && can_exchange_with(node->get_endpoint());
          });
 }

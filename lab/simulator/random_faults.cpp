@@ -31,33 +31,20 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
     cluster_.schedule_at(time, [this] { copy_disks(); });
   }
   // A kind that is listed twice is twice as likely.
-  std::vector kinds{&RandomFaults::fail_logic_node,
-                    &RandomFaults::fail_logic_node,
-                    &RandomFaults::partition_logic_nodes,
-                    &RandomFaults::fail_disk,
-                    &RandomFaults::restart_logic_tier,
-                    &RandomFaults::restart_logic_tier_behind_minority,
-                    &RandomFaults::remove_learner,
-                    &RandomFaults::degrade_network,
-                    &RandomFaults::fail_random_site,
-                    &RandomFaults::fail_site_in_handover,
-                    &RandomFaults::fail_site_in_handover,
-                    &RandomFaults::reset_connections,
-                    &RandomFaults::step_wall_clock,
-                    &RandomFaults::disturb_player,
-                    &RandomFaults::disturb_player,
-                    &RandomFaults::replay_datagrams,
-                    &RandomFaults::fail_site_and_its_replacement,
-                    &RandomFaults::restart_player,
-                    &RandomFaults::mount_foreign_disk,
-                    &RandomFaults::duplicate_site,
-                    &RandomFaults::block_leader_disk,
-                    &RandomFaults::slow_down_snapshot_link,
-                    &RandomFaults::diverge_replica,
-                    &RandomFaults::replace_voters,
-                    &RandomFaults::restore_cold_copy,
-                    &RandomFaults::restore_live_backup,
-                    &RandomFaults::upgrade_rules};
+  std::vector kinds{&RandomFaults::fail_logic_node,         &RandomFaults::fail_logic_node,
+                    &RandomFaults::partition_logic_nodes,   &RandomFaults::fail_disk,
+                    &RandomFaults::restart_logic_tier,      &RandomFaults::restart_logic_tier_behind_minority,
+                    &RandomFaults::remove_learner,          &RandomFaults::degrade_network,
+                    &RandomFaults::fail_random_site,        &RandomFaults::fail_site_in_handover,
+                    &RandomFaults::fail_site_in_handover,   &RandomFaults::fail_renderers,
+                    &RandomFaults::reset_connections,       &RandomFaults::step_wall_clock,
+                    &RandomFaults::disturb_player,          &RandomFaults::disturb_player,
+                    &RandomFaults::replay_datagrams,        &RandomFaults::fail_site_and_its_replacement,
+                    &RandomFaults::restart_player,          &RandomFaults::mount_foreign_disk,
+                    &RandomFaults::duplicate_site,          &RandomFaults::block_leader_disk,
+                    &RandomFaults::slow_down_snapshot_link, &RandomFaults::diverge_replica,
+                    &RandomFaults::replace_voters,          &RandomFaults::restore_cold_copy,
+                    &RandomFaults::restore_live_backup,     &RandomFaults::upgrade_rules};
   // Each seed uses a few kinds only, so that many seeds have no outage that would excuse a long gap.
   std::ranges::shuffle(kinds, random_);
   kinds.resize(1 + random_() % 8);
@@ -394,6 +381,14 @@ void RandomFaults::fail_site(SimulatedEdge& edge) {
                               FaultAction::isolate, FaultAction::drain, FaultAction::throttle_feed});
   const Fault fault{.action = action, .feed_kbit_per_s = random_.draw_uniform(5, 60)};
   schedule_end(duration, random_.draw_bernoulli(0.3) ? partition_site(edge) : start_edge_fault(cluster_, edge, fault));
+}
+
+void RandomFaults::fail_renderers() {
+  SimulatedEdge& edge = *draw_element(cluster_.get_sites());
+  if (const Duration duration = draw_duration(); try_reserve_site(edge, duration)) {
+    edge.set_throwing_call(static_cast<GameCall>(random_() % game_call_names.size()));
+    schedule_end(duration, [&edge] { edge.set_throwing_call(std::nullopt); });
+  }
 }
 
 FaultEnd RandomFaults::partition_site(const SimulatedEdge& edge) {

@@ -33,6 +33,7 @@ class RandomFaults {
   void fail_random_site();
   void fail_site_in_handover();
   void fail_site_and_its_replacement();
+  void fail_renderers();
   void reset_connections();
   void step_wall_clock();
   void disturb_player();

@@ -16,6 +16,7 @@ SimulatedEdge::SimulatedEdge(SimulationContext& context, NodeClock clock, Endpoi
                              Duration backhaul_delay)
     : SimulatedServer(context, "edge:" + settings.site.id, clock, endpoint),
       settings_(std::move(settings)),
+      game_(context.game, [this](GameCall call) { handle_game_call(call); }),
       frame_cost_(frame_cost),
       datagram_handler_(std::move(datagram_handler)),
       logic_nodes_(logic_nodes),
@@ -33,11 +34,24 @@ void SimulatedEdge::throttle_feed(double kbit_per_s) {
   }
 }
 
+void SimulatedEdge::set_throwing_call(std::optional<GameCall> call) {
+  get_context().trace.log("{}: throwing_call={}", get_name(), call ? get_enum_name(game_call_names, *call) : "none");
+  throwing_call_ = call;
+}
+
+void SimulatedEdge::handle_game_call(GameCall call) {
+  // node_ is null during the start-up check of the renderer's settings.
+  if (call == throwing_call_ && node_) {
+    get_context().trace.count_event("renderer exceptions");
+    throw std::runtime_error(fmt::format("{}() has failed", get_enum_name(game_call_names, call)));
+  }
+}
+
 void SimulatedEdge::handle_start() {
   const TimePoint now = read_clock();
   const std::vector<DatagramSender*> senders(settings_.worker_count, this);
   MessageSender& feed_sender = *this;
-  node_ = std::make_unique<EdgeNode>(now, settings_, get_context().game, senders, feed_sender, random_);
+  node_ = std::make_unique<EdgeNode>(now, settings_, game_, senders, feed_sender, random_);
   for (std::size_t index = 0; index < feed_links_.size(); ++index) {
     SimulatedLogicNode* target =
         index < settings_.feed_node_count ? logic_nodes_.at(settings_.feed_node_ids.at(index) - 1).get() : nullptr;

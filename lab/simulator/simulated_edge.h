@@ -3,6 +3,7 @@
 #include "edge/edge_node.h"
 #include "simulator/feed_link.h"
 #include "simulator/simulated_logic_node.h"
+#include "simulator/throwing_game.h"
 
 namespace twinrender {
 
@@ -29,6 +30,9 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void throttle_feed(double kbit_per_s);
   [[nodiscard]] bool is_feed_throttled() const { return is_feed_throttled_; }
   void set_frame_cost(Duration frame_cost) { frame_cost_ = frame_cost; }
+  /// While it is set, every instance's call of that function throws.
+  void set_throwing_call(std::optional<GameCall> call);
+  [[nodiscard]] bool has_throwing_call() const { return throwing_call_.has_value(); }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return settings_.site; }
   /// Requires is_running().
@@ -56,10 +60,13 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void handle_timer() override;
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   void send_message(ConnectionId connection_id, Bytes message) override;
+  void handle_game_call(GameCall call);
   void follow_spare_targets();
   void run_worker(std::size_t worker_index, TimePoint now);
 
   EdgeSettings settings_;
+  std::optional<GameCall> throwing_call_;
+  ThrowingGame game_;
   Duration frame_cost_;
   bool is_feed_throttled_ = false;
   DatagramHandler datagram_handler_;

@@ -124,7 +124,7 @@ class EdgeDaemon {
   void send_report(TimePoint now) {
     report_time_ = now + report_interval;
     EdgeReport report{get_unix_time<std::chrono::microseconds>(), node_.take_load_sample(now),
-                      node_.get_statistics().is_ready, node_.take_reported_attempts()};
+                      node_.get_statistics().is_ready, node_.take_reported_attempts(), node_.take_renderer_failures()};
     log_.post_task([this, report = std::move(report)] { recorder_.record_report(report, log_); });
   }
 

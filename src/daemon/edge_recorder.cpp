@@ -37,6 +37,9 @@ void EdgeRecorder::record_report(const EdgeReport& report, const EventLog& log) 
     metrics_.record_attempt(attempt.summary);
     log.write_event("attempt", attempt);
   }
+  for (const RendererFailure& failure : report.renderer_failures) {
+    log.write_event("renderer_failed", {{"session_id", failure.session_id.get_value()}, {"message", failure.message}});
+  }
   const std::scoped_lock lock(mutex_);
   utilization_ = report.load.utilization;
   for (const ReportedAttempt& attempt : report.attempts) {

@@ -16,6 +16,7 @@ struct EdgeReport {
   SiteLoadSample load;
   bool is_ready = false;
   std::vector<ReportedAttempt> attempts;
+  std::vector<RendererFailure> renderer_failures;
 };
 
 /// Turns an edge's reports into log lines, metrics and the load log, away from the render threads.

@@ -184,6 +184,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
         "Malformed, forged or replayed datagrams."},
        {"edge_socket_drops_total", status.dropped_datagram_count, "Datagrams that the UDP sockets dropped."},
        {"edge_rate_limited_inputs_total", statistics.rate_limited_input_count, "Inputs deferred by the rate limit."},
+       {"edge_renderer_failures_total", statistics.renderer_failure_count, "Instances ended by an exception."},
        {"edge_feed_lag_seconds",
         statistics.feed_lag ? to_nonnegative_seconds(*statistics.feed_lag) : std::numeric_limits<double>::infinity(),
         "Age of the newest committed tick; +Inf before the first."},

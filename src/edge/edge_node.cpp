@@ -138,6 +138,7 @@ EdgeStatistics EdgeNode::get_statistics() const {
       .sent_byte_count = workers_.sum_counters(&WorkerCounters::sent_bytes),
       .rejected_datagram_count = workers_.sum_counters(&WorkerCounters::rejected_datagrams),
       .rate_limited_input_count = workers_.sum_counters(&WorkerCounters::rate_limited_inputs),
+      .renderer_failure_count = workers_.sum_counters(&WorkerCounters::renderer_failures),
       .feed = feed_.get_statistics(),
       .site_registration = registrar_.get_registration()};
   site_admission_.fill_statistics(statistics);

@@ -49,6 +49,8 @@ class EdgeNode {
   [[nodiscard]] SiteLoadSample take_load_sample(TimePoint now);
   /// Returns the attempts that clients reported since the last call. It retains a bounded number.
   [[nodiscard]] std::vector<ReportedAttempt> take_reported_attempts() { return exchange_.reported_attempts.take_all(); }
+  /// Returns the first few failures since the last call.
+  [[nodiscard]] std::vector<RendererFailure> take_renderer_failures() { return exchange_.renderer_failures.take_all(); }
 
  private:
   /// Returns true if output has a new version of the world.

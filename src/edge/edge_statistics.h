@@ -23,6 +23,7 @@ struct EdgeStatistics {
   std::uint64_t sent_byte_count = 0;
   std::uint64_t rejected_datagram_count = 0;  ///< Malformed, unauthenticated or replayed.
   std::uint64_t rate_limited_input_count = 0;
+  std::uint64_t renderer_failure_count = 0;
   std::uint64_t admitted_count = 0;
   std::uint64_t refused_count = 0;
   FeedStatistics feed;
@@ -32,6 +33,12 @@ struct EdgeStatistics {
 struct SiteLoadSample {
   std::uint32_t peak_instance_count = 0;
   double utilization = 0;
+};
+
+/// An exception of a renderer or an encoder, which has ended its instance.
+struct RendererFailure {
+  SessionId session_id = 0;
+  std::string message;
 };
 
 struct ReportedAttempt {

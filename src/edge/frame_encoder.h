@@ -17,7 +17,7 @@ class FrameEncoder {
   void handle_feedback(const DecoderFeedback& feedback) { encoder_->handle_feedback(feedback); }
 
   /// Encodes WorkerContext::pixels and returns the payload, which lies in WorkerContext::payload and is followed there
-  /// by room for padding. Throws std::runtime_error if the encoder fails.
+  /// by room for padding. Propagates the encoder's exceptions.
   [[nodiscard]] MutableByteView encode_payload(FrameHeader header, const StreamStatus& status, bool is_in_handover);
 
  private:

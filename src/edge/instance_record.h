@@ -26,6 +26,8 @@ struct InstanceRecord {
   std::atomic<bool> should_leave = false;
   /// Set before the instance ends, if its client has closed the session.
   std::atomic<bool> should_close_session = false;
+  /// Set before the instance ends, if its renderer or encoder has thrown.
+  std::atomic<bool> has_renderer_failed = false;
   /// Publishes rejection, which the control thread writes at most once.
   std::atomic<bool> is_rejected = false;
   StreamEnd rejection;
@@ -50,6 +52,13 @@ struct InstanceRecord {
       is_rejected = true;
     }
     mark_ended();
+  }
+
+  [[nodiscard]] StreamEnd get_stream_end() const {
+    if (is_rejected) {
+      return rejection;
+    }
+    return {has_renderer_failed ? AttemptReason::renderer_failed : AttemptReason::twin_ended};
   }
 
   [[nodiscard]] bool has_ended() const { return state == InstanceState::ended; }

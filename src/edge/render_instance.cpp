@@ -1,5 +1,6 @@
 #include "edge/render_instance.h"
 
+#include "protocol/errors.h"
 #include "protocol/overloaded.h"
 #include "protocol/prefetch.h"
 #include "protocol/wire.h"
@@ -15,8 +16,8 @@ constexpr Duration site_update_interval = 500ms;
 /// Each attempt report becomes a log line, so a client may send one per interval after an initial burst.
 constexpr Duration report_interval = 250ms;
 constexpr int report_burst_count = 16;
-/// Only the StreamEnd carries the log's rejection, so each end check repeats it until the client releases the stream.
-constexpr int rejection_message_count_max = 10;
+/// Only the StreamEnd carries a rejection or a failure, so each end check repeats it until the client's release.
+constexpr int end_message_count_max = 10;
 
 /// Adds with wraparound, since a client's timestamp may hold any value.
 Duration add_wrapping(Duration first, Duration second) {
@@ -29,10 +30,36 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
     : downlink_(*record, context),
       context_(context),
       record_(std::move(record)),
-      renderer_(context.game.create_renderer(context.renderer_settings)),
-      encoder_(context),
       input_forwarder_(now),
-      receive_time_(now) {}
+      receive_time_(now) {
+  run_game_code([&] {
+    encoder_.emplace(context);
+    renderer_ = context.game.create_renderer(context.renderer_settings);
+    if (!renderer_) {
+      record_renderer_failure("create_renderer() returned null");
+    }
+  });
+}
+
+void RenderInstance::run_game_code(absl::FunctionRef<void()> action) const {
+  try {
+    action();
+  } catch (const InvariantError&) {
+    throw;
+  } catch (const std::exception& error) {
+    record_renderer_failure(error.what());
+  } catch (...) {
+    record_renderer_failure("the exception does not derive from std::exception");
+  }
+}
+
+void RenderInstance::record_renderer_failure(std::string_view message) const {
+  if (!record_->has_renderer_failed.exchange(true)) {
+    record_->mark_ended();
+    context_.counters.renderer_failures.add(1);
+    context_.exchange.renderer_failures.push({get_identity().session_id, std::string(message)});
+  }
+}
 
 const SessionView* RenderInstance::find_attached_session(const WorldVersion& version) const {
   const SessionView* session = version.find_session(get_identity().session_id);
@@ -46,8 +73,8 @@ const SessionView* RenderInstance::find_attached_session() const {
 
 void RenderInstance::prefetch_record() const {
   prefetch_object(*record_);
-  encoder_.prefetch_encoder();
   if (renderer_) {
+    encoder_->prefetch_encoder();
     prefetch_object(*renderer_);
   }
 }
@@ -60,9 +87,11 @@ void RenderInstance::prefetch_frame_state() const {
     }
   }
   if (renderer_) {
-    renderer_->prefetch();
+    run_game_code([&] {
+      renderer_->prefetch();
+      encoder_->prefetch_reference();
+    });
   }
-  encoder_.prefetch_reference();
 }
 
 bool RenderInstance::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
@@ -72,6 +101,14 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
     return false;
   }
   receive_time_ = now;
+  bool is_valid = true;
+  if (!record_->has_renderer_failed || std::holds_alternative<StreamRelease>(*message)) {
+    run_game_code([&] { is_valid = handle_message(now, *message); });
+  }
+  return is_valid;
+}
+
+bool RenderInstance::handle_message(TimePoint now, UplinkMessage& message) {
   bool is_valid = true;
   std::visit(Overloaded{
                  [&](const StreamUpdate& update) { is_valid = handle_update(now, update); },
@@ -86,9 +123,9 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
                  [&](const StreamRelease& release) { handle_release(release); },
                  [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
                  [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
-                 [&](const FrameFeedback& feedback) { encoder_.handle_feedback(feedback); },
+                 [&](const FrameFeedback& feedback) { encoder_->handle_feedback(feedback); },
              },
-             *message);
+             message);
   return is_valid;
 }
 
@@ -109,7 +146,7 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   schedule_.add_update(now, update, context_.poll_interval,
                        has_same_clock ? std::optional(clock.get_seal_time(update.request.tick)) : std::nullopt);
   downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
-  encoder_.handle_update(update);
+  encoder_->handle_update(update);
   if (update.stall_report && stall_report_limiter_.try_accept(now, *update.stall_report)) {
     context_.exchange.reported_stalls.push({get_identity().session_id, *update.stall_report});
   }
@@ -171,7 +208,8 @@ void RenderInstance::run_tick(TimePoint now) {
     return;
   }
   const bool should_render = !record_->has_ended() && is_tick_rendered(pending.tick, frame_rate_);
-  const bool is_rendered = should_render && render_frame(now, pending.tick);
+  bool is_rendered = false;
+  run_game_code([&] { is_rendered = should_render && render_frame(now, pending.tick); });
   if (should_render && !is_rendered) {
     downlink_.send_message(get_status(now));
   }
@@ -233,15 +271,7 @@ bool RenderInstance::advance_warmup(const Scene& scene) {
 
 void RenderInstance::send_frame(TimePoint now, const FrameHeader& header) {
   const bool is_in_handover = record_->role == StreamRole::twin || record_->role == StreamRole::handing_over;
-  MutableByteView payload;
-  try {
-    payload = encoder_.encode_payload(header, get_status(now), is_in_handover);
-  } catch (const std::runtime_error&) {
-    // The client replaces the instance, and with it the failed encoder.
-    record_->mark_ended();
-    return;
-  }
-  downlink_.send_frame(now, header.tick, payload);
+  downlink_.send_frame(now, header.tick, encoder_->encode_payload(header, get_status(now), is_in_handover));
 }
 
 StreamStatus RenderInstance::get_status(TimePoint now) const {
@@ -277,9 +307,9 @@ bool RenderInstance::check_end(TimePoint now) {
     return false;
   }
   renderer_.reset();
-  const bool is_rejected = record_->is_rejected;
-  downlink_.send_message(is_rejected ? record_->rejection : StreamEnd{AttemptReason::twin_ended});
-  return !is_rejected || is_released_ || ++end_message_count_ == rejection_message_count_max;
+  const StreamEnd end = record_->get_stream_end();
+  downlink_.send_message(end);
+  return end.reason == AttemptReason::twin_ended || is_released_ || ++end_message_count_ == end_message_count_max;
 }
 
 }  // namespace twinrender

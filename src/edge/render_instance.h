@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "edge/downlink.h"
 #include "edge/frame_encoder.h"
 #include "edge/frame_schedule.h"
@@ -32,10 +34,15 @@ class RenderInstance {
   [[nodiscard]] const StreamIdentity& get_identity() const { return record_->identity; }
 
  private:
+  /// Calls action, and ends the instance if it throws anything but InvariantError. Every call of the renderer or the
+  /// encoder belongs inside it.
+  void run_game_code(absl::FunctionRef<void()> action) const;
+  void record_renderer_failure(std::string_view message) const;
   /// Returns the session if version shows this instance as attached, with its incarnation and epoch.
   [[nodiscard]] const SessionView* find_attached_session(const WorldVersion& version) const;
   /// The same for the latest version.
   [[nodiscard]] const SessionView* find_attached_session() const;
+  bool handle_message(TimePoint now, UplinkMessage& message);
   bool handle_update(TimePoint now, const StreamUpdate& update);
   bool handle_resend(TimePoint now, const ResendRequest& resend);
   bool handle_inputs(TimePoint now, const InputBatch& batch);
@@ -51,8 +58,8 @@ class RenderInstance {
   Downlink downlink_;
   WorkerContext& context_;
   std::shared_ptr<InstanceRecord> record_;
-  std::unique_ptr<Renderer> renderer_;  ///< Null after the first StreamEnd, since the reservation is released.
-  FrameEncoder encoder_;
+  std::unique_ptr<Renderer> renderer_;   ///< Null after the first StreamEnd, since the reservation is released.
+  std::optional<FrameEncoder> encoder_;  ///< Absent only if its creation has thrown.
   VisibilityCache visibility_cache_;
   InputForwarder input_forwarder_;
 

@@ -54,6 +54,7 @@ class WorkerExchange {
   Mailbox<Command> commands{65'536};
   Mailbox<ReportedAttempt> reported_attempts{8192};
   Mailbox<ReportedStall> reported_stalls{8192};
+  Mailbox<RendererFailure> renderer_failures{8};
 
  private:
   mutable std::mutex view_mutex_;
@@ -79,6 +80,7 @@ struct WorkerCounters {
   Counter sent_bytes;
   Counter rejected_datagrams;
   Counter rate_limited_inputs;
+  Counter renderer_failures;
 };
 
 /// What the instances of one worker share. Only that worker's thread uses it.

@@ -23,6 +23,11 @@ constexpr Duration lossy_twin_timeout = 1s;
 constexpr Duration freeze_window_lead = 500ms;
 constexpr Duration settling_time = 1s;
 
+bool has_renderer_failed(const Stream& stream) {
+  const std::optional<StreamEnd>& end = stream.get_end();
+  return end && end->reason == AttemptReason::renderer_failed;
+}
+
 }  // namespace
 
 void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& reply) {
@@ -59,8 +64,13 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     // A released instance's last datagrams are still in flight.
     return stream_epoch != 0 && stream_epoch <= highest_stream_epoch_;
   }
+  const bool had_renderer_failed = has_renderer_failed(*stream);
   if (!stream->handle_datagram(now, datagram)) {
     return false;
+  }
+  if (!had_renderer_failed && has_renderer_failed(*stream)) {
+    renderer_backoff_.record_failure(now);
+    context_.selector.add_penalty(now, stream->get_site().id, failure_penalty);
   }
   const std::optional<StreamEnd> end = stream->get_end();
   if (end && (try_resume(now, end->resume_hint) || try_expire(now, end->reason))) {
@@ -144,7 +154,7 @@ void AttemptStateMachine::update_search(TimePoint now) {
 }
 
 void AttemptStateMachine::advance(TimePoint now, Idle& state) {
-  if (search_ && has_source_failed()) {
+  if (search_ && has_source_failed() && renderer_backoff_.has_ended(now)) {
     start_replacement(now);
     return;
   }
@@ -408,6 +418,9 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   } else if (!has_passed_gate && !is_comparison) {
     summary.kind = AttemptKind::recovery;
     summary.reason = health_ == SourceHealth::silent ? AttemptReason::source_silent : AttemptReason::source_lagging;
+    if (has_renderer_failed(*source_)) {
+      summary.reason = AttemptReason::renderer_failed;
+    }
   }
   if (source_) {
     source_->send_repeatedly(StreamRelease{});

@@ -3,6 +3,7 @@
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
+#include "client/attempts/renderer_backoff.h"
 #include "client/client.h"
 #include "client/sites/site_search.h"
 
@@ -104,6 +105,7 @@ class AttemptStateMachine {
   std::unique_ptr<SettlingSwitch> settling_;
   std::unique_ptr<SiteSearch> search_;
   FailureDetector detector_;
+  RendererBackoff renderer_backoff_;
   SourceHealth health_ = SourceHealth::silent;
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/time.h"
+
+namespace twinrender {
+
+/// Spaces the replacements of instances whose renderers have thrown, since the same scene may throw on every edge.
+class RendererBackoff {
+ public:
+  void record_failure(TimePoint now) {
+    delay_ = now < end_time_ + reset_interval ? std::clamp(2 * delay_, delay_min, delay_max) : Duration{};
+    end_time_ = now + delay_;
+  }
+
+  [[nodiscard]] bool has_ended(TimePoint now) const { return now >= end_time_; }
+
+ private:
+  static constexpr Duration delay_min = 100ms;
+  /// Frames return within 2 s of the end of the cause.
+  static constexpr Duration delay_max = 1500ms;
+  static constexpr Duration reset_interval = 10s;
+
+  Duration delay_{};
+  TimePoint end_time_ = distant_past;
+};
+
+}  // namespace twinrender
