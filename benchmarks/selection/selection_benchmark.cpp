@@ -27,7 +27,7 @@ void benchmark_selector_calls(benchmark::State& state) {
   for ([[maybe_unused]] const auto iteration : state) {
     selector.add_position(now, positions[index++ % position_count]);
     for (int count = 0; count < proposals_per_position; ++count, now += 100ms) {
-      if (const std::optional<SiteDescriptor> site = selector.propose_handover(now, false)) {
+      if (const std::optional<SiteDescriptor> site = selector.propose_handover(now)) {
         selector.record_switch(now, site->id);
       }
     }

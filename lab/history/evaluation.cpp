@@ -177,7 +177,16 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
        has_decode_times ? get_percentile(totals.completed_freezes_with_late_decodes_ms, 99) : std::nullopt},
       {"late_decodes_percent", get_percent(summary.measured_late_decode_count, summary.measured_decode_count)},
       {"handover_count", completed_count},
-      {"handovers_per_s", round_decimal(static_cast<double>(completed_count * second_us) / measured_us, 2)},
+      {"handovers_per_s",
+       round_decimal(static_cast<double>((completed_count - totals.sibling_handover_count) * second_us) / measured_us,
+                     2)},
+      {"sibling_handover_count", totals.sibling_handover_count},
+      {"nearest_site_change_count", totals.nearest_site_change_count},
+      {"handovers_per_site_change",
+       totals.nearest_site_change_count == 0
+           ? std::nullopt
+           : std::optional(round_decimal(
+                 static_cast<double>(completed_count) / static_cast<double>(totals.nearest_site_change_count), 3))},
       {"handover_completed_percent", get_percent(completed_count, completed_count + cancelled_count)},
       {"handover_cancelled_count", cancelled_count},
       {"handover_refused_count", totals.refused_count},

@@ -61,6 +61,7 @@ void PlayerEvaluator::evaluate_player(const PlayerSummary& player) {
   check_attempt_records(player);
   evaluate_attempts(player);
   totals_.overdue_count += overdue_counter_.count_overdue_handovers(player);
+  totals_.nearest_site_change_count += overdue_counter_.count_nearest_site_changes(get_route(player));
 }
 
 void PlayerEvaluator::evaluate_gaps(const PlayerSummary& player) {
@@ -176,7 +177,11 @@ void PlayerEvaluator::check_attempt_records(const PlayerSummary& player) {
 void PlayerEvaluator::evaluate_attempts(const PlayerSummary& player) {
   std::vector<std::int64_t> request_times_us;
   std::vector<std::int64_t> switch_times_us;
-  std::map<std::uint32_t, std::int64_t> departures_us;
+  std::map<std::pair<double, double>, std::int64_t> departures_us;
+  const auto get_site_key = [&](std::uint32_t server_index) {
+    const GeoPosition position = scenario_.sites[server_index].position;
+    return std::pair(position.latitude, position.longitude);
+  };
   for (const AttemptEntry& attempt : player.attempts) {
     const auto timeline =
         totals_.timelines.find(fmt::format("{}_{}", get_name(attempt.kind), get_name(attempt.outcome)));
@@ -192,14 +197,21 @@ void PlayerEvaluator::evaluate_attempts(const PlayerSummary& player) {
     }
     evaluate_handover(attempt);
     request_times_us.push_back(attempt.start_us);
-    if (attempt.outcome == AttemptOutcome::completed) {
-      switch_times_us.push_back(attempt.end_us);
-      const auto departure = departures_us.find(attempt.destination_site_index);
-      if (departure != departures_us.end() && attempt.end_us - departure->second < return_interval_us) {
-        ++totals_.return_count;
-      }
-      departures_us[attempt.source_site_index] = attempt.end_us;
+    if (attempt.outcome != AttemptOutcome::completed) {
+      continue;
     }
+    switch_times_us.push_back(attempt.end_us);
+    const auto source = get_site_key(attempt.source_site_index);
+    const auto destination = get_site_key(attempt.destination_site_index);
+    if (source == destination) {
+      ++totals_.sibling_handover_count;
+      continue;
+    }
+    const auto departure = departures_us.find(destination);
+    if (departure != departures_us.end() && attempt.end_us - departure->second < return_interval_us) {
+      ++totals_.return_count;
+    }
+    departures_us[source] = attempt.end_us;
   }
   std::ranges::sort(switch_times_us);
   totals_.handover_burst_max = std::max(totals_.handover_burst_max, count_largest_burst(switch_times_us));

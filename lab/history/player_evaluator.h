@@ -27,6 +27,8 @@ struct PlayerTotals {
   std::uint64_t skipped_tick_count = 0;
   std::uint64_t refused_count = 0;
   std::uint64_t ungated_switch_count = 0;
+  std::uint64_t sibling_handover_count = 0;
+  std::uint64_t nearest_site_change_count = 0;
   std::uint64_t return_count = 0;
   std::uint64_t overdue_count = 0;
   std::uint64_t blackout_count = 0;

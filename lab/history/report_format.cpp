@@ -133,6 +133,8 @@ std::string format_figures_text(const Evaluation& evaluation) {
   }
   text += format_line("Handovers", "{} completed ({}/s), {} cancelled, {} refused", "handover_count", "handovers_per_s",
                       "handover_cancelled_count", "handover_refused_count");
+  text += format_line("Site changes", "{} of the nearest site, with {} handovers each; {} sibling handovers",
+                      "nearest_site_change_count", "handovers_per_site_change", "sibling_handover_count");
   text += format_line("Overlap", "p50 {} ms, p99 {} ms; extra frames p50 {}, p99 {}", "overlap_p50_ms",
                       "overlap_p99_ms", "extra_frames_p50", "extra_frames_p99");
   text += format_line("Recoveries", "{}, p99 {} ms, max {} ms; {} gaps in outages", "recovery_count", "recovery_p99_ms",

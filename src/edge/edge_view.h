@@ -6,9 +6,23 @@
 
 namespace twinrender {
 
+/// The pages of a SiteUpdate. Each checksum covers its page and the earlier ones.
 struct EncodedSiteUpdate {
-  std::uint32_t checksum = 0;
-  Bytes message;
+  struct Page {
+    std::uint32_t checksum = 0;
+    Bytes message;
+  };
+
+  std::vector<Page> pages;  ///< Never empty.
+
+  /// Returns the page after the one with received_checksum, the first for an unknown one, or null after the last.
+  [[nodiscard]] const Page* find_next_page(std::uint32_t received_checksum) const {
+    const auto page = std::ranges::find(pages, received_checksum, &Page::checksum);
+    if (page == pages.end()) {
+      return &pages.front();
+    }
+    return page + 1 != pages.end() ? &page[1] : nullptr;
+  }
 };
 
 /// The committed state from which one tick is rendered.

@@ -152,9 +152,9 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   }
 
   const EncodedSiteUpdate* site_update = context_.view->site_update.get();
-  if (site_update != nullptr && site_update->checksum != update.site_update_checksum && record_->is_displayed() &&
-      now >= next_site_update_time_) {
-    downlink_.send_encoded_message(site_update->message);
+  const auto* page = site_update != nullptr ? site_update->find_next_page(update.site_update_checksum) : nullptr;
+  if (page != nullptr && record_->is_displayed() && now >= next_site_update_time_) {
+    downlink_.send_encoded_message(page->message);
     next_site_update_time_ = now + site_update_interval;
   }
   return true;

@@ -5,34 +5,62 @@
 #include <algorithm>
 #include <limits>
 
+#include "protocol/nearest_sites.h"
 #include "protocol/stream_messages.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
+namespace {
 
-EncodedSiteUpdate encode_site_update(GeoPosition center, SiteList sites, const SiteStalls& stalls,
+/// More than a client caches. With one server each and short ids, they fit in one page.
+constexpr std::size_t site_count_max = 20;
+
+double compute_radius_m(const Projection& projection, const SiteList& servers) {
+  const std::vector<NearbySite> sites = find_nearest_sites(servers, projection, {}, site_count_max + 1);
+  return sites.size() > site_count_max ? get_distance_m(sites.back().position, {})
+                                       : std::numeric_limits<double>::infinity();
+}
+
+void append_page(SiteUpdate update, EncodedSiteUpdate& encoded) {
+  // Only the last checksum covers the stalls, so that their changes do not restart a client's paging.
+  const Bytes content = update.is_last_page ? encode_message(update) : encode_message(update.sites);
+  update.checksum =
+      crc32_gzip_refl(encoded.pages.empty() ? 0 : encoded.pages.back().checksum, content.data(), content.size());
+  encoded.pages.push_back({update.checksum, encode_message(DownlinkMessage{update})});
+}
+
+}  // namespace
+
+EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers, const SiteStalls& stalls,
                                      const std::vector<Hotspot>& hotspots) {
   const Projection projection(center);
-  const auto get_distance = [&](const SiteDescriptor& site) {
-    return get_distance_m(projection.project(site.position), {});
-  };
-  std::ranges::stable_sort(sites, {}, get_distance);
+  const double radius_m = compute_radius_m(projection, servers);
+  SiteList covered_servers;
+  std::ranges::copy_if(servers, std::back_inserter(covered_servers), [&](const SiteDescriptor& server) {
+    return get_distance_m(projection.project(server.position), {}) < radius_m;
+  });
+  std::ranges::sort(covered_servers, {}, &SiteDescriptor::id);
 
+  EncodedSiteUpdate encoded;
+  // The margin keeps the omitted site outside the radius when the client rounds its distance differently.
   SiteUpdate update{
-      .center = center, .radius_m = std::numeric_limits<double>::infinity(), .stalls = stalls, .hotspots = hotspots};
-  std::size_t size = encode_message(DownlinkMessage{update}).size();
-  for (SiteDescriptor& site : sites) {
-    size += encode_message(site).size();
-    if (size > stream_plaintext_size_max) {
-      // The margin keeps the omitted site outside the radius when the client rounds its distance differently.
-      update.radius_m = get_distance(site) - 1;
-      break;
+      .center = center, .radius_m = radius_m - 1, .stalls = stalls, .hotspots = hotspots, .is_last_page = false};
+  const std::size_t empty_page_size = encode_message(DownlinkMessage{update}).size();
+  std::size_t page_size = empty_page_size;
+  for (SiteDescriptor& server : covered_servers) {
+    const std::size_t server_size = encode_message(server).size();
+    if (page_size + server_size > stream_plaintext_size_max) {
+      append_page(update, encoded);
+      update.is_first_page = false;
+      update.sites.erase(update.sites.begin(), update.sites.end() - 1);
+      page_size = empty_page_size + encode_message(update.sites.back()).size();
     }
-    update.sites.push_back(std::move(site));
+    page_size += server_size;
+    update.sites.push_back(std::move(server));
   }
-  const Bytes content = encode_message(update);
-  update.checksum = crc32_gzip_refl(0, content.data(), content.size());
-  return {update.checksum, encode_message(DownlinkMessage{update})};
+  update.is_last_page = true;
+  append_page(std::move(update), encoded);
+  return encoded;
 }
 
 }  // namespace twinrender

@@ -4,8 +4,8 @@
 
 namespace twinrender {
 
-/// Encodes the SiteUpdate with as many of the sites nearest to center as one datagram holds.
-[[nodiscard]] EncodedSiteUpdate encode_site_update(GeoPosition center, SiteList sites, const SiteStalls& stalls,
-                                                   const std::vector<Hotspot>& hotspots);
+/// Encodes all servers of the sites nearest to center, in pages of one datagram.
+[[nodiscard]] EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers,
+                                                   const SiteStalls& stalls, const std::vector<Hotspot>& hotspots);
 
 }  // namespace twinrender

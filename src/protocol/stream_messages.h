@@ -218,7 +218,8 @@ inline constexpr std::size_t frame_payload_size_max = data_shard_count_max * sha
 /// Bounds what precedes the image in a frame's payload.
 inline constexpr std::size_t frame_prefix_size_max = 2560;
 
-/// The complete list of the sites closer to center than radius_m, and the stalls to expect.
+/// One page of the servers closer to center than radius_m, ordered by id, and the stalls to expect. A page starts with
+/// the last server of the previous one, so it is complete for a range of ids.
 struct SiteUpdate {
   std::uint32_t checksum = 0;
   GeoPosition center;
@@ -226,9 +227,12 @@ struct SiteUpdate {
   SiteList sites;
   SiteStalls stalls;
   std::vector<Hotspot> hotspots;
+  bool is_first_page = true;
+  bool is_last_page = true;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.checksum, self.center, self.radius_m, self.sites, self.stalls, self.hotspots);
+    visit(self.checksum, self.center, self.radius_m, self.sites, self.stalls, self.hotspots, self.is_first_page,
+          self.is_last_page);
   }
 };
 

@@ -37,7 +37,7 @@ class FailureDetectorTest : public testing::Test {
 
 TEST_F(FailureDetectorTest, silence_without_a_witness_is_only_suspect) {
   EXPECT_EQ(assess_health(), SourceHealth::healthy);
-  EXPECT_EQ(detector.get_deadline(), now + FailureDetector::base_timeout);
+  EXPECT_EQ(detector.get_deadline(), now + silence_timeout);
   record_current_witness();
   EXPECT_EQ(run_until_failure(10s, [] {}), std::nullopt);
   EXPECT_EQ(assess_health(), SourceHealth::suspect);
@@ -45,7 +45,7 @@ TEST_F(FailureDetectorTest, silence_without_a_witness_is_only_suspect) {
 
 TEST_F(FailureDetectorTest, silence_fails_one_timeout_and_round_trip_after_a_witness) {
   ASSERT_EQ(run_until_failure(1s, [] {}), std::nullopt);
-  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), FailureDetector::base_timeout + round_trip);
+  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), silence_timeout + round_trip);
   EXPECT_EQ(assess_health(), SourceHealth::silent);
 }
 
@@ -66,8 +66,7 @@ TEST_F(FailureDetectorTest, a_long_silence_that_ended_extends_the_timeout_for_a_
 TEST_F(FailureDetectorTest, a_queue_extends_the_timeout_by_its_delay) {
   source.queueing_delay = 200ms;
   ASSERT_EQ(run_until_failure(1s, [] {}), std::nullopt);
-  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }),
-            FailureDetector::base_timeout + round_trip + 200ms);
+  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), silence_timeout + round_trip + 200ms);
 }
 
 TEST_F(FailureDetectorTest, an_ended_stream_fails_without_a_witness) {

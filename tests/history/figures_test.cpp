@@ -117,6 +117,21 @@ TEST(Figures, count_returns_and_bursts) {
   EXPECT_THAT(get_failed_guards(test), ElementsAre("return_percent"));
 }
 
+TEST(Figures, count_sites_and_not_servers_in_the_handover_rate_and_the_returns) {
+  TestHistory test;
+  test.scenario.sites.push_back({"a2", test.scenario.sites[0].position, 1});
+  test.scenario.sites.push_back({"b2", test.scenario.sites[1].position, 1});
+  test.add_switch(AttemptKind::handover, 480, "b2");
+  test.add_switch(AttemptKind::handover, 600, "b");
+  test.add_switch(AttemptKind::handover, 720, "a2");
+  expect_figures(test, {{"handover_count", 4},
+                        {"sibling_handover_count", 2},
+                        {"handovers_per_s", 0.11},
+                        {"return_percent", 25},
+                        {"nearest_site_change_count", 1},
+                        {"handovers_per_site_change", 4}});
+}
+
 TEST(Guards, fail_for_a_player_who_stays_on_a_distant_site) {
   TestHistory test;
   test.scenario.players[0].waypoints = {{0, {0, 0}}, {20, {0, 0}}};

@@ -34,9 +34,8 @@ class PositionFixTest : public testing::TestWithParam<int> {
         selector.add_position(now, *fix);
       }
       selector.handle_timeout(now);
-      const std::optional<SiteDescriptor> site = site_ids.empty() && selector.has_position()
-                                                     ? selector.rank_sites(1).front()
-                                                     : selector.propose_handover(now, false);
+      const std::optional<SiteDescriptor> site =
+          site_ids.empty() && selector.has_position() ? selector.rank_sites(1).front() : selector.propose_handover(now);
       if (site) {
         site_ids.push_back(site->id);
         selector.record_switch(now, site->id);

@@ -37,7 +37,7 @@ class SiteSelectorTest : public testing::Test {
       if (now.time_since_epoch() % 500ms == 0s) {
         selector.add_position(now, projection.unproject(position));
       }
-      if (const std::optional<SiteDescriptor> site = selector.propose_handover(now, must_leave)) {
+      if (const std::optional<SiteDescriptor> site = selector.propose_handover(now, departure)) {
         proposals.push_back(site->id);
         handle_proposal ? handle_proposal(site->id) : complete_handover(site->id);
       }
@@ -47,7 +47,7 @@ class SiteSelectorTest : public testing::Test {
 
   void complete_handover(const std::string& site_id) {
     selector.record_switch(now, site_id);
-    must_leave = false;
+    departure = Departure::none;
   }
 
   Handler refuse_site(const std::string& full_site_id) {
@@ -68,12 +68,12 @@ class SiteSelectorTest : public testing::Test {
   SiteSelector selector{SelectionPolicy::predictive,
                         make_sites({{"a", {0, 0}}, {"b", {400, 0}}, {"c", {800, 0}}, {"d", {400, 200}}}), 1};
   TimePoint now;
-  bool must_leave = false;
+  Departure departure = Departure::none;
 };
 
 TEST_F(SiteSelectorTest, ranks_by_distance_once_it_has_a_position) {
   EXPECT_EQ(get_ranking(4), "");
-  EXPECT_FALSE(selector.propose_handover(now, true));
+  EXPECT_FALSE(selector.propose_handover(now, Departure::forced));
   join("b", {450, 0});
   selector.record_failure(now, "d");
   EXPECT_EQ(get_ranking(2), "bd");
@@ -137,7 +137,7 @@ TEST_F(SiteSelectorTest, refused_player_stays_if_no_other_site_is_clearly_better
 TEST_F(SiteSelectorTest, failures_allow_three_attempts_in_any_thirty_seconds) {
   join("a", {600, 0});
   for (const bool is_draining : {false, true}) {
-    must_leave = is_draining;
+    departure = is_draining ? Departure::forced : Departure::none;
     std::vector<TimePoint> times;
     stay_at({600, 0}, 300s, [&](const std::string& site_id) {
       times.push_back(now);
@@ -155,7 +155,7 @@ TEST_F(SiteSelectorTest, draining_site_is_left_at_once_despite_damping_and_a_fai
   ASSERT_THAT(stay_at({400, 0}, 4s), ElementsAre("b"));
   selector.record_failure(now, "d");
   selector.record_failure(now, "c");
-  must_leave = true;
+  departure = Departure::forced;
   EXPECT_THAT(stay_at({400, 0}, 100ms), ElementsAre("a"));
 }
 

@@ -91,7 +91,7 @@ class SelectionTrial {
         complete_handover(now, session);
         selector.record_switch(now, session.serving_site.id);
       } else if (now >= session.busy_until) {
-        session.destination = selector.propose_handover(now, false);
+        session.destination = selector.propose_handover(now);
         session.busy_until = session.destination ? now + overlap_duration : now;
       }
     }

@@ -139,7 +139,7 @@ class TrafficGenerator {
       selector.add_position(now, projection.unproject(interpolate_position(ride.track, elapsed / 1.0s)));
       if (elapsed == 0s) {
         selector.record_switch(now, selector.rank_sites(1).front().id);
-      } else if (const std::optional<SiteDescriptor> site = selector.propose_handover(now, false)) {
+      } else if (const std::optional<SiteDescriptor> site = selector.propose_handover(now)) {
         selector.record_switch(now, site->id);
         ride.handovers_per_s +=
             elapsed / 1.0s > ScenarioBuilder::warmup_s ? 1 / (duration_s_ - ScenarioBuilder::warmup_s) : 0;

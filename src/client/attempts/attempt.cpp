@@ -23,6 +23,8 @@ Attempt::Attempt(TimePoint now, const ClientContext& context, AttemptKind kind, 
       summary.reason = AttemptReason::source_draining;
     } else if (source->has_slow_feed()) {
       summary.reason = AttemptReason::source_lagging;
+    } else if (source->get_status().should_evacuate) {
+      summary.reason = AttemptReason::source_slow;
     }
   }
   if (!context.is_session_open) {

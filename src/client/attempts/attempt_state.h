@@ -11,7 +11,7 @@
 
 #include <variant>
 
-#include "client/sites/probe_scheduler.h"
+#include "client/sites/destination_probe.h"
 
 namespace twinrender::attempt_state {
 
@@ -23,7 +23,7 @@ struct Idle {
 /// Waits for the status of a handover's destination, and gives up at the deadline.
 struct Probing {
   TimePoint deadline;
-  ProbeScheduler scheduler;
+  DestinationProbe probe;
 };
 
 /// Retransmits the attach request until a reply comes, and fails at the deadline.

@@ -28,12 +28,30 @@ bool has_renderer_failed(const Stream& stream) {
   return end && end->reason == AttemptReason::renderer_failed;
 }
 
+Departure get_departure(const Stream& source) {
+  if (source.get_status().should_leave || source.has_slow_feed()) {
+    return Departure::forced;
+  }
+  return source.get_status().should_evacuate ? Departure::evacuation : Departure::none;
+}
+
+SearchEnvironment create_search_environment(ClientContext& context) {
+  return {
+      .selector = context.selector,
+      .random = context.random,
+      .session_id = context.settings.credentials.token.session_id,
+      .last_tag = context.last_handshake_tag,
+      .send_request = [&context](TimePoint now, const Candidate& server,
+                                 const HandshakeRequest& request) { send_handshake(now, context, server, request); },
+      .get_current_tick = [&context](TimePoint time) { return context.timeline.get_current_tick(time); }};
+}
+
 }  // namespace
 
 void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& reply) {
   const Candidate* candidate = search_ ? search_->handle_reply(now, reply) : nullptr;
   if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
-    candidate = probing->scheduler.handle_reply(now, reply);
+    candidate = probing->probe.handle_reply(now, reply);
   }
   if (candidate != nullptr) {
     record_probe_result(now, reply.status, candidate->round_trip);
@@ -147,8 +165,9 @@ void AttemptStateMachine::update_search(TimePoint now) {
     return;
   }
   if (!search_) {
-    search_ = source_ ? std::make_unique<SiteSearch>(now, context_, AttemptKind::recovery, source_->get_round_trip())
-                      : std::make_unique<SiteSearch>(now, context_, AttemptKind::join, Duration{});
+    search_ = std::make_unique<SiteSearch>(now, create_search_environment(context_),
+                                           source_ ? AttemptKind::recovery : AttemptKind::join,
+                                           source_ ? source_->get_round_trip() : Duration{});
   }
   search_->send_probes(now);
 }
@@ -162,31 +181,25 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
     return;
   }
   state.deadline = settling_ ? std::min(now + selection_interval, settling_->deadline) : now + selection_interval;
-  const bool must_leave = source_->get_status().should_leave || source_->has_slow_feed();
-  const bool may_leave = must_leave || context_.rate.can_carry_twin();
+  const Departure departure = get_departure(*source_);
+  const bool may_leave = departure == Departure::forced || context_.rate.can_carry_twin();
   std::optional<SiteDescriptor> site =
-      may_leave && !settling_ ? context_.selector.propose_handover(now, must_leave) : std::nullopt;
+      may_leave && !settling_ ? context_.selector.propose_handover(now, departure) : std::nullopt;
   is_handover_expected_ = may_leave && (site || context_.selector.is_leaving_cell(now));
   if (site) {
-    ProbeScheduler scheduler(source_->get_round_trip());
-    scheduler.set_sites({std::move(*site)}, context_.last_handshake_tag);
-    state_ = Probing{now + step_timeout, std::move(scheduler)};
+    state_ = Probing{now + step_timeout, DestinationProbe(now, context_.selector, site->position,
+                                                          context_.settings.credentials.token.session_id,
+                                                          source_->get_round_trip(), context_.last_handshake_tag)};
   }
 }
 
 void AttemptStateMachine::advance(TimePoint now, Probing& state) {
-  const Candidate& destination = state.scheduler.get_candidate(0);
-  const std::optional<SiteStatus>& status = destination.status;
-  if (!destination.has_fresh_status(now) && now < state.deadline) {
-    state.scheduler.send_probes(now, 1, [&](const Candidate& site) { send_handshake(now, context_, site, {}); });
-    return;
-  }
-  if (!status || status->unavailability || status->handover_unavailability) {
-    context_.selector.record_refusal(now, destination.site.id, failure_penalty);
-    state_ = Idle{now + selection_interval};
+  if (!state.probe.is_complete(now) && now < state.deadline) {
+    state.probe.send_probes(now, [&](const Candidate& server) { send_handshake(now, context_, server, {}); });
+  } else if (const Candidate* destination = state.probe.choose_destination(now, context_.selector)) {
+    start_attempt(now, AttemptKind::handover, *destination);
   } else {
-    context_.selector.record_round_trip(destination.site.id, destination.round_trip);
-    start_attempt(now, AttemptKind::handover, destination);
+    state_ = Idle{now + selection_interval};
   }
 }
 

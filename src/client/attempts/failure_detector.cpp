@@ -39,7 +39,7 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
     silences_.add_sample(now, silence);
     activity_time_ = source.activity_time;
   }
-  silence_suspicion_time_ = source.activity_time + base_timeout;
+  silence_suspicion_time_ = source.activity_time + silence_timeout;
   if (witness_time_ < silence_suspicion_time_) {
     witness_time_.reset();
   }
@@ -51,7 +51,7 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
   const Duration extension =
       std::clamp(std::max(2 * (silences_.get_value() - ordinary_silence_max), source.queueing_delay), Duration{},
                  timeout_extension_max);
-  deadline_ = witness_time_ ? *witness_time_ + base_timeout + source.round_trip + extension : never;
+  deadline_ = witness_time_ ? *witness_time_ + silence_timeout + source.round_trip + extension : never;
   return now >= deadline_ ? SourceHealth::silent : SourceHealth::suspect;
 }
 
@@ -67,7 +67,7 @@ SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& sour
   const Tick required_state_tick = source.state_tick + lead_tick_count_min;
   if (is_behind && !lead_ && witness_state_tick_ >= required_state_tick) {
     // A healthy source gets the witness's state one feed delay later, plus a reconnect that grows with the outage.
-    const Duration timeout = base_timeout + source.round_trip +
+    const Duration timeout = silence_timeout + source.round_trip +
                              std::clamp(source.feed_delay, Duration{}, slow_feed_delay) +
                              std::min(now - progress_time_, reconnect_spread_max);
     lead_ = {witness_state_tick_, required_state_tick, now + timeout};

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/handover.h"
+#include "client/sites/probe_scheduler.h"
 #include "protocol/windowed_extremum.h"
 
 namespace twinrender {
@@ -31,9 +31,6 @@ struct SourceSample {
 /// See journal/client-structure.md.
 class FailureDetector {
  public:
-  /// Outlasts two lost frames and their jitter.
-  static constexpr Duration base_timeout = 45ms;
-
   void record_witness(TimePoint now, Tick state_tick);
   /// current_tick is the tick that the leader was sealing when the source sent source.state_tick, so a slow path does
   /// not make a state look stale.

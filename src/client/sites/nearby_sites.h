@@ -2,18 +2,9 @@
 
 #include <span>
 
-#include "protocol/site.h"
+#include "protocol/nearest_sites.h"
 
 namespace twinrender {
-
-struct NearbySite {
-  PlanePosition position;
-  std::size_t index = 0;  ///< In the SiteList.
-};
-
-/// Returns up to count_max sites, nearest to center first. It scans all of sites.
-[[nodiscard]] std::vector<NearbySite> find_nearest_sites(const SiteList& sites, const Projection& projection,
-                                                         PlanePosition center, std::size_t count_max);
 
 /// Caches the sites around one player, so that the list is scanned only after the player has moved some distance.
 class NearbySiteCache {

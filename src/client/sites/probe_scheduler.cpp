@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "client/attempts/failure_detector.h"
-
 namespace twinrender {
 
 void ProbeScheduler::set_sites(SiteList sites, std::uint32_t& last_tag) {
@@ -64,7 +62,7 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
   Candidate& candidate = entry->candidate;
   const Duration round_trip = now - probe_time;
   // A slow reply may have waited at a paused site, so the round trip is measured again.
-  if (!candidate.status && round_trip > expected_round_trip_ + FailureDetector::base_timeout &&
+  if (!candidate.status && round_trip > expected_round_trip_ + silence_timeout &&
       probe_time < entry->slow_reply_time.value_or(never)) {
     entry->slow_reply_time = entry->slow_reply_time.value_or(now);
     return nullptr;

@@ -11,8 +11,11 @@ namespace twinrender {
 inline constexpr Duration status_lifetime = 400ms;
 /// The interval between the transmissions of an unanswered probe or attach request, after the first round trip.
 inline constexpr Duration retransmission_interval = 10ms;
+/// The silence after which a source is suspect, or a probed server counts as down while others reply. It outlasts two
+/// lost frames and their jitter.
+inline constexpr Duration silence_timeout = 45ms;
 
-/// A site and the result of its probes.
+/// A server and the result of its probes.
 struct Candidate {
   SiteDescriptor site;
   std::uint32_t tag = 0;  ///< Identifies the site in replies.

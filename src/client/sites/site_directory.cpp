@@ -7,7 +7,9 @@ namespace twinrender {
 std::shared_ptr<const SiteList> merge_site_update(const SiteList& sites, const SiteUpdate& update) {
   const Projection projection(update.center);
   const auto is_covered = [&](const SiteDescriptor& site) {
-    return get_distance_m(projection.project(site.position), {}) < update.radius_m;
+    return (update.is_first_page || site.id >= update.sites.front().id) &&
+           (update.is_last_page || site.id <= update.sites.back().id) &&
+           get_distance_m(projection.project(site.position), {}) < update.radius_m;
   };
   const auto is_removed = [&](const SiteDescriptor& site) {
     return is_covered(site) && std::ranges::find(update.sites, site) == update.sites.end();

@@ -6,7 +6,7 @@
 
 namespace twinrender {
 
-/// Returns sites with those inside the update's radius replaced by the update's, or null if that changes nothing.
+/// Returns sites with those that update covers replaced by its own, or null if that changes nothing.
 [[nodiscard]] std::shared_ptr<const SiteList> merge_site_update(const SiteList& sites, const SiteUpdate& update);
 
 }  // namespace twinrender

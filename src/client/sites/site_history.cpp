@@ -6,53 +6,48 @@
 
 namespace twinrender {
 
-void SiteHistory::record_arrival(const std::string& site_id) {
-  SiteRecord& record = touch_record(site_id);
-  record.penalty = {};
-  record.penalty_end_time = record.refusal_end_time = distant_past;
+ServerRecord& SiteHistory::touch_record(const SiteDescriptor& server) {
+  const auto record = std::ranges::find(records_, server.id, &ServerRecord::server_id);
+  if (record != records_.end()) {
+    std::rotate(record, std::next(record), records_.end());
+  } else {
+    if (records_.size() == NearbySiteCache::site_count_max * server_sample_size) {
+      records_.erase(records_.begin());
+    }
+    records_.push_back({.server_id = server.id});
+  }
+  records_.back().site_position = server.position;
+  return records_.back();
 }
 
-void SiteHistory::record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay) {
-  touch_record(site_id).refusal_end_time = now + add_jitter(retry_delay);
-}
-
-void SiteHistory::add_penalty(TimePoint now, const std::string& site_id, Duration penalty_min) {
-  SiteRecord& record = touch_record(site_id);
-  record.penalty_end_time = now + add_jitter(record.penalty.add_failure(now, penalty_min));
-}
-
-void SiteHistory::record_unexplained_delay(const std::string& site_id, Duration delay) {
-  touch_record(site_id).unexplained_delay = delay;
-}
-
-const SiteRecord* SiteHistory::find_record(const std::string& site_id) const {
-  const auto record = std::ranges::find(records_, site_id, &SiteRecord::site_id);
+const ServerRecord* SiteHistory::find_record(const std::string& server_id) const {
+  const auto record = std::ranges::find(records_, server_id, &ServerRecord::server_id);
   return record == records_.end() ? nullptr : &*record;
 }
 
-Duration SiteHistory::get_excess_delay(const SiteRecord& record) const {
-  Duration excess{};
-  for (const SiteRecord& other : records_) {
-    if (record.unexplained_delay && other.unexplained_delay) {
-      excess = std::max(excess, *record.unexplained_delay - *other.unexplained_delay);
+SiteSummary SiteHistory::summarize_site(TimePoint now, GeoPosition site_position) const {
+  SiteSummary summary;
+  Duration delay_min = Duration::max();
+  Duration site_delay_min = Duration::max();
+  for (const ServerRecord& record : records_) {
+    const Duration delay = record.unexplained_delay.value_or(Duration::max());
+    delay_min = std::min(delay_min, delay);
+    if (record.site_position != site_position) {
+      continue;
+    }
+    site_delay_min = std::min(site_delay_min, delay);
+    summary.departure_time = std::max(summary.departure_time, record.departure_time);
+    summary.retry_time = std::max(summary.retry_time, record.get_retry_time());
+    if (now < record.get_retry_time()) {
+      ++summary.unavailable_server_count;
+    } else if (now < record.slow_end_time) {
+      ++summary.slow_server_count;
     }
   }
-  return excess;
+  summary.excess_delay = site_delay_min == Duration::max() ? Duration{} : site_delay_min - delay_min;
+  return summary;
 }
 
-SiteRecord& SiteHistory::touch_record(const std::string& site_id) {
-  const auto record = std::ranges::find(records_, site_id, &SiteRecord::site_id);
-  if (record != records_.end()) {
-    std::rotate(record, std::next(record), records_.end());
-    return records_.back();
-  }
-  if (records_.size() == NearbySiteCache::site_count_max) {
-    records_.erase(records_.begin());
-  }
-  return records_.emplace_back(SiteRecord{.site_id = site_id});
-}
-
-/// Adds up to half of delay, so that the players of one tram do not retry together.
 Duration SiteHistory::add_jitter(Duration delay) {
   return delay + from_seconds(to_seconds(delay / 2) * static_cast<double>(random_()) / std::minstd_rand::max());
 }

@@ -2,49 +2,57 @@
 
 #include <optional>
 #include <random>
-#include <string>
-#include <vector>
 
 #include "client/sites/site_penalty.h"
+#include "protocol/site.h"
 
 namespace twinrender {
 
-/// What one player has recently learned about a site.
-struct SiteRecord {
-  std::string site_id;
-  TimePoint departure_time = distant_past;  ///< When the player last left it.
+/// The most servers of one site that a handover probes.
+inline constexpr std::size_t server_sample_size = 4;
+
+/// What one player has recently learned about a server.
+struct ServerRecord {
+  std::string server_id;
+  GeoPosition site_position;
+  TimePoint departure_time = distant_past;  ///< When the player last left it for another site.
   SitePenalty penalty;
   TimePoint penalty_end_time = distant_past;
   TimePoint refusal_end_time = distant_past;
+  TimePoint slow_end_time = distant_past;  ///< When its SiteStatus::is_slow expires.
   /// The probed round trip, less the share that distance explains.
   std::optional<Duration> unexplained_delay;
 
-  /// Returns the time from which the site may be the destination of a handover.
+  /// Returns the time from which the server may be the destination of a handover.
   [[nodiscard]] TimePoint get_retry_time() const { return std::max(penalty_end_time, refusal_end_time); }
 };
 
-/// Holds the records of the sites that a player has recently dealt with.
+/// The records of one site's servers, combined.
+struct SiteSummary {
+  // The latest of any server.
+  TimePoint departure_time = distant_past;
+  TimePoint retry_time = distant_past;
+  std::size_t unavailable_server_count = 0;
+  std::size_t slow_server_count = 0;  ///< Without the unavailable ones.
+  /// How far the site's lowest unexplained delay exceeds the lowest of any site, which is the radio's own.
+  Duration excess_delay{};
+};
+
+/// Holds the records of the servers that a player has recently probed or used.
 class SiteHistory {
  public:
   explicit SiteHistory(std::uint64_t random_seed) : random_(random_seed) {}
 
-  void record_departure(TimePoint now, const std::string& site_id) { touch_record(site_id).departure_time = now; }
-  /// Clears the site's penalty.
-  void record_arrival(const std::string& site_id);
-  void record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay);
-  void add_penalty(TimePoint now, const std::string& site_id, Duration penalty_min);
-  void record_unexplained_delay(const std::string& site_id, Duration delay);
-
-  /// Returns nullptr if nothing is known. Recording invalidates the pointer.
-  [[nodiscard]] const SiteRecord* find_record(const std::string& site_id) const;
-  /// Returns how far the site's unexplained delay exceeds the lowest of any site, which is the radio's own.
-  [[nodiscard]] Duration get_excess_delay(const SiteRecord& record) const;
+  /// Creates the record if there is none. The next call invalidates the reference.
+  ServerRecord& touch_record(const SiteDescriptor& server);
+  /// Returns nullptr if nothing is known. touch_record() invalidates the pointer.
+  [[nodiscard]] const ServerRecord* find_record(const std::string& server_id) const;
+  [[nodiscard]] SiteSummary summarize_site(TimePoint now, GeoPosition site_position) const;
+  /// Adds up to half of delay, so that the players of one tram do not retry together.
+  [[nodiscard]] Duration add_jitter(Duration delay);
 
  private:
-  SiteRecord& touch_record(const std::string& site_id);
-  Duration add_jitter(Duration delay);
-
-  std::vector<SiteRecord> records_;  ///< Least recently changed first.
+  std::vector<ServerRecord> records_;  ///< Least recently changed first.
   std::minstd_rand random_;
 };
 

@@ -1,11 +1,12 @@
 #include "client/sites/site_search.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <numbers>
 #include <ranges>
 
-#include "client/attempts/failure_detector.h"
+#include "client/sites/server_choice.h"
 #include "client/sites/state_age.h"
-#include "client/transport/handshake.h"
 
 namespace twinrender {
 namespace {
@@ -17,14 +18,10 @@ constexpr std::size_t scope_size_max = 64;
 /// The distant probes cost as much as those of the first scope.
 constexpr Duration distant_probe_interval = status_lifetime / scope_size_min;
 
-std::uint32_t get_reported_spare_count(const SiteStatus& status, AttemptKind kind) {
-  return kind == AttemptKind::recovery ? status.recovery_spare_count : status.join_spare_count;
-}
-
 }  // namespace
 
-SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, Duration expected_round_trip)
-    : context_(context),
+SiteSearch::SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind kind, Duration expected_round_trip)
+    : environment_(std::move(environment)),
       kind_(kind),
       start_time_(now),
       scheduler_(expected_round_trip),
@@ -32,20 +29,35 @@ SiteSearch::SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, 
       distant_probe_time_(now + distant_probe_interval) {}
 
 auto SiteSearch::get_scope() const {
-  return std::views::iota(std::size_t{0}, std::min(scope_size_, scheduler_.get_site_count()));
+  return std::views::iota(std::size_t{0},
+                          samples_.empty() ? 0 : samples_.back().first_rank + samples_.back().sample_size);
 }
 
-void SiteSearch::rank_sites(TimePoint now, std::size_t site_count) {
-  if (site_count > ranked_site_count_ || now - ranking_time_ >= status_lifetime) {
-    ranked_site_count_ = std::max(ranked_site_count_, site_count);
-    ranking_time_ = now;
-    scheduler_.set_sites(context_.selector.rank_sites(ranked_site_count_), context_.last_handshake_tag);
+void SiteSearch::rank_sites(TimePoint now) {
+  ranking_time_ = now;
+  samples_.clear();
+  // The widest scope may omit servers of a large site, so each ranking then takes another sample.
+  const SessionId sample_id = is_overflowing_ ? environment_.random.draw<SessionId>() : environment_.session_id;
+  SiteList servers;
+  for (SiteDescriptor& site :
+       environment_.selector.rank_sites(distant_probe_count_ > 0 ? scope_size_max : scope_size_)) {
+    if (samples_.size() == scope_size_) {
+      servers.push_back(std::move(site));
+      continue;
+    }
+    const SiteList siblings = environment_.selector.rank_servers(now, site.position, sample_id);
+    const std::size_t sample_size = std::min(siblings.size(), scope_size_ / (samples_.size() + 1));
+    samples_.push_back({servers.size(), sample_size, siblings.size()});
+    std::copy_n(siblings.begin(), sample_size, std::back_inserter(servers));
   }
+  scheduler_.set_sites(std::move(servers), environment_.last_tag);
 }
 
 void SiteSearch::send_probes(TimePoint now) {
-  rank_sites(now, scope_size_);
-  scheduler_.send_probes(now, scope_size_, [&](const Candidate& candidate) { send_probe(now, candidate); });
+  if (now - ranking_time_ >= status_lifetime) {
+    rank_sites(now);
+  }
+  scheduler_.send_probes(now, get_scope().size(), [&](const Candidate& candidate) { send_probe(now, candidate); });
   if (has_current_site(now)) {
     distant_probe_time_ = now + distant_probe_interval;
   } else if (now >= distant_probe_time_) {
@@ -55,18 +67,21 @@ void SiteSearch::send_probes(TimePoint now) {
 }
 
 void SiteSearch::send_distant_probe(TimePoint now) {
-  rank_sites(now, scope_size_max);
+  const std::size_t probe_index = distant_probe_count_++;
+  if (probe_index == 0) {
+    rank_sites(now);
+  }
   const std::size_t site_count = scheduler_.get_site_count();
-  if (site_count > scope_size_) {
+  if (site_count > get_scope().size()) {
     // The multiples of the golden ratio, modulo 1, cover the ranks evenly. The first is the farthest.
-    const double fraction = std::fmod(static_cast<double>(distant_probe_count_++) * std::numbers::phi, 1.0);
-    const auto offset = static_cast<std::size_t>(fraction * static_cast<double>(site_count - scope_size_));
+    const double fraction = std::fmod(static_cast<double>(probe_index) * std::numbers::phi, 1.0);
+    const auto offset = static_cast<std::size_t>(fraction * static_cast<double>(site_count - get_scope().size()));
     send_probe(now, scheduler_.get_candidate(site_count - 1 - offset));
   }
 }
 
 void SiteSearch::send_probe(TimePoint now, const Candidate& candidate) {
-  send_handshake(now, context_, candidate, {.overflow = get_overflow_claim(candidate)});
+  environment_.send_request(now, candidate, {.overflow = get_overflow_claim(candidate)});
 }
 
 std::optional<OverflowClaim> SiteSearch::get_overflow_claim(const Candidate& candidate) const {
@@ -83,9 +98,10 @@ void SiteSearch::record_refusal(TimePoint now, const std::string& site_id, const
   exclusions_[site_id] = {now + delay, refusal.reason};
 }
 
-std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candidate) const {
+std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candidate, Tick state_tick_min) const {
   const auto exclusion = exclusions_.find(candidate.site.id);
   if (!candidate.has_fresh_status(now) || candidate.status->unavailability ||
+      candidate.status->state_tick < state_tick_min ||
       (exclusion != exclusions_.end() && now < exclusion->second.end_time)) {
     return 0;
   }
@@ -94,67 +110,107 @@ std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candid
 
 bool SiteSearch::is_reply_pending(TimePoint now, std::size_t rank) const {
   // A join can afford to wait until the nearest site's lost probes have been retransmitted. A recovery cannot.
-  return scheduler_.is_reply_pending(now, rank,
-                                     kind_ == AttemptKind::join ? reply_timeout : FailureDetector::base_timeout);
+  return scheduler_.is_reply_pending(now, rank, kind_ == AttemptKind::join ? reply_timeout : silence_timeout);
+}
+
+bool SiteSearch::is_any_reply_pending(TimePoint now, std::size_t end_rank) const {
+  return std::ranges::any_of(std::views::iota(std::size_t{0}, end_rank),
+                             [&](std::size_t rank) { return is_reply_pending(now, rank); });
 }
 
 bool SiteSearch::has_current_site(TimePoint now) const {
   return std::ranges::any_of(std::views::iota(std::size_t{0}, scheduler_.get_site_count()), [&](std::size_t rank) {
     const Candidate& candidate = scheduler_.get_candidate(rank);
     return candidate.has_fresh_status(now) &&
-           !is_state_stale(candidate.status->state_tick, context_.timeline.get_current_tick(candidate.status_time));
+           !is_state_stale(candidate.status->state_tick, environment_.get_current_tick(candidate.status_time));
   });
+}
+
+SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sample, Tick state_tick_min) const {
+  absl::InlinedVector<const Candidate*, scope_size_min> servers;
+  std::uint64_t spare_count = 0;
+  for (std::size_t index = 0; index < sample.sample_size; ++index) {
+    const Candidate& server = scheduler_.get_candidate(sample.first_rank + index);
+    const std::uint32_t count = get_spare_count(now, server, state_tick_min);
+    if (count > 0 && environment_.selector.get_penalty_end_time(server.site.id) <= now) {
+      servers.push_back(&server);
+      spare_count += count;
+    }
+  }
+  if (servers.empty()) {
+    return {};
+  }
+  return {&choose_server(servers, environment_.session_id, kind_),
+          spare_count * sample.server_count / sample.sample_size};
+}
+
+bool SiteSearch::has_healthy_neighbor(TimePoint now, const Candidate& server, Tick state_tick_min) const {
+  const SiteSelector& selector = environment_.selector;
+  const double distance_max_m = selector.get_site_distance_m(server.site.position) + slow_server_penalty_m;
+  return std::ranges::any_of(samples_, [&](const SiteSample& sample) {
+    const Candidate* other = get_offer(now, sample, state_tick_min).server;
+    return other != nullptr && !other->status->is_slow &&
+           selector.get_site_distance_m(other->site.position) < distance_max_m;
+  });
+}
+
+const Candidate* SiteSearch::find_least_penalized(TimePoint now, Tick state_tick_min) const {
+  const Candidate* least_penalized = nullptr;
+  TimePoint least_end_time = never;
+  for (const std::size_t rank : get_scope()) {
+    const Candidate& server = scheduler_.get_candidate(rank);
+    if (get_spare_count(now, server, state_tick_min) == 0) {
+      continue;
+    }
+    if (const TimePoint end_time = environment_.selector.get_penalty_end_time(server.site.id);
+        end_time < least_end_time) {
+      least_penalized = &server;
+      least_end_time = end_time;
+    }
+  }
+  return least_penalized;
 }
 
 const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_count, Tick state_tick_min) {
   demand_count = std::max(demand_count, demand_count_min_);
-  absl::InlinedVector<std::pair<const Candidate*, std::uint32_t>, scope_size_min> choices;
-  std::uint32_t spare_count = 0;
-  const Candidate* least_penalized = nullptr;
-  TimePoint least_penalty_end_time = never;
-  for (const std::size_t rank : get_scope()) {
-    if (spare_count == demand_count) {
-      break;
-    }
-    if (is_reply_pending(now, rank)) {
+  absl::InlinedVector<SiteOffer, scope_size_min> offers;
+  std::uint64_t spare_count = 0;
+  for (auto sample = samples_.begin(); sample != samples_.end() && spare_count < demand_count; ++sample) {
+    SiteOffer offer = get_offer(now, *sample, state_tick_min);
+    const bool is_slow = offer.server != nullptr && offer.server->status->is_slow;
+    if (is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size)) {
       return nullptr;
     }
-    const Candidate& candidate = scheduler_.get_candidate(rank);
-    const std::uint32_t count = std::min(get_spare_count(now, candidate), demand_count - spare_count);
-    if (count == 0 || candidate.status->state_tick < state_tick_min) {
-      continue;
-    }
-    if (const TimePoint end_time = context_.selector.get_penalty_end_time(candidate.site.id); end_time <= now) {
-      choices.emplace_back(&candidate, count);
-      spare_count += count;
-    } else if (end_time < least_penalty_end_time) {
-      least_penalized = &candidate;
-      least_penalty_end_time = end_time;
+    if (offer.server != nullptr && !(is_slow && has_healthy_neighbor(now, *offer.server, state_tick_min))) {
+      offer.spare_count = std::min(offer.spare_count, demand_count - spare_count);
+      spare_count += offer.spare_count;
+      offers.push_back(offer);
     }
   }
   if (spare_count < demand_count && try_widen_scope(now)) {
     return nullptr;
   }
-  if (choices.empty()) {
+  if (spare_count == 0) {
+    const Candidate* least_penalized = find_least_penalized(now, state_tick_min);
     if (least_penalized == nullptr) {
       claim_overflow(now);
     }
     return least_penalized;
   }
-  std::uint64_t offset = context_.random.draw<std::uint64_t>() % spare_count;
-  auto choice = choices.begin();
-  for (; offset >= choice->second; ++choice) {
-    offset -= choice->second;
+  std::uint64_t offset = environment_.random.draw<std::uint64_t>() % spare_count;
+  auto offer = offers.begin();
+  for (; offset >= offer->spare_count; ++offer) {
+    offset -= offer->spare_count;
   }
-  return choice->first;
+  return offer->server;
 }
 
 std::optional<std::vector<const Candidate*>> SiteSearch::list_nearest_candidates(TimePoint now) const {
   std::vector<const Candidate*> candidates;
-  for (const std::size_t rank : get_scope() | std::views::take(scope_size_min)) {
-    if (const Candidate& candidate = scheduler_.get_candidate(rank); candidate.status) {
+  for (const SiteSample& sample : samples_ | std::views::take(scope_size_min)) {
+    if (const Candidate& candidate = scheduler_.get_candidate(sample.first_rank); candidate.status) {
       candidates.push_back(&candidate);
-    } else if (is_reply_pending(now, rank)) {
+    } else if (is_reply_pending(now, sample.first_rank)) {
       return std::nullopt;
     }
   }
@@ -163,10 +219,12 @@ std::optional<std::vector<const Candidate*>> SiteSearch::list_nearest_candidates
 
 bool SiteSearch::try_widen_scope(TimePoint now) {
   // Without a current site, the radio or the logic tier is out, and more distant sites are no better.
-  if (scope_size_ >= std::min(scope_size_max, context_.settings.sites->size()) || !has_current_site(now)) {
+  if (scope_size_ >= scope_size_max || get_scope().size() >= environment_.selector.get_server_count() ||
+      !has_current_site(now)) {
     return false;
   }
   scope_size_ *= scope_size_min;
+  rank_sites(now);
   send_probes(now);
   return true;
 }
@@ -194,7 +252,7 @@ std::optional<AttemptReason> SiteSearch::find_refusal(TimePoint now) const {
   std::optional<AttemptReason> reason;
   for (const std::size_t rank : get_scope()) {
     const Candidate& candidate = scheduler_.get_candidate(rank);
-    if (is_reply_pending(now, rank) || get_spare_count(now, candidate) > 0) {
+    if (is_reply_pending(now, rank) || get_spare_count(now, candidate, 0) > 0) {
       return std::nullopt;
     }
     if (!reason && candidate.has_fresh_status(now)) {

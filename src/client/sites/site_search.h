@@ -2,18 +2,31 @@
 
 #include <map>
 
-#include "client/client_context.h"
 #include "client/sites/probe_scheduler.h"
+#include "client/sites/site_selector.h"
+#include "protocol/environment.h"
 
 namespace twinrender {
 
 /// How long a client without frames waits for a site's reply or for its next datagram, besides the round trip.
 inline constexpr Duration reply_timeout = 150ms;
 
-/// Finds the site for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
+/// What a SiteSearch uses of its client.
+struct SearchEnvironment {
+  const SiteSelector& selector;
+  RandomSource& random;
+  SessionId session_id;
+  std::uint32_t& last_tag;  ///< See ProbeScheduler::set_sites().
+  std::function<void(TimePoint, const Candidate&, const HandshakeRequest&)> send_request;
+  /// Returns the tick that the leader was sealing at a time.
+  std::function<Tick(TimePoint)> get_current_tick;
+};
+
+/// Finds the server for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
+/// A scope of n sites has up to n / k servers of the k-th site, which represent their siblings.
 class SiteSearch {
  public:
-  SiteSearch(TimePoint now, ClientContext& context, AttemptKind kind, Duration expected_round_trip);
+  SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind kind, Duration expected_round_trip);
 
   /// Call it at least once per tick.
   void send_probes(TimePoint now);
@@ -41,7 +54,24 @@ class SiteSearch {
     AttemptReason reason{};
   };
 
-  void rank_sites(TimePoint now, std::size_t site_count);
+  /// The servers of one site in the scope, by their ranks in scheduler_.
+  struct SiteSample {
+    std::size_t first_rank = 0;
+    std::size_t sample_size = 0;
+    std::size_t server_count = 0;
+  };
+
+  /// What one site can admit.
+  struct SiteOffer {
+    const Candidate* server = nullptr;
+    std::uint64_t spare_count = 0;  ///< Extrapolated to all of its servers.
+  };
+
+  void rank_sites(TimePoint now);
+  [[nodiscard]] SiteOffer get_offer(TimePoint now, const SiteSample& sample, Tick state_tick_min) const;
+  /// True if a site in the scope offers a server that is not slow and less than slow_server_penalty_m farther away.
+  [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, Tick state_tick_min) const;
+  [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, Tick state_tick_min) const;
   /// Probes one site beyond the scope, to tell a district's failure from an outage of the radio or the logic tier.
   void send_distant_probe(TimePoint now);
   void send_probe(TimePoint now, const Candidate& candidate);
@@ -51,18 +81,19 @@ class SiteSearch {
   /// Returns the ranks in scope.
   [[nodiscard]] auto get_scope() const;
   /// Returns 0 for a site that cannot be asked now.
-  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, const Candidate& candidate) const;
+  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, const Candidate& candidate, Tick state_tick_min) const;
   [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank) const;
+  [[nodiscard]] bool is_any_reply_pending(TimePoint now, std::size_t end_rank) const;
   /// True if a fresh status shows a working feed.
   [[nodiscard]] bool has_current_site(TimePoint now) const;
 
-  ClientContext& context_;
+  SearchEnvironment environment_;
   AttemptKind kind_;
   TimePoint start_time_;
   ProbeScheduler scheduler_;
   std::size_t scope_size_;
-  /// The sites are ranked lazily, since most searches end within the first scope.
-  std::size_t ranked_site_count_ = 0;
+  /// One server of each more distant site follows them in scheduler_ from the first distant probe on.
+  std::vector<SiteSample> samples_;
   TimePoint ranking_time_ = distant_past;
   TimePoint distant_probe_time_;
   std::size_t distant_probe_count_ = 0;

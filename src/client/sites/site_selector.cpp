@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "client/sites/server_order.h"
+
 namespace twinrender {
 namespace {
 
@@ -30,6 +32,11 @@ constexpr double site_distance_max_m = 1'000'000;
 constexpr Duration position_deferral = 1100ms;
 /// The projection's scale errs by up to 0.5% at this distance from its origin, at a latitude of 60 degrees.
 constexpr double origin_distance_max_m = 20'000;
+
+double get_delay_penalty_m(const SiteSummary& site) {
+  return std::clamp(static_cast<double>((site.excess_delay - excess_delay_tolerance) / round_trip_per_m), 0.0,
+                    delay_penalty_max_m);
+}
 
 }  // namespace
 
@@ -97,75 +104,137 @@ void SiteSelector::move_projection(GeoPosition origin) {
   update_site_positions();
 }
 
-void SiteSelector::record_switch(TimePoint now, const std::string& site_id) {
-  if (serving_site_id_ && *serving_site_id_ != site_id) {
-    history_.record_departure(now, *serving_site_id_);
+void SiteSelector::record_switch(TimePoint now, const std::string& server_id) {
+  const std::optional<std::string> source_id = std::exchange(serving_server_id_, server_id);
+  const std::optional<PlanePosition> source_position = serving_site_position_;
+  update_serving_position();
+  if (source_id && *source_id != server_id) {
     limiter_.record_attempt(now);
+  }
+  if (source_id && source_position != serving_site_position_) {
     dwell_timer_.start(now, filter_);
+    if (ServerRecord* record = touch_record(*source_id)) {
+      record->departure_time = now;
+    }
   }
-  history_.record_arrival(site_id);
-  serving_site_id_ = site_id;
-  serving_site_position_ = find_site_position(site_id);
-}
-
-void SiteSelector::record_round_trip(const std::string& site_id, Duration round_trip) {
-  if (const std::optional<PlanePosition> site_position = find_site_position(site_id)) {
-    history_.record_unexplained_delay(
-        site_id, round_trip - round_trip_per_m * std::lround(get_distance_m(get_position(), *site_position)));
+  if (ServerRecord* record = touch_record(server_id)) {
+    record->penalty = {};
+    record->penalty_end_time = record->refusal_end_time = record->slow_end_time = distant_past;
   }
 }
 
-void SiteSelector::record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay) {
-  history_.record_refusal(now, site_id, retry_delay);
+void SiteSelector::record_round_trip(const std::string& server_id, Duration round_trip) {
+  if (ServerRecord* record = projection_ ? touch_record(server_id) : nullptr) {
+    record->unexplained_delay = round_trip - round_trip_per_m * std::lround(get_site_distance_m(record->site_position));
+  }
 }
 
-void SiteSelector::record_failure(TimePoint now, const std::string& site_id, Duration penalty_min) {
-  add_penalty(now, site_id, penalty_min);
+void SiteSelector::record_refusal(TimePoint now, const std::string& server_id, Duration retry_delay) {
+  if (ServerRecord* record = touch_record(server_id)) {
+    record->refusal_end_time = now + history_.add_jitter(retry_delay);
+  }
+}
+
+void SiteSelector::record_slow_server(TimePoint now, const std::string& server_id) {
+  if (ServerRecord* record = touch_record(server_id)) {
+    record->slow_end_time = now + history_.add_jitter(failure_penalty);
+  }
+}
+
+void SiteSelector::add_penalty(TimePoint now, const std::string& server_id, Duration penalty_min) {
+  if (ServerRecord* record = touch_record(server_id)) {
+    record->penalty_end_time = now + history_.add_jitter(record->penalty.add_failure(now, penalty_min));
+  }
+}
+
+void SiteSelector::record_failure(TimePoint now, const std::string& server_id, Duration penalty_min) {
+  add_penalty(now, server_id, penalty_min);
   limiter_.record_attempt(now);
   limiter_.record_failure(now);
 }
 
-TimePoint SiteSelector::get_penalty_end_time(const std::string& site_id) const {
-  const SiteRecord* record = history_.find_record(site_id);
+TimePoint SiteSelector::get_penalty_end_time(const std::string& server_id) const {
+  const ServerRecord* record = history_.find_record(server_id);
   return record != nullptr ? record->penalty_end_time : distant_past;
 }
 
-std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, bool must_leave) {
-  must_leave = must_leave || !serving_site_position_;
-  if (!projection_ || !serving_site_id_ || !limiter_.is_attempt_allowed(now, must_leave)) {
+std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Departure departure) {
+  departure = serving_site_position_ ? departure : Departure::forced;
+  if (!projection_ || !serving_server_id_ || !limiter_.is_attempt_allowed(now, departure != Departure::none)) {
     return std::nullopt;
   }
   const Trajectory trajectory = predict_trajectory(now);
   const double margin_m =
       policy_ == SelectionPolicy::undamped ? 0 : margin_base_m + margin_noise_ratio * filter_.get_noise_m();
-  const auto get_squared_distance_max = [&](PlanePosition position) {
-    return must_leave ? std::numeric_limits<double>::infinity()
-                      : std::pow(std::max(get_distance_m(position, *serving_site_position_) - margin_m, 0.0), 2);
+  const auto get_cost_max_m = [&](PlanePosition position) {
+    return departure == Departure::forced ? std::numeric_limits<double>::infinity()
+                                          : get_distance_m(position, *serving_site_position_) - margin_m +
+                                                (departure == Departure::evacuation ? slow_server_penalty_m : 0);
   };
-  const double squared_switch_distance_max = get_squared_distance_max(trajectory.at_switch);
-  const double squared_horizon_distance_max = get_squared_distance_max(trajectory.at_horizon);
+  const double switch_cost_max_m = get_cost_max_m(trajectory.at_switch);
+  const double horizon_cost_max_m = get_cost_max_m(trajectory.at_horizon);
 
   const SiteDescriptor* best_site = nullptr;
   double best_cost_m = std::numeric_limits<double>::infinity();
   for (const NearbySite& nearby_site : nearby_sites_.get_sites()) {
-    const double squared_horizon_distance = get_squared_length(nearby_site.position - trajectory.at_horizon);
-    if (squared_horizon_distance >= squared_horizon_distance_max ||
-        get_squared_length(nearby_site.position - trajectory.at_switch) >= squared_switch_distance_max) {
+    const double horizon_distance_m = get_distance_m(nearby_site.position, trajectory.at_horizon);
+    const double gain_m = std::min(horizon_cost_max_m - horizon_distance_m,
+                                   switch_cost_max_m - get_distance_m(nearby_site.position, trajectory.at_switch));
+    if (gain_m <= 0) {
       continue;
     }
     const SiteDescriptor& site = (*sites_)[nearby_site.index];
-    const SiteRecord* record = history_.find_record(site.id);
-    if (site.id == *serving_site_id_ || (record && now < record->get_retry_time()) ||
-        (!must_leave && is_damped(now, record))) {
+    const SiteSummary summary = history_.summarize_site(now, site.position);
+    const double slow_penalty_m =
+        is_site_slow(now, site.position, nearby_site.server_count) ? slow_server_penalty_m : 0;
+    if (summary.unavailable_server_count >= get_sample_size(nearby_site.position, nearby_site.server_count) ||
+        gain_m <= slow_penalty_m || (departure == Departure::none && is_damped(now, summary))) {
       continue;
     }
-    const double cost_m = std::sqrt(squared_horizon_distance) + get_delay_penalty_m(record);
+    const double cost_m = horizon_distance_m + slow_penalty_m + get_delay_penalty_m(summary);
     if (cost_m < best_cost_m) {
       best_cost_m = cost_m;
       best_site = &site;
     }
   }
   return best_site ? std::optional(*best_site) : std::nullopt;
+}
+
+SiteList SiteSelector::rank_servers(TimePoint now, GeoPosition site_position, SessionId session_id) const {
+  std::vector<std::tuple<bool, double, const SiteDescriptor*>> ranking;
+  for (const SiteDescriptor& server : *sites_) {
+    if (server.position == site_position) {
+      const ServerRecord* record = history_.find_record(server.id);
+      ranking.emplace_back(record != nullptr && now < std::max(record->get_retry_time(), record->slow_end_time),
+                           compute_server_rank(session_id, server.id), &server);
+    }
+  }
+  std::ranges::sort(ranking);
+  SiteList servers;
+  servers.reserve(ranking.size());
+  for (const auto& [is_impaired, rank, server] : ranking) {
+    servers.push_back(*server);
+  }
+  return servers;
+}
+
+bool SiteSelector::can_be_destination(TimePoint now, const std::string& server_id) const {
+  const ServerRecord* record = history_.find_record(server_id);
+  return server_id != serving_server_id_ && (record == nullptr || now >= record->get_retry_time());
+}
+
+bool SiteSelector::is_site_slow(TimePoint now, GeoPosition site_position, std::size_t server_count) const {
+  const SiteSummary summary = history_.summarize_site(now, site_position);
+  return summary.slow_server_count + summary.unavailable_server_count >=
+         get_sample_size(projection_->project(site_position), server_count);
+}
+
+std::size_t SiteSelector::get_sample_size(PlanePosition site_position, std::size_t server_count) const {
+  return std::min(server_sample_size, server_count - (site_position == serving_site_position_ ? 1 : 0));
+}
+
+double SiteSelector::get_site_distance_m(GeoPosition site_position) const {
+  return get_distance_m(get_position(), projection_->project(site_position));
 }
 
 SiteList SiteSelector::rank_sites(std::size_t count_max) const {
@@ -176,7 +245,7 @@ SiteList SiteSelector::rank_sites(std::size_t count_max) const {
   std::vector<std::pair<double, std::size_t>> ranking;
   const auto add_sites = [&](std::span<const NearbySite> sites) {
     for (const NearbySite& site : sites) {
-      const double penalty_m = get_delay_penalty_m(history_.find_record((*sites_)[site.index].id));
+      const double penalty_m = get_delay_penalty_m(history_.summarize_site(never, (*sites_)[site.index].position));
       ranking.emplace_back(get_distance_m(position, site.position) + penalty_m, site.index);
     }
   };
@@ -226,37 +295,37 @@ PlanePosition SiteSelector::get_position() const {
   return policy_ == SelectionPolicy::undamped ? filter_.get_raw_position() : filter_.get_position();
 }
 
-std::optional<PlanePosition> SiteSelector::find_site_position(const std::string& site_id) const {
-  for (const NearbySite& site : nearby_sites_.get_sites()) {
-    if ((*sites_)[site.index].id == site_id) {
-      return site.position;
-    }
-  }
-  const auto site = std::ranges::find(*sites_, site_id, &SiteDescriptor::id);
-  return projection_ && site != sites_->end() ? std::optional(projection_->project(site->position)) : std::nullopt;
+const SiteDescriptor* SiteSelector::find_server(const std::string& server_id) const {
+  const auto server = std::ranges::find(*sites_, server_id, &SiteDescriptor::id);
+  return server != sites_->end() ? &*server : nullptr;
 }
 
-bool SiteSelector::is_damped(TimePoint now, const SiteRecord* record) const {
+ServerRecord* SiteSelector::touch_record(const std::string& server_id) {
+  const SiteDescriptor* server = find_server(server_id);
+  return server != nullptr ? &history_.touch_record(*server) : nullptr;
+}
+
+bool SiteSelector::is_damped(TimePoint now, const SiteSummary& site) const {
   if (policy_ == SelectionPolicy::undamped) {
     return false;
   }
-  if (!filter_.is_settled() || (record && now - record->departure_time < return_delay)) {
+  if (!filter_.is_settled() || now - site.departure_time < return_delay) {
     return true;
   }
   // A player who took the next best site after a refusal or a failure does not dwell there.
-  const bool was_unavailable = record && record->get_retry_time() > dwell_timer_.get_start_time() - return_delay;
+  const bool was_unavailable = site.retry_time > dwell_timer_.get_start_time() - return_delay;
   return !was_unavailable && dwell_timer_.is_holding(now, filter_);
-}
-
-double SiteSelector::get_delay_penalty_m(const SiteRecord* record) const {
-  const Duration excess = record ? history_.get_excess_delay(*record) - excess_delay_tolerance : Duration{};
-  return std::clamp(static_cast<double>(excess / round_trip_per_m), 0.0, delay_penalty_max_m);
 }
 
 void SiteSelector::update_site_positions() {
   nearby_sites_.clear();
   nearby_sites_.update(*sites_, *projection_, get_position());
-  serving_site_position_ = serving_site_id_ ? find_site_position(*serving_site_id_) : std::nullopt;
+  update_serving_position();
+}
+
+void SiteSelector::update_serving_position() {
+  const SiteDescriptor* server = projection_ && serving_server_id_ ? find_server(*serving_server_id_) : nullptr;
+  serving_site_position_ = server != nullptr ? std::optional(projection_->project(server->position)) : std::nullopt;
 }
 
 }  // namespace twinrender

@@ -25,8 +25,20 @@ enum class SelectionPolicy : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, 3> selection_policy_names{"predictive", "hysteresis", "undamped"};
 
+/// Why a player should leave its server, besides a closer site.
+enum class Departure : std::uint8_t {
+  none,
+  /// The server is slow, so a healthy sibling or a close neighbour is better.
+  evacuation,
+  /// The server drains or has a slow feed, so any other is better.
+  forced,
+};
+
+/// A slow server counts as this much farther away, which is 5 ms of round trip.
+inline constexpr double slow_server_penalty_m = 800;
+
 /// Decides when a player should change site, and to which, from noisy positions and the results of earlier attempts.
-/// It identifies sites by id, and returns copies, so the site list may change between calls.
+/// It identifies servers by id and sites by position, and returns copies, so the list may change between calls.
 class SiteSelector {
  public:
   SiteSelector(SelectionPolicy policy, std::shared_ptr<const SiteList> sites, std::uint64_t random_seed);
@@ -38,6 +50,7 @@ class SiteSelector {
   /// Uses a first position that is far from all sites once no better one has followed it. Call it once per tick.
   void handle_timeout(TimePoint now);
 
+  [[nodiscard]] std::size_t get_server_count() const { return sites_->size(); }
   [[nodiscard]] bool has_position() const { return projection_.has_value(); }
   /// These three require has_position(). Plane positions are those of get_projection().
   [[nodiscard]] const Projection& get_projection() const { return *projection_; }
@@ -45,26 +58,35 @@ class SiteSelector {
   [[nodiscard]] std::span<const NearbySite> get_nearby_sites() const { return nearby_sites_.get_sites(); }
 
   /// Records a completed join, handover or recovery.
-  void record_switch(TimePoint now, const std::string& site_id);
+  void record_switch(TimePoint now, const std::string& server_id);
   /// Records a probe's result. A site whose delay its distance does not explain ranks lower.
-  void record_round_trip(const std::string& site_id, Duration round_trip);
-  /// The site is not proposed again before retry_delay, plus jitter, has passed.
-  void record_refusal(TimePoint now, const std::string& site_id, Duration retry_delay);
-  /// Records a failed handover, which penalizes the site and counts toward the limit on attempts.
-  void record_failure(TimePoint now, const std::string& site_id, Duration penalty_min = failure_penalty);
-  /// See SitePenalty. The site is not proposed before its penalty, plus jitter, has passed.
-  void add_penalty(TimePoint now, const std::string& site_id, Duration penalty_min) {
-    history_.add_penalty(now, site_id, penalty_min);
-  }
-  [[nodiscard]] TimePoint get_penalty_end_time(const std::string& site_id) const;
+  void record_round_trip(const std::string& server_id, Duration round_trip);
+  /// The server is not proposed again before retry_delay, plus jitter, has passed.
+  void record_refusal(TimePoint now, const std::string& server_id, Duration retry_delay);
+  /// The server counts as slow for failure_penalty, plus jitter.
+  void record_slow_server(TimePoint now, const std::string& server_id);
+  /// Records a failed handover, which penalizes the server and counts toward the limit on attempts.
+  void record_failure(TimePoint now, const std::string& server_id, Duration penalty_min = failure_penalty);
+  /// See SitePenalty. The server is not proposed before its penalty, plus jitter, has passed.
+  void add_penalty(TimePoint now, const std::string& server_id, Duration penalty_min);
+  [[nodiscard]] TimePoint get_penalty_end_time(const std::string& server_id) const;
   [[nodiscard]] AttemptLimiter& get_limiter() { return limiter_; }
 
-  /// Returns the destination if a handover should start now. The client calls it every 100 ms while no attempt runs.
-  /// With must_leave, the serving site drains or has a slow feed, and any other site is better.
-  [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, bool must_leave);
-  /// Returns up to count_max sites, best first and regardless of penalties, for a join or a recovery. It is empty
-  /// before the first position.
+  /// Returns any server of the destination site if a handover should start now. The client calls it every 100 ms while
+  /// no attempt runs.
+  [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, Departure departure = Departure::none);
+  /// Returns one server for each of up to count_max sites, best first and regardless of penalties, for a join or a
+  /// recovery. It is empty before the first position.
   [[nodiscard]] SiteList rank_sites(std::size_t count_max) const;
+  /// Returns a site's servers in the order in which to probe them: by compute_server_rank(), but those last that are
+  /// known to be slow or unavailable.
+  [[nodiscard]] SiteList rank_servers(TimePoint now, GeoPosition site_position, SessionId session_id) const;
+  /// False for the serving server, and for one that has refused or has a penalty.
+  [[nodiscard]] bool can_be_destination(TimePoint now, const std::string& server_id) const;
+  /// True if a whole sample of the site's server_count servers is slow or unavailable.
+  [[nodiscard]] bool is_site_slow(TimePoint now, GeoPosition site_position, std::size_t server_count) const;
+  /// Requires has_position().
+  [[nodiscard]] double get_site_distance_m(GeoPosition site_position) const;
   /// True if the player is heading out of the serving site's cell, which precedes a proposal by a second or more.
   [[nodiscard]] bool is_leaving_cell(TimePoint now) const;
   /// True if the two nearest sites are about equally far away.
@@ -79,13 +101,17 @@ class SiteSelector {
 
   [[nodiscard]] Trajectory predict_trajectory(TimePoint now) const;
   [[nodiscard]] PlanePosition get_position() const;
-  [[nodiscard]] std::optional<PlanePosition> find_site_position(const std::string& site_id) const;
-  [[nodiscard]] bool is_damped(TimePoint now, const SiteRecord* record) const;
-  [[nodiscard]] double get_delay_penalty_m(const SiteRecord* record) const;
+  /// Returns null for a server that is not in sites_.
+  [[nodiscard]] const SiteDescriptor* find_server(const std::string& server_id) const;
+  [[nodiscard]] ServerRecord* touch_record(const std::string& server_id);
+  /// Returns the number of servers that a handover to a site of server_count servers probes.
+  [[nodiscard]] std::size_t get_sample_size(PlanePosition site_position, std::size_t server_count) const;
+  [[nodiscard]] bool is_damped(TimePoint now, const SiteSummary& site) const;
   [[nodiscard]] bool is_near_any_site(GeoPosition position) const;
   void filter_position(TimePoint now, GeoPosition position);
   void move_projection(GeoPosition origin);
   void update_site_positions();
+  void update_serving_position();
 
   SelectionPolicy policy_;
   std::shared_ptr<const SiteList> sites_;
@@ -99,7 +125,7 @@ class SiteSelector {
   AttemptLimiter limiter_;
   DwellTimer dwell_timer_;
 
-  std::optional<std::string> serving_site_id_;
+  std::optional<std::string> serving_server_id_;
   std::optional<PlanePosition> serving_site_position_;  ///< Absent if the site is not in sites_.
 };
 

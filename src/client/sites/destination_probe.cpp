@@ -1,0 +1,54 @@
+#include "client/sites/destination_probe.h"
+
+#include "client/sites/server_choice.h"
+
+namespace twinrender {
+
+DestinationProbe::DestinationProbe(TimePoint now, const SiteSelector& selector, GeoPosition site_position,
+                                   SessionId session_id, Duration expected_round_trip, std::uint32_t& last_tag)
+    : scheduler_(expected_round_trip), session_id_(session_id) {
+  SiteList servers = selector.rank_servers(now, site_position, session_id);
+  may_be_slow_ = selector.is_site_slow(now, site_position, servers.size());
+  std::erase_if(servers, [&](const SiteDescriptor& server) { return !selector.can_be_destination(now, server.id); });
+  servers.resize(std::min(servers.size(), server_sample_size));
+  scheduler_.set_sites(std::move(servers), last_tag);
+}
+
+bool DestinationProbe::is_complete(TimePoint now) const {
+  bool has_reply = false;
+  for (std::size_t rank = 0; rank < scheduler_.get_site_count(); ++rank) {
+    if (scheduler_.is_reply_pending(now, rank, silence_timeout)) {
+      return false;
+    }
+    has_reply = has_reply || scheduler_.get_candidate(rank).has_fresh_status(now);
+  }
+  return has_reply;
+}
+
+const Candidate* DestinationProbe::choose_destination(TimePoint now, SiteSelector& selector) const {
+  std::vector<const Candidate*> available;
+  std::vector<const Candidate*> unavailable;
+  for (std::size_t rank = 0; rank < scheduler_.get_site_count(); ++rank) {
+    const Candidate& server = scheduler_.get_candidate(rank);
+    const std::optional<SiteStatus>& status = server.status;
+    (status && !status->unavailability && !status->handover_unavailability ? available : unavailable)
+        .push_back(&server);
+  }
+  if (!available.empty()) {
+    const Candidate& destination = choose_server(available, session_id_, AttemptKind::handover);
+    if (!destination.status->is_slow || may_be_slow_) {
+      selector.record_round_trip(destination.site.id, destination.round_trip);
+      return &destination;
+    }
+  }
+  // Those of them that are not slow are full.
+  for (const Candidate* server : available) {
+    selector.record_slow_server(now, server->site.id);
+  }
+  for (const Candidate* server : unavailable) {
+    selector.record_refusal(now, server->site.id, failure_penalty);
+  }
+  return nullptr;
+}
+
+}  // namespace twinrender

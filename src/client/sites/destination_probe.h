@@ -1,0 +1,34 @@
+#pragma once
+
+#include "client/sites/probe_scheduler.h"
+#include "client/sites/site_selector.h"
+
+namespace twinrender {
+
+/// Probes a few servers of the site that a handover goes to, and chooses one of them.
+class DestinationProbe {
+ public:
+  /// selector has proposed the site at site_position. See ProbeScheduler for the last two parameters.
+  DestinationProbe(TimePoint now, const SiteSelector& selector, GeoPosition site_position, SessionId session_id,
+                   Duration expected_round_trip, std::uint32_t& last_tag);
+
+  void send_probes(TimePoint now, const ProbeScheduler::SendFunction& send) {
+    scheduler_.send_probes(now, scheduler_.get_site_count(), send);
+  }
+  /// See ProbeScheduler::handle_reply().
+  const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply) {
+    return scheduler_.handle_reply(now, reply);
+  }
+  /// True once a server has replied, and its siblings have replied or timed out.
+  [[nodiscard]] bool is_complete(TimePoint now) const;
+  /// Returns the server to ask, or null after it has recorded in selector why none suits.
+  [[nodiscard]] const Candidate* choose_destination(TimePoint now, SiteSelector& selector) const;
+
+ private:
+  ProbeScheduler scheduler_;
+  SessionId session_id_;
+  /// The selector has proposed the site although it is known to be slow.
+  bool may_be_slow_;
+};
+
+}  // namespace twinrender

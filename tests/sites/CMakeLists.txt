@@ -1,0 +1,1 @@
+twinrender_add_test(sites twinrender_simulator)
