@@ -85,6 +85,10 @@ void add_loadgen_command(CLI::App& app, CommandContext& context) {
   command->add_option("--threads", settings.thread_count, "Default: from the player count and the available cores")
       ->check(CLI::Range(1, 1024));
   command->add_option("--players-file", arguments->players_path, "Play only these player indexes, one per line");
+  command
+      ->add_option("--first-session-id", settings.first_session_id,
+                   "A session's id is this plus its player's index; default: random")
+      ->check(CLI::Range(api::SessionId{1}, api::SessionId{1} << 62U));
   command->add_option("--strategy", arguments->strategy_name, "Override the scenario's handover strategy")
       ->check(CLI::IsMember(std::vector<std::string>(handover_strategy_names.begin(), handover_strategy_names.end())));
   command->add_option("--picture", settings.picture_path, "Write a PNG of one completed handover");

@@ -18,6 +18,7 @@
 #include "loadgen/player_worker.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
+#include "runtime/system_random.h"
 
 namespace twinrender {
 namespace {
@@ -151,6 +152,7 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
       .sites = std::make_shared<const SiteList>(settings.sites),
       .token_key = settings.token_key,
       .token_expiry_unix_s = system_clock::to_time_t(start_time + from_seconds(scenario.duration_s) + token_margin),
+      .first_session_id = settings.first_session_id.value_or((SystemRandom().draw<api::SessionId>() >> 2U) + 1),
       .start_time = Clock::now() + (start_time - system_clock::now()),
       .overlap_recorder = settings.picture_path.empty() ? nullptr : &overlap_recorder,
       .local_relay = settings.local_relay,

@@ -14,6 +14,9 @@ struct LoadGeneratorSettings {
   SiteList sites;
   TokenKey token_key;
   std::vector<std::size_t> player_indexes;
+  /// A session's id is this plus its player's index. Absent means random, since a cluster never reopens a closed
+  /// session.
+  std::optional<api::SessionId> first_session_id;
   /// Receives summaries/NAME.bin, and the files under history/ if is_history_enabled. Earlier files of that
   /// name move to previous-N/.
   std::filesystem::path output_directory;

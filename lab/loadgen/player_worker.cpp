@@ -6,7 +6,6 @@
 #include "protocol/datagram.h"
 #include "protocol/prefetch.h"
 #include "runtime/address_text.h"
-#include "runtime/system_random.h"
 
 namespace twinrender {
 namespace {
@@ -35,8 +34,6 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
     : settings_(settings),
       context_(settings.scenario, settings.game, settings.sites, history),
       player_indexes_(std::move(player_indexes)),
-      // Random, since a cluster never reopens a closed session.
-      first_session_id_((SystemRandom().draw<api::SessionId>() >> 2U) + 1),
       relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
       timers_(player_indexes_.size(), Clock::now()) {
   context_.read_wall_clock = Clock::now;
@@ -92,10 +89,12 @@ void PlayerWorker::create_players(TimePoint now) {
     if (get_join_time(settings_.scenario, player_index, settings_.start_time) > now + poll_interval) {
       return;
     }
-    PlayerOptions options{.credentials = issue_credentials(settings_.token_key, first_session_id_ + slot_index,
-                                                           settings_.token_expiry_unix_s),
-                          .start_time = settings_.start_time,
-                          .should_resume_after_rollback = true};
+    const SessionId session_id = settings_.first_session_id + player_index;
+    slot_indexes_.emplace(session_id, slot_index);
+    PlayerOptions options{
+        .credentials = issue_credentials(settings_.token_key, session_id, settings_.token_expiry_unix_s),
+        .start_time = settings_.start_time,
+        .should_resume_after_rollback = true};
     if (OverlapRecorder* recorder = settings_.overlap_recorder) {
       options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
     }
@@ -119,11 +118,12 @@ void PlayerWorker::remove_players(TimePoint now) {
 
 void PlayerWorker::handle_datagram(const Address& source, ByteView datagram) {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-  if (!header || header->session_id.get_value() - first_session_id_ >= players_.size()) {
+  const auto slot = header ? slot_indexes_.find(header->session_id) : slot_indexes_.end();
+  if (slot == slot_indexes_.end()) {
     ++context_.counters.discarded_datagram_count;
     return;
   }
-  const std::uint32_t slot_index = header->session_id.get_value() - first_session_id_;
+  const std::uint32_t slot_index = slot->second;
   if (SimulatedPlayer* player = players_[slot_index].get()) {
     // The clock is read after the datagram, so a late worker makes it arrive later and never earlier.
     player->handle_datagram(Clock::now(), source, datagram);

@@ -20,6 +20,7 @@ struct PlayerWorkerSettings {
   std::shared_ptr<const SiteList> sites;
   TokenKey token_key;
   std::int64_t token_expiry_unix_s = 0;
+  api::SessionId first_session_id = 1;
   TimePoint start_time;
   OverlapRecorder* overlap_recorder = nullptr;  ///< Optional.
   /// See LoadGeneratorSettings.
@@ -67,9 +68,9 @@ class PlayerWorker {
 
   const PlayerWorkerSettings& settings_;
   PlayerContext context_;
-  /// In order of joining. A slot index is a position in it, and a session's id is first_session_id_ plus that index.
+  /// In order of joining. A slot index is a position in it.
   std::vector<std::size_t> player_indexes_;
-  api::SessionId first_session_id_;
+  absl::flat_hash_map<SessionId, std::uint32_t> slot_indexes_;  ///< Of the players that have joined.
   std::unique_ptr<RelayClient> relay_;
   std::deque<SharedSocket> sockets_;
   /// Grows as players join. An element is null once its player has finished.
