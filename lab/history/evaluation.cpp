@@ -39,7 +39,11 @@ bool has_valid_indexes(const Scenario& scenario, const PlayerSummary& player) {
   const std::size_t site_count = scenario.sites.size();
   return player.player_index < scenario.players.size() &&
          std::ranges::all_of(
-             player.runs, [&](const FrameRun& run) { return run.site_index < site_count; }) &&
+             player.runs,
+             [&](const FrameRun& run) {
+               return run.site_index < site_count &&
+                      static_cast<std::size_t>(run.gap_cause) < freeze_cause_names.size();
+             }) &&
          std::ranges::all_of(
              player.late_decode_gaps, [&](const LateDecodeGap& gap) { return gap.site_index < site_count; }) &&
          std::ranges::all_of(
@@ -163,12 +167,15 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
   const std::uint64_t measured_count = summary.pose_age_ms.get_total_count();
   const std::uint64_t completed_count = totals.completed_freezes_ms.size();
   const std::uint64_t cancelled_count = totals.cancelled_freezes_ms.size();
+  const std::uint64_t frozen_count = sum_counts(totals.freezes.total.frozen_handovers);
   const double measured_us = scenario.duration_s * second_us - scenario.warmup_s * second_us;
   const bool has_decode_times = summary.measured_decode_count == measured_count;
   return {
       {"freeze_p99_ms", get_percentile(totals.completed_freezes_ms, 99)},
       {"freeze_p999_ms", get_percentile(totals.completed_freezes_ms, 99.9)},
       {"freeze_max_ms", get_percentile(totals.completed_freezes_ms, 100)},
+      {"frozen_handover_count", frozen_count},
+      {"frozen_handovers_percent", get_percent(frozen_count, totals.freezes.total.handover_count)},
       {"cancelled_freeze_p99_ms", get_percentile(totals.cancelled_freezes_ms, 99)},
       {"pooled_freeze_p99_ms", get_pooled_freeze_p99_ms(totals)},
       {"freeze_with_faults_and_outages_p99_ms", get_percentile(totals.unfiltered_completed_freezes_ms, 99)},
@@ -263,6 +270,7 @@ Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summ
   PlayerTotals totals = evaluate_players(scenario, summary, faults, evaluation.violations);
   check_capacity(scenario, summary, site_loads, evaluation.violations);
   evaluation.figures = compute_figures(scenario, summary, totals);
+  evaluation.freezes = std::move(totals.freezes);
   evaluation.timelines = std::move(totals.timelines);
   add_frame_timelines(summary, evaluation.timelines);
   evaluate_site_loads(scenario, site_loads, evaluation);

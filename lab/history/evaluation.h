@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "history/freeze_breakdown.h"
 #include "history/guards.h"
 #include "history/records.h"
 #include "history/summary.h"
@@ -27,6 +28,7 @@ struct Evaluation {
   std::vector<GuardResult> guards;  ///< For the reference link on one machine.
   std::vector<GuardResult> real_conditions_guards;
   std::vector<ReasonCount> reason_counts;
+  FreezeBreakdown freezes;
   std::map<std::string, Distribution> distributions;
   std::map<std::string, std::vector<double>> timelines;  ///< One value per second of scenario time.
 

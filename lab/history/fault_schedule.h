@@ -1,6 +1,7 @@
 #pragma once
 
 #include "history/records.h"
+#include "history/time_interval.h"
 #include "scenario/scenario.h"
 
 namespace twinrender {
@@ -8,16 +9,6 @@ namespace twinrender {
 inline constexpr std::string_view edge_target_prefix = "edge:";
 inline constexpr std::string_view logic_target_prefix = "logic:";
 inline constexpr std::string_view all_logic_target = "logic:all";
-
-struct TimeInterval {
-  double start_us = 0;
-  double end_us = 0;
-
-  [[nodiscard]] bool overlaps(const TimeInterval& other) const {
-    return start_us < other.end_us && other.start_us < end_us;
-  }
-  [[nodiscard]] double get_length_us() const { return end_us - start_us; }
-};
 
 enum class GapCause : std::uint8_t { none, edge_fault, outage };
 

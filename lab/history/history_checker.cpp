@@ -2,6 +2,7 @@
 
 #include "history/definitions.h"
 #include "history/input_verifier.h"
+#include "history/time_interval.h"
 
 namespace twinrender {
 namespace {
@@ -120,6 +121,7 @@ void HistoryChecker::append_frame(Player& player, const FrameRecord& frame) {
   if (!continues_run) [[unlikely]] {
     if (!is_first) {
       check_succession(player, frame);
+      run.gap_cause = frame.gap_cause.value_or(FreezeCause::unknown);
       player.summary.runs.push_back(run);
     }
     run = {.first_display_us = frame.display_us,
@@ -205,12 +207,24 @@ void HistoryChecker::record_blackout(std::size_t player_index, std::int64_t star
   get_player(player_index).summary.blackouts.push_back({start_us, end_us});
 }
 
+void HistoryChecker::record_final_gap(std::size_t player_index, FreezeCause cause) {
+  get_player(player_index).run.gap_cause = cause;
+}
+
 void HistoryChecker::record_leave(std::size_t player_index) {
   Player& player = get_player(player_index);
   if (player.run.frame_count > 0) {
     player.summary.runs.push_back(player.run);
   }
-  player.summary.unacknowledged_created_us = player.inputs.finish();
+  if (const std::optional<std::int64_t> created_us = player.inputs.finish()) {
+    player.summary.unacknowledged_created_us = {*created_us};
+  }
+  std::erase_if(player.summary.late_decode_gaps, [&](const LateDecodeGap& gap) {
+    return std::ranges::none_of(player.summary.attempts, [&](const AttemptEntry& attempt) {
+      return attempt.kind == AttemptKind::handover && attempt.outcome == AttemptOutcome::completed &&
+             get_freeze_window(attempt).overlaps(to_time_interval(gap.interval));
+    });
+  });
   std::ranges::sort(player.summary.attempts, {}, &AttemptEntry::start_us);
   summary_.players.push_back(std::move(player.summary));
   players_[player_index].reset();

@@ -28,6 +28,7 @@ class HistoryChecker final : public HistorySink {
   void record_join_refusal(std::size_t player_index, std::int64_t time_us) override;
   void record_traffic(std::size_t player_index, std::uint64_t byte_count) override;
   void record_blackout(std::size_t player_index, std::int64_t start_us, std::int64_t end_us) override;
+  void record_final_gap(std::size_t player_index, FreezeCause cause) override;
   void record_leave(std::size_t player_index) override;
 
   /// Makes the remaining players leave. It is the last call.

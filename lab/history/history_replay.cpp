@@ -41,6 +41,7 @@ class TableReplayer {
                     "stream_epoch", "input_sequence", "input_digest");
     const std::optional<std::size_t> decoded_us = reader.find_column("decoded_us");
     const std::optional<std::size_t> view_error_deg = reader.find_column("view_error_deg");
+    const std::optional<std::size_t> gap_cause = reader.find_column("gap_cause");
     while (reader.read_row()) {
       sink_.record_frame(
           get_player_index(reader, player_id),
@@ -48,7 +49,10 @@ class TableReplayer {
            reader.get_number<api::Tick>(tick), reader.get_number<api::Tick>(state_tick), reader.get_text(site_id),
            reader.get_number<api::StreamEpoch>(epoch), reader.get_number<api::InputSequence>(sequence),
            reader.get_number<std::uint32_t>(digest), find_time_us(reader, decoded_us),
-           reader.find_number(view_error_deg, 0.0, 180.0)});
+           reader.find_number(view_error_deg, 0.0, 180.0),
+           gap_cause && !reader.get_text(*gap_cause).empty()
+               ? std::optional(get_enum<FreezeCause>(reader, *gap_cause, freeze_cause_names))
+               : std::nullopt});
     }
   }
 

@@ -32,6 +32,9 @@ class HistoryTee final : public HistorySink {
   void record_blackout(std::size_t player_index, std::int64_t start_us, std::int64_t end_us) override {
     forward(&HistorySink::record_blackout, player_index, start_us, end_us);
   }
+  void record_final_gap(std::size_t player_index, FreezeCause cause) override {
+    forward(&HistorySink::record_final_gap, player_index, cause);
+  }
   void record_leave(std::size_t player_index) override { forward(&HistorySink::record_leave, player_index); }
 
  private:

@@ -86,16 +86,14 @@ void InputVerifier::verify_claim(const Claim& claim) {
   }
 }
 
-std::vector<std::int64_t> InputVerifier::finish() {
+std::optional<std::int64_t> InputVerifier::finish() {
   waiting_claims_.push_back(latest_claim_);
   for (const Claim& claim : waiting_claims_) {
     verify_claim(claim);
   }
-  std::vector<std::int64_t> created_us;
-  for (InputSequence sequence = acknowledged_sequence_ + 1; sequence <= get_created_sequence(); ++sequence) {
-    created_us.push_back(get_input(sequence).created_us);
-  }
-  return created_us;
+  return acknowledged_sequence_ < get_created_sequence()
+             ? std::optional(get_input(acknowledged_sequence_ + 1).created_us)
+             : std::nullopt;
 }
 
 }  // namespace twinrender

@@ -28,8 +28,8 @@ class InputVerifier {
     latest_claim_.state_tick_max = std::max(latest_claim_.state_tick_max, frame.state_tick);
   }
 
-  /// Verifies the remaining frames, and returns the creation times of the inputs without an acknowledgement.
-  [[nodiscard]] std::vector<std::int64_t> finish();
+  /// Verifies the remaining frames, and returns the creation time of the first input without an acknowledgement.
+  [[nodiscard]] std::optional<std::int64_t> finish();
 
  private:
   struct Input {

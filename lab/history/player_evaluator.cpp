@@ -12,19 +12,8 @@ constexpr std::int64_t burst_window_us = 30 * second_us;
 /// A player's last frame may precede its leave by this much.
 constexpr double leave_tolerance_us = 3 * refresh_interval_us;
 
-/// A handover's freeze window starts this long before its request.
-constexpr double preparation_us = 500'000;
 /// Covers the frames that were in flight at a blackout's end, or whose requests it dropped, at the longest lead.
 constexpr double blackout_effect_us = 500'000;
-
-TimeInterval to_time_interval(const SummaryInterval& interval) {
-  return {static_cast<double>(interval.start_us), static_cast<double>(interval.end_us)};
-}
-
-TimeInterval get_freeze_window(const AttemptEntry& attempt) {
-  const std::int64_t end_us = attempt.end_us + (attempt.outcome == AttemptOutcome::completed ? second_us : 0);
-  return {static_cast<double>(attempt.start_us) - preparation_us, static_cast<double>(end_us)};
-}
 
 double get_freeze_us(const TimeInterval& gap) {
   return gap.get_length_us() - refresh_interval_us;
@@ -51,6 +40,7 @@ PlayerEvaluator::PlayerEvaluator(const Scenario& scenario, std::span<const Fault
                            "handover_refused", "recovery_completed"}) {
     totals_.timelines[name].resize(count_seconds(scenario));
   }
+  totals_.freezes.by_player.resize(scenario.players.size());
 }
 
 void PlayerEvaluator::evaluate_player(const PlayerSummary& player) {
@@ -60,6 +50,7 @@ void PlayerEvaluator::evaluate_player(const PlayerSummary& player) {
   check_acknowledgements(player);
   check_attempt_records(player);
   evaluate_attempts(player);
+  attribute_freezes(player);
   totals_.overdue_count += overdue_counter_.count_overdue_handovers(player);
   totals_.nearest_site_change_count += overdue_counter_.count_nearest_site_changes(get_route(player));
 }
@@ -105,13 +96,16 @@ void PlayerEvaluator::add_gap(const PlayerSummary& player, const FrameRun& prece
   const GapCause cause = check_gap(player, preceding_run.site_index, interval);
   const double length_ms = interval.get_length_us() / 1000;
   const std::int64_t missed_count = count_refreshes(get_freeze_us(interval));
-  gaps_.push_back({interval, cause});
+  gaps_.push_back({interval, cause, &preceding_run});
   if (cause == GapCause::outage) {
     totals_.outage_gaps_ms.push_back(length_ms);
   } else if (cause == GapCause::edge_fault) {
     totals_.recovery_times_ms.push_back(length_ms);
   } else if (interval.start_us >= warmup_us_) {
     totals_.missed_refresh_count += missed_count;
+    FreezeTotals counts;
+    counts.missed_refreshes[static_cast<std::size_t>(preceding_run.gap_cause)] = missed_count;
+    totals_.freezes.add_counts(player, scenario_.sites[preceding_run.site_index], counts);
   }
   get_timeline_entry(totals_.timelines["missed_refreshes"], start_us) += static_cast<double>(missed_count);
   double& gap_max_ms = get_timeline_entry(totals_.timelines["gap_max_ms"], start_us);
@@ -250,15 +244,51 @@ void PlayerEvaluator::evaluate_recovery(const AttemptEntry& attempt) {
   }
 }
 
-double PlayerEvaluator::get_longest_freeze_ms(std::span<const Gap> gaps, const TimeInterval& window,
-                                              bool includes_explained_gaps) {
-  double freeze_us = 0;
+void PlayerEvaluator::attribute_freezes(const PlayerSummary& player) {
+  const std::vector<ScenarioSite>& sites = scenario_.sites;
+  for (const FrameRun& run : player.runs) {
+    // Display times are rounded down.
+    const double measured_count = (static_cast<double>(run.last_display_us + 1) - warmup_us_) / refresh_interval_us + 1;
+    totals_.freezes.add_counts(player, sites[run.site_index],
+                               {static_cast<std::uint64_t>(std::clamp<double>(measured_count, 0, run.frame_count))});
+  }
+  for (const AttemptEntry& attempt : player.attempts) {
+    if (attempt.kind != AttemptKind::handover || attempt.outcome != AttemptOutcome::completed ||
+        static_cast<double>(attempt.start_us) < warmup_us_) {
+      continue;
+    }
+    const Gap* gap = find_longest_gap(gaps_, get_freeze_window(attempt), false);
+    const ScenarioSite& server =
+        sites[gap != nullptr ? gap->preceding_run->site_index : attempt.destination_site_index];
+    FreezeTotals counts{.handover_count = 1};
+    if (gap != nullptr) {
+      const FreezeCause cause = gap->preceding_run->gap_cause;
+      counts.frozen_handovers[static_cast<std::size_t>(cause)] = 1;
+      totals_.freezes.add_freeze({get_route(player).id, round_decimal(gap->interval.start_us / second_us, 3),
+                                  round_decimal(get_freeze_us(gap->interval) / 1000, 1),
+                                  sites[attempt.source_site_index].id, sites[attempt.destination_site_index].id,
+                                  server.id, player.load_generator_name, cause});
+    }
+    totals_.freezes.add_counts(player, server, counts);
+  }
+}
+
+const PlayerEvaluator::Gap* PlayerEvaluator::find_longest_gap(std::span<const Gap> gaps, const TimeInterval& window,
+                                                              bool includes_explained_gaps) {
+  const Gap* longest = nullptr;
   for (const Gap& gap : gaps) {
-    if (gap.interval.overlaps(window) && (includes_explained_gaps || gap.cause == GapCause::none)) {
-      freeze_us = std::max(freeze_us, get_freeze_us(gap.interval));
+    if (gap.interval.overlaps(window) && (includes_explained_gaps || gap.cause == GapCause::none) &&
+        (longest == nullptr || gap.interval.get_length_us() > longest->interval.get_length_us())) {
+      longest = &gap;
     }
   }
-  return freeze_us / 1000;
+  return longest;
+}
+
+double PlayerEvaluator::get_longest_freeze_ms(std::span<const Gap> gaps, const TimeInterval& window,
+                                              bool includes_explained_gaps) {
+  const Gap* gap = find_longest_gap(gaps, window, includes_explained_gaps);
+  return gap != nullptr ? get_freeze_us(gap->interval) / 1000 : 0;
 }
 
 }  // namespace twinrender

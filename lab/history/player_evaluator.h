@@ -3,6 +3,7 @@
 #include <map>
 
 #include "history/fault_schedule.h"
+#include "history/freeze_breakdown.h"
 #include "history/overdue_counter.h"
 #include "history/summary.h"
 
@@ -37,6 +38,7 @@ struct PlayerTotals {
   std::size_t handover_burst_max = 0;
   std::size_t attempt_burst_max = 0;
   std::map<std::string, std::vector<double>> timelines;
+  FreezeBreakdown freezes;
 };
 
 /// Checks one player after another against the promises that depend on faults, and accumulates PlayerTotals.
@@ -53,6 +55,7 @@ class PlayerEvaluator {
   struct Gap {
     TimeInterval interval;
     GapCause cause{};
+    const FrameRun* preceding_run = nullptr;  ///< Null for late decodes.
   };
 
   void evaluate_gaps(const PlayerSummary& player);
@@ -65,6 +68,9 @@ class PlayerEvaluator {
   void evaluate_attempts(const PlayerSummary& player);
   void evaluate_handover(const AttemptEntry& attempt);
   void evaluate_recovery(const AttemptEntry& attempt);
+  void attribute_freezes(const PlayerSummary& player);
+  [[nodiscard]] static const Gap* find_longest_gap(std::span<const Gap> gaps, const TimeInterval& window,
+                                                   bool includes_explained_gaps);
   [[nodiscard]] static double get_longest_freeze_ms(std::span<const Gap> gaps, const TimeInterval& window,
                                                     bool includes_explained_gaps);
   [[nodiscard]] const ScenarioPlayer& get_route(const PlayerSummary& player) const {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/handover.h"
+#include "protocol/freeze_cause.h"
 
 namespace twinrender {
 
@@ -21,6 +21,7 @@ struct FrameRecord {
   // Both are absent in a history that was recorded without these columns.
   std::optional<std::int64_t> decoded_us;  ///< When the host had decoded the frame, in wall-clock time.
   std::optional<double> view_error_deg;
+  std::optional<FreezeCause> gap_cause;  ///< Of the gap that this frame ends, if any.
   /// See ClientTuning::should_verify_frames. The history's tables record neither.
   bool is_verified = false;
   bool is_corrupt = false;
@@ -76,6 +77,8 @@ class HistorySink {
   virtual void record_traffic(std::size_t /*player_index*/, std::uint64_t /*byte_count*/) {}
   /// The player's emulated link drops every datagram from start_us until end_us.
   virtual void record_blackout(std::size_t /*player_index*/, std::int64_t /*start_us*/, std::int64_t /*end_us*/) {}
+  /// The player leaves during a gap.
+  virtual void record_final_gap(std::size_t /*player_index*/, FreezeCause /*cause*/) {}
   /// The player's last call.
   virtual void record_leave(std::size_t player_index) = 0;
 };

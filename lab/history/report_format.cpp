@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "history/definitions.h"
+#include "history/freeze_report.h"
 
 namespace twinrender {
 namespace {
@@ -98,6 +99,7 @@ ReportJson format_evaluation_json(const Evaluation& evaluation) {
   }
   report["guards"] = format_guards_json(evaluation.guards);
   report["real_conditions_guards"] = format_guards_json(evaluation.real_conditions_guards);
+  report["freezes"] = format_freezes_json(evaluation.freezes);
   report["attempts"] = ReportJson::object();
   for (const ReasonCount& entry : evaluation.reason_counts) {
     report["attempts"][get_name(entry.kind)][get_name(entry.outcome)][entry.reason] = entry.count;
@@ -128,6 +130,7 @@ std::string format_figures_text(const Evaluation& evaluation) {
                       "late_decodes_percent");
   text += fmt::format("{:<17}Devices ask for a frame {} ms before the refresh, and never stall themselves.\n", "",
                       device_latch_time / 1ms);
+  text += format_freezes_text(evaluation.freezes);
   if (evaluation.get_figure("blackout_count") > 0) {
     text += format_line("Blackouts", "{}, of which {}% cost no refresh", "blackout_count", "blackouts_bridged_percent");
   }

@@ -5,7 +5,7 @@
 
 #include "history/histogram.h"
 #include "history/violations.h"
-#include "protocol/handover.h"
+#include "protocol/freeze_cause.h"
 
 namespace twinrender {
 
@@ -18,7 +18,9 @@ struct FrameRun {
   std::uint32_t frame_count = 0;
   std::uint32_t site_index = 0;
   bool starts_epoch = false;
+  FreezeCause gap_cause{};  ///< Of the gap after the run, if there is one.
 
+  bool operator==(const FrameRun&) const = default;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.first_display_us, self.last_display_us, self.first_tick, self.frame_count, self.site_index,
           self.starts_epoch);
@@ -42,6 +44,7 @@ struct SummaryInterval {
   std::int64_t start_us = 0;
   std::int64_t end_us = 0;
 
+  bool operator==(const SummaryInterval&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.start_us, self.end_us); }
 };
 
@@ -50,6 +53,7 @@ struct LateDecodeGap {
   SummaryInterval interval;
   std::uint32_t site_index = 0;  ///< Of the first late frame.
 
+  bool operator==(const LateDecodeGap&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.interval, self.site_index); }
 };
 
@@ -57,10 +61,12 @@ struct PlayerSummary {
   std::uint32_t player_index = 0;
   std::vector<FrameRun> runs;
   std::vector<AttemptEntry> attempts;
+  /// Acknowledgements come in order, so the first such input decides the verdict. Format versions 1 and 2 hold all.
   std::vector<std::int64_t> unacknowledged_created_us;
-  std::vector<LateDecodeGap> late_decode_gaps;
+  std::vector<LateDecodeGap> late_decode_gaps;  ///< At least those in the windows of completed handovers.
   std::vector<SummaryInterval> blackouts;
   std::optional<std::uint64_t> received_byte_count;
+  std::string load_generator_name;  ///< The stem of the file that read_summary() has read.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.player_index, self.runs, self.attempts, self.unacknowledged_created_us);
@@ -99,7 +105,10 @@ struct LoadGeneratorStatistics {
   /// Datagrams that the kernel dropped because a receive buffer was full.
   std::uint64_t socket_drop_count = 0;
 
-  void record_lag(Duration lateness) { lag.add(lateness / lag_resolution); }
+  /// Rounds a long lag up to whole milliseconds, which bounds the number of bins.
+  void record_lag(Duration lateness) {
+    lag.add((lateness < 40ms ? lateness : std::chrono::ceil<std::chrono::milliseconds>(lateness)) / lag_resolution);
+  }
   static void visit_fields(auto& self, auto& visit) { visit(self.lag, self.socket_drop_count); }
 };
 
@@ -128,7 +137,12 @@ struct HistorySummary {
   void add_reason_count(const ReasonCount& addition);
   /// Adds the summary of other players of the same scenario.
   void merge(HistorySummary other);
+  [[nodiscard]] auto get_histograms() {
+    return std::array{&pose_age_ms,  &tap_latency_ms,        &ack_latency_ms,    &flicker_thousandths,
+                      &extra_frames, &view_error_hundredths, &load_generator.lag};
+  }
 
+  /// The fields of format version 1.
   static void visit_fields(auto& self, auto& visit) {
     visit(self.players, self.violations, self.frame_count, self.measured_predicted_frame_count, self.tap_count,
           self.join_refusal_count, self.pose_age_ms, self.tap_latency_ms, self.ack_latency_ms, self.flicker_thousandths,
@@ -144,8 +158,8 @@ struct HistorySummary {
   }
 };
 
-/// Writes a compressed, checksummed file, and creates its directory.
-void write_summary(const std::filesystem::path& path, const HistorySummary& summary);
+/// Writes a compressed, checksummed file, and creates its directory. The order of the players is not kept.
+void write_summary(const std::filesystem::path& path, HistorySummary summary);
 /// Throws InputError if the file is missing, corrupt or of an unknown version.
 [[nodiscard]] HistorySummary read_summary(const std::filesystem::path& path);
 

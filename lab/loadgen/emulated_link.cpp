@@ -11,6 +11,7 @@ namespace {
 constexpr Duration position_interval = 50ms;
 /// The IPv4 and UDP headers, which count against the bandwidth.
 constexpr std::size_t packet_overhead_size = 28;
+constexpr Duration usual_jitter_max = tick_period / 2;
 
 }  // namespace
 
@@ -86,6 +87,11 @@ std::optional<Duration> EmulatedLink::enqueue(Duration time, const ActiveLinkSet
   return queue.emplace_back(trace->get_opportunity_time(channel.opportunity_index) - offset);
 }
 
+EmulatedLink::Arrivals EmulatedLink::drop_datagram(Duration time) {
+  impairment_time_ = std::max(impairment_time_, time);
+  return {};
+}
+
 EmulatedLink::Arrivals EmulatedLink::transmit(Duration time, LinkDirection direction, const LinkSite& site,
                                               std::size_t payload_size) {
   update_position(time);
@@ -93,21 +99,23 @@ EmulatedLink::Arrivals EmulatedLink::transmit(Duration time, LinkDirection direc
   const LinkParameters& parameters = settings.values;
   if (interruptions_.detect_blackout(time, parameters) ||
       static_cast<double>(payload_size) > parameters.payload_bytes_max) {
-    return {};
+    return drop_datagram(time);
   }
   Channel& channel = channels_[static_cast<std::size_t>(direction)];
   const std::optional<Duration> departure_time = enqueue(time, settings, payload_size, channel);
   if (!departure_time || draw_loss(time, parameters, channel.loss_states[settings.is_site_specific ? 1 : 0])) {
-    return {};
+    return drop_datagram(time);
   }
   double delay_ms =
       parameters.base_delay_ms + parameters.delay_per_km_ms * get_distance_m(position_, site.position) / 1000;
+  const Duration usual_arrival_max = time + from_seconds(delay_ms / 1000) + usual_jitter_max;
   if (settings.round_trip_trace != nullptr) {
     delay_ms += settings.round_trip_trace->get_round_trip_ms(time + get_trace_offset(parameters)) / 2;
   }
   Arrivals arrivals(random_.draw_bernoulli(parameters.duplicate_percent / 100) ? 2 : 1);
   for (Duration& arrival : arrivals) {
     arrival = *departure_time + from_seconds((delay_ms + random_.draw_exponential(parameters.jitter_ms)) / 1000);
+    impairment_time_ = arrival > usual_arrival_max ? std::max(impairment_time_, arrival) : impairment_time_;
   }
   return arrivals;
 }

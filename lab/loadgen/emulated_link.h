@@ -29,6 +29,8 @@ class EmulatedLink {
   /// Returns the position fix that the client sees, or nothing if it is missing.
   [[nodiscard]] std::optional<PlanePosition> measure_position(Duration time);
   [[nodiscard]] const std::vector<LinkInterruption>& get_blackouts() const { return interruptions_.get_blackouts(); }
+  /// Returns when the link last dropped a datagram, or when the last one leaves it that it has delayed unusually.
+  [[nodiscard]] Duration get_impairment_time() const { return impairment_time_; }
 
  private:
   /// The state of a Gilbert model, as of the latest datagram.
@@ -47,6 +49,7 @@ class EmulatedLink {
     std::int64_t opportunity_index = -1;
   };
 
+  [[nodiscard]] Arrivals drop_datagram(Duration time);
   void update_position(Duration time);
   [[nodiscard]] bool draw_loss(Duration time, const LinkParameters& parameters, LossState& state);
   /// Returns when the datagram has passed any stall and the bandwidth limit, or nothing if the queue is full.
@@ -62,6 +65,7 @@ class EmulatedLink {
   SeededRandom random_;
   PlanePosition position_;
   Duration next_position_time_ = Duration::min();
+  Duration impairment_time_ = distant_past.time_since_epoch();
   std::optional<PlanePosition> previous_fix_;
   std::array<Channel, 2> channels_;
 };

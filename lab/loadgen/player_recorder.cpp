@@ -13,7 +13,8 @@ void PlayerRecorder::record_input(TimePoint now, InputSequence sequence, InputKi
 }
 
 void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame,
-                                    TimePoint decoded_time, const ViewPose& true_pose) {
+                                    TimePoint decoded_time, const ViewPose& true_pose,
+                                    std::optional<FreezeCause> gap_cause) {
   if (!frame) {
     context_.counters.missed_refresh_count += has_displayed_frame_ ? 1 : 0;
     return;
@@ -36,6 +37,7 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
                                                 .input_digest = frame->input_digest,
                                                 .decoded_us = to_scenario_us(decoded_time),
                                                 .view_error_deg = compute_view_error_deg(frame->pose, true_pose),
+                                                .gap_cause = gap_cause,
                                                 .is_verified = frame->integrity != FrameIntegrity::unchecked,
                                                 .is_corrupt = frame->integrity == FrameIntegrity::corrupt});
 }
@@ -96,7 +98,11 @@ void PlayerRecorder::finish_resumption(AttemptOutcome outcome, TimePoint end_tim
   }
 }
 
-void PlayerRecorder::record_leave(TimePoint now, std::span<const LinkInterruption> blackouts) {
+void PlayerRecorder::record_leave(TimePoint now, std::span<const LinkInterruption> blackouts,
+                                  std::optional<FreezeCause> gap_cause) {
+  if (gap_cause) {
+    context_.history.record_final_gap(player_index_, *gap_cause);
+  }
   finish_resumption(AttemptOutcome::abandoned, now);
   for (const LinkInterruption& blackout : blackouts) {
     context_.history.record_blackout(player_index_, to_scenario_us(start_time_ + blackout.start_time),

@@ -13,15 +13,15 @@ class PlayerRecorder {
       : context_(context), player_index_(player_index), start_time_(start_time) {}
 
   void record_input(TimePoint now, InputSequence sequence, InputKind kind, ByteView payload);
-  /// true_pose is the head's at display_time.
+  /// true_pose is the head's at display_time. gap_cause is that of the gap that frame ends.
   void record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame, TimePoint decoded_time,
-                      const ViewPose& true_pose);
+                      const ViewPose& true_pose, std::optional<FreezeCause> gap_cause);
   /// size is the UDP payload of a datagram from an edge.
   void count_datagram(std::size_t size) { received_byte_count_ += size; }
   void record_event(TimePoint now, const ClientEvent& event);
   /// A new client follows. The history continues the player's stream epochs, and its input sequences after input_count.
   void record_rollback(TimePoint now, std::uint64_t input_count);
-  void record_leave(TimePoint now, std::span<const LinkInterruption> blackouts);
+  void record_leave(TimePoint now, std::span<const LinkInterruption> blackouts, std::optional<FreezeCause> gap_cause);
 
  private:
   void record_attempt(const AttemptFinished& attempt);

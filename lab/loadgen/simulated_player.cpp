@@ -92,6 +92,7 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
   if (client_ && event_time_ <= now) {
     client_->prefetch_state();
     downlink_.prefetch_datagrams(now);
+    gap_evidence_.record_lag(event_time_, now - event_time_);
   }
   while (event_time_ <= now) {
     if (downlink_.get_next_time() <= event_time_) {
@@ -105,7 +106,8 @@ void SimulatedPlayer::handle_timeout(TimePoint now) {
       client_deadline_ = client_->get_deadline();
     }
     if (has_left_) {
-      recorder_.record_leave(client_time_, link_.get_blackouts());
+      recorder_.record_leave(client_time_, link_.get_blackouts(),
+                             client_ ? gap_evidence_.finish_gap(client_->get_freeze().cause) : std::nullopt);
     }
     update_event_time();
   }
@@ -221,7 +223,12 @@ void SimulatedPlayer::present_frame() {
   if (client_time_ + options_.latch_time <= display_time_) {
     const std::optional<PresentedFrame> frame = client_->get_frame(client_time_, display_time_, context_.pixels);
     const TimePoint decoded_time = context_.read_wall_clock ? context_.read_wall_clock() : client_time_;
-    recorder_.record_refresh(display_time_, frame, decoded_time, head_.get_pose(display_time_));
+    if (!frame) {
+      gap_evidence_.record_missed_refresh(client_time_, client_->get_pose_lead(),
+                                          start_time_ + link_.get_impairment_time());
+    }
+    recorder_.record_refresh(display_time_, frame, decoded_time, head_.get_pose(display_time_),
+                             frame ? gap_evidence_.finish_gap(client_->get_freeze().cause) : std::nullopt);
   }
   display_time_ = advance_on_grid(display_time_, options_.refresh_interval, client_time_ + options_.latch_time);
 }

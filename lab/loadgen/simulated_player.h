@@ -1,6 +1,7 @@
 #pragma once
 
 #include "history/definitions.h"
+#include "loadgen/gap_evidence.h"
 #include "loadgen/head_motion.h"
 #include "loadgen/player_recorder.h"
 
@@ -97,6 +98,7 @@ class SimulatedPlayer final : private DatagramSender {
   TimePoint leave_time_;
   HeadMotion head_;
   PlayerRecorder recorder_;
+  GapEvidence gap_evidence_;
   /// The inputs that the client has refused so far, oldest first.
   std::vector<Bytes> backlog_;
   InputSequence input_count_ = 0;

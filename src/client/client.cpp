@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "client/freeze_classifier.h"
 #include "client/outage_reporter.h"
 #include "client/presentation/presenter.h"
 #include "client/transport/frame_requester.h"
@@ -50,6 +51,7 @@ class Client::Implementation {
   Presenter presenter{context, attempts};
   FrameRequester requester{context, attempts};
   OutageReporter outages{context};
+  FreezeClassifier freezes{context.timeline};
 };
 
 Client::Client(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
@@ -159,6 +161,8 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   }
   std::optional<PresentedFrame> frame = implementation_->presenter.present_frame(now, display_time, pixels);
   implementation_->outages.record_refresh(now, frame.has_value());
+  implementation_->freezes.record_refresh(display_time, implementation_->attempts.get_source(),
+                                          frame ? std::optional(frame->tick) : std::nullopt);
   implementation_->finish_video_work();
   return frame;
 }
@@ -200,6 +204,10 @@ ClientStatus Client::get_status() const {
     status.serving_site_id = source->get_site().id;
   }
   return status;
+}
+
+Freeze Client::get_freeze() const {
+  return implementation_->freezes.get_freeze();
 }
 
 void Client::set_overlap_observer(std::function<void(const OverlapSnapshot&)> observer) {

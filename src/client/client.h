@@ -6,6 +6,7 @@
 #include "client/client_settings.h"
 #include "client/unlocked_runner.h"
 #include "protocol/environment.h"
+#include "protocol/freeze_cause.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -110,6 +111,8 @@ class Client {
   void close(TimePoint now);
 
   [[nodiscard]] ClientStatus get_status() const;
+  /// See FreezeClassifier::get_freeze().
+  [[nodiscard]] Freeze get_freeze() const;
   /// observer is called from get_frame() and the video work, for diagnostics.
   void set_overlap_observer(std::function<void(const OverlapSnapshot&)> observer);
 

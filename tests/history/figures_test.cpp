@@ -105,6 +105,35 @@ TEST(Figures, exclude_a_faults_gap_from_the_headline_only) {
   EXPECT_EQ(test.evaluate().timelines.at("missed_refreshes")[6], 11);
 }
 
+TEST(Figures, attribute_each_missed_refresh_and_frozen_handover_to_a_cause_and_a_server) {
+  TestHistory test;
+  test.faults.push_back({"pause", "edge:b", 6'400'000, 6'600'000});
+  for (const auto& [first_index, end_index, cause] : {std::tuple(20, 25, FreezeCause::feed),
+                                                      {320, 323, FreezeCause::edge_late},
+                                                      {370, 371, FreezeCause::radio},
+                                                      {391, 402, FreezeCause::network},
+                                                      {800, 804, FreezeCause::radio}}) {
+    test.remove_frames(first_index, end_index);
+    test.get_frame(end_index).gap_cause = cause;
+  }
+  const ReportJson report = format_evaluation_json(test.evaluate());
+  const ReportJson& freezes = report["freezes"];
+  EXPECT_EQ(report["missed_refresh_count"], 8);
+  EXPECT_EQ(report["frozen_handovers_percent"], 100);
+  EXPECT_EQ(freezes["frame_count"], report["frames_measured"]);
+  EXPECT_EQ(freezes["missed_refreshes"].dump(), R"({"radio":5,"edge_late":3})");
+  EXPECT_EQ(freezes["by_server"]["a"]["frozen_handovers"].dump(), R"({"edge_late":1})");
+  EXPECT_EQ(freezes["by_server"]["b"]["missed_refreshes"].dump(), R"({"radio":5})");
+  EXPECT_THAT(format_figures_text(test.evaluate()), HasSubstr("50 ms at 5.317 s: p from a to b; edge_late on a"));
+
+  const TemporaryDirectory directory;
+  HistoryRecorder recorder(test.scenario, directory.get_path(), "test");
+  test.replay(recorder);
+  recorder.finish();
+  EXPECT_EQ(evaluate_recorded_history(test.scenario, directory.get_path()).freezes.worst_freezes.at(0).cause,
+            FreezeCause::network);
+}
+
 TEST(Figures, count_returns_and_bursts) {
   TestHistory test;
   test.add_switch(AttemptKind::handover, 900, "a");
@@ -171,6 +200,7 @@ TEST(Summary, merges_through_a_file_into_what_one_checker_computes) {
   write_summary(directory.get_path() / "q.bin", test.summarize(1));
   HistorySummary merged = test.summarize(0);
   merged.merge(read_summary(directory.get_path() / "q.bin"));
+  EXPECT_EQ(std::exchange(merged.players[1].load_generator_name, ""), "q");
   EXPECT_EQ(format_evaluation_json(evaluate_history(test.scenario, merged, {}, {})),
             format_evaluation_json(evaluate_history(test.scenario, checker.finish(), {}, {})));
 }
@@ -195,6 +225,17 @@ TEST(Summary, of_format_version_1_has_every_figure_that_it_recorded) {
     const bool is_recorded = !testing::Matches(testing::ContainsRegex("late_decodes|view_error|bytes"))(name);
     EXPECT_EQ(value, is_recorded ? expected.get_figure(name) : std::nullopt) << name;
   }
+}
+
+TEST(Summary, of_format_version_2_has_every_figure) {
+  TestHistory test;
+  test.remove_frames(400, 403);
+  test.get_frame(403).decoded_us = 7 * second_us;
+  test.blackouts = {{6'600'000, 6'640'000}};
+  HistorySummary summary = read_summary(SUMMARY_VERSION_2_PATH);
+  summary.players.at(0).load_generator_name.clear();
+  EXPECT_EQ(format_evaluation_json(evaluate_history(test.scenario, summary, {}, test.site_loads)),
+            format_evaluation_json(test.evaluate()));
 }
 
 TEST(Summary, is_refused_if_truncated_or_missing) {

@@ -1,0 +1,59 @@
+#include "client/freeze_classifier.h"
+
+#include "client/sites/state_age.h"
+
+namespace twinrender {
+
+bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* source, std::optional<Tick> frame_tick) {
+  displayed_tick_ = frame_tick.value_or(displayed_tick_);
+  if (displayed_tick_ == 0) {
+    return false;
+  }
+  const Tick due_tick = timeline_.get_due_tick(display_time);
+  const bool is_new_tick_due = std::exchange(due_tick_, due_tick) < due_tick;
+  const std::uint64_t correction_count = timeline_.get_correction_count();
+  const bool is_corrected = std::exchange(correction_count_, correction_count) != correction_count;
+  // A display that is faster than the ticks has refreshes at which no frame is due.
+  if (!frame_tick && (is_new_tick_due || is_corrected)) {
+    if (!std::exchange(is_frozen_, true)) {
+      evidence_ = {.is_feed_late = is_corrected};
+    }
+    ++evidence_.missed_count;
+    if (source != nullptr) {
+      examine_source(*source, due_tick);
+    }
+  }
+  // A stalled edge reports its lateness only with the frame that ends the freeze.
+  if (is_frozen_ && source != nullptr) {
+    const StreamStatus& status = source->get_status();
+    evidence_.is_edge_late |= status.is_edge_late || status.frame_rate_max < ticks_per_second;
+  }
+  return frame_tick && std::exchange(is_frozen_, false);
+}
+
+void FreezeClassifier::examine_source(const Stream& source, Tick due_tick) {
+  // Later in a freeze, an old state may be the effect of a stalled edge.
+  if (const StreamStatus& status = source.get_status(); evidence_.missed_count == 1 && is_valid_reading(status.clock)) {
+    evidence_.is_feed_late |= is_state_stale(status.state_tick, count_ticks(status.clock.tick_time));
+  }
+  const Tick tick = std::min(due_tick, source.get_newest_tick());
+  if (tick > displayed_tick_ && source.find_arrival(tick)) {
+    ++(source.get_decode_queue()->has_work() ? evidence_.undecoded_count : evidence_.blocked_count);
+  }
+}
+
+Freeze FreezeClassifier::get_freeze() const {
+  Freeze freeze{FreezeCause::network, evidence_.missed_count};
+  if (evidence_.is_feed_late) {
+    freeze.cause = FreezeCause::feed;
+  } else if (2 * evidence_.undecoded_count > evidence_.missed_count) {
+    freeze.cause = FreezeCause::client_late;
+  } else if (evidence_.is_edge_late) {
+    freeze.cause = FreezeCause::edge_late;
+  } else if (2 * evidence_.blocked_count > evidence_.missed_count) {
+    freeze.cause = FreezeCause::reference_lost;
+  }
+  return freeze;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/transport/stream.h"
+#include "protocol/freeze_cause.h"
+
+namespace twinrender {
+
+/// Finds the cause of each freeze from what the source sends around it. It decides nothing for the session.
+class FreezeClassifier {
+ public:
+  explicit FreezeClassifier(const PresentationTimeline& timeline) : timeline_(timeline) {}
+
+  /// source may be null. frame_tick is that of the refresh's new frame. Returns true if that frame ends a freeze.
+  bool record_refresh(TimePoint display_time, const Stream* source, std::optional<Tick> frame_tick);
+  /// Returns the current freeze, whose cause may still change, or else the last one.
+  [[nodiscard]] Freeze get_freeze() const;
+
+ private:
+  struct Evidence {
+    std::uint32_t missed_count = 0;
+    /// The missed refreshes whose frame had arrived, and lacked its reference or waited for the decoder.
+    std::uint32_t blocked_count = 0;
+    std::uint32_t undecoded_count = 0;
+    bool is_feed_late = false;
+    bool is_edge_late = false;
+  };
+
+  void examine_source(const Stream& source, Tick due_tick);
+
+  const PresentationTimeline& timeline_;
+  Tick displayed_tick_ = 0;
+  Tick due_tick_ = 0;
+  std::uint64_t correction_count_ = 0;
+  bool is_frozen_ = false;
+  Evidence evidence_;
+};
+
+}  // namespace twinrender
