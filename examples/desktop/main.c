@@ -89,6 +89,12 @@ static void handle_client_events(struct Session* session) {
       case TWINRENDER_EVENT_FRAMES_RESUMED:
         add_message(view, "frames resumed after %d ms", freeze_ms);
         break;
+      case TWINRENDER_EVENT_SESSION_STARTED:
+        add_message(view, "the session has started: %s", event.reason);
+        break;
+      case TWINRENDER_EVENT_STATE_CORRECTED:
+        add_message(view, "the state up to tick %llu has been corrected", (unsigned long long)event.tick);
+        break;
       case TWINRENDER_EVENT_SESSION_EXPIRED:
         add_message(view, "the session has ended: %s", event.reason);
         break;

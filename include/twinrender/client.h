@@ -53,7 +53,7 @@ typedef struct twinrender_frame_format {
 /// twinrender_client_connect() copies everything but user_data. `twinrender client-settings` prints the values of
 /// sites, compatibility_id, frame_format and codec. Callbacks run under the handle's lock, and must not call this API.
 typedef struct twinrender_settings {
-  const char* credentials;  ///< As `twinrender token issue` prints them. They open one session, once.
+  const char* credentials;  ///< As `twinrender token issue` prints them. They name one session.
   const twinrender_site* sites;
   size_t site_count;  ///< At least 1. The serving site sends changes to the list.
   uint64_t compatibility_id;
@@ -127,14 +127,20 @@ typedef enum twinrender_event_type {
   TWINRENDER_EVENT_RECOVERY_FINISHED = 4,
   TWINRENDER_EVENT_JOIN_REFUSED = 5,  ///< reason. No site admits the player, and the client keeps trying.
   /// reason. The handle has ended. After "session_closed", a new one needs new credentials. "session_replaced": another
-  /// handle has resumed the session. "session_rolled_back": a restore has lost acknowledged inputs, and a new handle
-  /// with the same credentials resumes the session from the restored state.
+  /// handle has resumed the session. "session_rolled_back": a restore has lost acknowledged inputs or this
+  /// handle's join, and a new handle with the same credentials continues from the restored state.
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
   /// reason, from the table in docs/integration.md. No new frame has come for 1 s, since the last one or since the
   /// connect. The client keeps trying, and repeats this event whenever the reason changes.
   TWINRENDER_EVENT_FRAMES_STOPPED = 8,
   TWINRENDER_EVENT_FRAMES_RESUMED = 9,  ///< freeze_ns. The first new frame after TWINRENDER_EVENT_FRAMES_STOPPED.
+  /// reason, before the first frame. "session_resumed": the avatar is that of an earlier handle. "session_opened": it
+  /// is new, also if an earlier session with these credentials has expired.
+  TWINRENDER_EVENT_SESSION_STARTED = 10,
+  /// tick. A logic node had diverged and has been outvoted. Frames with a state_tick up to tick may have shown its
+  /// state, so a score or an entity may change without a cause. No input is lost.
+  TWINRENDER_EVENT_STATE_CORRECTED = 11,
 } twinrender_event_type;
 
 typedef struct twinrender_event {

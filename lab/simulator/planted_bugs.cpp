@@ -6,12 +6,6 @@
 
 namespace twinrender {
 
-void plant_bug(PlantedBug bug, LogicSettings& settings) {
-  if (bug == PlantedBug::no_epoch_check) {
-    settings.epoch_order = [](StreamEpoch /*epoch*/, StreamEpoch /*highest_epoch*/) { return true; };
-  }
-}
-
 void plant_bug(PlantedBug bug, EdgeSettings& settings) {
   if (bug == PlantedBug::no_lease_expiry) {
     settings.lease_durations = {24h, 24h};

@@ -13,7 +13,6 @@ enum class PlantedBug : std::uint8_t {
   acknowledge_before_commit,  ///< PeerLinks plants it with forge_append_reply().
   no_rejoin_gate,             ///< PeerLinks plants it with forge_position_reply().
   old_disk_skips_gate,        ///< SimulatedIntactDiskRecord plants it.
-  no_epoch_check,
   switch_to_older_tick,
   no_lease_expiry,
 };
@@ -23,13 +22,11 @@ inline constexpr auto planted_bug_names = std::to_array<std::pair<std::string_vi
     {"acknowledge_before_commit", PlantedBug::acknowledge_before_commit},
     {"no_rejoin_gate", PlantedBug::no_rejoin_gate},
     {"old_disk_skips_gate", PlantedBug::old_disk_skips_gate},
-    {"no_epoch_check", PlantedBug::no_epoch_check},
     {"switch_to_older_tick", PlantedBug::switch_to_older_tick},
     {"no_lease_expiry", PlantedBug::no_lease_expiry},
 });
 
-/// These change settings if that is how bug is planted.
-void plant_bug(PlantedBug bug, LogicSettings& settings);
+/// Changes settings if that is how bug is planted.
 void plant_bug(PlantedBug bug, EdgeSettings& settings);
 
 /// Plants no_input_deduplication: each input of a FeedRequest that sessions already hold gets the next sequence.

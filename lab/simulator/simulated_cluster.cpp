@@ -133,7 +133,6 @@ void SimulatedCluster::add_logic_node(NodeId id, bool should_bootstrap) {
                          .first_tick = options_.first_tick,
                          .is_feed_skip_enabled = options_.is_feed_skip_enabled,
                          .entry_size_limit_min = options_.entry_size_limit_min};
-  plant_bug(options_.planted_bug, settings);
   const NodeClock clock = draw_clock();
   logic_nodes_.push_back(
       std::make_unique<SimulatedLogicNode>(context_, clock, allocate_endpoint(), settings, logic_nodes_,

@@ -8,6 +8,7 @@
 #include "client/rate/rate_controller.h"
 #include "client/rate/uplink_controller.h"
 #include "client/transport/input_queue.h"
+#include "client/transport/session_tracker.h"
 #include "protocol/incarnation.h"
 #include "twinrender/game.h"
 
@@ -37,6 +38,7 @@ struct ClientContext {
   UplinkController uplink;
   PlayoutController playout;
   InputQueue inputs;
+  SessionTracker session;
   EventQueue events;
   SiteSelector selector;
   StallPrior stalls{selector};

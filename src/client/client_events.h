@@ -30,7 +30,7 @@ struct JoinRefused {
 /// The client has ended and sends nothing more.
 struct SessionExpired {
   /// session_closed: the session is over, and a new one needs new credentials. session_replaced: another client has
-  /// resumed it. session_rolled_back: a restore has lost acknowledged inputs, and a new client may resume it.
+  /// resumed it. session_rolled_back: a restore has lost inputs or the join, and a new client may connect.
   AttemptReason reason = AttemptReason::session_closed;
 };
 
@@ -77,8 +77,19 @@ struct FramesResumed {
   Duration gap{};
 };
 
+/// Precedes the first frame.
+struct SessionStarted {
+  /// false if this client has opened the session, also anew after an earlier one with its id had expired.
+  bool is_resumed = false;
+};
+
+/// A logic node had diverged and has been outvoted. Frames up to state_tick may have shown its state.
+struct StateCorrected {
+  Tick state_tick = 0;
+};
+
 using ClientEvent = std::variant<InputAcknowledged, AttemptFinished, JoinRefused, SessionExpired, SitesChanged,
-                                 FramesStopped, FramesResumed>;
+                                 FramesStopped, FramesResumed, SessionStarted, StateCorrected>;
 
 /// Discards the oldest event if the application leaves more than event_count_max unread.
 class EventQueue {

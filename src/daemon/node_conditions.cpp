@@ -72,10 +72,10 @@ std::string describe_divergence(const LogicStatus& status) {
 }
 
 std::string describe_dispute(const LogicStatus& status) {
-  return status.replica.is_disputed && !status.replica.halt ? "this node's state hash differs from the leader's, and "
-                                                              "no majority decides. It serves no edge meanwhile. "
-                                                              "Start all voters, and check that they run the same build"
-                                                            : "";
+  return status.replica.is_disputed ? "logic nodes have different state hashes, and no majority of the voters "
+                                      "agrees on one. Play has stopped meanwhile. "
+                                      "Start all voters, and check that they run the same build"
+                                    : "";
 }
 
 std::string describe_missing_rules(const LogicStatus& status) {

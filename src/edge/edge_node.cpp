@@ -75,10 +75,12 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
   }
   const bool have_stalls_changed = output.stall_digest && stalls_.handle_digest(now, std::move(*output.stall_digest));
   sites_ = output.sites ? output.sites : sites_;
-  if (sites_ && (output.sites || have_stalls_changed)) {
+  const bool is_state_corrected = output.corrected_tick > corrected_tick_;
+  corrected_tick_ = std::max(corrected_tick_, output.corrected_tick);
+  if (sites_ && (output.sites || have_stalls_changed || is_state_corrected)) {
     view_.stalls = stalls_.get_stalls();
     view_.site_update = std::make_shared<EncodedSiteUpdate>(
-        encode_site_update(settings_.site.position, *sites_, view_.stalls, stalls_.get_hotspots()));
+        encode_site_update(settings_.site.position, *sites_, view_.stalls, stalls_.get_hotspots(), corrected_tick_));
   }
   return !output.versions.empty();
 }

@@ -63,6 +63,7 @@ class EdgeNode {
   SiteRegistrar registrar_;
   StallAggregator stalls_;
   std::shared_ptr<const SiteList> sites_;
+  Tick corrected_tick_ = 0;
   EdgeView view_;
   FeedLagMonitor lag_monitor_;
   WorkerExchange exchange_;

@@ -31,7 +31,7 @@ SessionInstances InstanceTable::get_session_instances(SessionId session_id, Inca
       instances.highest_epoch = entry.attach.epoch;
       instances.is_closing |= entry.record->should_close_session;
     } else {
-      instances.has_other_pending_attach |= !entry.is_committed && !entry.record->is_rejected;
+      instances.has_other_pending_attach |= !entry.live_tick && !entry.record->is_rejected;
     }
   }
   return instances;
@@ -50,14 +50,14 @@ void InstanceTable::insert_instance(TimePoint now, std::shared_ptr<InstanceRecor
                                     AttachCommand attach) {
   feed_.submit_command(attach);
   const Key key{attach.session_id, attach.epoch};
-  entries_.emplace(key, Entry{std::move(record), std::move(reservation), std::move(attach), now, false,
+  entries_.emplace(key, Entry{std::move(record), std::move(reservation), std::move(attach), now, std::nullopt,
                               now + attach_retry_interval});
 }
 
 void InstanceTable::handle_rejection(const AttachRejection& rejection) {
   const auto entry = entries_.find({rejection.session_id, rejection.epoch});
   if (entry != entries_.end() && entry->second.attach.incarnation_id == rejection.incarnation_id) {
-    entry->second.record->mark_rejected({rejection.reason, rejection.resume_hint});
+    entry->second.record->mark_rejected({rejection.reason, rejection.resume_hint, rejection.incarnation_end_tick});
   }
 }
 
@@ -76,10 +76,11 @@ bool InstanceTable::reconcile_entry(TimePoint now, const EdgeView& view, Entry& 
   InstanceRecord& record = *entry.record;
   const SessionView* session = view.find_session(attach.session_id);
   if (session != nullptr && session->has_instance(attach.incarnation_id, attach.epoch)) {
-    entry.is_committed = true;
-  } else if (entry.is_committed) {
+    entry.live_tick = view.get_state_tick();
+  } else if (entry.live_tick) {
     if (session != nullptr && session->incarnation_id != attach.incarnation_id) {
-      record.mark_rejected({AttemptReason::session_replaced});
+      const StreamEnd end{AttemptReason::session_replaced, std::nullopt, session->incarnation_start.get_tick()};
+      record.mark_rejected({end.get_reason(*entry.live_tick)});
     }
     return false;
   }
@@ -102,7 +103,7 @@ bool InstanceTable::repeat_close(TimePoint now, Entry& entry) {
   if (entry.close_repeat_count++ == close_repeat_count_max) {
     return false;
   }
-  if (!entry.is_committed) {
+  if (!entry.live_tick) {
     feed_.submit_command(entry.attach);
   }
   feed_.submit_command(CloseCommand{entry.attach.session_id, entry.attach.epoch, entry.attach.incarnation_id});
@@ -115,7 +116,7 @@ void InstanceTable::repeat_attach(TimePoint now, Entry& entry) {
     return;
   }
   const AttachCommand& attach = entry.attach;
-  if (!entry.is_committed) {
+  if (!entry.live_tick) {
     feed_.submit_command(attach);
     entry.next_submit_time = now + attach_retry_interval;
   } else if (attach.source_epoch != 0 && entry.source_detach_count < source_detach_count_max &&

@@ -61,7 +61,8 @@ class InstanceTable {
     std::optional<Reservation> reservation;
     AttachCommand attach;
     TimePoint admission_time;
-    bool is_committed = false;
+    /// The last state tick that showed the instance. Absent until its attach has committed.
+    std::optional<Tick> live_tick;
     TimePoint next_submit_time;
     int source_detach_count = 0;
     int close_repeat_count = 0;

@@ -242,8 +242,10 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
   renderer_->render(scene, context_.pixels);
   schedule_.record_frame(state->state_tick);
   const bool should_grant = ++frame_count_ > ungranted_frame_count || record_->role != StreamRole::twin;
-  send_frame(now, {tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose,
-                   should_grant && record_->try_grant()});
+  FrameHeader header{tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose};
+  header.is_granted = should_grant && record_->try_grant();
+  header.is_session_resumed = session->incarnation_start.is_resumption();
+  send_frame(now, header);
   context_.counters.rendered_frames.add(1);
   context_.counters.predicted_frames.add(state->state_tick < tick ? 1 : 0);
   return true;

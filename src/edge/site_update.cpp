@@ -32,7 +32,7 @@ void append_page(SiteUpdate update, EncodedSiteUpdate& encoded) {
 }  // namespace
 
 EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers, const SiteStalls& stalls,
-                                     const std::vector<Hotspot>& hotspots) {
+                                     const std::vector<Hotspot>& hotspots, Tick corrected_tick) {
   const Projection projection(center);
   const double radius_m = compute_radius_m(projection, servers);
   SiteList covered_servers;
@@ -43,8 +43,12 @@ EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers
 
   EncodedSiteUpdate encoded;
   // The margin keeps the omitted site outside the radius when the client rounds its distance differently.
-  SiteUpdate update{
-      .center = center, .radius_m = radius_m - 1, .stalls = stalls, .hotspots = hotspots, .is_last_page = false};
+  SiteUpdate update{.center = center,
+                    .radius_m = radius_m - 1,
+                    .stalls = stalls,
+                    .hotspots = hotspots,
+                    .is_last_page = false,
+                    .corrected_tick = corrected_tick};
   const std::size_t empty_page_size = encode_message(DownlinkMessage{update}).size();
   std::size_t page_size = empty_page_size;
   for (SiteDescriptor& server : covered_servers) {

@@ -35,10 +35,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       : settings_(settings),
         peers_(peers),
         now_(now),
-        replica_(game, settings.epoch_order),
+        replica_(game),
         feed_(state_, clock_.get_clock(), edges, settings.is_feed_skip_enabled),
         consensus_(now, settings.consensus, disk, *this, *this) {
-    advance();
+    finish_event();
   }
 
  private:
@@ -49,6 +49,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (events == nullptr) {
       return;
     }
+    feed_.set_corrected_tick(replica_.get_corrected_tick());
     feed_.send_tick(now, *events);
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
@@ -68,11 +69,6 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         LoadLimits{.entry_size = initial_size_limit_factor * settings_.entry_size_limit_min});
   }
 
-  [[nodiscard]] ReplicaReport get_report() const {
-    return replica_.get_halt() ? ReplicaReport{}
-                               : ReplicaReport{state_.get_rules_version_max(), replica_.get_latest_checkpoint()};
-  }
-
   /// Returns the epoch that this node's clock takes when it is set during leader_term_.
   [[nodiscard]] std::uint64_t get_leader_epoch() const {
     return make_clock_epoch(leader_term_ + state_.get_clock_floor().generation_offset,
@@ -84,7 +80,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
     peers_.send_to_peer(peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body, cluster_id_,
-                                                          get_report(), clock_.is_first_hand()}));
+                                                          replica_.get_report(), clock_.is_first_hand()}));
   }
 
   void handle_peer_message(NodeId sender_id, ByteView encoding) {
@@ -97,9 +93,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const bool is_same_cluster = message->cluster_id == cluster_id_;
     if (is_same_cluster) {
       reports_.add_report(now_, sender_id, message->report);
-      if (sender_id == leader_id) {
-        replica_.compare_with_leader(message->report.checkpoint);
-      }
+      replica_.compare_with_peer(message->report);
+      report_divergence(sender_id, message->report);
       if (sequencer_) {
         clock_.supersede_epoch(now_, get_leader_epoch(), message->clock.epoch);
       } else {
@@ -114,11 +109,30 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
+  /// A halted node does not reply to Raft's messages, but its peers must learn that edges may have had its state.
+  void report_divergence(NodeId peer_id, const ReplicaReport& peer_report) {
+    if (replica_.get_halt() && peer_report.disputed_tick < replica_.get_report().disputed_tick) {
+      if (const Member* peer = find_member(consensus_.get_members(), peer_id)) {
+        send(*peer, EnvelopeKind::commands, {});
+      }
+    }
+  }
+
+  /// If an edge has seen more than this node, the log may have been restored from an older copy. Only the log can tell
+  /// that from lag. The command precedes the edge's inputs, so that none is applied at a tick that clients have seen.
+  void report_edge_lead(const FeedRequest& request) {
+    if ((request.seen_tick > state_.get_tick() || request.seen_clock_epoch > clock_.get_clock().get_epoch()) &&
+        (!request.commands.empty() || consensus_.get_status().is_caught_up)) {
+      accept_commands(encode_message(Command(AdvanceClockCommand{request.seen_clock_epoch, request.seen_tick})));
+    }
+  }
+
   void handle_edge_message(ConnectionId connection_id, ByteView encoding) {
     const std::optional<FeedRequest> request = decode_message<FeedRequest>(encoding);
     if (!request || !feed_.handle_request(now_, connection_id, *request)) {
       ++statistics_.malformed_message_count;
     } else if (feed_.is_edge_accepted(*request)) {
+      report_edge_lead(*request);
       accept_commands(request->commands, request->boot_id);
     }
   }
@@ -161,9 +175,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     return true;
   }
 
-  /// Follows the consensus state and runs what is due. Every event ends with it.
-  void advance() {
-    if (replica_.get_halt() && !std::exchange(has_halted_consensus_, true)) {
+  /// Follows the consensus state and runs what is due.
+  void finish_event() {
+    if (replica_.get_halt() && !consensus_.get_status().is_halted) {
       consensus_.halt(now_);
     }
     const ConsensusStatus status = consensus_.get_status();
@@ -202,6 +216,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const Duration last_tick_time = get_tick_duration(static_cast<std::int64_t>(last_sealed_tick_));
     clock_.start_leading(now_, get_leader_epoch(), {state_.get_clock_epoch(), last_tick_time}, restart_tick);
     sealed_rules_version_ = state_.get_rules_version();
+    sealed_checkpoint_tick_ = replica_.get_verified().tick;
     sequencer_.emplace(state_);
     if (last_sealed_tick_ != 0 && clock_.get_clock().get_epoch() == get_leader_epoch()) {
       sequencer_->hold_inputs_through(restart_tick + reconnection_tick_count);
@@ -224,17 +239,22 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
       return;
     }
-    const NodeId own_id = settings_.consensus.node_id;
     const std::vector<Member>& members = consensus_.get_members();
-    reports_.add_report(now_, own_id, get_report());
-    replica_.compare_with_leader(replica_.get_latest_checkpoint());
+    reports_.add_report(now_, settings_.consensus.node_id, replica_.get_report());
+    const std::optional<Checkpoint> checkpoint = reports_.find_majority_checkpoint(members, sealed_checkpoint_tick_);
+    if (replica_.is_disputed() && !checkpoint) {
+      // As in any outage, no session expires and the log does not grow.
+      return;
+    }
     sealed_rules_version_ = reports_.choose_rules_version(now_, members, sealed_rules_version_);
     const TickEntry header{.tick = last_sealed_tick_,
                            .clock_epoch = reading.epoch,
                            .rules_version = sealed_rules_version_,
-                           .checkpoint = reports_.take_checkpoint(members, own_id)};
+                           .checkpoint = checkpoint};
     if (!consensus_.submit_entry(now_, sequencer_->seal_entry(now_, header))) {
       sequencer_->discard_last_entry();
+    } else if (checkpoint) {
+      sealed_checkpoint_tick_ = checkpoint->tick;
     }
   }
 
@@ -255,7 +275,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void process_event(TimePoint now, const auto& handle) {
     now_ = now;
     handle();
-    advance();
+    finish_event();
   }
 
   LogicSettings settings_;
@@ -263,7 +283,6 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   TimePoint now_;
   Replica replica_;
   const LogicState& state_ = replica_.get_state();
-  bool has_halted_consensus_ = false;
   ClusterId cluster_id_ = 0;
   ReplicaReports reports_;
   RestoreSender restore_sender_{state_};
@@ -277,6 +296,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::uint64_t leader_term_ = 0;
   Tick last_sealed_tick_ = 0;
   RulesVersion sealed_rules_version_ = 0;
+  Tick sealed_checkpoint_tick_ = 0;
   std::vector<Duration> commit_latencies_;
 
   Bytes queued_commands_;

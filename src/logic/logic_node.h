@@ -19,7 +19,6 @@ struct LogicSettings {
   /// The least size limit of an entry, in bytes. The limit starts at four times this. The default holds 180,000 inputs
   /// per second of the bundled game, and takes 31 Mbit/s for each follower.
   std::uint32_t entry_size_limit_min = 64U << 10U;
-  EpochOrder epoch_order = is_newer_epoch;
 };
 
 struct LogicStatistics {

@@ -10,9 +10,12 @@ enum class EnvelopeKind : std::uint8_t { consensus, commands };
 /// What a node tells its peers about its replica.
 struct ReplicaReport {
   RulesVersion rules_version_max = 0;
-  Checkpoint checkpoint;  ///< The latest that the node has computed. Its tick is 0 before the first.
+  Checkpoint checkpoint;   ///< The latest that the node has computed. Its tick is 0 before the first.
+  Tick disputed_tick = 0;  ///< Of the last checkpoint about which the node knows a disagreement, or 0.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.rules_version_max, self.checkpoint); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.rules_version_max, self.checkpoint, Compact(self.disputed_tick));
+  }
 };
 
 /// Every message between logic nodes.

@@ -28,35 +28,42 @@ std::optional<ReplicaHalt> Replica::check_entry(const TickEntry& entry) {
   if (const std::optional<RulesVersion> version = state_.find_missing_rules(entry)) {
     return ReplicaHalt{.cause = HaltCause::missing_rules, .tick = entry.tick, .rules_version = *version};
   }
+  if (!entry.checkpoint) {
+    return std::nullopt;
+  }
+  const auto& [tick, committed_hash] = *entry.checkpoint;
   // A checkpoint before the snapshot that this replica started from is skipped, since only a verified state is saved.
-  if (const auto own_hash = entry.checkpoint ? checkpoints_.find_hash(entry.checkpoint->tick) : std::nullopt) {
-    if (*own_hash != entry.checkpoint->state_hash) {
-      return ReplicaHalt{HaltCause::diverged, entry.checkpoint->tick, state_.get_rules_version(),
-                         entry.checkpoint->state_hash, *own_hash};
+  if (const std::optional<std::uint64_t> own_hash = checkpoints_.find_hash(tick)) {
+    if (*own_hash != committed_hash) {
+      disputes_.record_disagreement(checkpoints_.get_latest().tick);
+      return ReplicaHalt{HaltCause::diverged, tick, state_.get_rules_version(), committed_hash, *own_hash};
     }
     verified_ = *entry.checkpoint;
-    dispute_tick_.reset();
   }
+  disputes_.record_settlement(tick);
   return std::nullopt;
 }
 
-void Replica::compare_with_leader(const Checkpoint& checkpoint) {
-  if (const std::optional<std::uint64_t> own_hash = checkpoints_.find_hash(checkpoint.tick)) {
-    dispute_tick_ =
-        *own_hash == checkpoint.state_hash ? std::nullopt : std::optional(dispute_tick_.value_or(checkpoint.tick));
-  }
+ReplicaReport Replica::get_report() const {
+  const Tick disputed_tick = disputes_.get_last_disputed_tick();
+  return halt_ ? ReplicaReport{.disputed_tick = disputed_tick}
+               : ReplicaReport{state_.get_rules_version_max(), checkpoints_.get_latest(), disputed_tick};
 }
 
-bool Replica::is_disputed() const {
-  return dispute_tick_ && state_.get_tick() >= *dispute_tick_ + ticks_per_second;
+void Replica::compare_with_peer(const ReplicaReport& report) {
+  disputes_.record_disagreement(report.disputed_tick);
+  const auto& [tick, peer_hash] = report.checkpoint;
+  if (checkpoints_.find_hash(tick).value_or(peer_hash) != peer_hash) {
+    disputes_.record_disagreement(tick);
+  }
 }
 
 void Replica::restore_snapshot(ByteView snapshot) {
   if (!halt_) {
     writer_.abandon_snapshots();
     checkpoints_ = {};
-    dispute_tick_.reset();
     state_.restore_snapshot(snapshot);
+    disputes_.record_settlement(state_.get_tick());
   }
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "logic/backup/snapshot_writer.h"
+#include "logic/peer_envelope.h"
 #include "logic/replica_status.h"
-#include "logic/verification/checkpoint_history.h"
+#include "logic/verification/dispute_tracker.h"
 
 namespace twinrender {
 
@@ -10,7 +11,7 @@ namespace twinrender {
 /// halts for good at the first failure of either.
 class Replica {
  public:
-  Replica(const Game& game, EpochOrder epoch_order) : state_(game.get_profile(), game.get_logic(), epoch_order) {}
+  explicit Replica(const Game& game) : state_(game.get_profile(), game.get_logic()) {}
 
   /// Takes an entry of any released version. Returns null once the replica has halted. The result is valid until the
   /// next call, and for as long as encoding.
@@ -19,10 +20,11 @@ class Replica {
   bool append_snapshot_part(Bytes& output) { return writer_.append_log_snapshot_part(output, get_verified().tick); }
   void restore_snapshot(ByteView snapshot);
 
-  void compare_with_leader(const Checkpoint& checkpoint);
-  /// Returns true if this replica has differed from the leader's for 1 s, and too few voters run to decide between
-  /// them.
-  [[nodiscard]] bool is_disputed() const;
+  [[nodiscard]] ReplicaReport get_report() const;
+  void compare_with_peer(const ReplicaReport& report);
+  /// See ReplicaStatus::is_disputed.
+  [[nodiscard]] bool is_disputed() const { return !halt_ && disputes_.is_undecided(state_.get_tick()); }
+  [[nodiscard]] Tick get_corrected_tick() const { return disputes_.get_corrected_tick(); }
 
   void request_backup() { writer_.request_backup(); }
   [[nodiscard]] std::optional<Backup> take_backup() { return writer_.take_backup(get_verified().tick); }
@@ -31,7 +33,6 @@ class Replica {
   /// Returns those of the last applied entry, if there is one.
   [[nodiscard]] const std::optional<LoadLimits>& get_limits() const { return limits_; }
   [[nodiscard]] const std::optional<ReplicaHalt>& get_halt() const { return halt_; }
-  [[nodiscard]] Checkpoint get_latest_checkpoint() const { return checkpoints_.get_latest(); }
   [[nodiscard]] const Checkpoint& get_verified() const { return verified_; }
 
  private:
@@ -41,7 +42,7 @@ class Replica {
   SnapshotWriter writer_{state_};
   CheckpointHistory checkpoints_;
   Checkpoint verified_;
-  std::optional<Tick> dispute_tick_;
+  DisputeTracker disputes_;
   std::optional<LoadLimits> limits_;
   std::optional<ReplicaHalt> halt_;
   std::optional<Bytes> migrated_entry_;

@@ -27,7 +27,8 @@ struct ReplicaStatus {
   /// The last checkpoint at which this replica's hash equalled the committed one.
   Checkpoint verified_checkpoint;
   std::optional<ReplicaHalt> halt;
-  /// The replica differs from the leader's, and serves no edge until enough voters run to decide between them.
+  /// Two nodes have had different state hashes for 1 s, and no majority of the voters agrees on one. Until it does, no
+  /// node serves an edge and the leader seals no entry.
   bool is_disputed = false;
   std::uint64_t restore_count = 0;
   std::uint64_t last_restore_id = 0;

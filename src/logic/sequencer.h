@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "logic/state/logic_state.h"
 
 namespace twinrender {

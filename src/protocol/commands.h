@@ -62,12 +62,6 @@ struct AttachCommand {
   }
 };
 
-/// Decides whether an attach with epoch may follow highest_epoch.
-using EpochOrder = bool (*)(StreamEpoch epoch, StreamEpoch highest_epoch);
-inline bool is_newer_epoch(StreamEpoch epoch, StreamEpoch highest_epoch) {
-  return epoch > highest_epoch;
-}
-
 /// Ends exactly this instance, on whichever edge it is.
 struct DetachCommand {
   SessionId session_id = 0;
@@ -118,17 +112,24 @@ struct AdvanceClockCommand {
   static void visit_fields(auto& self, auto& visit) { visit(self.clock_epoch, self.tick); }
 };
 
-/// Only from an operator. Appends data to the backup that is being restored. The last part replaces the world.
+enum class RestoreStep : std::uint8_t {
+  append,              ///< Appends data to the backup that is being restored.
+  replace,             ///< Appends data, and replaces the world at the end of the entry.
+  replace_and_retain,  ///< The same, and the state retains a backup of the replaced world.
+  release,             ///< Discards that backup, which the operator has saved.
+};
+
+/// Only from an operator.
 struct RestorePartCommand {
   std::uint64_t restore_id = 0;
   /// The number of earlier restores, so that a delayed part cannot restore again.
   std::uint64_t restore_count = 0;
   std::uint64_t offset = 0;
-  bool is_last = false;
+  RestoreStep step = RestoreStep::append;
   Bytes data;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.restore_id, self.restore_count, self.offset, self.is_last, self.data);
+    visit(self.restore_id, self.restore_count, self.offset, self.step, self.data);
   }
 };
 
@@ -169,9 +170,10 @@ struct AttachRejection {
   AttemptReason reason = AttemptReason::stale_request;
   /// For a join that met another incarnation. Its reason is stale_request.
   std::optional<ResumeHint> resume_hint;
+  std::optional<Tick> incarnation_end_tick;  ///< See StreamEnd.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.session_id, self.epoch, self.incarnation_id, self.reason, self.resume_hint);
+    visit(self.session_id, self.epoch, self.incarnation_id, self.reason, self.resume_hint, self.incarnation_end_tick);
   }
 };
 

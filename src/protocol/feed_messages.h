@@ -31,10 +31,13 @@ struct FeedRequest {
   ByteView commands;  ///< Command records.
   /// The ClusterId that the edge belongs to, or 0 while it asks for it.
   std::uint64_t cluster_id = 0;
+  /// The newest that the edge has passed to its clients. See AdvanceClockCommand.
+  Tick seen_tick = 0;
+  std::uint64_t seen_clock_epoch = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
-          self.ping_time, self.commands, self.cluster_id);
+          self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch));
   }
 };
 
@@ -64,14 +67,14 @@ struct InputProgress {
   InputSequence input_sequence = 0;
   std::uint32_t input_digest = 0;
   /// The ticks of the last inputs, ending with input_sequence, which the client has not confirmed.
-  absl::InlinedVector<Tick, 4> unconfirmed_ticks;
+  absl::InlinedVector<Tick, 3> unconfirmed_ticks;
 
   /// Records the next input, and retains the ticks of at most the last unconfirmed_count inputs.
   void append_input(Tick tick, std::size_t unconfirmed_count, ByteView payload) {
     input_digest = update_input_digest(input_digest, ++input_sequence, tick, payload);
+    const std::size_t earlier_count = std::clamp<std::size_t>(unconfirmed_count, 1, unconfirmed_ticks.size() + 1) - 1;
+    unconfirmed_ticks.erase(unconfirmed_ticks.begin(), unconfirmed_ticks.end() - earlier_count);
     unconfirmed_ticks.push_back(tick);
-    unconfirmed_ticks.erase(unconfirmed_ticks.begin(),
-                            unconfirmed_ticks.end() - std::min(unconfirmed_count, unconfirmed_ticks.size()));
   }
 
   bool operator==(const InputProgress&) const = default;
@@ -106,10 +109,11 @@ struct SessionSnapshot {
   std::uint64_t avatar_cell_key = 0;
   IncarnationId incarnation_id = 0;
   IncarnationNumber incarnation_number = 0;
+  IncarnationStart incarnation_start;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.session_id, self.epochs, self.inputs, self.avatar_cell_key, self.incarnation_id,
-          self.incarnation_number);
+    visit(self.session_id, self.epochs, self.inputs, self.avatar_cell_key, self.incarnation_id, self.incarnation_number,
+          self.incarnation_start);
   }
 };
 
@@ -136,11 +140,13 @@ struct FeedUpdate {
   std::vector<FeedNode> members;
   /// Present if the entry held a ReportStallsCommand of this edge.
   std::optional<StallDigest> stall_digest;
+  /// A diverged node may have sent wrong states up to this tick, and a majority has outvoted it. Otherwise 0.
+  Tick corrected_tick = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
-          self.site_lease, self.members, self.stall_digest);
+          self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick));
   }
 };
 

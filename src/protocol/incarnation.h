@@ -2,7 +2,7 @@
 // previous one's instances and restarts the session's input sequence and digest.
 #pragma once
 
-#include "protocol/identifiers.h"
+#include "protocol/wire.h"
 
 namespace twinrender {
 
@@ -17,6 +17,23 @@ constexpr IncarnationNumber get_incarnation_number(Tick start_tick, IncarnationN
   // Several incarnations can start in one entry, and only the last one's number reaches an edge.
   return number == previous_number ? number + 1 : number;
 }
+
+/// How a session's incarnation began. It takes 8 bytes, so that a Session fits two cache lines.
+class IncarnationStart {
+ public:
+  IncarnationStart() = default;
+  IncarnationStart(Tick tick, bool is_resumption) : value_(tick.get_value() << 1U | (is_resumption ? 1U : 0U)) {}
+
+  [[nodiscard]] Tick get_tick() const { return value_ >> 1U; }
+  /// Returns false if the incarnation opened the session.
+  [[nodiscard]] bool is_resumption() const { return (value_ & 1U) != 0; }
+
+  bool operator==(const IncarnationStart&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(Compact(self.value_)); }
+
+ private:
+  std::uint64_t value_ = 0;
+};
 
 /// What a joining client needs to resume a session that another incarnation holds.
 struct ResumeHint {

@@ -184,6 +184,7 @@ struct FrameHeader {
   std::uint8_t slot_index = 0;
   /// The CRC-32 of the pixels that a lossless encoder received, if the client has asked for it.
   std::optional<std::uint32_t> pixel_checksum;
+  bool is_session_resumed = false;  ///< See IncarnationStart.
 
   [[nodiscard]] FrameLink get_link() const { return {tick, previous_tick, reference_tick, slot_index}; }
 
@@ -191,7 +192,7 @@ struct FrameHeader {
   static void visit_fields(auto& self, auto& visit) {
     visit(CompactBefore(self.state_tick, self.tick), self.state_hash, Compact(self.input_sequence), self.input_digest,
           self.pose, self.is_granted, CompactBefore(self.previous_tick, self.tick),
-          CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum);
+          CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum, self.is_session_resumed);
   }
 };
 
@@ -229,10 +230,11 @@ struct SiteUpdate {
   std::vector<Hotspot> hotspots;
   bool is_first_page = true;
   bool is_last_page = true;
+  Tick corrected_tick = 0;  ///< The highest FeedUpdate::corrected_tick.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.checksum, self.center, self.radius_m, self.sites, self.stalls, self.hotspots, self.is_first_page,
-          self.is_last_page);
+          self.is_last_page, Compact(self.corrected_tick));
   }
 };
 
@@ -240,8 +242,15 @@ struct SiteUpdate {
 struct StreamEnd {
   AttemptReason reason{};
   std::optional<ResumeHint> resume_hint;
+  /// With session_closed and session_replaced: by the log, the incarnation has not held the session since this tick.
+  std::optional<Tick> incarnation_end_tick;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.reason, self.resume_hint); }
+  /// live_tick is one at which the incarnation has held the session. A log that denies this has been restored.
+  [[nodiscard]] AttemptReason get_reason(Tick live_tick) const {
+    return incarnation_end_tick && *incarnation_end_tick <= live_tick ? AttemptReason::session_rolled_back : reason;
+  }
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.reason, self.resume_hint, self.incarnation_end_tick); }
 };
 
 using DownlinkMessage = std::variant<FrameShard, StreamStatus, SiteUpdate, PathChallenge, StreamEnd>;

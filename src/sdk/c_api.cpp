@@ -96,6 +96,14 @@ twinrender_event convert_event(const ClientEvent& client_event) {
                           event.type = TWINRENDER_EVENT_FRAMES_RESUMED;
                           event.freeze_ns = resumption.gap.count();
                         },
+                        [&](const SessionStarted& start) {
+                          event.type = TWINRENDER_EVENT_SESSION_STARTED;
+                          copy_text(start.is_resumed ? "session_resumed" : "session_opened", event.reason);
+                        },
+                        [&](const StateCorrected& correction) {
+                          event.type = TWINRENDER_EVENT_STATE_CORRECTED;
+                          event.tick = correction.state_tick;
+                        },
                         [&](const SitesChanged&) { event.type = TWINRENDER_EVENT_SITES_CHANGED; }},
              client_event);
   return event;

@@ -34,7 +34,7 @@ Bytes parse_hex(std::string_view text) {
 
 TEST(FormatMigration, released_snapshot_and_entry_give_the_released_state) {
   const MarkerGame game;
-  Replica replica(game, is_newer_epoch);
+  Replica replica(game);
   replica.restore_snapshot(parse_hex(version_2_snapshot));
   ASSERT_NE(replica.apply_entry(parse_hex(version_2_entry)), nullptr);
 
@@ -55,7 +55,7 @@ TEST(FormatMigration, released_snapshot_and_entry_give_the_released_state) {
 
 TEST(FormatMigration, released_entry_needs_the_first_rules) {
   const RevisedMarkerGame game(false);
-  Replica replica(game, is_newer_epoch);
+  Replica replica(game);
   replica.restore_snapshot(parse_hex(version_2_snapshot));
   EXPECT_EQ(replica.apply_entry(parse_hex(version_2_entry)), nullptr);
   EXPECT_EQ(replica.get_halt()->cause, HaltCause::missing_rules);

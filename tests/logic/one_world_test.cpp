@@ -33,6 +33,7 @@ TEST_F(OneWorldTest, undeclared_change_halts_the_feeding_follower) {
   const ReplicaHalt halt = *get_status(0).halt;
   EXPECT_EQ(halt.cause, HaltCause::diverged);
   EXPECT_NE(halt.own_hash, halt.committed_hash);
+  EXPECT_GE(corrected_tick, nodes[0]->logic->get_statistics().applied_tick);
   EXPECT_EQ(get_score(), 2U);
 }
 
@@ -52,21 +53,76 @@ TEST_F(OneWorldTest, diverged_leader_halts_alone_and_recovers_with_the_right_bui
   EXPECT_GT(get_status(1).verified_checkpoint.tick + ticks_per_second, version->get_tick());
 }
 
-TEST_F(OneWorldTest, tie_keeps_one_world_served_until_the_third_voter_decides) {
-  restart_node(1, undeclared_game);
-  run_for(1s);
+TEST_F(OneWorldTest, follower_that_halts_before_its_first_report_is_known_to_have_diverged) {
   make_leader(1);
-  kill_node(2);
+  restart_node(2, undeclared_game);
+  run_for(1s);
+  nodes[2]->is_isolated = true;
   commit_tap();
-  run_for(5s);
-  EXPECT_THAT(list_halted_nodes(), IsEmpty());
-  EXPECT_TRUE(get_status(0).is_disputed);
-  EXPECT_EQ(nodes[0]->logic->get_statistics().subscribed_edge_count, 0U);
+  run_for(600ms);
+  ASSERT_EQ(corrected_tick, 0U);
+  nodes[2]->is_isolated = false;
+  run_for(1s);
+  ASSERT_THAT(list_halted_nodes(), ElementsAre(2));
+  EXPECT_GE(corrected_tick, nodes[2]->logic->get_statistics().applied_tick);
+}
+
+/// The leader has diverged while the third voter is down.
+class TieTest : public OneWorldTest {
+ protected:
+  TieTest() {
+    restart_node(1, undeclared_game);
+    run_for(1s);
+    make_leader(1);
+    kill_node(2);
+    commit_tap();
+    divergence_tick = version->get_tick();
+    run_for(3s);
+  }
+
+  Tick divergence_tick = 0;
+};
+
+TEST_F(TieTest, stops_every_feed_and_the_log_until_the_third_voter_decides) {
+  const Tick last_tick = version->get_tick();
+  EXPECT_LT(last_tick, divergence_tick + count_ticks(1300ms));
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_TRUE(get_status(index).is_disputed);
+    EXPECT_EQ(nodes[index]->logic->get_statistics().subscribed_edge_count, 0U);
+    EXPECT_LE(nodes[index]->logic->get_statistics().applied_tick, last_tick + 1);
+  }
+  EXPECT_EQ(corrected_tick, 0U);
 
   start_node(2);
   run_for(3s);
   EXPECT_THAT(list_halted_nodes(), ElementsAre(1));
   EXPECT_FALSE(get_status(0).is_disputed);
+  EXPECT_EQ(get_score(), 2U);
+  EXPECT_GE(corrected_tick, last_tick);
+}
+
+TEST_F(TieTest, ends_when_the_diverged_node_gets_the_right_build) {
+  const Tick last_tick = version->get_tick();
+  restart_node(1, game);
+  start_node(2);
+  run_for(3s);
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+  EXPECT_EQ(get_score(), 2U);
+  EXPECT_GE(corrected_tick, last_tick);
+}
+
+TEST_F(TieTest, third_hash_decides_nothing) {
+  const Tick last_tick = version->get_tick();
+  MarkerGame third_game;
+  third_game.points_per_tap = 100;
+  restart_node(2, third_game);
+  run_for(3s);
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+  EXPECT_LE(version->get_tick(), last_tick + 1);
+
+  restart_node(2, game);
+  run_for(3s);
+  EXPECT_THAT(list_halted_nodes(), ElementsAre(1));
   EXPECT_EQ(get_score(), 2U);
 }
 

@@ -135,7 +135,7 @@ TEST_F(RestoreTest, edge_cannot_submit_an_operators_command) {
   const Backup backup = take_backup(*this);
   nodes[0]->logic->submit_command(now, RegisterSiteCommand{{"site"}});
   commit_tap();
-  client.submit_command(RestorePartCommand{.is_last = true, .data = encode_backup(backup)});
+  client.submit_command(RestorePartCommand{.step = RestoreStep::replace, .data = encode_backup(backup)});
   client.submit_command(RemoveSiteCommand{"site"});
   client.submit_command(RegisterSiteCommand{{"other"}, boot_id.get_value() + 1});
   run_for(1s);

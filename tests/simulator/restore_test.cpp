@@ -48,7 +48,7 @@ TEST_P(Restore, ends_exactly_the_sessions_that_lost_something) {
 
   EXPECT_EQ(get_end_reason("p1"), AttemptReason::session_rolled_back);
   EXPECT_EQ(get_end_reason("p2"), std::nullopt);
-  EXPECT_NE(get_end_reason("p3"), std::nullopt);
+  EXPECT_EQ(get_end_reason("p3"), AttemptReason::session_rolled_back);
   EXPECT_EQ(get_end_reason("p4"), std::nullopt);
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }

@@ -157,6 +157,7 @@ class FeedCluster : private MessageSender {
   WorldVersionPointer version;
   std::shared_ptr<const SiteList> sites;
   std::vector<AttachRejection> rejections;
+  Tick corrected_tick = 0;
   /// The versions whose previous tick was not the tick of the version before them.
   std::size_t skip_count = 0;
   /// Permits a version whose previous tick lies before the last version.
@@ -198,6 +199,7 @@ class FeedCluster : private MessageSender {
       version = std::move(next);
       version_time_ = now;
     }
+    corrected_tick = std::max(corrected_tick, output.corrected_tick);
     sites = output.sites ? output.sites : sites;
     rejections.insert(rejections.end(), output.rejections.begin(), output.rejections.end());
   }

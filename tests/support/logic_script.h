@@ -24,8 +24,7 @@ inline Bytes encode_commands(const std::vector<Command>& commands) {
 
 class LogicScript {
  public:
-  explicit LogicScript(std::int32_t view_range_cm = 15'000, EpochOrder epoch_order = is_newer_epoch)
-      : game(view_range_cm), state(game.get_profile(), game, epoch_order) {}
+  explicit LogicScript(std::int32_t view_range_cm = 15'000) : game(view_range_cm), state(game.get_profile(), game) {}
 
   /// Applies one entry, tick_count ticks after the last.
   const TickEvents& apply_commands(const std::vector<Command>& commands, TickCount tick_count = 1) {

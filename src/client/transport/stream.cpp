@@ -41,7 +41,7 @@ bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
                  [&](const StreamStatus& status) { handle_status(now, status); },
                  [&](const SiteUpdate& update) { handle_site_update(update); },
                  [&](const PathChallenge& challenge) { send_message(challenge); },
-                 [&](const StreamEnd& end) { end_ = end; },
+                 [&](const StreamEnd& end) { end_ = {context_.session.get_end_reason(end), end.resume_hint}; },
              },
              *message);
   return true;
@@ -59,6 +59,7 @@ void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
     return;
   }
   context_.inputs.record_frame(header);
+  context_.session.record_frame(header, context_.events);
   context_.playout.record_frame(get_shard_layout(shard.payload_size, shard_size_max).data_count);
   first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
   arrivals_[shard.tick % arrivals_.size()] = {shard.tick, header.state_tick, now};
@@ -82,7 +83,10 @@ void Stream::handle_status(TimePoint now, const StreamStatus& status) {
     end_ = {AttemptReason::session_rolled_back};
     return;
   }
-  context_.is_session_open = context_.is_session_open || !status.acknowledged_ticks.empty();
+  if (!status.acknowledged_ticks.empty()) {
+    context_.is_session_open = true;
+    context_.session.record_live_tick(status.state_tick);
+  }
   context_.inputs.handle_acknowledgements(now, status, context_.events);
   if (status.state_tick >= status_.state_tick) {
     status_ = status;
@@ -109,6 +113,7 @@ void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClo
 
 void Stream::handle_site_update(const SiteUpdate& update) {
   site_update_checksum_ = update.checksum;
+  context_.session.handle_correction(update.corrected_tick, context_.events);
   context_.stalls.set_site_stalls(site_.id, update.stalls);
   context_.stalls.set_hotspots(update.hotspots);
   if (std::shared_ptr<const SiteList> sites = merge_site_update(*context_.settings.sites, update)) {

@@ -25,8 +25,6 @@ constexpr Duration return_delay_min = 5s;
 /// A pong is as old as the ping interval, so a healthy standby's applied tick trails by up to this many ticks.
 constexpr TickCount standby_lag_max = count_ticks(standby_ping_interval) + 5;
 
-constexpr Duration history_report_interval = 100ms;
-
 constexpr std::size_t command_queue_size_max = 1U << 20U;
 /// Commands leave at the last poll that gives the feed node this long to forward them to the leader before a seal.
 constexpr Duration command_forwarding_time = 3ms;
@@ -138,6 +136,7 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
       output_.site_lease_tick = update.tick;
     }
   }
+  output_.corrected_tick = std::max(output_.corrected_tick, update.corrected_tick);
   output_.rejections.insert(output_.rejections.end(), update.rejections.begin(), update.rejections.end());
   publish_states(now);
 }
@@ -204,28 +203,7 @@ void FeedClient::poll(TimePoint now) {
   }
   update_candidate(now);
   publish_states(now);
-  report_discarded_history(now);
   send_requests(now);
-}
-
-/// If every node that answers is behind this edge, the logic tier may have been restored from an older copy. Only the
-/// log can tell that from lag, and it then continues beyond what this edge and its clients have seen.
-void FeedClient::report_discarded_history(TimePoint now) {
-  if (now - history_report_time_ < history_report_interval) {
-    return;
-  }
-  history_report_time_ = now;
-  std::optional<AdvanceClockCommand> newest;
-  for (const std::optional<FeedConnection>& connection : connections_) {
-    if (connection && connection->is_responsive(now)) {
-      const AdvanceClockCommand other = newest.value_or(AdvanceClockCommand{});
-      newest = {std::max(other.clock_epoch, connection->read_clock(now, 0).epoch),
-                std::max(other.tick, connection->get_applied_tick())};
-    }
-  }
-  if (newest && (newest->tick < published_tick_ || newest->clock_epoch < get_clock().get_epoch())) {
-    submit_command(AdvanceClockCommand{get_clock().get_epoch(), published_tick_});
-  }
 }
 
 void FeedClient::update_candidate(TimePoint now) {
@@ -333,11 +311,6 @@ void FeedClient::send_requests(TimePoint now) {
   if (!command_target_id) {
     command_target_id = active_id_ ? active_id_ : candidate_id_;
   }
-  if (are_commands_due && !commands_.empty() && command_target_id &&
-      connections_[*command_target_id]->get_applied_tick() < published_tick_) {
-    // Keeps a restored log from applying these inputs at a tick that clients have displayed without them.
-    submit_command(AdvanceClockCommand{get_clock().get_epoch(), published_tick_});
-  }
   for (ConnectionId id = 0; id < connections_.size(); ++id) {
     const ByteView commands = are_commands_due && command_target_id == id ? ByteView(commands_) : ByteView{};
     const Duration ping_interval = is_healthy ? standby_ping_interval : unhealthy_ping_interval;
@@ -347,6 +320,8 @@ void FeedClient::send_requests(TimePoint now) {
       request->boot_id = settings_.boot_id;
       request->commands = commands;
       request->cluster_id = cluster_choice_.get_cluster_id().value_or(0);
+      request->seen_tick = published_tick_;
+      request->seen_clock_epoch = get_clock().get_epoch();
       sender_.send_message(id, encode_message(*request));
     }
   }

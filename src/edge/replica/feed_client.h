@@ -32,6 +32,7 @@ struct FeedOutput {
   Tick site_lease_tick = 0;  ///< Of the entry with that command.
   /// The latest result of this edge's ReportStallsCommands.
   std::optional<StallDigest> stall_digest;
+  Tick corrected_tick = 0;  ///< The highest FeedUpdate::corrected_tick.
 };
 
 struct FeedStatistics {
@@ -74,7 +75,6 @@ class FeedClient {
 
  private:
   void handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong);
-  void report_discarded_history(TimePoint now);
   void handle_update(TimePoint now, ConnectionId connection_id, const FeedUpdate& update);
   void publish_states(TimePoint now);
   [[nodiscard]] bool should_promote_candidate(TimePoint now);
@@ -101,7 +101,6 @@ class FeedClient {
   SpareFeedNodes spare_nodes_;
   /// The membership that each node has sent, until its updates reach published_tick_.
   std::map<ConnectionId, std::vector<FeedNode>> pending_members_;
-  TimePoint history_report_time_ = distant_past;
 
   std::optional<ConnectionId> active_id_;
   std::optional<ConnectionId> candidate_id_;

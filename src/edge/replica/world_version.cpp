@@ -87,7 +87,9 @@ bool WorldVersion::apply_session_snapshot(const SessionSnapshot& snapshot) {
   if (avatar == nullptr || snapshot.inputs.unconfirmed_ticks.size() > snapshot.inputs.input_sequence) {
     return false;
   }
-  SessionView session{snapshot.inputs, snapshot.epochs, *avatar, snapshot.incarnation_id, snapshot.incarnation_number};
+  SessionView session{
+      snapshot.inputs,           snapshot.epochs, *avatar, snapshot.incarnation_id, snapshot.incarnation_number,
+      snapshot.incarnation_start};
   if (is_found) {
     sessions_[index] = std::move(session);
   } else {

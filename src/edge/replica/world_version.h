@@ -18,6 +18,7 @@ struct SessionView : InputProgress {
   Entity avatar;
   IncarnationId incarnation_id = 0;
   IncarnationNumber incarnation_number = 0;
+  IncarnationStart incarnation_start;
 
   [[nodiscard]] bool has_instance(IncarnationId incarnation, StreamEpoch epoch) const {
     return incarnation == incarnation_id && std::ranges::count(epochs, epoch) > 0;

@@ -39,7 +39,8 @@ std::optional<Command> RestoreSender::take_command() {
     return AdvanceClockCommand{.tick = backup_tick_};
   }
   const std::size_t end = std::min(offset + part_size, backup_file_.size());
-  return RestorePartCommand{restore_id_, restore_count_, offset, end == backup_file_.size(),
+  return RestorePartCommand{restore_id_, restore_count_, offset,
+                            end == backup_file_.size() ? RestoreStep::replace : RestoreStep::append,
                             Bytes(backup_file_.begin() + offset, backup_file_.begin() + end)};
 }
 

@@ -31,6 +31,8 @@ class FeedServer {
   [[nodiscard]] bool is_edge_accepted(const FeedRequest& request) const;
   void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
   void set_members(std::span<const Member> members);
+  /// See FeedUpdate::corrected_tick.
+  void set_corrected_tick(Tick tick) { builder_.set_corrected_tick(tick); }
   void handle_disconnect(ConnectionId connection_id);
   /// Sends the entry that the state has just applied.
   void send_tick(TimePoint now, const TickEvents& events);

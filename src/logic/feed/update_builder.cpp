@@ -154,6 +154,7 @@ void UpdateBuilder::add_session_snapshot(BootId boot_id, Edge& edge, SessionId s
   snapshot.inputs = session->inputs;
   snapshot.incarnation_id = session->incarnation_id;
   snapshot.incarnation_number = session->incarnation_number;
+  snapshot.incarnation_start = session->incarnation_start;
   snapshot.avatar_cell_key = state_.get_entities().get_cell_key(session_id);
   move_avatar(edge, session_id, snapshot.avatar_cell_key);
 }
@@ -218,6 +219,7 @@ Bytes UpdateBuilder::take_update(BootId boot_id, SubscriptionId subscription_id,
   update.previous_tick = state_.get_previous_tick();
   update.cell_changes = edge.cell_changes;
   update.inputs = edge.inputs;
+  update.corrected_tick = corrected_tick_;
 
   Bytes message;
   message.reserve(edge.cell_changes.size() + edge.inputs.size() + update_overhead_size);

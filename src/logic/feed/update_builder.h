@@ -14,6 +14,7 @@ class UpdateBuilder {
   void remove_edge(BootId boot_id);
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
+  void set_corrected_tick(Tick tick) { corrected_tick_ = tick; }
   /// Adds the last entry's changes to the next update of every subscribed edge.
   void add_tick(const TickEvents& events);
   /// Returns the edge's encoded FeedResponse. Call it once after add_edge() and after each add_tick().
@@ -47,6 +48,7 @@ class UpdateBuilder {
 
   const LogicState& state_;
   std::vector<FeedNode> members_;
+  Tick corrected_tick_ = 0;
   absl::node_hash_map<BootId, Edge> edges_;
   absl::flat_hash_map<CellKey, absl::InlinedVector<Edge*, 6>> viewers_;
   std::vector<EntityChange> visible_changes_;

@@ -43,6 +43,19 @@ struct Version2Session : Session {
   }
 };
 
+struct Version3Session : Session {
+  static void visit_fields(Version3Session& self, WireReader& visit) {
+    visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs, self.incarnation_id,
+          self.incarnation_number);
+  }
+};
+
+template <typename StoredSession>
+std::optional<std::vector<Session>> convert_sessions(WireReader& reader) {
+  const auto sessions = SnapshotTable<StoredSession>::read_records(reader);
+  return sessions ? std::optional(std::vector<Session>(sessions->begin(), sessions->end())) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Bytes> migrate_version_2_entry(ByteView encoding) {
@@ -58,9 +71,15 @@ std::optional<Bytes> migrate_version_2_entry(ByteView encoding) {
   return reader.is_valid() && are_commands_valid ? std::optional(encode_message(entry)) : std::nullopt;
 }
 
-std::optional<std::vector<Session>> read_version_2_sessions(WireReader& reader) {
-  const auto sessions = SnapshotTable<Version2Session>::read_records(reader);
-  return sessions ? std::optional(std::vector<Session>(sessions->begin(), sessions->end())) : std::nullopt;
+std::optional<std::vector<Session>> read_sessions(WireReader& reader, std::uint32_t snapshot_version) {
+  switch (snapshot_version) {
+    case 2:
+      return convert_sessions<Version2Session>(reader);
+    case 3:
+      return convert_sessions<Version3Session>(reader);
+    default:
+      return SnapshotTable<Session>::read_records(reader);
+  }
 }
 
 }  // namespace twinrender

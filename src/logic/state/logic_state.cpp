@@ -6,8 +6,8 @@
 
 namespace twinrender {
 
-LogicState::LogicState(const GameProfile& profile, const GameLogic& logic, EpochOrder epoch_order)
-    : profile_(profile), rules_(logic), epoch_order_(epoch_order), entities_(profile.view_range_cm) {}
+LogicState::LogicState(const GameProfile& profile, const GameLogic& logic)
+    : profile_(profile), rules_(logic), entities_(profile.view_range_cm) {}
 
 std::optional<RulesVersion> LogicState::find_missing_rules(const TickEntry& entry) const {
   for (const RulesVersion version : {entry.rules_version, rules_version_ == 0 ? entry.rules_version : rules_version_}) {
@@ -131,6 +131,7 @@ void LogicState::apply_command(const AttachCommand& command) {
                 [&](const Instance& other) { return is_new_incarnation || other.epoch != command.source_epoch; });
   if (is_new_incarnation) {
     session->incarnation_id = command.incarnation_id;
+    session->incarnation_start = {get_tick(), true};
     session->incarnation_number = get_incarnation_number(get_tick(), session->incarnation_number);
     session->inputs.input_sequence = 0;
     session->inputs.input_digest = 0;
@@ -149,17 +150,19 @@ std::optional<AttachRejection> LogicState::find_rejection(const AttachCommand& c
       .session_id = command.session_id, .epoch = command.epoch, .incarnation_id = command.incarnation_id};
   if (session == nullptr) {
     rejection.reason = AttemptReason::session_closed;
+    rejection.incarnation_end_tick = sessions_.get_closing_tick_max(command.session_id);
     return rejection;
   }
   const bool is_current = session->incarnation_id == command.incarnation_id;
   if ((is_current || session->incarnation_id == command.replaced_incarnation_id) &&
-      epoch_order_(command.epoch, session->highest_epoch)) {
+      command.epoch > session->highest_epoch) {
     return std::nullopt;
   }
   if (!is_current && command.join_payload) {
     rejection.resume_hint = {session->incarnation_id, session->highest_epoch};
   } else if (!is_current) {
     rejection.reason = AttemptReason::session_replaced;
+    rejection.incarnation_end_tick = session->incarnation_start.get_tick();
   }
   return rejection;
 }
@@ -173,6 +176,7 @@ Session* LogicState::open_session(const AttachCommand& command) {
   entities_.store_entity(avatar);
   Session& session = sessions_.open(command.session_id);
   session.incarnation_id = command.incarnation_id;
+  session.incarnation_start = {get_tick(), false};
   // Migrated entries have neither an id nor a number.
   session.incarnation_number = command.incarnation_id == 0 ? 0 : get_incarnation_number(get_tick(), 0);
   return &session;

@@ -45,7 +45,7 @@ struct ClockFloor {
 /// The replicated state. It is a function of the log alone.
 class LogicState {
  public:
-  LogicState(const GameProfile& profile, const GameLogic& logic, EpochOrder epoch_order = is_newer_epoch);
+  LogicState(const GameProfile& profile, const GameLogic& logic);
 
   /// Returns a version of the rules that entry needs and this build lacks.
   [[nodiscard]] std::optional<RulesVersion> find_missing_rules(const TickEntry& entry) const;
@@ -108,7 +108,6 @@ class LogicState {
   RulesChain rules_;
   RulesVersion rules_version_ = 0;
   const GameLogic* logic_ = nullptr;  ///< Of the current entry.
-  EpochOrder epoch_order_;
   std::uint64_t entry_number_ = 0;
   Tick previous_tick_ = 0;
   std::uint64_t clock_epoch_ = 0;

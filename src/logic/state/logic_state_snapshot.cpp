@@ -4,7 +4,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t snapshot_version = 3;
+constexpr std::uint32_t snapshot_version = 4;
 /// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
 constexpr std::size_t snapshot_bytes_per_session = 384;
 constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
@@ -48,7 +48,7 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   WireReader reader(snapshot);
   std::uint32_t version = 0;
   reader(version);
-  check_invariant(version == 2 || version == snapshot_version, "snapshot version={} must be 2 or {}", version,
+  check_invariant(version >= 2 && version <= snapshot_version, "snapshot version={} must be from 2 to {}", version,
                   snapshot_version);
   reader(entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
   sites_.load(reader, version);

@@ -34,7 +34,7 @@ struct RestoreBuffer {
     restore_id = part.restore_id;
     idle_entry_count = 0;
     data.insert(data.end(), part.data.begin(), part.data.end());
-    if (!part.is_last) {
+    if (part.step == RestoreStep::append) {
       return std::nullopt;
     }
     ++restore_count;

@@ -9,7 +9,12 @@ void SessionTable::prefetch_sessions(std::span<const SessionId> session_ids) con
 }
 
 bool SessionTable::can_open(SessionId session_id, Tick request_tick) const {
-  return request_tick >= request_tick_min_ && !closed_session_ids_.contains(session_id);
+  return request_tick >= request_tick_min_ && !closing_ticks_.contains(session_id);
+}
+
+Tick SessionTable::get_closing_tick_max(SessionId session_id) const {
+  const auto closing = closing_ticks_.find(session_id);
+  return closing != closing_ticks_.end() ? closing->second : request_tick_min_;
 }
 
 Session& SessionTable::open(SessionId session_id) {
@@ -20,7 +25,7 @@ void SessionTable::close(SessionId session_id, std::uint64_t entry_number, Tick 
   set_instances(*find(session_id), {});
   sessions_.erase(session_id);
   tombstones_.push_back({session_id, entry_number, tick});
-  closed_session_ids_.insert(session_id);
+  closing_ticks_[session_id] = tick;
 }
 
 void SessionTable::set_instances(Session& session, std::span<const Instance> instances) {
@@ -46,7 +51,7 @@ void SessionTable::index_instances(const Session& session) {
 void SessionTable::discard_tombstones(std::uint64_t entry_number) {
   while (!tombstones_.empty() && entry_number - tombstones_.front().entry_number >= tombstone_entry_count) {
     request_tick_min_ = tombstones_.front().tick + 1;
-    closed_session_ids_.erase(tombstones_.front().session_id);
+    closing_ticks_.erase(tombstones_.front().session_id);
     tombstones_.pop_front();
   }
 }
@@ -85,8 +90,7 @@ void SessionTable::start_snapshot() {
 
 bool SessionTable::load(WireReader& reader, std::uint32_t snapshot_version) {
   reader(tombstones_, request_tick_min_);
-  std::optional<std::vector<Session>> sessions =
-      snapshot_version == 2 ? read_version_2_sessions(reader) : SnapshotTable<Session>::read_records(reader);
+  std::optional<std::vector<Session>> sessions = read_sessions(reader, snapshot_version);
   if (!sessions) {
     return false;
   }
@@ -94,7 +98,7 @@ bool SessionTable::load(WireReader& reader, std::uint32_t snapshot_version) {
     index_instances(sessions_.insert(std::move(session)));
   }
   for (const Tombstone& tombstone : tombstones_) {
-    closed_session_ids_.insert(tombstone.session_id);
+    closing_ticks_[tombstone.session_id] = tombstone.tick;
   }
   return true;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
@@ -32,6 +32,7 @@ struct alignas(table_alignment) Session {
   SessionId id = 0;
   std::uint64_t activity_entry_number = 0;  ///< The last entry with an input, attach or renewal.
   IncarnationId incarnation_id = 0;
+  IncarnationStart incarnation_start;
   IncarnationNumber incarnation_number = 0;
   StreamEpoch highest_epoch = 0;
   InstanceList instances;  ///< In ascending epoch order. Only SessionTable::set_instances() changes it.
@@ -42,7 +43,7 @@ struct alignas(table_alignment) Session {
   }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs, self.incarnation_id,
-          self.incarnation_number);
+          self.incarnation_number, self.incarnation_start);
   }
 };
 
@@ -55,6 +56,8 @@ class SessionTable {
   void prefetch_sessions(std::span<const SessionId> session_ids) const;
   /// Returns false if the session has a tombstone, or had one that may have been discarded since request_tick.
   [[nodiscard]] bool can_open(SessionId session_id, Tick request_tick) const;
+  /// For a session that is not open, returns a tick since which it has not been.
+  [[nodiscard]] Tick get_closing_tick_max(SessionId session_id) const;
   Session& open(SessionId session_id);
   void close(SessionId session_id, std::uint64_t entry_number, Tick tick);
   void set_instances(Session& session, std::span<const Instance> instances);
@@ -91,7 +94,7 @@ class SessionTable {
   std::deque<Tombstone> tombstones_;  ///< Oldest first.
   Tick request_tick_min_ = 0;
 
-  absl::flat_hash_set<SessionId> closed_session_ids_;
+  absl::flat_hash_map<SessionId, Tick> closing_ticks_;
   absl::btree_set<std::tuple<BootId, SessionId, StreamEpoch>> instances_by_edge_;
 };
 

@@ -15,7 +15,7 @@ constexpr Duration rules_report_lifetime = 100ms;
 
 void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaReport& report) {
   rules_reports_[node_id] = {now, report.rules_version_max};
-  if (report.checkpoint.tick > taken_tick_) {
+  if (report.checkpoint.tick != 0) {
     hashes_[report.checkpoint.tick][node_id] = report.checkpoint.state_hash;
     if (hashes_.size() > checkpoint_count_max) {
       hashes_.erase(hashes_.begin());
@@ -23,10 +23,10 @@ void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaRepo
   }
 }
 
-std::optional<Checkpoint> ReplicaReports::take_checkpoint(std::span<const Member> members, NodeId leader_id) {
-  const auto voter_count = std::ranges::count(members, true, &Member::is_voter);
-  const auto majority = voter_count / 2 + 1;
-  for (auto entry = hashes_.rbegin(); entry != hashes_.rend(); ++entry) {
+std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(std::span<const Member> members,
+                                                                   Tick previous_tick) const {
+  const auto majority = std::ranges::count(members, true, &Member::is_voter) / 2 + 1;
+  for (auto entry = hashes_.rbegin(); entry != hashes_.rend() && entry->first > previous_tick; ++entry) {
     const auto& [tick, node_hashes] = *entry;
     absl::InlinedVector<std::uint64_t, 8> votes;
     for (const Member& member : members) {
@@ -36,11 +36,8 @@ std::optional<Checkpoint> ReplicaReports::take_checkpoint(std::span<const Member
     }
     const auto agreed =
         std::ranges::find_if(votes, [&](std::uint64_t hash) { return std::ranges::count(votes, hash) >= majority; });
-    if (agreed != votes.end() || (std::ssize(votes) == voter_count && node_hashes.contains(leader_id))) {
-      const Checkpoint checkpoint{tick, agreed != votes.end() ? *agreed : node_hashes.at(leader_id)};
-      taken_tick_ = tick;
-      hashes_.erase(hashes_.begin(), entry.base());
-      return checkpoint;
+    if (agreed != votes.end()) {
+      return Checkpoint{tick, *agreed};
     }
   }
   return std::nullopt;

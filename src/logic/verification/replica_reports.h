@@ -11,9 +11,9 @@ class ReplicaReports {
  public:
   void add_report(TimePoint now, NodeId node_id, const ReplicaReport& report);
 
-  /// Returns the newest checkpoint, not returned before, on which a majority of the voters agree, so that a diverged
-  /// leader cannot halt the others. If all voters have reported and no majority agrees, leader_id's hash decides.
-  [[nodiscard]] std::optional<Checkpoint> take_checkpoint(std::span<const Member> members, NodeId leader_id);
+  /// Returns the newest checkpoint after previous_tick on which a majority of the voters agree.
+  [[nodiscard]] std::optional<Checkpoint> find_majority_checkpoint(std::span<const Member> members,
+                                                                   Tick previous_tick) const;
   /// Returns every member's newest version if they are equal, and at least current_version. A new cluster, whose
   /// current_version is 0, does not wait for members that have not reported.
   [[nodiscard]] RulesVersion choose_rules_version(TimePoint now, std::span<const Member> members,
@@ -33,9 +33,8 @@ class ReplicaReports {
   [[nodiscard]] RulesVersion get_version_max(TimePoint now, NodeId node_id) const;
 
   std::map<NodeId, RulesReport> rules_reports_;
-  /// Each node's hash, for the checkpoints after taken_tick_.
+  /// Each node's hash, for the recent checkpoints.
   std::map<Tick, std::map<NodeId, std::uint64_t>> hashes_;
-  Tick taken_tick_ = 0;
 };
 
 }  // namespace twinrender
