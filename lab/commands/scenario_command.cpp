@@ -105,6 +105,10 @@ void add_generate_command(CLI::App& parent) {
                       "CSV of railway lines, with the columns of --routes");
   command->add_option("--site-count", options.site_count, "Number of sites; by default one per 133 players")
       ->check(make_range(2, site_count_max));
+  command
+      ->add_option("--players-per-server", options.players_per_server,
+                   "Give each site one server per this many players at its peak")
+      ->check(make_range(1, session_count_max));
   command->add_option("--duration", options.duration_s, "Length of the run")->check(make_seconds_validator(10));
   command->add_option("--logic-voters", options.logic_voters, "Number of logic voters")
       ->check(make_range(1, logic_voter_count_max))

@@ -4,6 +4,7 @@
 
 #include "input_files_fixture.h"
 #include "scenario/generator/city_files.h"
+#include "scenario/site_load.h"
 #include "support/selection_trial.h"
 
 namespace twinrender {
@@ -45,6 +46,27 @@ TEST_F(GeneratorTest, every_preset_loads_at_any_size_and_depends_only_on_the_see
       EXPECT_NE(read_waypoints_file(), waypoints);
     }
   }
+}
+
+TEST_F(GeneratorTest, players_per_server_divides_each_site_by_its_peak_and_keeps_its_capacity) {
+  const Scenario whole = generate_scenario({.preset = Preset::faults, .player_count = 600});
+  const Scenario split = generate_and_load({.preset = Preset::faults, .player_count = 600, .players_per_server = 50});
+  const std::vector<std::uint32_t> peak_loads = estimate_peak_loads(whole);
+  auto server = split.sites.begin();
+  for (std::size_t index = 0; index < whole.sites.size(); ++index) {
+    const auto end = std::find_if(server, split.sites.end(),
+                                  [&](const ScenarioSite& other) { return other.position != server->position; });
+    EXPECT_EQ(end - server, (peak_loads[index] + 49) / 50);
+    std::uint32_t session_count = 0;
+    for (; server != end; ++server) {
+      session_count += server->max_sessions;
+    }
+    EXPECT_EQ(session_count, whole.sites[index].max_sessions);
+  }
+  EXPECT_EQ(split.sites[std::ranges::find(split.faults, FaultAction::throttle_feed, &Fault::action)->target_index].id,
+            "s2-1");
+  EXPECT_THAT([] { return generate_scenario({.player_count = 5000, .players_per_server = 1}); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("--players-per-server 1 needs")));
 }
 
 TEST_F(GeneratorTest, rush_hour_reaches_the_handover_rate_within_the_guards) {

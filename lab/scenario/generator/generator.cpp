@@ -6,6 +6,7 @@
 #include "scenario/csv_writer.h"
 #include "scenario/generator/generated_files.h"
 #include "scenario/generator/presets.h"
+#include "scenario/generator/site_splitting.h"
 #include "scenario/generator/suburbs.h"
 #include "scenario/link_keys.h"
 
@@ -117,6 +118,9 @@ Scenario generate_scenario(const GeneratorOptions& options) {
   Scenario scenario =
       options.suburb_count > 1 ? generate_suburbs(completed_options) : definition.generate(completed_options);
   scenario.logic_learners = options.logic_learners;
+  if (options.players_per_server) {
+    split_sites(*options.players_per_server, scenario);
+  }
   return scenario;
 }
 

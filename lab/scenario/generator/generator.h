@@ -19,6 +19,8 @@ struct GeneratorOptions {
   std::size_t logic_learners = 0;
   /// rush-hour and crowd-event: above 1, the city consists of this many suburbs that no vehicle leaves.
   std::size_t suburb_count = 1;
+  /// Gives each site as many servers as its peak needs at this many players each. Without it, each site has one.
+  std::optional<std::uint32_t> players_per_server;
 
   /// Real inputs. Without them the city is synthetic.
   std::optional<std::filesystem::path> sites_path;
