@@ -36,6 +36,11 @@ struct ResolvedTarget {
   return action == FaultAction::restart_empty_disk || action == FaultAction::restart_old_disk;
 }
 
+/// FaultAction::limit_cpu measures the use of this interval before at_s, and then renews the quota once per period, as
+/// Linux does by default.
+inline constexpr Duration cpu_measurement_interval = 1s;
+inline constexpr Duration cpu_quota_period = 100ms;
+
 /// Returns nothing if fault lasts for the rest of the run.
 [[nodiscard]] std::optional<double> get_fault_duration_s(const Fault& fault);
 

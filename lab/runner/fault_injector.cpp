@@ -54,9 +54,16 @@ void FaultInjector::run_fault(const std::stop_token& stop, std::size_t fault_ind
       }
     }
   }
+  std::map<const NodeFaults*, CpuLimiter> limiters;
+  if (fault.action == FaultAction::limit_cpu &&
+      clock_.sleep_until(fault.at_s - to_seconds(cpu_measurement_interval), stop)) {
+    for (auto& [site_index, node] : edges_) {
+      limiters.try_emplace(&node, node, clock_);
+    }
+  }
   for (double time_s = fault.at_s; clock_.sleep_until(time_s, stop); time_s = clock_.get_time_s() + poll_interval_s) {
     if (const std::optional<Target> target = find_target(fault_index)) {
-      hold_fault(stop, fault_index, *target);
+      hold_fault(stop, fault_index, *target, limiters);
       return;
     }
   }
@@ -79,7 +86,8 @@ void FaultInjector::run_stalls(const std::stop_token& stop, const NodeStall& sta
   failures_.push_back(fmt::format("a node stall of the scenario failed: {}", error.what()));
 }
 
-void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target) {
+void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target,
+                               const std::map<const NodeFaults*, CpuLimiter>& limiters) {
   const Fault& fault = scenario_.faults[fault_index];
   if (target.nodes.empty()) {
     return;
@@ -97,7 +105,11 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
          clock_.sleep_until(clock_.get_time_s() + poll_interval_s, stop)) {
   }
   const std::optional<double> duration_s = get_fault_duration_s(fault);
-  if (!duration_s || !clock_.sleep_until(clock_.get_time_s() + *duration_s, stop)) {
+  const double end_s = clock_.get_time_s() + duration_s.value_or(std::numeric_limits<double>::infinity());
+  if (const auto limiter = limiters.find(target.nodes.front()); limiter != limiters.end()) {
+    limiter->second.enforce_quota(fault.cpu_percent / 100, end_s, stop);
+  }
+  if (!duration_s || !clock_.sleep_until(end_s, stop)) {
     return;
   }
   for (NodeFaults* node : target.nodes) {
@@ -162,14 +174,18 @@ bool FaultInjector::has_active_fault(std::size_t logic_index) {
 }
 
 std::optional<std::size_t> FaultInjector::find_overlap_site_index(bool is_source) {
+  std::optional<std::size_t> busiest_index;
+  std::uint64_t overlap_count_max = 0;
   for (auto& [site_index, edge] : edges_) {
-    const std::optional<EdgeStatus> status = edge.find_status(&AdminClient::get_edge_status);
-    if (status &&
-        (is_source ? status->statistics.outgoing_overlap_count : status->statistics.incoming_overlap_count) > 0) {
-      return site_index;
+    const EdgeStatistics statistics = edge.find_status(&AdminClient::get_edge_status).value_or(EdgeStatus{}).statistics;
+    const std::uint64_t overlap_count =
+        is_source ? statistics.outgoing_overlap_count : statistics.incoming_overlap_count;
+    if (overlap_count > overlap_count_max) {
+      overlap_count_max = overlap_count;
+      busiest_index = site_index;
     }
   }
-  return std::nullopt;
+  return busiest_index;
 }
 
 }  // namespace twinrender

@@ -4,6 +4,7 @@
 
 #include "faults/fault_targets.h"
 #include "history/records.h"
+#include "runner/cpu_limiter.h"
 #include "runner/node_faults.h"
 #include "runner/scenario_clock.h"
 
@@ -41,7 +42,9 @@ class FaultInjector final : private ClusterObserver {
   void run_fault(const std::stop_token& stop, std::size_t fault_index);
   /// A stall has no record.
   void run_stalls(const std::stop_token& stop, const NodeStall& stall, NodeFaults& node, const Fault& pause);
-  void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target);
+  /// limiters is empty unless the action is limit_cpu.
+  void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target,
+                  const std::map<const NodeFaults*, CpuLimiter>& limiters);
   /// Returns false if the run stops before each node has caught up or has another fault.
   [[nodiscard]] bool wait_for_catch_up(const std::stop_token& stop, const Target& target) const;
   /// Returns nothing if the target cannot be determined yet.

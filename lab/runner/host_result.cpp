@@ -95,6 +95,8 @@ void collect_node_statistics(const LocalCluster& cluster, HostResult& result) {
 void write_host_result(const std::filesystem::path& path, const HostResult& result) {
   ReportJson json;
   visit_plain_fields(result, [&](const char* key, const auto& value) { json[key] = value; });
+  json["weight"] = result.weight;
+  json["usage"] = result.usage;
   json["faults"] = ReportJson::array();
   for (const auto& [fault_index, fault] : result.faults) {
     json["faults"].emplace_back(format_fault_json(fault))["index"] = fault_index;
@@ -106,6 +108,9 @@ HostResult read_host_result(const std::filesystem::path& path) try {
   const ReportJson json = ReportJson::parse(open_input_file(path, host_result_size_max));
   HostResult result;
   visit_plain_fields(result, [&]<typename Value>(const char* key, Value& value) { value = json.at(key).get<Value>(); });
+  // Results of earlier releases lack these.
+  result.weight = json.value("weight", result.weight);
+  result.usage = json.value("usage", result.usage);
   for (const ReportJson& fault : json.at("faults")) {
     const ReportJson& end_us = fault.at("end_us");
     result.faults[fault.at("index")] = {fault.at("action"), fault.at("target"), fault.at("start_us"),

@@ -30,6 +30,8 @@ struct HostResult {
   ReportJson logic_nodes = ReportJson::array();
   /// Sums over the edges that run at the end.
   std::map<std::string, std::uint64_t> edge_totals;
+  double weight = 1;
+  std::map<std::string, double> usage;  ///< See HostMeter::get_usage().
 };
 
 [[nodiscard]] std::string compute_scenario_fingerprint(const Scenario& scenario);

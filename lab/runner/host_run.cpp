@@ -10,10 +10,12 @@
 #include "loadgen/datagram_relay.h"
 #include "protocol/errors.h"
 #include "runner/fault_injector.h"
+#include "runner/host_meter.h"
 #include "runner/host_result.h"
 #include "runner/interruption.h"
 #include "runner/run_progress.h"
 #include "runner/run_workspace.h"
+#include "runner/server_forecast.h"
 #include "runner/system_information.h"
 #include "runtime/address_text.h"
 
@@ -58,7 +60,8 @@ class HostRun {
                 .strategy = !settings.strategy.empty()
                                 ? settings.strategy
                                 : std::string(get_enum_name(handover_strategy_names, scenario.client.strategy)),
-                .hardware = describe_hardware()},
+                .hardware = describe_hardware(),
+                .weight = hosts_[host_index_].weight},
         result_path_(output.get_host_directory() /
                      fmt::format("result-{}-{}.json", result_.name, ScenarioClock::get_unix_time_us())) {
     std::ranges::transform(hosts_, std::back_inserter(result_.host_names), &Host::name);
@@ -155,6 +158,7 @@ class HostRun {
                                        "--name=" + result_.name,
                                        "--players-file=" + workspace_.get_players_path().string(),
                                        "--strategy=" + result_.strategy,
+                                       fmt::format("--first-session-id={}", run_first_session_id),
                                        fmt::format("--start-unix-us={}", result_.start_unix_us)};
     if (relay_address_) {
       arguments.push_back("--relay=" + format_address(*relay_address_));
@@ -176,11 +180,10 @@ class HostRun {
   }
 
   void play_scenario(const ScenarioClock& clock) {
-    const std::vector<std::size_t> district_hosts = select_hosts(hosts_, HostRole::district);
     FaultInjector injector(
         scenario_, cluster_, clock,
         {workspace_.get_cluster_directories().data_directory, is_resumed_ ? clock.get_time_s() : 0,
-         [&](std::size_t fault_index) { return district_hosts[fault_index % district_hosts.size()] == host_index_; }});
+         [&](std::size_t fault_index) { return placement_.overlap_fault_hosts.at(fault_index) == host_index_; }});
     const SupervisedProcess* unready_process = nullptr;
     while (clock.get_time_s() < 0) {
       unready_process = cluster_.find_unready_node();
@@ -193,6 +196,7 @@ class HostRun {
     measure_usage();
     initial_cpu_seconds_ = result_.cpu_seconds;
 
+    HostMeter meter;
     RunProgress progress(load_generator_.get_log_path(), scenario_.duration_s);
     for (double time_s = 0, checkpoint_time_s = 0; !has_ended(time_s);) {
       std::this_thread::sleep_for(poll_interval);
@@ -201,6 +205,10 @@ class HostRun {
       if (time_s >= checkpoint_time_s) {
         checkpoint_time_s = get_next_checkpoint_time_s(time_s, scenario_.duration_s);
         measure_usage();
+        if (time_s >= scenario_.warmup_s) {
+          meter.add_sample(time_s, read_host_counters());
+          result_.usage = meter.get_usage();
+        }
         collect_failures();
         result_.faults = injector.get_records();
         write_host_result(result_path_, result_);

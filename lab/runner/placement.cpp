@@ -1,128 +1,179 @@
 #include "runner/placement.h"
 
-#include <map>
 #include <numeric>
-#include <ranges>
-#include <utility>
 
-#include "history/definitions.h"
+#include "runner/server_forecast.h"
 
 namespace twinrender {
 namespace {
 
-constexpr std::size_t samples_per_player = 8;
+constexpr std::size_t sample_count = 16;
 /// For a host of role edge and weight 1.
-constexpr double sites_per_edge_host = 4;
-/// The expected load of a site without players, in player-seconds. It spreads idle sites too.
-constexpr double idle_site_load = 1;
+constexpr double servers_per_edge_host = 4;
+/// The CPU load of a server without players, in sessions. A simulated player costs about one session.
+constexpr double idle_server_load = 5;
 
-/// A district may exceed the mean load of a host by this ratio.
-constexpr double district_load_ratio_max = 1.25;
+/// A number of sessions or streams at each of the run's evenly spaced samples.
+using Load = std::array<double, sample_count>;
+/// A player's server at each sample.
+using Itinerary = std::array<std::optional<std::size_t>, sample_count>;
 
-struct LoadedSite {
-  std::size_t site_index = 0;
-  PlanePosition position;
-  double load = idle_site_load;
-};
+double compute_dot_product(const Load& first, const Load& second) {
+  return std::inner_product(first.begin(), first.end(), second.begin(), 0.0);
+}
 
-using NearestSites = std::array<std::size_t, samples_per_player>;
+std::vector<Itinerary> sample_itineraries(const Scenario& scenario, const ServerForecast& forecast) {
+  std::vector<Itinerary> itineraries(scenario.players.size());
+  for (std::size_t player_index = 0; player_index < itineraries.size(); ++player_index) {
+    for (std::size_t sample = 0; sample < sample_count; ++sample) {
+      itineraries[player_index][sample] = forecast.find_server_index(
+          player_index, (static_cast<double>(sample) + 0.5) * scenario.duration_s / sample_count);
+    }
+  }
+  return itineraries;
+}
 
-/// Returns the player's nearest site at evenly spaced times, and adds its time there to the sites' loads.
-NearestSites sample_nearest_sites(const Scenario& scenario, const ScenarioPlayer& player, std::span<LoadedSite> sites) {
-  const double join_s = player.waypoints.front().time_s;
-  const double interval_s = std::max(0.0, get_leave_us(scenario, player) / second_us - join_s) / samples_per_player;
-  NearestSites nearest_sites{};
-  for (std::size_t sample = 0; sample < samples_per_player; ++sample) {
-    const PlanePosition position = player.get_position(join_s + (static_cast<double>(sample) + 0.5) * interval_s);
-    double nearest_square = std::numeric_limits<double>::infinity();
-    for (const LoadedSite& site : sites) {
-      const double east_m = site.position.east_m - position.east_m;
-      const double north_m = site.position.north_m - position.north_m;
-      if (const double square = east_m * east_m + north_m * north_m; square < nearest_square) {
-        nearest_square = square;
-        nearest_sites[sample] = site.site_index;
+/// Returns the indexes of keys, that of the highest key first.
+std::vector<std::size_t> rank_descending(std::span<const double> keys) {
+  std::vector<std::size_t> indexes(keys.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, std::greater{}, [&](std::size_t index) { return keys[index]; });
+  return indexes;
+}
+
+/// Greedily minimizes the sum, over hosts and samples, of the squared CPU and network loads divided by the weight.
+class LoadBalancer {
+ public:
+  LoadBalancer(std::span<const Host> hosts, std::vector<Itinerary> itineraries)
+      : hosts_(hosts),
+        district_hosts_(select_hosts(hosts, HostRole::district)),
+        itineraries_(std::move(itineraries)),
+        cpu_loads_(hosts.size()),
+        network_loads_(hosts.size()) {}
+
+  std::vector<std::size_t> assign_servers(std::span<const ScenarioSite> servers) {
+    std::vector<Load> loads(servers.size());
+    for (const Itinerary& itinerary : itineraries_) {
+      for (std::size_t sample = 0; sample < sample_count; ++sample) {
+        if (const std::optional<std::size_t> server_index = itinerary[sample]) {
+          ++loads[*server_index][sample];
+        }
       }
     }
-    sites[nearest_sites[sample]].load += interval_s;
-  }
-  return nearest_sites;
-}
-
-struct District {
-  std::vector<std::size_t> site_indexes;
-  double load = 0;
-};
-
-/// Returns the pairs of sites that players move between, the most travelled first.
-std::vector<std::pair<std::size_t, std::size_t>> rank_site_pairs(std::span<const NearestSites> visits) {
-  std::map<std::pair<std::size_t, std::size_t>, std::size_t> move_counts;
-  for (const NearestSites& sites : visits) {
-    for (std::size_t sample = 1; sample < sites.size(); ++sample) {
-      ++move_counts[std::minmax(sites[sample - 1], sites[sample])];
-    }
-  }
-  const auto keys = std::views::keys(move_counts);
-  std::vector<std::pair<std::size_t, std::size_t>> pairs(keys.begin(), keys.end());
-  std::ranges::stable_sort(pairs, std::greater{}, [&](const auto& pair) { return move_counts.at(pair); });
-  return pairs;
-}
-
-/// Joins the sites that exchange the most players, so that few streams cross the network. Returns the busiest first.
-std::vector<District> form_districts(std::span<const LoadedSite> sites, std::span<const NearestSites> visits,
-                                     double load_max) {
-  std::vector<District> districts;
-  std::vector<std::size_t> district_indexes;
-  for (const LoadedSite& site : sites) {
-    district_indexes.push_back(districts.size());
-    districts.push_back({{site.site_index}, site.load});
-  }
-  for (const auto& [first, second] : rank_site_pairs(visits)) {
-    District& kept = districts[district_indexes[first]];
-    District& merged = districts[district_indexes[second]];
-    if (&kept != &merged && kept.load + merged.load <= load_max) {
-      kept.load += merged.load;
-      for (const std::size_t site_index : std::exchange(merged, {}).site_indexes) {
-        kept.site_indexes.push_back(site_index);
-        district_indexes[site_index] = district_indexes[first];
+    std::vector<double> sizes(loads.size());
+    std::ranges::transform(loads, loads, sizes.begin(), compute_dot_product);
+    const std::vector<std::size_t> order = rank_descending(sizes);
+    const std::map<std::size_t, std::size_t> edge_hosts = choose_edge_hosts(order);
+    std::vector<std::size_t> server_hosts(servers.size());
+    for (const std::size_t server_index : order) {
+      Load cpu_load = loads[server_index];
+      std::ranges::for_each(cpu_load, [](double& value) { value += idle_server_load; });
+      const auto get_cost = [&](std::size_t host_index) {
+        return (2 * compute_dot_product(cpu_loads_[host_index], cpu_load) + compute_dot_product(cpu_load, cpu_load)) /
+               hosts_[host_index].weight;
+      };
+      const std::size_t host_index = edge_hosts.contains(server_index)
+                                         ? edge_hosts.at(server_index)
+                                         : std::ranges::min(district_hosts_, {}, get_cost);
+      server_hosts[server_index] = host_index;
+      for (std::size_t sample = 0; sample < sample_count; ++sample) {
+        cpu_loads_[host_index][sample] += cpu_load[sample];
+        // Every stream crosses the network until its player is assigned to this host.
+        network_loads_[host_index][sample] += loads[server_index][sample];
       }
     }
+    return server_hosts;
   }
-  std::ranges::stable_sort(districts, std::greater{}, &District::load);
-  return districts;
-}
 
-/// Gives each district to the host that is furthest below its share of the load.
-void assign_districts(std::span<const LoadedSite> sites, std::span<const NearestSites> visits,
-                      std::span<const Host> hosts, std::vector<std::size_t>& site_hosts) {
-  const std::vector<std::size_t> host_indexes = select_hosts(hosts, HostRole::district);
-  const double total_load = std::transform_reduce(sites.begin(), sites.end(), 0.0, std::plus{},
-                                                  [](const LoadedSite& site) { return site.load; });
-  const double total_weight = std::transform_reduce(host_indexes.begin(), host_indexes.end(), 0.0, std::plus{},
-                                                    [&](std::size_t index) { return hosts[index].weight; });
-  std::vector<double> host_loads(hosts.size());
-  for (const District& district :
-       form_districts(sites, visits, district_load_ratio_max * total_load / host_indexes.size())) {
-    const std::size_t host_index = std::ranges::min(host_indexes, {}, [&](std::size_t index) {
-      return host_loads[index] - total_load * hosts[index].weight / total_weight;
+  /// Call it after assign_servers(). The players who stay longest on one server choose first, since they save the most
+  /// traffic by running on its host.
+  std::vector<std::size_t> assign_players(std::span<const std::size_t> server_hosts) {
+    std::vector<double> longest_stays(itineraries_.size());
+    std::ranges::transform(itineraries_, longest_stays.begin(), [](const Itinerary& itinerary) {
+      std::ptrdiff_t count_max = 0;
+      for (const std::optional<std::size_t>& server_index : itinerary) {
+        count_max = std::max(count_max, server_index ? std::ranges::count(itinerary, server_index) : 0);
+      }
+      return static_cast<double>(count_max);
     });
-    host_loads[host_index] += district.load;
-    for (const std::size_t site_index : district.site_indexes) {
-      site_hosts[site_index] = host_index;
+    std::vector<std::size_t> player_hosts(itineraries_.size());
+    for (const std::size_t player_index : rank_descending(longest_stays)) {
+      player_hosts[player_index] = longest_stays[player_index] > 0
+                                       ? assign_player(itineraries_[player_index], server_hosts)
+                                       : district_hosts_[player_index % district_hosts_.size()];
+    }
+    return player_hosts;
+  }
+
+ private:
+  /// Returns the hosts of role edge by server index. Their servers have evenly spaced positions in order.
+  [[nodiscard]] std::map<std::size_t, std::size_t> choose_edge_hosts(std::span<const std::size_t> order) const {
+    std::vector<std::size_t> slots;
+    for (const std::size_t host_index : select_hosts(hosts_, HostRole::edge)) {
+      slots.insert(slots.end(), static_cast<std::size_t>(std::ceil(servers_per_edge_host * hosts_[host_index].weight)),
+                   host_index);
+    }
+    std::map<std::size_t, std::size_t> edge_hosts;
+    for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+      edge_hosts[order[order.size() - 1 - (2 * slot + 1) * order.size() / (2 * slots.size())]] = slots[slot];
+    }
+    return edge_hosts;
+  }
+
+  std::size_t assign_player(const Itinerary& itinerary, std::span<const std::size_t> server_hosts) {
+    // Calls visit(sample, change of the host's network load) for each sample at which the player is playing.
+    const auto visit_samples = [&](std::size_t host_index, const auto& visit) {
+      for (std::size_t sample = 0; sample < sample_count; ++sample) {
+        if (const std::optional<std::size_t> server_index = itinerary[sample]) {
+          visit(sample, server_hosts[*server_index] == host_index ? -1.0 : 1.0);
+        }
+      }
+    };
+    std::pair<double, std::size_t> best{std::numeric_limits<double>::infinity(), 0};
+    for (const std::size_t host_index : district_hosts_) {
+      double cost = 0;
+      visit_samples(host_index, [&](std::size_t sample, double change) {
+        cost += cpu_loads_[host_index][sample] + change * network_loads_[host_index][sample] + 1;
+      });
+      best = std::min(best, {cost / hosts_[host_index].weight, host_index});
+    }
+    visit_samples(best.second, [&](std::size_t sample, double change) {
+      ++cpu_loads_[best.second][sample];
+      network_loads_[best.second][sample] += change;
+    });
+    return best.second;
+  }
+
+  std::span<const Host> hosts_;
+  std::vector<std::size_t> district_hosts_;
+  std::vector<Itinerary> itineraries_;
+  /// By host index.
+  std::vector<Load> cpu_loads_;
+  std::vector<Load> network_loads_;
+};
+
+/// Returns the host of the server that most players leave, or reach, soon after the fault's time. It skips the hosts of
+/// the earlier faults of the same time, which would find the same overlap.
+std::size_t choose_overlap_host(const Scenario& scenario, const Fault& fault, const ServerForecast& forecast,
+                                const Placement& placement) {
+  const auto is_taken = [&](std::size_t server_index) {
+    return std::ranges::any_of(placement.overlap_fault_hosts, [&](const auto& entry) {
+      return entry.second == placement.site_hosts[server_index] && scenario.faults[entry.first].at_s == fault.at_s;
+    });
+  };
+  std::vector<std::size_t> change_counts(scenario.sites.size());
+  for (std::uint32_t window_s = 1; std::ranges::max(change_counts) == 0 && fault.at_s + window_s <= scenario.duration_s;
+       window_s *= 2) {
+    for (std::size_t player_index = 0; player_index < scenario.players.size(); ++player_index) {
+      const std::optional<std::size_t> source = forecast.find_server_index(player_index, fault.at_s);
+      const std::optional<std::size_t> destination = forecast.find_server_index(player_index, fault.at_s + window_s);
+      if (source && destination && source != destination) {
+        const std::size_t server_index = fault.target == FaultTarget::handover_source ? *source : *destination;
+        change_counts[server_index] += is_taken(server_index) ? 0 : 1;
+      }
     }
   }
-}
-
-/// Moves sites to the hosts of role edge, at evenly spaced ranks of load.
-void assign_edge_hosts(std::span<LoadedSite> sites, std::span<const Host> hosts, std::vector<std::size_t>& site_hosts) {
-  std::vector<std::size_t> slots;
-  for (const std::size_t host_index : select_hosts(hosts, HostRole::edge)) {
-    slots.insert(slots.end(), static_cast<std::size_t>(std::ceil(sites_per_edge_host * hosts[host_index].weight)),
-                 host_index);
-  }
-  std::ranges::stable_sort(sites, {}, &LoadedSite::load);
-  for (std::size_t slot = 0; slot < slots.size(); ++slot) {
-    site_hosts[sites[(2 * slot + 1) * sites.size() / (2 * slots.size())].site_index] = slots[slot];
-  }
+  return placement.site_hosts[std::ranges::max_element(change_counts) - change_counts.begin()];
 }
 
 }  // namespace
@@ -148,28 +199,21 @@ Placement compute_placement(const Scenario& scenario, std::span<const Host> host
   const std::vector<std::size_t> district_hosts = select_hosts(hosts, HostRole::district);
   const std::vector<std::size_t> dedicated_hosts = select_hosts(hosts, HostRole::logic);
   const std::vector<std::size_t>& logic_hosts = dedicated_hosts.empty() ? district_hosts : dedicated_hosts;
-  Placement placement{.site_hosts = std::vector<std::size_t>(scenario.sites.size())};
+  Placement placement;
   for (std::size_t logic_index = 0; logic_index < scenario.logic_voters + scenario.logic_learners; ++logic_index) {
     placement.logic_hosts.push_back(logic_hosts[logic_index % logic_hosts.size()]);
   }
 
-  std::vector<LoadedSite> sites;
-  sites.reserve(scenario.sites.size());
-  for (const ScenarioSite& site : scenario.sites) {
-    sites.push_back({sites.size(), scenario.get_projection().project(site.position)});
+  const ServerForecast forecast(scenario);
+  LoadBalancer balancer(hosts, sample_itineraries(scenario, forecast));
+  placement.site_hosts = balancer.assign_servers(scenario.sites);
+  placement.player_hosts = balancer.assign_players(placement.site_hosts);
+  for (std::size_t fault_index = 0; fault_index < scenario.faults.size(); ++fault_index) {
+    const Fault& fault = scenario.faults[fault_index];
+    if (fault.target == FaultTarget::handover_source || fault.target == FaultTarget::handover_destination) {
+      placement.overlap_fault_hosts.emplace(fault_index, choose_overlap_host(scenario, fault, forecast, placement));
+    }
   }
-  std::vector<NearestSites> visits;
-  visits.reserve(scenario.players.size());
-  for (const ScenarioPlayer& player : scenario.players) {
-    visits.push_back(sample_nearest_sites(scenario, player, sites));
-  }
-  assign_districts(sites, visits, hosts, placement.site_hosts);
-  for (NearestSites districts : visits) {
-    std::ranges::transform(districts, districts.begin(), [&](std::size_t site) { return placement.site_hosts[site]; });
-    placement.player_hosts.push_back(
-        std::ranges::max(districts, {}, [&](std::size_t host) { return std::ranges::count(districts, host); }));
-  }
-  assign_edge_hosts(sites, hosts, placement.site_hosts);
   return placement;
 }
 

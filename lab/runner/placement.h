@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "runner/host_list.h"
 #include "scenario/scenario.h"
 
@@ -10,11 +12,13 @@ struct Placement {
   std::vector<std::size_t> logic_hosts;  ///< Voters, then learners.
   std::vector<std::size_t> site_hosts;
   std::vector<std::size_t> player_hosts;
+  /// By index into Scenario::faults, the host that looks for the overlap that a fault waits for.
+  std::map<std::size_t, std::size_t> overlap_fault_hosts;
 };
 
-/// Splits the sites into compact districts with expected loads in proportion to the hosts' weights, and puts each
-/// player in the district where it spends most time. The result depends on the arguments only, so that every host
-/// computes the same. hosts includes a district host.
+/// Balances the expected CPU load and network traffic over the whole run, in proportion to the hosts' weights. The
+/// result depends on the arguments only, so that every host computes the same. hosts includes a district host.
+/// See journal/full-city.md.
 [[nodiscard]] Placement compute_placement(const Scenario& scenario, std::span<const Host> hosts);
 
 /// Returns the indexes of the elements of assigned_hosts that equal host_index.

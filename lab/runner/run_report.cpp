@@ -7,6 +7,7 @@
 #include "protocol/errors.h"
 #include "runner/host_result.h"
 #include "runner/report_page.h"
+#include "runner/run_breakdown.h"
 
 namespace twinrender {
 namespace {
@@ -133,11 +134,6 @@ ReportJson describe_resources(const MergedRun& run) {
   report["logic_nodes"] = ReportJson::array();
   for (const HostResult& host : run.hosts) {
     std::ranges::copy(host.logic_nodes, std::back_inserter(report["logic_nodes"]));
-    report["hosts"].push_back({{"name", host.name},
-                               {"hardware", host.hardware},
-                               {"node_count", host.node_targets.size()},
-                               {"cpu_seconds", host.cpu_seconds},
-                               {"is_finished", host.is_finished}});
   }
   return report;
 }
@@ -191,8 +187,7 @@ RunReport report_run(const Scenario& scenario, const std::filesystem::path& scen
                       {"strategy", run.hosts.front().strategy}}}};
   report.update(format_evaluation_json(evaluation));
   report.update(describe_resources(run));
-  report["faults"] = ReportJson::array();
-  std::ranges::transform(faults, std::back_inserter(report["faults"]), format_fault_json);
+  report.update(format_breakdown_json(scenario, run.hosts, run.summary, evaluation.freezes, faults));
   write_text_file(output.get_report_path(), serialize_report(report));
   write_text_file(output.get_report_page_path(), build_report_page(report, scenario, run.summary, run.site_loads));
   if (!run.history_paths.empty()) {
@@ -201,7 +196,8 @@ RunReport report_run(const Scenario& scenario, const std::filesystem::path& scen
   return {evaluation.violations.is_empty(),
           fmt::format("Scenario         {}: {} players, {} sites, {} s, {} faults\n{}{}", scenario.name,
                       scenario.players.size(), scenario.sites.size(), scenario.duration_s, faults.size(),
-                      format_figures_text(evaluation), format_resources_text(report)),
+                      format_figures_text(evaluation),
+                      format_resources_text(report) + format_worst_hosts_text(run.hosts, evaluation.freezes)),
           format_verdict_text(evaluation.violations)};
 }
 

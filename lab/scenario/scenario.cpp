@@ -72,7 +72,8 @@ Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierI
 
   const bool targets_edge = fault.target == FaultTarget::edge_site || fault.target == FaultTarget::handover_source ||
                             fault.target == FaultTarget::handover_destination;
-  if (!targets_edge && (fault.action == FaultAction::drain || fault.action == FaultAction::throttle_feed)) {
+  if (!targets_edge && (fault.action == FaultAction::drain || fault.action == FaultAction::throttle_feed ||
+                        fault.action == FaultAction::limit_cpu)) {
     reader.throw_error("target", fmt::format("action {} needs an edge target, but target is {}",
                                              reader.get_string("action"), reader.get_string("target")));
   }
@@ -85,6 +86,9 @@ Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierI
   }
   if (fault.action == FaultAction::throttle_feed) {
     fault.feed_kbit_per_s = reader.get_real("feed_kbit_per_s", 1, 1e8);
+  }
+  if (fault.action == FaultAction::limit_cpu) {
+    fault.cpu_percent = reader.get_real("cpu_percent", 1, 1000);
   }
   return fault;
 }

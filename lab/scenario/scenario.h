@@ -119,9 +119,11 @@ enum class FaultAction : std::uint8_t {
   drain,
   throttle_feed,  ///< Limits an edge's feed to Fault::feed_kbit_per_s.
   restart,        ///< SIGTERM, so an edge drains and a leader steps down; a new process starts once it has exited.
+  limit_cpu,      ///< Gives an edge a CPU quota of Fault::cpu_percent of the time that it used just before.
 };
-inline constexpr std::array<std::string_view, 8> fault_action_names{
-    "kill", "pause", "isolate", "restart_empty_disk", "restart_old_disk", "drain", "throttle_feed", "restart"};
+inline constexpr std::array<std::string_view, 9> fault_action_names{
+    "kill",  "pause",         "isolate", "restart_empty_disk", "restart_old_disk",
+    "drain", "throttle_feed", "restart", "limit_cpu"};
 
 enum class FaultTarget : std::uint8_t {
   edge_site,  ///< edge:SITE_ID
@@ -148,6 +150,7 @@ struct Fault {
   std::size_t target_index = 0;  ///< Of the site or the logic node, from 0.
   std::optional<double> duration_s;
   double feed_kbit_per_s = 0;
+  double cpu_percent = 0;
 };
 
 /// A node pauses for duration_s at start_s and then once per period_s, until end_s. It is no fault, so it excuses no

@@ -7,6 +7,8 @@
 #include "protocol/errors.h"
 #include "runner/output_directory.h"
 #include "runner/scenario_cluster.h"
+#include "runner/server_forecast.h"
+#include "scenario/generator/generator.h"
 #include "support/temporary_directory.h"
 
 namespace twinrender {
@@ -36,12 +38,40 @@ TEST(Placement, divides_the_load_by_weight) {
   EXPECT_THAT(placement.logic_hosts, ElementsAre(0, 1, 2));
 }
 
-TEST(Placement, keeps_sites_that_exchange_players_on_one_host) {
+TEST(Placement, balances_cpu_and_traffic_while_trams_cross_sites_with_several_servers) {
+  const Scenario scenario = generate_scenario({.player_count = 3000, .players_per_server = 30});
+  const std::vector<Host> hosts(15, {"host", "host"});
+  const Placement placement = compute_placement(scenario, hosts);
+  const ServerForecast forecast(scenario);
+  for (const double time_s : {10.0, 30.0, 50.0}) {
+    std::vector<int> session_counts(hosts.size());
+    std::vector<int> remote_stream_counts(hosts.size());
+    for (std::size_t player_index = 0; player_index < scenario.players.size(); ++player_index) {
+      if (const std::optional<std::size_t> server_index = forecast.find_server_index(player_index, time_s)) {
+        const std::array host_indexes{placement.player_hosts[player_index], placement.site_hosts[*server_index]};
+        for (const std::size_t host_index : host_indexes) {
+          ++session_counts[host_index];
+          remote_stream_counts[host_index] += host_indexes[0] != host_indexes[1] ? 1 : 0;
+        }
+      }
+    }
+    // The mean is 400 sessions. A random placement has about as many remote streams.
+    EXPECT_THAT(session_counts, testing::Each(testing::Le(480)));
+    EXPECT_THAT(remote_stream_counts, testing::Each(testing::Le(200)));
+  }
+}
+
+TEST(Placement, looks_for_an_overlap_on_the_hosts_whose_players_move) {
   Scenario scenario = create_row_of_sites({10, 10, 10, 10, 10, 10, 10, 10});
-  scenario.players.push_back({"west", {{0, {0, 0}}, {80, {3000, 0}}}});
-  scenario.players.push_back({"east", {{0, {4000, 0}}, {80, {7000, 0}}}});
-  EXPECT_THAT(compute_placement(scenario, std::vector<Host>{{"a", "a"}, {"b", "b"}}).site_hosts,
-              ElementsAre(0, 0, 0, 0, 1, 1, 1, 1));
+  scenario.players.insert(scenario.players.end(), 2, {"east", {{0, {5000, 0}}, {30, {6000, 0}}, {80, {6000, 0}}}});
+  scenario.players.push_back({"west", {{0, {2000, 0}}, {30, {3000, 0}}, {80, {3000, 0}}}});
+  scenario.faults = {{10, FaultAction::kill, FaultTarget::handover_source},
+                     {10, FaultAction::kill, FaultTarget::handover_source},
+                     {12, FaultAction::kill, FaultTarget::handover_destination}};
+  const Placement placement = compute_placement(scenario, std::vector<Host>(8, {"host", "host"}));
+  EXPECT_THAT(placement.overlap_fault_hosts,
+              ElementsAre(testing::Pair(0, placement.site_hosts[5]), testing::Pair(1, placement.site_hosts[2]),
+                          testing::Pair(2, placement.site_hosts[6])));
 }
 
 TEST(Placement, puts_a_player_where_it_spends_most_time) {
