@@ -8,9 +8,10 @@ namespace twinrender {
 
 /// Confirms that the entries of an AppendRequest are durable. Delivered in place of a request that the network drops,
 /// it makes the leader commit entries that no majority holds.
-[[nodiscard]] std::optional<Bytes> forge_append_reply(ByteView message);
+[[nodiscard]] std::optional<Bytes> forge_append_reply(ByteView message, TimePoint reply_time);
 
 /// Answers a PositionRequest with an empty log, so that the rejoin gate accepts any log that the node has.
-[[nodiscard]] std::optional<Bytes> forge_position_reply(ByteView message, const std::vector<Member>& members);
+[[nodiscard]] std::optional<Bytes> forge_position_reply(ByteView message, TimePoint reply_time,
+                                                        const std::vector<Member>& members);
 
 }  // namespace twinrender

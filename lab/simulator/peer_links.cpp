@@ -53,8 +53,10 @@ bool PeerLinks::try_forge_reply(SimulatedLogicNode& destination, ByteView messag
   if (envelope.kind != EnvelopeKind::consensus) {
     return false;
   }
-  const std::optional<Bytes> reply = forges_append ? forge_append_reply(envelope.body)
-                                                   : forge_position_reply(envelope.body, source_.get_seed_members());
+  const TimePoint reply_time = destination.read_clock();
+  const std::optional<Bytes> reply = forges_append
+                                         ? forge_append_reply(envelope.body, reply_time)
+                                         : forge_position_reply(envelope.body, reply_time, source_.get_seed_members());
   if (reply) {
     envelope.body = *reply;
     deliver_after(context_, peer_delay, destination.get_id(), source_, encode_message(envelope));

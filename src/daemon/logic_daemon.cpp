@@ -19,6 +19,7 @@
 #include "runtime/shared_memory_disk_record.h"
 #include "runtime/system_random.h"
 #include "runtime/tls/listener.h"
+#include "runtime/wall_clock_offset.h"
 
 namespace twinrender {
 namespace {
@@ -39,6 +40,7 @@ LogicSettings make_settings(const ClusterConfig& cluster, const LogicConfig& con
   settings.consensus.should_bootstrap = should_bootstrap;
   settings.consensus.snapshot_interval_entry_count = config.snapshot_interval_entry_count;
   settings.consensus.intact_disk_record = &disk_record;
+  settings.consensus.read_wall_clock_offset = read_wall_clock_offset;
   settings.consensus.random_seed = SystemRandom().draw<std::uint32_t>();
   for (const LogicConfig& node : cluster.logic_nodes) {
     settings.consensus.seed_members.push_back(node.get_member());

@@ -33,6 +33,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   Implementation(TimePoint now, const LogicSettings& settings, const Game& game, Disk& disk, PeerSender& peers,
                  MessageSender& edges)
       : settings_(settings),
+        game_(game),
         peers_(peers),
         now_(now),
         replica_(game),
@@ -62,6 +63,17 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void restore_snapshot(ByteView snapshot) override {
     feed_.suspend_subscriptions();
     replica_.restore_snapshot(snapshot);
+  }
+
+  [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot, std::span<const ByteView> entries) const override {
+    Replica replica(game_, settings_.epoch_order);
+    if (!snapshot.empty()) {
+      replica.restore_snapshot(snapshot);
+    }
+    for (const ByteView entry : entries) {
+      std::ignore = replica.apply_entry(entry);
+    }
+    return replica.get_state().get_hash();
   }
 
   [[nodiscard]] LoadLimits get_applied_limits() const {
@@ -279,6 +291,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   LogicSettings settings_;
+  const Game& game_;
   PeerSender& peers_;
   TimePoint now_;
   Replica replica_;

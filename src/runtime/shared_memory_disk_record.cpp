@@ -5,12 +5,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <climits>
 #include <cstring>
 #include <fstream>
 #include <utility>
 
 #include "logic/consensus/disk.h"
+#include "protocol/wire.h"
 
 namespace twinrender {
 namespace {
@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t boot_id_size = 36;
 constexpr std::size_t path_offset = sizeof(DiskState) + boot_id_size;
+/// One page, so that a killed process leaves either the previous contents or the new ones.
+constexpr std::size_t record_size_max = 4096;
 
 std::string format_record_name(const DiskState& state) {
   return fmt::format("{:016x}-{}", state.cluster_id, state.node_id);
@@ -26,7 +28,7 @@ std::string format_record_name(const DiskState& state) {
 
 /// Returns an empty string if the file cannot be read. The path in a record ends with a zero byte.
 std::string read_record(int directory_descriptor, const std::string& name) {
-  std::string contents(path_offset + PATH_MAX, '\0');
+  std::string contents(record_size_max, '\0');
   const int descriptor = ::openat(directory_descriptor, name.c_str(), O_RDONLY | O_CLOEXEC);
   contents.resize(std::max<ssize_t>(::read(descriptor, contents.data(), contents.size()), 0));
   ::close(descriptor);
@@ -72,17 +74,25 @@ SharedMemoryDiskRecord::~SharedMemoryDiskRecord() {
   ::close(directory_descriptor_);
 }
 
-bool SharedMemoryDiskRecord::confirm_state(const DiskState& loaded) {
-  const std::string contents = read_record(directory_descriptor_, format_record_name(loaded));
+std::optional<RecordContents> SharedMemoryDiskRecord::load_contents(const DiskState& loaded) {
+  const std::string file = read_record(directory_descriptor_, format_record_name(loaded));
   DiskState recorded;
-  if (contents.size() < sizeof recorded || !std::string_view(contents).substr(sizeof recorded).starts_with(origin_)) {
-    return false;
+  if (file.size() < sizeof recorded || !std::string_view(file).substr(sizeof recorded).starts_with(origin_)) {
+    return std::nullopt;
   }
-  std::memcpy(&recorded, contents.data(), sizeof recorded);
-  return loaded.covers_state(recorded);
+  std::memcpy(&recorded, file.data(), sizeof recorded);
+  const Bytes remainder(file.begin() + sizeof recorded + std::ssize(origin_), file.end());
+  WireReader reader(remainder);
+  std::uint8_t version = 0;
+  RecordFreshness freshness;
+  reader(version, freshness);
+  return reader.is_valid() && version == intact_disk_record_version
+             ? std::optional(RecordContents{recorded, std::move(freshness)})
+             : std::nullopt;
 }
 
-void SharedMemoryDiskRecord::store_state(const DiskState& state) {
+void SharedMemoryDiskRecord::store_contents(const RecordContents& contents) {
+  const DiskState& state = contents.disk_state;
   if (directory_descriptor_ < 0) {
     return;
   }
@@ -90,19 +100,20 @@ void SharedMemoryDiskRecord::store_state(const DiskState& state) {
     file_descriptor_ = ::openat(directory_descriptor_, format_record_name(state).c_str(),
                                 O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   }
-  std::string contents(sizeof state, '\0');
-  std::memcpy(contents.data(), &state, sizeof state);
-  contents += origin_;
-  // The state lies within one page, so a killed process leaves either the previous or the new one.
-  if (::pwrite(file_descriptor_, contents.data(), contents.size(), 0) != std::ssize(contents)) {
+  Bytes file;
+  WireWriter writer(file);
+  writer.write_raw(&state, sizeof state);
+  writer.write_raw(origin_.data(), origin_.size());
+  writer(intact_disk_record_version, contents.freshness);
+  if (file.size() > record_size_max || ::pwrite(file_descriptor_, file.data(), file.size(), 0) != std::ssize(file)) {
     log_warning_(fmt::format("cannot write the intact-disk record {}; the next start takes the full rejoin gate",
                              format_record_name(state)));
-    erase_state(state);
+    erase_contents(state);
     ::close(std::exchange(directory_descriptor_, -1));
   }
 }
 
-void SharedMemoryDiskRecord::erase_state(const DiskState& loaded) {
+void SharedMemoryDiskRecord::erase_contents(const DiskState& loaded) {
   ::close(std::exchange(file_descriptor_, -1));
   const std::string name = format_record_name(loaded);
   if (directory_descriptor_ >= 0 && ::unlinkat(directory_descriptor_, name.c_str(), 0) != 0 && errno != ENOENT) {

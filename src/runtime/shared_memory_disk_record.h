@@ -20,15 +20,15 @@ class SharedMemoryDiskRecord final : public IntactDiskRecord {
   SharedMemoryDiskRecord& operator=(const SharedMemoryDiskRecord&) = delete;
   ~SharedMemoryDiskRecord() override;
 
-  [[nodiscard]] bool confirm_state(const DiskState& loaded) override;
-  void store_state(const DiskState& state) override;
-  void erase_state(const DiskState& loaded) override;
+  [[nodiscard]] std::optional<RecordContents> load_contents(const DiskState& loaded) override;
+  void store_contents(const RecordContents& contents) override;
+  void erase_contents(const DiskState& loaded) override;
 
  private:
   void remove_orphaned_records(const std::filesystem::path& record_directory) const;
 
   std::function<void(const std::string&)> log_warning_;
-  /// The boot id and the data directory's path, which follow the DiskState in the file.
+  /// The boot id and the data directory's path, which lie between the DiskState and the RecordFreshness in the file.
   std::string origin_;
   int directory_descriptor_ = -1;
   int file_descriptor_ = -1;

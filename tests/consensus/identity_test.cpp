@@ -7,6 +7,7 @@
 #include "consensus/test_cluster.h"
 #include "logic/consensus/storage_format.h"
 #include "protocol/errors.h"
+#include "protocol/wire.h"
 
 namespace twinrender {
 namespace {
@@ -229,6 +230,90 @@ TEST(Migration, learner_does_not_delete_a_version_1_directory_that_lists_it_diff
     EXPECT_THAT(cluster.get_node(id).refusal, HasSubstr("took no part in the migration")) << "id=" << id;
     EXPECT_EQ(cluster.get_node(id).disk.get_files(), read_fixture("node-1"));
   }
+}
+
+/// A log of format version 1, whose entries after the membership have one term. All but the last are committed.
+struct Version1Log {
+  Term term = 2;
+  LogIndex snapshot_index = 0;
+  LogIndex last_index = 0;
+  /// Of the only entry that differs from the history of a TestCluster.
+  LogIndex foreign_index = 0;
+  Membership members{TestCluster::make_member(1, true), TestCluster::make_member(2, true),
+                     TestCluster::make_member(3, true)};
+
+  [[nodiscard]] SimulatedDisk::Files encode_files(const ReplicatedStateMachine& state_machine) const {
+    SimulatedDisk::Files files;
+    Bytes state;
+    for (LogIndex index = 2; index <= last_index; ++index) {
+      Bytes entry = encode_message(index == foreign_index ? 0 : index - 1);
+      entry.resize(ClusterSettings{}.entry_size);
+      if (index <= snapshot_index) {
+        state = encode_message(
+            std::array{index - 1, state_machine.compute_replay_hash(state, std::array{ByteView(entry)})});
+      } else {
+        std::ranges::copy(
+            encode_log_record(1, EntryRecord{{term, index - 1}, index - 1, {.term = term, .data = entry}}),
+            std::back_inserter(files[format_segment_name(1)]));
+      }
+    }
+    files[snapshot_file_name] = encode_snapshot({{term, snapshot_index}, {1, members}, state});
+    return files;
+  }
+};
+
+TEST(Migration, never_merges_a_foreign_log_and_continues_once_it_is_removed) {
+  const Version1Log own_log{.term = 3, .snapshot_index = 30, .last_index = 45};
+  for (const NodeId foreign_id : {1, 2, 3}) {
+    const std::map<std::string, Version1Log> foreign_logs{
+        {"longer, with a higher term", {9, 100, 120, 2}},
+        {"longer, with the same term", {3, 100, 120, 2}},
+        {"longer, with a lower term", {2, 100, 120, 2}},
+        {"shorter, with a higher term", {9, 10, 20, 2}},
+        {"overlapping, with a lower term", {2, 25, 40, 2}},
+        {"equal entries after another state", {3, 25, 40, 2}},
+        {"another last entry", {3, 30, 45, 45}},
+        {"a longer single voter's", {9, 100, 120, 2, {TestCluster::make_member(foreign_id, true)}}},
+        {"a shorter single voter's", {2, 10, 20, 2, {TestCluster::make_member(foreign_id, true)}}}};
+    for (const auto& [description, foreign_log] : foreign_logs) {
+      SCOPED_TRACE(fmt::format("foreign_id={}: {}", foreign_id, description));
+      TestCluster cluster({});
+      cluster.assume_history(44);
+      const auto encode_files = [&](NodeId id) {
+        return (id == foreign_id ? foreign_log : own_log).encode_files(cluster.get_node(id));
+      };
+      for (const NodeId id : {1, 2, 3}) {
+        cluster.restart_with_foreign_files(id, encode_files(id));
+      }
+      cluster.run_for(2s);
+      for (const NodeId id : {1, 2, 3}) {
+        EXPECT_THAT(cluster.get_node(id).refusal, HasSubstr(fmt::format("nodes [{}]", foreign_id)));
+        EXPECT_EQ(cluster.get_node(id).disk.get_files(), encode_files(id));
+        cluster.restart_with_files(id, id == foreign_id ? SimulatedDisk::Files{} : encode_files(id));
+      }
+      EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+    }
+  }
+}
+
+TEST(Migration, voter_that_lags_behind_the_snapshots_copies_the_log) {
+  TestCluster cluster({});
+  cluster.assume_history(44);
+  for (const auto& [id, log] : std::map<NodeId, Version1Log>{{1, {2, 5, 10}}, {2, {3, 30, 44}}, {3, {3, 44, 45}}}) {
+    cluster.restart_with_files(id, log.encode_files(cluster.get_node(id)));
+  }
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+}
+
+TEST(Migration, foreign_learner_does_not_replace_the_voters_logs) {
+  MigratingCluster cluster;
+  for (const NodeId id : {1, 2, 3}) {
+    cluster.get_node(id).has_foreign_data = true;
+  }
+  cluster.restart_with_foreign_files(4, Version1Log{90, 100, 120, 2}.encode_files(cluster.get_node(4)));
+  cluster.run_for(2s);
+  EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr("nodes [4]"));
+  EXPECT_EQ(cluster.get_node(1).disk.get_files(), read_fixture("node-1"));
 }
 
 // Release ff23b87 stops at a record whose version is not 1.

@@ -102,6 +102,138 @@ TEST(IntactDisk, disk_that_lacks_only_the_term_of_a_vote_takes_the_full_gate) {
   cluster.expect_follower_to_await(cluster.leader_id);
 }
 
+/// The follower's files and record are saved, and it later returns to them.
+struct StaleRecordCluster : KillableCluster {
+  void run_follower_elsewhere() {
+    follower.record.reboot_machine();
+    start_node(follower_id);
+    ASSERT_TRUE(wait_for_progress({follower_id}, 1s));
+  }
+
+  /// Afterwards only the follower and the dead leader hold the latest entries.
+  void commit_without_other_voter() {
+    stop_node(other_id);
+    run_for(commit_duration);
+    stop_node(leader_id);
+    stop_node(follower_id);
+  }
+
+  void restart_with_stale_record() {
+    follower.record = record;
+    restart_with_files(follower_id, files);
+  }
+
+  void expect_no_progress_without_leader() {
+    start_node(other_id);
+    expect_follower_to_await(leader_id);
+    EXPECT_FALSE(is_caught_up(other_id));
+    start_node(leader_id);
+    EXPECT_TRUE(wait_for_progress({1, 2, 3}, 1s));
+  }
+
+  static constexpr Duration commit_duration = 500ms;
+  Node& follower = get_node(follower_id);
+  SimulatedDisk::Files files = follower.disk.get_files();
+  SimulatedIntactDiskRecord record = follower.record;
+};
+
+TEST(StaleRecord, is_refused_after_a_run_on_another_machine) {
+  StaleRecordCluster cluster;
+  cluster.run_follower_elsewhere();
+  cluster.commit_without_other_voter();
+  cluster.restart_with_stale_record();
+  cluster.expect_no_progress_without_leader();
+}
+
+TEST(StaleRecord, is_refused_by_a_voter_that_has_rebooted_since) {
+  StaleRecordCluster cluster;
+  cluster.run_follower_elsewhere();
+  cluster.get_node(cluster.other_id).record.reboot_machine();
+  cluster.start_node(cluster.other_id);
+  ASSERT_TRUE(cluster.wait_for_progress({cluster.other_id}, 1s));
+  cluster.commit_without_other_voter();
+  cluster.restart_with_stale_record();
+  cluster.expect_no_progress_without_leader();
+}
+
+TEST(StaleRecord, is_not_confirmed_by_a_peers_after_all_voters_ran_as_another_user) {
+  StaleRecordCluster cluster;
+  const SimulatedIntactDiskRecord other_record = cluster.get_node(cluster.other_id).record;
+  for (const NodeId id : {1, 2, 3}) {
+    cluster.get_node(id).record.reboot_machine();
+  }
+  cluster.restart_all_nodes();
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+  cluster.commit_without_other_voter();
+  cluster.get_node(cluster.other_id).record = other_record;
+  cluster.restart_with_stale_record();
+  cluster.expect_no_progress_without_leader();
+}
+
+/// Whether the wall clock is corrected after the revert.
+class MemorySnapshot : public testing::TestWithParam<bool> {
+ protected:
+  void revert_clocks() {
+    cluster.follower.lost_time = StaleRecordCluster::commit_duration;
+    cluster.follower.wall_clock_offset = GetParam() ? cluster.follower.lost_time : 0s;
+  }
+
+  StaleRecordCluster cluster;
+};
+
+TEST_P(MemorySnapshot, of_a_stopped_process_takes_the_full_gate) {
+  cluster.commit_without_other_voter();
+  revert_clocks();
+  cluster.restart_with_stale_record();
+  cluster.expect_no_progress_without_leader();
+}
+
+TEST_P(MemorySnapshot, of_a_running_process_takes_the_full_gate) {
+  // The first process is the snapshot, and an intact restart stands for its continuation.
+  const SimulatedDisk disk = cluster.follower.disk;
+  std::unique_ptr<Consensus> process = std::move(cluster.follower.consensus);
+  const std::pair state(cluster.follower.applied_count, cluster.follower.state_hash);
+  cluster.start_node(cluster.follower_id);
+  cluster.commit_without_other_voter();
+  revert_clocks();
+  cluster.follower.disk = disk;
+  cluster.follower.record = cluster.record;
+  cluster.follower.consensus = std::move(process);
+  cluster.follower.history_size_at_start = 0;
+  cluster.follower.inbox.clear();
+  std::tie(cluster.follower.applied_count, cluster.follower.state_hash) = state;
+  cluster.expect_no_progress_without_leader();
+}
+
+INSTANTIATE_TEST_SUITE_P(All, MemorySnapshot, testing::Bool());
+
+TEST(WallClockStep, beside_a_dead_voter_costs_no_election_and_no_later_intact_restart) {
+  for (const std::uint64_t seed : get_seed_range(30)) {
+    KillableCluster cluster(seed);
+    cluster.stop_node(cluster.other_id);
+    const std::vector<NodeId> ids{cluster.leader_id, cluster.follower_id};
+    const Term term = cluster.get_node(cluster.leader_id).consensus->get_status().term;
+    const Duration step = seed % 2 == 0 ? Duration(1h) : -10s;
+    cluster.get_node(cluster.leader_id).wall_clock_offset = seed % 3 == 0 ? 0s : step;
+    cluster.get_node(cluster.follower_id).wall_clock_offset = seed % 3 == 1 ? 0s : step;
+    ASSERT_TRUE(cluster.wait_for_progress(ids, 4 * tick_period)) << "seed=" << seed;
+    EXPECT_EQ(cluster.get_node(cluster.leader_id).consensus->get_status().term, term);
+    cluster.start_node(cluster.leader_id);
+    cluster.start_node(cluster.follower_id);
+    ASSERT_TRUE(cluster.wait_for_progress(ids, 400ms)) << "seed=" << seed;
+  }
+}
+
+TEST(WallClockStep, during_a_partition_beside_a_dead_voter_is_refuted_afterwards) {
+  KillableCluster cluster;
+  cluster.stop_node(cluster.other_id);
+  cluster.isolate_node(cluster.follower_id);
+  cluster.get_node(cluster.follower_id).wall_clock_offset = 1h;
+  cluster.run_for(5s);
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({cluster.leader_id, cluster.follower_id}, 1s));
+}
+
 class SharedMemoryRecord : public testing::Test {
  protected:
   SharedMemoryRecord() { fs::create_directories(data_directory); }
@@ -109,6 +241,10 @@ class SharedMemoryRecord : public testing::Test {
 
   static void ignore_warning(const std::string& /*cause*/) {}
   SharedMemoryDiskRecord open_record() { return {data_directory, ignore_warning, parent_directory}; }
+  bool is_confirmed(const DiskState& loaded) {
+    const std::optional<RecordContents> contents = open_record().load_contents(loaded);
+    return contents && loaded.covers_state(contents->disk_state) && contents->freshness.generation.number == 9;
+  }
 
   const fs::path parent_directory = fs::temp_directory_path() / fmt::format("twinrender-record-test-{}", ::getpid());
   const fs::path data_directory = parent_directory / "data";
@@ -117,31 +253,31 @@ class SharedMemoryRecord : public testing::Test {
 };
 
 TEST_F(SharedMemoryRecord, confirms_only_the_same_directory_with_the_stored_or_a_later_state) {
-  EXPECT_FALSE(open_record().confirm_state(state));
-  open_record().store_state(state);
-  EXPECT_TRUE(open_record().confirm_state(state));
-  EXPECT_TRUE(open_record().confirm_state({7, 1, 6, {4, 1}, 6, 99}));
+  EXPECT_FALSE(is_confirmed(state));
+  open_record().store_contents({state, {.generation = {9, 8}}});
+  EXPECT_TRUE(is_confirmed(state));
+  EXPECT_TRUE(is_confirmed({7, 1, 6, {4, 1}, 6, 99}));
   for (const DiskState& other : std::initializer_list<DiskState>{{8, 1, 5, {3, 20}, 4, 100},
                                                                  {7, 2, 5, {3, 20}, 4, 100},
                                                                  {7, 1, 4, {3, 20}, 4, 100},
                                                                  {7, 1, 5, {3, 19}, 4, 100},
                                                                  {7, 1, 5, {3, 20}, 3, 101},
                                                                  {7, 1, 5, {3, 20}, 4, 99}}) {
-    EXPECT_FALSE(open_record().confirm_state(other));
+    EXPECT_FALSE(is_confirmed(other));
   }
-  EXPECT_FALSE(SharedMemoryDiskRecord(parent_directory / "dat", ignore_warning, parent_directory).confirm_state(state));
-  open_record().erase_state(state);
-  EXPECT_FALSE(open_record().confirm_state(state));
+  EXPECT_FALSE(SharedMemoryDiskRecord(parent_directory / "dat", ignore_warning, parent_directory).load_contents(state));
+  open_record().erase_contents(state);
+  EXPECT_FALSE(is_confirmed(state));
 }
 
 TEST_F(SharedMemoryRecord, ignores_a_directory_that_others_can_write) {
-  open_record().store_state(state);
+  open_record().store_contents({state, {.generation = {9, 8}}});
   fs::permissions(record_directory, fs::perms::all);
-  EXPECT_FALSE(open_record().confirm_state(state));
+  EXPECT_FALSE(is_confirmed(state));
 }
 
 TEST_F(SharedMemoryRecord, removes_the_records_of_deleted_data_directories) {
-  open_record().store_state(state);
+  open_record().store_contents({state, {.generation = {9, 8}}});
   fs::remove(data_directory);
   const SharedMemoryDiskRecord other(parent_directory, ignore_warning, parent_directory);
   EXPECT_TRUE(fs::is_empty(record_directory));

@@ -75,6 +75,8 @@ class FaultInjector {
         [&] { roll_back_disk(id); },
         [&] { roll_back_disk(id); },
         [&] { roll_back_beside_lagging_minority(); },
+        [&] { return_to_stale_record(); },
+        [&] { node.wall_clock_offset += draw_duration(2s) - 1s; },
         [&] { cluster_.restart_all_nodes(); },
         [&] { start_on_foreign_disk(id); },
         [&] { node.disk.set_blocked(true); },
@@ -102,8 +104,8 @@ class FaultInjector {
   }
 
   void halt_node(NodeId id) {
-    if (std::optional<Consensus>& consensus = cluster_.get_node(id).consensus) {
-      consensus->halt(cluster_.get_time());
+    if (const std::unique_ptr<Consensus>& consensus = cluster_.get_node(id).consensus) {
+      consensus->halt(cluster_.get_node(id).read_clock());
     }
   }
 
@@ -136,22 +138,53 @@ class FaultInjector {
     cluster_.start_node(id);
   }
 
-  /// The worst case for the gate: the nodes that lag and the one that forgets form a majority.
   void roll_back_beside_lagging_minority() {
     end_faults();
-    const NodeId voter_count = std::min<NodeId>(2 * rollback_count_max_ + 1, settings_.voter_count);
-    const NodeId first_id = draw_number(voter_count);
-    const auto get_id = [&](NodeId offset) { return (first_id + offset) % voter_count + 1; };
+    const NodeId id = 1 + draw_number(get_odd_voter_count());
+    old_files_[id] = cluster_.get_node(id).disk.get_files();
+    commit_and_isolate_holders(id, draw_duration(600ms));
+    roll_back_disk(id);
+  }
+
+  /// The node runs on another machine in between, or its machine returns to a memory snapshot.
+  void return_to_stale_record() {
+    end_faults();
+    const NodeId id = 1 + draw_number(get_odd_voter_count());
+    TestCluster::Node& node = cluster_.get_node(id);
+    const SimulatedDisk::Files files = node.disk.get_files();
+    const SimulatedIntactDiskRecord record = node.record;
+    const bool is_snapshot = draw_number(2) == 0;
+    if (!is_snapshot) {
+      reboot_machine(id);
+      (void)cluster_.wait_for_progress({id}, draw_duration(500ms));
+    }
+    const Duration duration = 250ms + draw_duration(350ms);
+    commit_and_isolate_holders(id, duration);
+    if (claim_rollback(id)) {
+      cluster_.stop_node(id);
+      node.record = record;
+      node.lost_time += is_snapshot ? duration : 0s;
+      node.wall_clock_offset += is_snapshot ? duration : 0s;
+      cluster_.restart_with_files(id, files);
+    }
+  }
+
+  [[nodiscard]] NodeId get_odd_voter_count() const {
+    return std::min<NodeId>(2 * rollback_count_max_ + 1, settings_.voter_count);
+  }
+
+  /// The worst case for the gate: if id forgets the commits of duration, it and the nodes that lag form a majority.
+  void commit_and_isolate_holders(NodeId id, Duration duration) {
+    const NodeId voter_count = get_odd_voter_count();
+    const auto get_id = [&](NodeId offset) { return (id - 1 + offset) % voter_count + 1; };
     for (NodeId offset = 1; offset <= rollback_count_max_; ++offset) {
       cluster_.isolate_node(get_id(offset));
     }
-    old_files_[get_id(0)] = cluster_.get_node(get_id(0)).disk.get_files();
-    cluster_.run_for(draw_duration(600ms));
+    cluster_.run_for(duration);
     cluster_.network = {};
     for (NodeId offset = rollback_count_max_ + 1; offset < voter_count; ++offset) {
       cluster_.isolate_node(get_id(offset));
     }
-    roll_back_disk(get_id(0));
   }
 
   /// The node counts as rolled back, since end_faults() empties its disk.
@@ -187,14 +220,15 @@ class FaultInjector {
     }
     if (const NodeId leader_id = cluster_.get_leader_id(); leader_id != 0) {
       Consensus& leader = *cluster_.get_node(leader_id).consensus;
-      (void)(draw_number(3) == 0 ? leader.remove_member(cluster_.get_time(), extra_id_)
-                                 : leader.add_member(cluster_.get_time(), TestCluster::make_member(extra_id_, true)));
+      const TimePoint now = cluster_.get_node(leader_id).read_clock();
+      (void)(draw_number(3) == 0 ? leader.remove_member(now, extra_id_)
+                                 : leader.add_member(now, TestCluster::make_member(extra_id_, true)));
     }
   }
 
   void transfer_leadership() {
     if (const NodeId leader_id = cluster_.get_leader_id(); leader_id != 0) {
-      cluster_.get_node(leader_id).consensus->transfer_leadership(cluster_.get_time());
+      cluster_.get_node(leader_id).consensus->transfer_leadership(cluster_.get_node(leader_id).read_clock());
     }
   }
 

@@ -154,7 +154,8 @@ TEST_F(Rejoin, cold_restart_copies_the_log_before_any_election) {
 TEST_F(Rejoin, corrupt_files_are_set_aside_and_recovered_from_peers) {
   cluster.run_for(5s);
   SimulatedDisk::Files files = cluster.get_node(follower_id).disk.get_files();
-  const std::size_t file_count = files.size();
+  // A corrupt record-generation only invalidates the intact-disk record.
+  const std::size_t file_count = files.size() - files.count("record-generation");
   for (auto& [name, data] : files) {
     data[data.size() / 2] ^= 1U;
   }
@@ -226,7 +227,7 @@ TEST(Compaction, disk_use_levels_off_and_nodes_take_turns) {
     int changed_count = 0;
     for (const NodeId id : {1, 2, 3}) {
       const SimulatedDisk::Files& files = cluster.get_node(id).disk.get_files();
-      ASSERT_LE(files.size(), 4);
+      ASSERT_LE(files.size(), 5);
       if (files.contains("snapshot") && std::exchange(snapshots[id], files.at("snapshot")) != files.at("snapshot")) {
         ++changed_count;
       }

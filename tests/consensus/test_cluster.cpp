@@ -27,7 +27,8 @@ TestCluster::Node::Node(TestCluster& owner, NodeId node_id)
   settings = {.node_id = node_id,
               .should_bootstrap = true,
               .snapshot_interval_entry_count = common.snapshot_interval_entry_count,
-              .intact_disk_record = &record};
+              .intact_disk_record = &record,
+              .read_wall_clock_offset = [this] { return wall_clock_offset; }};
   for (NodeId id = 1; id <= common.voter_count + common.learner_count; ++id) {
     settings.seed_members.push_back(make_member(id, id <= common.voter_count));
   }
@@ -47,7 +48,7 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
       conditions.blocked_links.contains({settings.node_id, peer.id}) ||
       draw(std::max(conditions.loss_percent, receiver.ingress.fault_percent))) {
     if (cluster.settings_.planted_bug == ConsensusBug::acknowledge_before_commit) {
-      if (std::optional<Bytes> reply = forge_append_reply(message)) {
+      if (std::optional<Bytes> reply = forge_append_reply(message, receiver.read_clock())) {
         inbox.emplace(cluster.now_ + conditions.delay_min, std::pair(peer.id, std::move(*reply)));
       }
     }
@@ -115,6 +116,14 @@ void TestCluster::Node::restore_snapshot(ByteView snapshot) {
   ++restored_snapshot_count;
 }
 
+std::uint64_t TestCluster::Node::compute_replay_hash(ByteView snapshot, std::span<const ByteView> entries) const {
+  std::uint64_t hash = snapshot.empty() ? 0 : decode_message<std::array<std::uint64_t, 2>>(snapshot).value()[1];
+  for (const ByteView entry : entries) {
+    hash = extend_hash(hash, decode_message<std::uint64_t>(entry).value());
+  }
+  return hash;
+}
+
 TestCluster::TestCluster(const ClusterSettings& settings) : random(settings.seed), settings_(settings) {
   for (NodeId id = 1; id <= settings.voter_count + settings.learner_count; ++id) {
     start_node(id);
@@ -140,7 +149,7 @@ void TestCluster::start_node(NodeId id) {
   node.applied_count = node.state_hash = node.remaining_part_count = 0;
   node.history_size_at_start = history_.size();
   node.settings.random_seed = random();
-  node.consensus.emplace(now_, node.settings, node.disk, node, node);
+  node.consensus = std::make_unique<Consensus>(node.read_clock(), node.settings, node.disk, node, node);
 }
 
 void TestCluster::stop_node(NodeId id) {
@@ -217,7 +226,7 @@ bool TestCluster::wait_for_progress(const std::vector<NodeId>& ids, Duration tim
 bool TestCluster::add_member(const Member& member, Duration timeout) {
   return repeat_on_leader(
       [&](Consensus& leader) {
-        (void)leader.add_member(now_, member);
+        (void)leader.add_member(get_node(get_leader_id()).read_clock(), member);
         return std::ranges::count(leader.get_members(), member) == 1;
       },
       timeout);
@@ -226,7 +235,7 @@ bool TestCluster::add_member(const Member& member, Duration timeout) {
 bool TestCluster::remove_member(NodeId id, Duration timeout) {
   return repeat_on_leader(
       [&](Consensus& leader) {
-        (void)leader.remove_member(now_, id);
+        (void)leader.remove_member(get_node(get_leader_id()).read_clock(), id);
         return find_member(leader.get_members(), id) == nullptr;
       },
       timeout);
@@ -275,7 +284,9 @@ TimePoint TestCluster::get_next_event_time(const Node& node) {
     return never;
   }
   const TimePoint arrival_time = node.inbox.empty() ? never : node.inbox.begin()->first;
-  return std::max(node.resume_time, std::min({node.consensus->get_deadline(), node.disk.get_deadline(), arrival_time}));
+  const TimePoint deadline = node.consensus->get_deadline();
+  return std::max(node.resume_time, std::min({deadline == never ? never : deadline + node.lost_time,
+                                              node.disk.get_deadline(), arrival_time}));
 }
 
 void TestCluster::run_next_event(TimePoint end_time) {
@@ -299,13 +310,13 @@ void TestCluster::run_next_event(TimePoint end_time) {
 /// After a pause the timer comes before the waiting messages, which is the worse order.
 void TestCluster::run_node_event(Node& node) {
   try {
-    if (node.consensus->get_deadline() <= now_) {
-      node.consensus->handle_timeout(now_);
+    if (node.consensus->get_deadline() <= node.read_clock()) {
+      node.consensus->handle_timeout(node.read_clock());
     } else if (const std::optional<DiskCompletion> completion = node.disk.take_completion()) {
-      node.consensus->handle_disk_completion(now_, *completion);
+      node.consensus->handle_disk_completion(node.read_clock(), *completion);
     } else {
       const auto [sender_id, message] = std::move(node.inbox.extract(node.inbox.begin()).mapped());
-      node.consensus->handle_message(now_, sender_id, message);
+      node.consensus->handle_message(node.read_clock(), sender_id, message);
     }
   } catch (const DiskError& error) {
     node.disk_error = error.what();
@@ -332,7 +343,7 @@ void TestCluster::submit_entries() {
     if (node.consensus && node.resume_time <= now_ && node.consensus->get_status().is_ready_leader) {
       Bytes entry = encode_message(++submitted_count_);
       entry.resize(settings_.entry_size);
-      node.consensus->submit_entry(now_, std::move(entry));
+      node.consensus->submit_entry(node.read_clock(), std::move(entry));
     }
   }
 }

@@ -64,12 +64,18 @@ class TestCluster {
     void apply_entry(TimePoint now, ByteView entry) override;
     bool append_snapshot_part(Bytes& output) override;
     void restore_snapshot(ByteView snapshot) override;
+    [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot,
+                                                    std::span<const ByteView> entries) const override;
+    [[nodiscard]] TimePoint read_clock() const { return cluster.now_ - lost_time; }
 
     TestCluster& cluster;
     ConsensusSettings settings;
     SimulatedDisk disk;
     SimulatedIntactDiskRecord record;
-    std::optional<Consensus> consensus;
+    std::unique_ptr<Consensus> consensus;
+    /// How far the monotonic clock is behind the cluster's time.
+    Duration lost_time{};
+    Duration wall_clock_offset{};
     TimePoint resume_time = distant_past;
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
     std::map<NodeId, TimePoint> last_arrival_times;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "logic/consensus/entry_applier.h"
+#include "logic/consensus/generation_table.h"
 #include "logic/consensus/membership.h"
 #include "logic/consensus/raft_participant.h"
 #include "logic/consensus/recovery.h"
@@ -11,6 +12,11 @@
 
 namespace twinrender {
 namespace {
+
+/// A node in Raft exchanges generations and clock readings with every voter this often.
+constexpr Duration gossip_interval = 1s;
+/// A node that suspects lost time leaves Raft unless the voters refute that within this time.
+constexpr Duration suspension_timeout = 200ms;
 
 ConsensusSettings validate_settings(ConsensusSettings settings) {
   std::ranges::sort(settings.seed_members, {}, &Member::id);
@@ -32,8 +38,17 @@ class Consensus::Implementation {
   Implementation(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,
                  ReplicatedStateMachine& state_machine)
       : context(validate_settings(std::move(settings)), disk, peers),
-        recovery(now, context),
+        recovery(now, context, state_machine),
         applier(context, state_machine) {}
+
+  /// Begins every call that can change state.
+  void start_call(TimePoint now) {
+    context.channel.set_time(now);
+    if (context.lost_time_detector.update_wall_clock(context.settings.read_wall_clock_offset()) &&
+        context.store.get_identity().cluster_id != 0) {
+      suspect_lost_time(now, 0);
+    }
+  }
 
   void handle_message(TimePoint now, NodeId sender_id, ByteView bytes) {
     std::optional<PeerMessage> message = decode_peer_message(bytes);
@@ -51,7 +66,7 @@ class Consensus::Implementation {
       return;
     }
     foreign_peers.erase(sender_id);
-    if (const auto* request = std::get_if<IdentityRequest>(&message->body)) {
+    if (const auto* request = std::get_if<IdentityRequest>(&message->body); request != nullptr && cluster_id != 0) {
       context.channel.send_message(sender_id, make_identity_reply(context, request->nonce));
     }
     // An empty node that cannot reach a majority learns no id, and must not block the gates of those that can.
@@ -59,7 +74,11 @@ class Consensus::Implementation {
     if (cluster_id == 0) {
       const auto* request = std::get_if<PositionRequest>(&message->body);
       if (request != nullptr && context.log.get_last_index() == 0) {
-        context.channel.send_message(sender_id, make_position_reply(context, request->nonce));
+        PositionReply reply = make_position_reply(context, request->nonce);
+        // The sender may be foreign. This node learns the generations in its own gate, which has not begun.
+        reply.known_generations = request->known_generations;
+        reply.request_time = message->send_time;
+        context.channel.send_message(sender_id, std::move(reply));
       }
       recovery.handle_message(now, sender_id, *message);
     } else if (message->cluster_id == cluster_id ||
@@ -89,44 +108,80 @@ class Consensus::Implementation {
   }
 
   void handle_member_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
+    if (context.lost_time_detector.has_peer_clock_jumped(now, sender_id, message)) {
+      suspect_lost_time(now, sender_id);
+    }
+    if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
+      context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
+      resolve_suspicion();
+      learn_generations(reply->known_generations);
+    }
     if (const auto* position_request = std::get_if<PositionRequest>(&message.body)) {
+      // A record that this start cannot see will lack these generations, so it must not confirm the directory again.
+      context.store.set_generation(context.generation);
+      learn_generations(position_request->known_generations);
       PositionReply reply = make_position_reply(context, position_request->nonce);
-      reply.has_recovered = participant && recovery.can_vote();
-      reply.is_leader = participant && participant->get_leader() != nullptr;
+      reply.has_recovered = is_in_raft() && recovery.can_vote();
+      reply.is_leader = is_in_raft() && participant.value().get_leader() != nullptr;
+      reply.request_time = message.send_time;
       context.channel.send_message(sender_id, std::move(reply));
     } else if (const auto* copy_request = std::get_if<CopyRequest>(&message.body)) {
       context.channel.send_message(sender_id, context.copy_server.serve_request(now, sender_id, *copy_request));
-    } else if (participant) {
-      participant->handle_message(now, sender_id, message);
-    } else if (!applier.is_halted()) {
+    } else if (is_in_raft()) {
+      participant.value().handle_message(now, sender_id, message);
+    } else if (!participant && !applier.is_halted()) {
       recovery.handle_message(now, sender_id, message);
     }
   }
 
-  /// Must precede every vote or acknowledgement that depends on the store's progress.
-  void record_durable_state() const {
-    if (context.is_disk_intact && context.settings.intact_disk_record != nullptr) {
-      context.settings.intact_disk_record->store_state(context.store.get_durable_state());
+  void handle_timeout(TimePoint now) {
+    if (is_in_raft()) {
+      participant.value().handle_timeout(now);
+    } else if (participant && now >= get_suspension_deadline()) {
+      participant.reset();
+      recovery.restart_gate(now);
+    } else if (!participant && !applier.is_halted()) {
+      recovery.handle_timeout(now);
     }
   }
+
+  [[nodiscard]] TimePoint get_deadline() const {
+    if (applier.is_halted()) {
+      return never;
+    }
+    if (is_in_raft()) {
+      return std::min(applier.get_deadline(), participant.value().get_deadline());
+    }
+    return std::min({applier.get_deadline(), participant ? get_suspension_deadline() : recovery.get_deadline(),
+                     context.lost_time_detector.is_suspect() ? gossip_time_ : never});
+  }
+
+  /// A suspicion of lost time suspends the participant, as if its process were paused.
+  [[nodiscard]] bool is_in_raft() const { return participant && !context.lost_time_detector.is_suspect(); }
 
   /// Ends every call that can change state. Messages leave before the state machine runs, since peers wait for them.
   void finish_call(TimePoint now) {
     if (applier.is_halted()) {
       return;
     }
-    if (participant && participant->must_stop()) {
-      if (const auto& source = participant->get_copy_source()) {
+    if (is_in_raft() && participant.value().must_stop()) {
+      if (const auto& source = participant.value().get_copy_source()) {
         recovery.start_copy(now, source->id, source->target);
       }
       participant.reset();
     }
     if (!participant && recovery.advance_phase(now)) {
-      record_durable_state();
+      context.update_record();
       participant.emplace(now, context, recovery.can_vote());
     }
-    if (participant) {
-      participant->flush_outputs(now);
+    if (!context.lost_time_detector.is_suspect()) {
+      context.channel.release_held_messages();
+    }
+    if (is_in_raft()) {
+      participant.value().flush_outputs(now);
+    }
+    if (now >= gossip_time_ && (participant || context.lost_time_detector.is_suspect())) {
+      send_gossip(now);
     }
     context.disk_monitor.update_wait(now, context.store.has_pending_write());
     // A log without an identity may yet be discarded. The state machine may submit an entry while it applies one.
@@ -142,7 +197,8 @@ class Consensus::Implementation {
   }
 
   std::optional<std::string> change_membership(TimePoint now, const auto& change) {
-    RaftLeader* leader = participant ? participant->get_leader() : nullptr;
+    start_call(now);
+    RaftLeader* leader = is_in_raft() ? participant.value().get_leader() : nullptr;
     if (leader == nullptr) {
       return fmt::format("node {} is not the leader", context.settings.node_id);
     }
@@ -159,6 +215,42 @@ class Consensus::Implementation {
   std::map<NodeId, ClusterId> foreign_peers;
 
  private:
+  void suspect_lost_time(TimePoint now, NodeId jumped_peer_id) {
+    context.lost_time_detector.start_suspicion(now, context.random(), jumped_peer_id);
+    context.erase_record();
+    if (!participant && !applier.is_halted()) {
+      recovery.restart_gate(now);
+    }
+    send_gossip(now);
+    resolve_suspicion();
+    context.update_record();
+  }
+
+  void resolve_suspicion() {
+    context.lost_time_detector.resolve_suspicion(context.settings.node_id, context.log.get_latest_members());
+  }
+
+  [[nodiscard]] TimePoint get_suspension_deadline() const {
+    return context.lost_time_detector.get_suspicion_time() + suspension_timeout;
+  }
+
+  void learn_generations(const GenerationTable& generations) {
+    merge_generations(context.known_generations, generations, context.log.get_latest_members());
+    context.update_record();
+  }
+
+  void send_gossip(TimePoint now) {
+    LostTimeDetector& detector = context.lost_time_detector;
+    gossip_time_ = now + (detector.is_suspect() ? RejoinGate::request_interval : gossip_interval);
+    detector.retain_voters(context.log.get_latest_members());
+    for (const Member& voter : get_voters(context.log.get_latest_members())) {
+      if (voter.id != context.settings.node_id) {
+        context.channel.send_message(
+            voter.id, PositionRequest{detector.is_suspect() ? detector.get_nonce() : 0, context.known_generations});
+      }
+    }
+  }
+
   void apply_entries(TimePoint now) {
     applier.apply_entries(now, context.log.get_commit_index());
     if (participant && applier.advance_snapshot(now)) {
@@ -167,53 +259,49 @@ class Consensus::Implementation {
   }
 
   bool is_applying_ = false;
+  TimePoint gossip_time_ = distant_past;
 };
 
 Consensus::Consensus(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,
                      ReplicatedStateMachine& state_machine)
     : implementation_(std::make_unique<Implementation>(now, std::move(settings), disk, peers, state_machine)) {
+  implementation_->start_call(now);
   implementation_->finish_call(now);
 }
 
 Consensus::~Consensus() = default;
 
 void Consensus::handle_message(TimePoint now, NodeId sender_id, ByteView message) {
+  implementation_->start_call(now);
   implementation_->handle_message(now, sender_id, message);
   implementation_->finish_call(now);
 }
 
 void Consensus::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
+  implementation_->start_call(now);
   implementation_->context.store.handle_completion(completion);
-  implementation_->record_durable_state();
+  implementation_->context.update_record();
   if (completion.queue == DiskQueue::log) {
     implementation_->context.disk_monitor.handle_completion(now);
   }
-  implementation_->context.channel.release_held_messages();
   implementation_->finish_call(now);
 }
 
 void Consensus::handle_timeout(TimePoint now) {
-  if (implementation_->participant) {
-    implementation_->participant->handle_timeout(now);
-  } else if (!implementation_->applier.is_halted()) {
-    implementation_->recovery.handle_timeout(now);
-  }
+  implementation_->start_call(now);
+  implementation_->handle_timeout(now);
   implementation_->finish_call(now);
 }
 
 TimePoint Consensus::get_deadline() const {
-  const Implementation& node = *implementation_;
-  if (node.applier.is_halted()) {
-    return never;
-  }
-  return std::min(node.applier.get_deadline(),
-                  node.participant ? node.participant->get_deadline() : node.recovery.get_deadline());
+  return implementation_->get_deadline();
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): callers move the entry in, however the log stores it.
 bool Consensus::submit_entry(TimePoint now, Bytes entry) {
+  implementation_->start_call(now);
   RaftLeader* leader = implementation_->get_ready_leader();
-  if (leader == nullptr || !leader->submit_entry(now, EntryKind::command, entry)) {
+  if (leader == nullptr || !implementation_->is_in_raft() || !leader->submit_entry(now, EntryKind::command, entry)) {
     return false;
   }
   implementation_->finish_call(now);
@@ -229,6 +317,7 @@ std::optional<std::string> Consensus::remove_member(TimePoint now, NodeId id) {
 }
 
 void Consensus::transfer_leadership(TimePoint now) {
+  implementation_->start_call(now);
   if (RaftLeader* leader = implementation_->get_ready_leader()) {
     leader->transfer_leadership(now);
   }

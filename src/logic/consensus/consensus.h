@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -41,6 +42,9 @@ class ReplicatedStateMachine {
   /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
+  /// Returns the hash of a separate state that starts from snapshot, which may be empty, and applies entries.
+  [[nodiscard]] virtual std::uint64_t compute_replay_hash(ByteView snapshot,
+                                                          std::span<const ByteView> entries) const = 0;
 };
 
 struct ConsensusSettings {
@@ -54,6 +58,8 @@ struct ConsensusSettings {
   std::uint32_t random_seed = 0;
   /// Must outlive the node. If it is null, every start takes the full rejoin gate.
   IntactDiskRecord* intact_disk_record = nullptr;
+  /// Returns the wall clock minus the monotonic clock.
+  std::function<Duration()> read_wall_clock_offset = [] { return Duration{}; };
 };
 
 struct ConsensusStatus {

@@ -4,6 +4,7 @@
 
 #include "logic/consensus/copy_server.h"
 #include "logic/consensus/disk_monitor.h"
+#include "logic/consensus/lost_time_detector.h"
 #include "logic/consensus/peer_channel.h"
 
 namespace twinrender {
@@ -16,7 +17,26 @@ struct ConsensusContext {
         log(store.get_log()),
         channel(settings, store, peers),
         copy_server(store),
-        random(settings.random_seed ^ (settings.node_id << 32U)) {}
+        random(settings.random_seed ^ (settings.node_id << 32U)),
+        lost_time_detector(settings.read_wall_clock_offset()) {}
+
+  /// Returns whether the store holds every promise that this node has made, as far as the node alone can tell.
+  [[nodiscard]] bool is_disk_intact() const { return covers_record && !lost_time_detector.is_suspect(); }
+
+  /// Must precede every message that depends on the store's progress or on known_generations.
+  void update_record() const {
+    IntactDiskRecord* record = settings.intact_disk_record;
+    if (record != nullptr && is_disk_intact()) {
+      record->store_contents(
+          {store.get_durable_state(), {generation, known_generations, lost_time_detector.get_offsets()}});
+    }
+  }
+
+  void erase_record() const {
+    if (settings.intact_disk_record != nullptr) {
+      settings.intact_disk_record->erase_contents(store.get_durable_state());
+    }
+  }
 
   const ConsensusSettings settings;
   LogStore store;
@@ -25,9 +45,13 @@ struct ConsensusContext {
   CopyServer copy_server;
   DiskMonitor disk_monitor;
   std::mt19937_64 random;
-  /// The store holds every promise that this node has made: its record says so, or it has passed the gate as a voter
-  /// must and has copied what it lacked.
-  bool is_disk_intact = false;
+  LostTimeDetector lost_time_detector;
+  /// The store holds every promise that this node has made under generation: its record says so, or it has passed the
+  /// gate as a voter must and has copied what it lacked.
+  bool covers_record = false;
+  RecordGeneration generation;
+  /// It has a row for this node only once a peer has reported one, or the node has passed the gate.
+  GenerationTable known_generations;
 };
 
 }  // namespace twinrender

@@ -1,5 +1,7 @@
 #include "logic/consensus/identity_resolver.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "logic/consensus/membership.h"
@@ -7,19 +9,27 @@
 #include "protocol/errors.h"
 
 namespace twinrender {
+namespace {
+
+/// A node that has found a conflict answers for this long before it stops, so that its peers find the conflict too.
+constexpr Duration refusal_delay = 1s;
+
+}  // namespace
 
 IdentityReply make_identity_reply(const ConsensusContext& context, Nonce nonce) {
   return {make_position_reply(context, nonce), context.store.get_identity(), context.store.get_fingerprint(),
           context.settings.should_bootstrap};
 }
 
-IdentityResolver::IdentityResolver(TimePoint now, ConsensusContext& context)
-    : context_(context), start_time_(now), next_request_time_(now) {
+IdentityResolver::IdentityResolver(TimePoint now, ConsensusContext& context,
+                                   const ReplicatedStateMachine& state_machine)
+    : context_(context), state_machine_(state_machine), start_time_(now), next_request_time_(now) {
   discard_replies();
 }
 
 void IdentityResolver::handle_message(NodeId sender_id, const PeerMessage& message) {
   if (const auto* request = std::get_if<IdentityRequest>(&message.body)) {
+    context_.channel.send_message(sender_id, make_reply(request->nonce, request->hash_indexes));
     const auto known = requester_start_ids_.find(sender_id);
     if (known == requester_start_ids_.end() || known->second != request->start_id) {
       requester_start_ids_[sender_id] = request->start_id;
@@ -32,10 +42,11 @@ void IdentityResolver::handle_message(NodeId sender_id, const PeerMessage& messa
     if (reply->position.nonce == nonce_ &&
         (known == replies_.end() || known->second.identity.cluster_id == 0 || reply->identity.cluster_id != 0)) {
       replies_[sender_id] = *reply;
+      replies_[context_.settings.node_id] = make_reply(nonce_, compare_histories(replies_).hash_indexes);
     }
   } else if (std::holds_alternative<PositionRequest>(message.body)) {
     // The sender has an id, and its gate waits for this node.
-    context_.channel.send_message(sender_id, IdentityRequest{nonce_, context_.settings.random_seed});
+    context_.channel.send_message(sender_id, make_request());
   }
 }
 
@@ -46,9 +57,28 @@ void IdentityResolver::handle_timeout(TimePoint now) {
   }
 }
 
+IdentityReply IdentityResolver::make_reply(Nonce nonce, const std::vector<LogIndex>& hash_indexes) {
+  IdentityReply reply = make_identity_reply(context_, nonce);
+  reply.term_ends = list_term_ends(context_.log);
+  for (const LogIndex index : hash_indexes) {
+    if (index >= context_.log.get_base_index() && index <= context_.log.get_last_index()) {
+      if (!state_hashes_.contains(index)) {
+        state_hashes_[index] = compute_state_hash(context_.store, state_machine_, index);
+      }
+      reply.state_hashes.push_back({index, state_hashes_.at(index)});
+    }
+  }
+  return reply;
+}
+
+IdentityRequest IdentityResolver::make_request() const {
+  return {nonce_, context_.settings.random_seed, compare_histories(replies_).hash_indexes};
+}
+
 void IdentityResolver::discard_replies() {
+  refusal_time_ = never;
   nonce_ = context_.random();
-  replies_ = {{context_.settings.node_id, make_identity_reply(context_, nonce_)}};
+  replies_ = {{context_.settings.node_id, make_reply(nonce_, {})}};
 }
 
 void IdentityResolver::send_requests() {
@@ -58,7 +88,7 @@ void IdentityResolver::send_requests() {
       put_member(voters, voter);
     }
   }
-  context_.channel.send_to_seeds_and_members(voters, IdentityRequest{nonce_, context_.settings.random_seed});
+  context_.channel.send_to_seeds_and_members(voters, make_request());
 }
 
 std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimePoint now) {
@@ -74,7 +104,17 @@ std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimeP
       return adopt_identity(reply.identity);
     }
   }
-  if (!is_founder(now)) {
+  const HistoryComparison comparison = compare_histories(replies_);
+  if (const std::optional<std::string> conflict = find_conflict(comparison)) {
+    refusal_time_ = std::min(refusal_time_, now + refusal_delay);
+    if (now >= refusal_time_) {
+      throw InputError(
+          fmt::format("cannot migrate the data directory of node {}, which is unchanged: {}; move each "
+                      "directory away that is old or of another cluster, and start all voters again",
+                      context_.settings.node_id, *conflict));
+    }
+  }
+  if (!comparison.is_complete || !comparison.conflicting_ids.empty() || !is_founder(now)) {
     return std::nullopt;
   }
   NodeIdentity identity{context_.settings.node_id, std::max<ClusterId>(context_.random(), 1)};
@@ -89,18 +129,40 @@ std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimeP
   return Result{identity};
 }
 
+std::optional<std::string> IdentityResolver::find_conflict(const HistoryComparison& comparison) const {
+  const Membership& members = context_.log.get_latest_members();
+  if (!has_voter(members, context_.settings.node_id) || !has_all_replies(members) ||
+      !has_all_replies(context_.settings.seed_members) || !comparison.is_complete || is_identity_damaged()) {
+    return std::nullopt;
+  }
+  for (const auto& [id, reply] : replies_) {
+    if (reply.identity.cluster_id != 0 && has_voter(members, id)) {
+      return fmt::format("it took no part in the migration of cluster {:016x}, to which node {} belongs",
+                         reply.identity.cluster_id, id);
+    }
+  }
+  if (comparison.conflicting_ids.empty()) {
+    return std::nullopt;
+  }
+  return fmt::format("the logs of nodes {} share no history with those of nodes {}", comparison.conflicting_ids,
+                     comparison.matching_ids);
+}
+
+bool IdentityResolver::is_identity_damaged() const {
+  return std::ranges::count(context_.store.get_damaged_files(), identity_file_name) > 0;
+}
+
 IdentityResolver::Result IdentityResolver::adopt_identity(const NodeIdentity& peer_identity) const {
   const NodeId node_id = context_.settings.node_id;
   const bool has_log = context_.log.get_last_index() != 0;
-  // Like any corrupt data, a log whose every copy of the identity is damaged is replaced from the peers.
-  const bool is_identity_damaged = std::ranges::count(context_.store.get_damaged_files(), identity_file_name) > 0;
   // A log that does not list this node as a learner, at its configured address, may be another cluster's only copy.
   const Member* listed = find_member(context_.log.get_latest_members(), node_id);
   const Member* configured = find_member(context_.settings.seed_members, node_id);
   const bool is_learners_copy = listed != nullptr && !listed->is_voter &&
                                 (configured == nullptr || configured->address == listed->address) &&
                                 !has_voter(get_best_position(peer_identity.cluster_id).members, node_id);
-  if (has_log && !is_identity_damaged && !is_learners_copy) {
+  // Like any corrupt data, a log whose every copy of the identity is damaged is replaced from the peers.
+  if (has_log && !is_identity_damaged() && !is_learners_copy) {
     throw InputError(
         fmt::format("the data directory of node {} has no cluster id and took no part in the migration of cluster "
                     "{:016x}, to which its peers belong; move it away and start the node with an empty one",
@@ -168,8 +230,7 @@ std::vector<NodeId> IdentityResolver::get_awaited_voter_ids() const {
 const PositionReply& IdentityResolver::get_best_position(ClusterId cluster_id) const {
   const auto get_rank = [&](const auto& entry) {
     const IdentityReply& reply = entry.second;
-    return std::tuple(reply.identity.cluster_id == cluster_id, reply.position.last_position,
-                      reply.position.commit_index);
+    return std::pair(reply.identity.cluster_id == cluster_id, reply.position.get_rank());
   };
   return std::ranges::max_element(replies_, {}, get_rank)->second.position;
 }

@@ -21,6 +21,10 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   if (std::ranges::find(names, identity_file_name) != names.end()) {
     load_identity_file();
   }
+  if (std::ranges::find(names, generation_file_name) != names.end()) {
+    // A corrupt generation matches no record.
+    generation_ = decode_message<RecordGeneration>(disk_.read_file(generation_file_name)).value_or(RecordGeneration{});
+  }
   std::optional<Bytes> damaged_segment;
   for (const std::string& name : names) {
     if (const std::optional<SegmentNumber> number = parse_segment_name(name)) {
@@ -141,6 +145,13 @@ void LogStore::set_identity(const NodeIdentity& identity) {
   identity_ = identity;
   start_segment(log_.get_last_index());
   identity_sequence_ = term_sequence_ = last_sequence_;
+}
+
+void LogStore::set_generation(RecordGeneration generation) {
+  if (std::exchange(generation_, generation) != generation) {
+    auto file = std::make_shared<Bytes>(encode_message(generation));
+    term_sequence_ = submit_operation(DiskQueue::log, ReplaceFile{generation_file_name, std::move(file)});
+  }
 }
 
 void LogStore::discard_log() {

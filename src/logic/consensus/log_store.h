@@ -17,6 +17,8 @@ class LogStore {
   [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
   /// Returns a checksum of the data that was loaded without an identity.
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
+  /// Returns the generation of the only IntactDiskRecord that may confirm this directory.
+  [[nodiscard]] RecordGeneration get_generation() const { return generation_; }
   [[nodiscard]] Term get_term() const { return term_; }
   /// Returns the contents of the snapshot file, or nothing.
   [[nodiscard]] ByteView get_encoded_snapshot() const { return *encoded_snapshot_; }
@@ -40,6 +42,8 @@ class LogStore {
 
   /// Only for a store without an identity. The term counts as durable only once the identity is.
   void set_identity(const NodeIdentity& identity);
+  /// The term counts as durable only once the generation is.
+  void set_generation(RecordGeneration generation);
   /// Removes the term, the log and the snapshot. Only before the first write.
   void discard_log();
   /// Has no effect if term is not higher than the current one.
@@ -85,6 +89,7 @@ class LogStore {
   MemoryLog log_;
   NodeIdentity identity_;
   std::uint64_t fingerprint_ = 0;
+  RecordGeneration generation_;
   Term term_ = 0;
   std::shared_ptr<const Bytes> encoded_snapshot_ = std::make_shared<Bytes>();
   std::vector<std::string> damaged_files_;

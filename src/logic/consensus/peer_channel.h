@@ -12,6 +12,8 @@ class PeerChannel {
  public:
   PeerChannel(const ConsensusSettings& settings, const LogStore& store, PeerSender& sender);
 
+  /// Sets the send_time of the following messages.
+  void set_time(TimePoint now) { now_ = now; }
   /// Remembers an address for use while the latest membership does not contain id.
   void learn_address(NodeId id, const std::string& address);
   [[nodiscard]] bool has_address(NodeId id) const { return find_peer(id).has_value(); }
@@ -31,6 +33,7 @@ class PeerChannel {
   const Membership& seed_members_;
   const LogStore& store_;
   PeerSender& sender_;
+  TimePoint now_;
   std::map<NodeId, std::string> learned_addresses_;
   std::vector<std::pair<Member, Bytes>> held_messages_;
 };

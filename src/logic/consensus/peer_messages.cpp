@@ -11,9 +11,21 @@ bool is_valid_batch(const EntryBatch& batch, Term sender_term) {
   return batch.is_well_formed() && batch.get_last_position().term <= sender_term;
 }
 
+/// The bound keeps the differences of clock readings from overflowing.
+bool is_valid_time(Duration time) {
+  return time > Duration::min() / 8 && time < Duration::max() / 8;
+}
+
+bool is_valid_reply(const PositionReply& reply) {
+  return !find_membership_error(reply.members) && reply.known_generations.size() <= member_count_max &&
+         is_valid_time(reply.request_time);
+}
+
 bool is_valid_message(const PeerMessage& message) {
-  return std::visit(
-      Overloaded{[&](const AppendRequest& request) { return is_valid_batch(request.batch, message.term); },
+  return is_valid_time(message.send_time) &&
+         std::visit(
+             Overloaded{
+                 [&](const AppendRequest& request) { return is_valid_batch(request.batch, message.term); },
                  [](const RelayRequest& request) { return request.previous_index <= request.last_position.index; },
                  [&](const RelayedAppendRequest& relayed) {
                    return relayed.leader_id != 0 && is_valid_batch(relayed.request.batch, message.term);
@@ -22,10 +34,15 @@ bool is_valid_message(const PeerMessage& message) {
                    const auto* batch = std::get_if<EntryBatch>(&reply.content);
                    return batch == nullptr || is_valid_batch(*batch, message.term);
                  },
-                 [](const PositionReply& reply) { return !find_membership_error(reply.members); },
-                 [](const IdentityReply& reply) { return !find_membership_error(reply.position.members); },
+                 [](const PositionRequest& request) { return request.known_generations.size() <= member_count_max; },
+                 [](const PositionReply& reply) { return is_valid_reply(reply); },
+                 [](const IdentityRequest& request) { return request.hash_indexes.size() <= member_count_max; },
+                 [](const IdentityReply& reply) {
+                   return is_valid_reply(reply.position) &&
+                          std::ranges::is_sorted(reply.term_ends, {}, &LogPosition::index);
+                 },
                  [](const auto&) { return true; }},
-      message.body);
+             message.body);
 }
 
 }  // namespace

@@ -81,8 +81,9 @@ struct TransferRequest {
 
 struct PositionRequest {
   Nonce nonce = 0;
+  GenerationTable known_generations;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.nonce); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.known_generations); }
 };
 
 struct PositionReply {
@@ -96,12 +97,18 @@ struct PositionReply {
   bool is_leader = false;
   /// Differs between starts of the sender.
   std::uint32_t start_id = 0;
-  /// The sender's log holds every promise that it has made, although the sender may still be in the gate.
+  /// The sender's log holds every promise that it has made under generation, although it may still be in the gate.
   bool is_disk_intact = false;
+  RecordGeneration generation;
+  /// Includes those of the request.
+  GenerationTable known_generations;
+  Duration request_time{};  ///< The request's PeerMessage::send_time.
 
+  /// The most up-to-date log has the highest rank.
+  [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
-          self.start_id, self.is_disk_intact);
+          self.start_id, self.is_disk_intact, self.generation, self.known_generations, self.request_time);
   }
 };
 
@@ -109,8 +116,17 @@ struct PositionReply {
 struct IdentityRequest {
   Nonce nonce = 0;
   std::uint32_t start_id = 0;
+  std::vector<LogIndex> hash_indexes;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.start_id); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.start_id, self.hash_indexes); }
+};
+
+/// The hash of the state after the entry at index.
+struct IndexedHash {
+  LogIndex index = 0;
+  std::uint64_t hash = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.index, self.hash); }
 };
 
 struct IdentityReply {
@@ -118,9 +134,13 @@ struct IdentityReply {
   NodeIdentity identity;  ///< Durable.
   std::uint64_t fingerprint = 0;
   bool should_bootstrap = false;
+  /// The snapshot's position, and the last position of each term after it. Only for a log without a cluster id.
+  std::vector<LogPosition> term_ends;
+  /// For the request's hash_indexes that such a log holds.
+  std::vector<IndexedHash> state_hashes;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.position, self.identity, self.fingerprint, self.should_bootstrap);
+    visit(self.position, self.identity, self.fingerprint, self.should_bootstrap, self.term_ends, self.state_hashes);
   }
 };
 
@@ -178,9 +198,10 @@ struct PeerMessage {
   Term term = 0;
   PeerMessageBody body;
   ClusterId cluster_id = 0;
+  Duration send_time{};  ///< On the sender's monotonic clock.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.sender_address, self.term, self.body, self.cluster_id);
+    visit(self.sender_address, self.term, self.body, self.cluster_id, self.send_time);
   }
 };
 

@@ -4,13 +4,15 @@
 
 #include <utility>
 
+#include "logic/consensus/generation_table.h"
 #include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
 
-Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context) {
+Recovery::Recovery(TimePoint now, ConsensusContext& context, const ReplicatedStateMachine& state_machine)
+    : context_(context) {
   const ConsensusSettings& settings = context.settings;
   const NodeIdentity& identity = context.store.get_identity();
   if (identity.cluster_id != 0 && identity.node_id != settings.node_id) {
@@ -32,21 +34,35 @@ Recovery::Recovery(TimePoint now, ConsensusContext& context) : context_(context)
                                 context.store.get_missing_files(), settings.node_id));
   }
   if (identity.cluster_id == 0) {
-    resolver_.emplace(now, context);
+    resolver_.emplace(now, context, state_machine);
   } else {
     start_first_gate(now);
   }
 }
 
 void Recovery::start_first_gate(TimePoint now) {
-  if (IntactDiskRecord* record = context_.settings.intact_disk_record) {
-    const LogStore& store = context_.store;
-    context_.is_disk_intact = record->confirm_state(store.get_durable_state()) && !store.has_lost_entries() &&
-                              store.get_missing_files().empty();
-    if (!context_.is_disk_intact) {
-      record->erase_state(store.get_durable_state());
-    }
+  const LogStore& store = context_.store;
+  IntactDiskRecord* record = context_.settings.intact_disk_record;
+  const std::optional<RecordContents> recorded =
+      record != nullptr ? record->load_contents(store.get_durable_state()) : std::nullopt;
+  if (recorded && recorded->freshness.generation == store.get_generation() &&
+      store.get_durable_state().covers_state(recorded->disk_state) && !store.has_lost_entries() &&
+      store.get_missing_files().empty() && context_.lost_time_detector.try_resume(recorded->freshness.clock_offsets)) {
+    context_.covers_record = true;
+    context_.generation = recorded->freshness.generation;
+    // A record cannot confirm itself.
+    std::ranges::copy_if(recorded->freshness.known_generations, std::back_inserter(context_.known_generations),
+                         [this](const NodeGeneration& row) { return row.node_id != context_.settings.node_id; });
+  } else {
+    context_.erase_record();
   }
+  gate_.emplace(now, context_);
+}
+
+void Recovery::restart_gate(TimePoint now) {
+  copier_.reset();
+  is_copy_required_ = false;
+  has_advanced_term_ = false;
   gate_.emplace(now, context_);
 }
 
@@ -93,7 +109,7 @@ bool Recovery::advance_phase(TimePoint now) {
     }
   }
   if (gate_ && context_.store.is_identity_durable()) {
-    if (const std::optional<RejoinGate::Result> result = gate_->get_result(now)) {
+    if (const std::optional<RejoinGate::Result> result = gate_->try_pass(now)) {
       gate_.reset();
       adopt_gate_result(now, *result);
     }
@@ -124,7 +140,7 @@ bool Recovery::advance_phase(TimePoint now) {
     return false;
   }
   has_advanced_term_ = false;
-  context_.is_disk_intact = context_.is_disk_intact || can_vote_;
+  context_.covers_record = context_.covers_record || can_vote_;
   return true;
 }
 
@@ -144,6 +160,15 @@ void Recovery::adopt_identity(TimePoint now, const IdentityResolver::Result& res
 }
 
 void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result) {
+  context_.covers_record = context_.is_disk_intact() && result.generation == context_.generation;
+  context_.generation = result.generation;
+  context_.store.set_generation(result.generation);
+  merge_generations(context_.known_generations, {{context_.settings.node_id, result.generation}},
+                    context_.log.get_latest_members());
+  context_.lost_time_detector.accept_lost_time();
+  if (!context_.covers_record) {
+    context_.erase_record();
+  }
   context_.store.advance_term(result.term);
   if (result.recovery_position.index == 0) {
     bootstrap_log();

@@ -12,8 +12,10 @@ class Recovery {
  public:
   /// Throws InputError if the data belongs to another node, and DiskError if a sole voter has lost entries, since no
   /// peer can restore them.
-  Recovery(TimePoint now, ConsensusContext& context);
+  Recovery(TimePoint now, ConsensusContext& context, const ReplicatedStateMachine& state_machine);
 
+  /// Discards the replies and the copy so far, since they may date from before lost time.
+  void restart_gate(TimePoint now);
   /// Leaves Raft to copy a peer's log. If the copy fails, the node may return with the log that it has.
   void start_copy(TimePoint now, NodeId source_id, LogPosition target);
   void handle_message(TimePoint now, NodeId sender_id, const PeerMessage& message);

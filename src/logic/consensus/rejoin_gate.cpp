@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "logic/consensus/generation_table.h"
 #include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 
@@ -11,7 +12,9 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   const MemoryLog& log = context.log;
   PositionReply reply{nonce, log.get_last_position(), log.get_commit_index()};
   reply.start_id = context.settings.random_seed;
-  reply.is_disk_intact = context.is_disk_intact;
+  reply.is_disk_intact = context.is_disk_intact();
+  reply.generation = context.generation;
+  reply.known_generations = context.known_generations;
   if (log.get_last_index() == 0) {
     reply.members = context.settings.seed_members;
     return reply;
@@ -86,10 +89,11 @@ void RejoinGate::handle_timeout(TimePoint now) {
 
 void RejoinGate::send_requests() {
   // A node that has replied is asked again, because its membership may change while another one stays silent.
-  context_.channel.send_to_seeds_and_members(get_best_reply().second.members, PositionRequest{first_nonce_ + round_});
+  context_.channel.send_to_seeds_and_members(get_best_reply().second.members,
+                                             PositionRequest{first_nonce_ + round_, context_.known_generations});
 }
 
-std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
+std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   const auto& [holder_id, best] = get_best_reply();
   const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
   if (awaits_optional_replies && is_sole_voter(best.members, context_.settings.node_id) &&
@@ -97,35 +101,103 @@ std::optional<RejoinGate::Result> RejoinGate::get_result(TimePoint now) const {
     // The disk may date from before the other seed members became voters.
     return std::nullopt;
   }
-  const Result result{term_, best.last_position, holder_id, get_passage(awaits_optional_replies)};
+  Result result{term_, best.last_position, holder_id, get_passage(awaits_optional_replies)};
   const bool is_open = best.last_position.index == 0 ? result.permits_voting() && can_bootstrap()
                                                      : result.passage != GatePassage::waiting;
-  return is_open ? std::optional(result) : std::nullopt;
+  if (!is_open) {
+    return std::nullopt;
+  }
+  if (has_intact_majority()) {
+    result.generation = context_.generation;
+  } else if (result.permits_voting()) {
+    announce_generation(best.last_position.index);
+    if (!is_generation_established()) {
+      return std::nullopt;
+    }
+    result.generation = announced_generation_;
+  }
+  return result;
+}
+
+bool RejoinGate::has_intact_disk(NodeId id) const {
+  const RecordGeneration latest = find_generation(context_.known_generations, id);
+  if (id == context_.settings.node_id) {
+    return context_.is_disk_intact() && context_.generation == latest;
+  }
+  return replies_.contains(id) && replies_.at(id).is_disk_intact && replies_.at(id).generation == latest;
+}
+
+bool RejoinGate::has_intact_majority() const {
+  return has_intact_disk(context_.settings.node_id) &&
+         has_voter_majority(get_required_voters(context_.settings, get_best_reply().second),
+                            std::bind_front(&RejoinGate::has_intact_disk, this));
+}
+
+void RejoinGate::announce_generation(LogIndex recovery_index) {
+  const NodeId node_id = context_.settings.node_id;
+  const RecordGeneration latest = find_generation(context_.known_generations, node_id);
+  if (latest.number != 0 && latest == announced_generation_) {
+    return;
+  }
+  const bool is_record_current = context_.is_disk_intact() && (latest.number == 0 || latest == context_.generation);
+  // recovery_index keeps the numbers rising after all voters have rebooted and forgotten them.
+  announced_generation_ = is_record_current
+                              ? context_.generation
+                              : RecordGeneration{std::max(latest.number, recovery_index) + 1, context_.random()};
+  merge_generations(context_.known_generations, {{node_id, announced_generation_}}, context_.log.get_latest_members());
+  send_requests();
+}
+
+bool RejoinGate::knows_generation(NodeId id) const {
+  return replies_.contains(id) &&
+         find_generation(replies_.at(id).known_generations, context_.settings.node_id) == announced_generation_;
+}
+
+/// Unless all reply, only intact voters count: this node also learns from them the generations that it has forgotten.
+bool RejoinGate::is_generation_established() const {
+  const Membership voters = get_other_voters();
+  return std::ranges::all_of(voters, std::bind_front(&RejoinGate::knows_generation, this), &Member::id) ||
+         has_voter_majority(voters, [this](NodeId id) { return knows_generation(id) && has_intact_disk(id); });
 }
 
 GatePassage RejoinGate::get_passage(bool awaits_optional_replies) const {
   const PositionReply& best = get_best_reply().second;
-  const auto has_majority = [&](bool PositionReply::* flag) {
-    return has_voter_majority(best.members, [&](NodeId id) { return replies_.contains(id) && replies_.at(id).*flag; });
-  };
-  if (get_awaited_voter_ids().empty()) {
+  const auto has_recovered = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).has_recovered; };
+  if (list_silent_voters().empty()) {
     return GatePassage::all_voters;
   }
   if (has_new_commit_) {
     return GatePassage::new_commit;
   }
-  if (context_.is_disk_intact && has_majority(&PositionReply::is_disk_intact)) {
+  if (has_intact_majority()) {
     return GatePassage::intact_disk;
   }
   // A learner that gets all replies needs no second pass when it is promoted.
   const bool is_learner_admitted = !has_voter(best.members, context_.settings.node_id) &&
-                                   has_majority(&PositionReply::has_recovered) && !awaits_optional_replies;
+                                   has_voter_majority(best.members, has_recovered) && !awaits_optional_replies;
   return is_learner_admitted ? GatePassage::learner_majority : GatePassage::waiting;
 }
 
 std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {
+  std::vector<NodeId> ids = list_silent_voters();
+  if (ids.empty() && announced_generation_.number != 0) {
+    for (const Member& voter : get_other_voters()) {
+      if (!knows_generation(voter.id)) {
+        ids.push_back(voter.id);
+      }
+    }
+  }
+  return ids;
+}
+
+Membership RejoinGate::get_other_voters() const {
   Membership voters = get_required_voters(context_.settings, get_best_reply().second);
   std::erase_if(voters, [this](const Member& voter) { return voter.id == context_.settings.node_id; });
+  return voters;
+}
+
+std::vector<NodeId> RejoinGate::list_silent_voters() const {
+  const Membership voters = get_other_voters();
   const bool requires_current_round = std::ranges::any_of(voters, [this](const Member& voter) {
     return replies_.contains(voter.id) && !replies_.at(voter.id).has_recovered;
   });
@@ -139,8 +211,7 @@ std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {
 }
 
 const std::pair<const NodeId, PositionReply>& RejoinGate::get_best_reply() const {
-  return *std::ranges::max_element(
-      replies_, {}, [](const auto& reply) { return std::pair(reply.second.last_position, reply.second.commit_index); });
+  return *std::ranges::max_element(replies_, {}, [](const auto& reply) { return reply.second.get_rank(); });
 }
 
 bool RejoinGate::can_bootstrap() const {

@@ -17,6 +17,9 @@ namespace twinrender {
 ///
 /// A node whose disk is intact has forgotten nothing, so Raft alone would be safe. It still needs the replies of a
 /// majority of intact voters, one of which holds every committed entry, to know when it has caught up.
+///
+/// A disk counts as intact only if its record has the latest generation that the voters know. Every other passage
+/// therefore ends by telling a majority of the other voters a generation, so that any later majority includes one.
 class RejoinGate {
  public:
   struct Result {
@@ -25,6 +28,8 @@ class RejoinGate {
     LogPosition recovery_position;
     NodeId holder_id = 0;
     GatePassage passage = GatePassage::waiting;
+    /// Of the record that the node may keep. It is the current one if the disk has proved intact.
+    RecordGeneration generation;
 
     [[nodiscard]] bool permits_voting() const {
       return passage != GatePassage::waiting && passage != GatePassage::learner_majority;
@@ -43,7 +48,7 @@ class RejoinGate {
   [[nodiscard]] TimePoint get_deadline() const { return next_request_time_; }
 
   /// A recovery position of 0 means that all voters are empty and that this node should bootstrap.
-  [[nodiscard]] std::optional<Result> get_result(TimePoint now) const;
+  [[nodiscard]] std::optional<Result> try_pass(TimePoint now);
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
@@ -52,6 +57,13 @@ class RejoinGate {
   [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply() const;
   [[nodiscard]] GatePassage get_passage(bool awaits_optional_replies) const;
   [[nodiscard]] bool can_bootstrap() const;
+  [[nodiscard]] Membership get_other_voters() const;
+  [[nodiscard]] std::vector<NodeId> list_silent_voters() const;
+  [[nodiscard]] bool has_intact_disk(NodeId id) const;
+  [[nodiscard]] bool has_intact_majority() const;
+  void announce_generation(LogIndex recovery_index);
+  [[nodiscard]] bool knows_generation(NodeId id) const;
+  [[nodiscard]] bool is_generation_established() const;
   void record_leader_reply(Term term, const PositionReply& reply);
   void send_requests();
   /// Returns the round that reply answers. It exceeds round_ for a reply to another gate.
@@ -68,6 +80,7 @@ class RejoinGate {
   /// The latest leader's term, and its last index in its first reply.
   LogPosition leader_start_;
   bool has_new_commit_ = false;
+  RecordGeneration announced_generation_;
 };
 
 [[nodiscard]] PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce);

@@ -9,6 +9,7 @@ using SegmentNumber = std::uint64_t;
 
 inline constexpr const char* snapshot_file_name = "snapshot";
 inline constexpr const char* identity_file_name = "node-identity";
+inline constexpr const char* generation_file_name = "record-generation";
 
 struct TermRecord {
   Term term = 0;

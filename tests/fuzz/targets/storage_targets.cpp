@@ -29,6 +29,9 @@ class ParsingStateMachine final : public ReplicatedStateMachine, public PeerSend
   }
   bool append_snapshot_part(Bytes& output) override { return state_.append_snapshot_part(output); }
   void restore_snapshot(ByteView snapshot) override { state_.restore_snapshot(snapshot); }
+  [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot, std::span<const ByteView> entries) const override {
+    return snapshot.size() + entries.size();
+  }
   void send_to_peer(const Member& /*peer*/, Bytes /*message*/) override {}
 
  private:

@@ -1,0 +1,86 @@
+#include "logic/consensus/lost_time_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "logic/consensus/membership.h"
+
+namespace twinrender {
+namespace {
+
+/// NTP slews each of two clocks by at most 500 ppm.
+constexpr int drift_divisor = 1000;
+
+Duration get_drift_max(TimePoint now, const PeerClockOffset& offset) {
+  return std::chrono::abs(now.time_since_epoch() - offset.measurement_time) / drift_divisor;
+}
+
+}  // namespace
+
+bool LostTimeDetector::try_resume(const ClockOffsets& recorded) {
+  if (std::chrono::abs(offsets_.wall_clock_offset - recorded.wall_clock_offset) >= tolerance) {
+    return false;
+  }
+  offsets_.peers = recorded.peers;
+  return true;
+}
+
+bool LostTimeDetector::update_wall_clock(Duration wall_clock_offset) {
+  return std::chrono::abs(wall_clock_offset - std::exchange(offsets_.wall_clock_offset, wall_clock_offset)) >=
+         tolerance;
+}
+
+bool LostTimeDetector::has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const {
+  // A message's delay only lowers the apparent offset.
+  const auto known = std::ranges::find(offsets_.peers, sender_id, &PeerClockOffset::node_id);
+  return !suspicion_ && known != offsets_.peers.end() &&
+         message.send_time - now.time_since_epoch() >= known->offset_max + get_drift_max(now, *known) + tolerance;
+}
+
+void LostTimeDetector::start_suspicion(TimePoint now, Nonce nonce, NodeId jumped_peer_id) {
+  suspicion_ = Suspicion{suspicion_ ? suspicion_->start_time : now, nonce, jumped_peer_id};
+}
+
+void LostTimeDetector::handle_reply(TimePoint now, NodeId sender_id, Duration send_time, const PositionReply& reply) {
+  const Duration receive_time = now.time_since_epoch();
+  const PeerClockOffset sample{sender_id, receive_time, send_time - receive_time, send_time - reply.request_time};
+  const auto known = std::ranges::find(offsets_.peers, sender_id, &PeerClockOffset::node_id);
+  if (sample.offset_max < sample.offset_min) {
+    return;
+  }
+  if (suspicion_) {
+    if (reply.nonce == suspicion_->nonce && known != offsets_.peers.end() &&
+        std::chrono::abs(sample.offset_max - known->offset_min) < tolerance) {
+      suspicion_->refuting_ids.insert(sender_id);
+    }
+  } else if (known != offsets_.peers.end()) {
+    // A delayed reply must not widen the interval.
+    const Duration drift = get_drift_max(now, *known);
+    const PeerClockOffset intersection{sender_id, receive_time, std::max(sample.offset_min, known->offset_min - drift),
+                                       std::min(sample.offset_max, known->offset_max + drift)};
+    *known = intersection.offset_min <= intersection.offset_max ? intersection : sample;
+  } else if (offsets_.peers.size() < member_count_max) {
+    offsets_.peers.push_back(sample);
+  }
+}
+
+void LostTimeDetector::resolve_suspicion(NodeId node_id, const Membership& members) {
+  const auto is_counted = [&](NodeId id) { return id == node_id || suspicion_.value().refuting_ids.contains(id); };
+  if (suspicion_ && has_voter_majority(members, is_counted)) {
+    std::erase_if(offsets_.peers,
+                  [id = suspicion_->jumped_peer_id](const PeerClockOffset& peer) { return peer.node_id == id; });
+    suspicion_.reset();
+  }
+}
+
+void LostTimeDetector::accept_lost_time() {
+  if (std::exchange(suspicion_, std::nullopt)) {
+    offsets_.peers.clear();
+  }
+}
+
+void LostTimeDetector::retain_voters(const Membership& members) {
+  std::erase_if(offsets_.peers, [&](const PeerClockOffset& peer) { return !has_voter(members, peer.node_id); });
+}
+
+}  // namespace twinrender

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <set>
+
+#include "logic/consensus/peer_messages.h"
+
+namespace twinrender {
+
+/// Detects that this machine's monotonic clock has lost time, as when a virtual machine returns to a memory snapshot.
+/// The process, its disk and its record then agree with each other, and all lack the promises of the lost time.
+///
+/// A step of the wall clock raises a suspicion, and so does a voter whose monotonic clock has jumped ahead. A majority
+/// of the voters refutes it, if the offsets of their monotonic clocks from this one are unchanged.
+class LostTimeDetector {
+ public:
+  /// Shorter steps and losses are ignored. It exceeds the round trip between voters.
+  static constexpr Duration tolerance = 250ms;
+
+  explicit LostTimeDetector(Duration wall_clock_offset) : offsets_{wall_clock_offset} {}
+
+  /// Continues from the offsets of an earlier process. Returns false if the wall clock has stepped since.
+  [[nodiscard]] bool try_resume(const ClockOffsets& recorded);
+  /// These two return true if the reading is a reason for start_suspicion().
+  [[nodiscard]] bool update_wall_clock(Duration wall_clock_offset);
+  [[nodiscard]] bool has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const;
+  /// Only replies to a PositionRequest with nonce can refute the suspicion. jumped_peer_id is 0 for the wall clock.
+  void start_suspicion(TimePoint now, Nonce nonce, NodeId jumped_peer_id);
+  /// Measures the offset of a voter's clock. send_time is that of the message with reply.
+  void handle_reply(TimePoint now, NodeId sender_id, Duration send_time, const PositionReply& reply);
+  /// Ends the suspicion if node_id and the voters that have refuted it are a majority of members.
+  void resolve_suspicion(NodeId node_id, const Membership& members);
+  /// Ends a suspicion that was not refuted, after the full rejoin gate.
+  void accept_lost_time();
+  void retain_voters(const Membership& members);
+
+  [[nodiscard]] bool is_suspect() const { return suspicion_.has_value(); }
+  /// These two require is_suspect().
+  [[nodiscard]] TimePoint get_suspicion_time() const { return suspicion_.value().start_time; }
+  [[nodiscard]] Nonce get_nonce() const { return suspicion_.value().nonce; }
+  [[nodiscard]] const ClockOffsets& get_offsets() const { return offsets_; }
+
+ private:
+  struct Suspicion {
+    TimePoint start_time;
+    Nonce nonce = 0;
+    NodeId jumped_peer_id = 0;
+    std::set<NodeId> refuting_ids;
+  };
+
+  ClockOffsets offsets_;
+  std::optional<Suspicion> suspicion_;
+};
+
+}  // namespace twinrender
