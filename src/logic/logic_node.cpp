@@ -66,7 +66,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot, std::span<const ByteView> entries) const override {
-    Replica replica(game_, settings_.epoch_order);
+    Replica replica(game_);
     if (!snapshot.empty()) {
       replica.restore_snapshot(snapshot);
     }
