@@ -41,12 +41,16 @@ void print_summary(const std::filesystem::path& path) {
   for (const ScenarioSite& site : scenario.sites) {
     session_capacity += site.max_sessions;
   }
-  std::vector<std::uint32_t> peak_loads = estimate_peak_loads(scenario);
+  const std::vector<std::uint32_t> server_loads = estimate_peak_loads(scenario);
+  std::vector<std::uint32_t> peak_loads;
+  std::ranges::transform(group_servers(scenario), std::back_inserter(peak_loads),
+                         [&](const auto& server_indexes) { return server_loads[server_indexes.front()]; });
   std::ranges::sort(peak_loads);
 
   fmt::print("scenario   {:?}, seed {}, {} s with {} s of warm-up, {} logic voters\n", scenario.name, scenario.seed,
              scenario.duration_s, scenario.warmup_s, scenario.logic_voters);
-  fmt::print("sites      {}, with room for {} sessions\n", scenario.sites.size(), session_capacity);
+  fmt::print("sites      {}, with {} servers and room for {} sessions\n", peak_loads.size(), scenario.sites.size(),
+             session_capacity);
   fmt::print("peak load  {} players at the median site, {} at the busiest\n", peak_loads[peak_loads.size() / 2],
              peak_loads.back());
   fmt::print("players    {}, with {} waypoints over {:.0f} m, and {:.0f} expected taps\n", scenario.players.size(),

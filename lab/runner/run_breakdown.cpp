@@ -1,5 +1,6 @@
 #include "runner/run_breakdown.h"
 
+#include "faults/fault_targets.h"
 #include "history/definitions.h"
 #include "history/fault_schedule.h"
 #include "history/freeze_report.h"
@@ -36,31 +37,38 @@ HostFreezes sum_host_freezes(const HostResult& host, const FreezeBreakdown& free
   return sums;
 }
 
-/// Of the completed handovers after the warm-up.
-ReportJson compute_host_change_percent(const Scenario& scenario, std::span<const HostResult> hosts,
-                                       const HistorySummary& summary) {
-  std::map<std::string, std::string> host_names;
+/// Returns the shares of the handovers after the warm-up that changed the host, and of all frames that crossed hosts.
+ReportJson format_host_crossings(const Scenario& scenario, std::span<const HostResult> hosts,
+                                 const HistorySummary& summary) {
+  std::map<std::string, std::string> names_by_target;
   for (const HostResult& host : hosts) {
     for (const std::string& target : host.node_targets) {
-      host_names[target] = host.name;
+      names_by_target[target] = host.name;
     }
   }
-  const auto get_host_name = [&](std::size_t site_index) {
-    return host_names[std::string(edge_target_prefix) + scenario.sites[site_index].id];
-  };
-  double handover_count = 0;
-  double change_count = 0;
+  std::vector<std::string> host_names(scenario.sites.size());
+  for (std::size_t site_index = 0; site_index < host_names.size(); ++site_index) {
+    host_names[site_index] = names_by_target[format_edge_target(scenario, site_index)];
+  }
+  // Each has the count within a host, and then the count between hosts.
+  std::array<double, 2> handover_counts{};
+  std::array<double, 2> frame_counts{};
   for (const PlayerSummary& player : summary.players) {
     for (const AttemptEntry& attempt : player.attempts) {
       if (attempt.kind == AttemptKind::handover && attempt.outcome == AttemptOutcome::completed &&
           static_cast<double>(attempt.start_us) >= scenario.warmup_s * second_us) {
-        ++handover_count;
-        change_count +=
-            get_host_name(attempt.source_site_index) != get_host_name(attempt.destination_site_index) ? 1 : 0;
+        ++handover_counts[host_names[attempt.source_site_index] == host_names[attempt.destination_site_index] ? 0 : 1];
       }
     }
+    for (const FrameRun& run : player.runs) {
+      frame_counts[host_names[run.site_index] == player.load_generator_name ? 0 : 1] += run.frame_count;
+    }
   }
-  return handover_count > 0 ? ReportJson(round_decimal(100 * change_count / handover_count, 2)) : ReportJson();
+  const auto format_percent = [](const std::array<double, 2>& counts) {
+    return round_decimal(100 * counts[1] / std::max(1.0, counts[0] + counts[1]), 2);
+  };
+  return {{"handovers_between_hosts_percent", format_percent(handover_counts)},
+          {"frames_between_hosts_percent", format_percent(frame_counts)}};
 }
 
 /// A group's name is a player's id without its trailing number.
@@ -97,9 +105,9 @@ ReportJson format_fault(const Scenario& scenario, const HistorySummary& summary,
 ReportJson format_breakdown_json(const Scenario& scenario, std::span<const HostResult> hosts,
                                  const HistorySummary& summary, const FreezeBreakdown& freezes,
                                  std::span<const FaultRecord> faults) {
-  ReportJson report{{"handovers_between_hosts_percent", compute_host_change_percent(scenario, hosts, summary)},
-                    {"player_groups", format_player_groups(scenario, freezes)},
-                    {"faults", ReportJson::array()}};
+  ReportJson report = format_host_crossings(scenario, hosts, summary);
+  report["player_groups"] = format_player_groups(scenario, freezes);
+  report["faults"] = ReportJson::array();
   for (const HostResult& host : hosts) {
     const HostFreezes sums = sum_host_freezes(host, freezes);
     report["hosts"].push_back({{"name", host.name},

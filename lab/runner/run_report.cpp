@@ -8,6 +8,7 @@
 #include "runner/host_result.h"
 #include "runner/report_page.h"
 #include "runner/run_breakdown.h"
+#include "scenario/site_load.h"
 
 namespace twinrender {
 namespace {
@@ -183,7 +184,8 @@ RunReport report_run(const Scenario& scenario, const std::filesystem::path& scen
                       {"duration_s", scenario.duration_s},
                       {"warmup_s", scenario.warmup_s},
                       {"player_count", scenario.players.size()},
-                      {"site_count", scenario.sites.size()},
+                      {"site_count", group_servers(scenario).size()},
+                      {"server_count", scenario.sites.size()},
                       {"strategy", run.hosts.front().strategy}}}};
   report.update(format_evaluation_json(evaluation));
   report.update(describe_resources(run));
@@ -194,7 +196,7 @@ RunReport report_run(const Scenario& scenario, const std::filesystem::path& scen
     complete_history(run, faults, scenario_path, output);
   }
   return {evaluation.violations.is_empty(),
-          fmt::format("Scenario         {}: {} players, {} sites, {} s, {} faults\n{}{}", scenario.name,
+          fmt::format("Scenario         {}: {} players, {} servers, {} s, {} faults\n{}{}", scenario.name,
                       scenario.players.size(), scenario.sites.size(), scenario.duration_s, faults.size(),
                       format_figures_text(evaluation),
                       format_resources_text(report) + format_worst_hosts_text(run.hosts, evaluation.freezes)),

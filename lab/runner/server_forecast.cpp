@@ -1,21 +1,10 @@
 #include "runner/server_forecast.h"
 
-#include <map>
-#include <ranges>
-
 #include "client/sites/server_order.h"
+#include "scenario/site_load.h"
 
 namespace twinrender {
 namespace {
-
-std::vector<std::vector<std::size_t>> group_servers(const Scenario& scenario) {
-  std::map<std::pair<double, double>, std::vector<std::size_t>> groups;
-  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
-    groups[{scenario.sites[index].position.latitude, scenario.sites[index].position.longitude}].push_back(index);
-  }
-  const auto values = std::views::values(groups);
-  return {values.begin(), values.end()};
-}
 
 SiteIndex create_site_index(const Scenario& scenario, std::span<const std::vector<std::size_t>> groups) {
   std::vector<PlanePosition> positions;
@@ -37,7 +26,7 @@ std::optional<std::size_t> ServerForecast::find_server_index(std::size_t player_
   if (time_s < player.waypoints.front().time_s || time_s > player.waypoints.back().time_s) {
     return std::nullopt;
   }
-  return std::ranges::max(
+  return std::ranges::min(
       server_indexes_[site_index_.find_nearest(player.get_position(time_s)).index], {}, [&](std::size_t server_index) {
         return compute_server_rank(SessionId(run_first_session_id + player_index), scenario_.sites[server_index].id);
       });

@@ -1,6 +1,8 @@
 #include "scenario/site_load.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "scenario/site_index.h"
 
@@ -12,6 +14,15 @@ SiteList list_sites(const Scenario& scenario) {
     sites.push_back({.id = site.id, .position = site.position});
   }
   return sites;
+}
+
+std::vector<std::vector<std::size_t>> group_servers(const Scenario& scenario) {
+  std::map<std::pair<double, double>, std::vector<std::size_t>> groups;
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    groups[{scenario.sites[index].position.latitude, scenario.sites[index].position.longitude}].push_back(index);
+  }
+  const auto values = std::views::values(groups);
+  return {values.begin(), values.end()};
 }
 
 std::vector<std::uint32_t> estimate_peak_loads(const Scenario& scenario) {

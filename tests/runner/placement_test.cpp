@@ -4,11 +4,13 @@
 
 #include <set>
 
+#include "client/sites/site_selector.h"
 #include "protocol/errors.h"
 #include "runner/output_directory.h"
 #include "runner/scenario_cluster.h"
 #include "runner/server_forecast.h"
 #include "scenario/generator/generator.h"
+#include "scenario/site_load.h"
 #include "support/temporary_directory.h"
 
 namespace twinrender {
@@ -59,6 +61,20 @@ TEST(Placement, balances_cpu_and_traffic_while_trams_cross_sites_with_several_se
     EXPECT_THAT(session_counts, testing::Each(testing::Le(480)));
     EXPECT_THAT(remote_stream_counts, testing::Each(testing::Le(200)));
   }
+}
+
+TEST(ServerForecast, names_the_first_candidate_of_a_client) {
+  Scenario scenario = create_row_of_sites({20});
+  for (ScenarioSite& server : scenario.sites) {
+    server.position = {};
+  }
+  const ServerForecast forecast(scenario);
+  const SiteSelector selector(scenario.client.selection_policy, std::make_shared<SiteList>(list_sites(scenario)), 0);
+  for (std::size_t player_index = 0; player_index < scenario.players.size(); ++player_index) {
+    EXPECT_EQ(scenario.sites[forecast.find_server_index(player_index, 1).value_or(0)].id,
+              selector.rank_servers({}, {}, SessionId(run_first_session_id + player_index)).front().id);
+  }
+  EXPECT_FALSE(forecast.find_server_index(0, 81));
 }
 
 TEST(Placement, looks_for_an_overlap_on_the_hosts_whose_players_move) {
