@@ -60,8 +60,11 @@ void InvariantChecker::check_instances(Tick tick, const Session& session) {
   std::ranges::transform(session.instances, std::back_inserter(epochs), &Instance::epoch);
   check_invariant(epochs.size() <= 2, "session_id={} has more than two instances at tick={}: epochs={}", session.id,
                   tick, epochs);
+  const bool is_new_process = player.incarnation_ids.insert(session.incarnation_id).second;
   if (std::exchange(player.logged_tick, tick) != newest_tick_) {
     player.live_epochs.clear();
+    // Only a new process may open a closed session again.
+    player.highest_epoch = is_new_process ? StreamEpoch{0} : player.highest_epoch;
   }
   if (player.live_epochs == epochs) {
     return;

@@ -51,6 +51,7 @@ class InvariantChecker final : public HistorySink {
     Tick logged_tick = 0;
     std::vector<StreamEpoch> live_epochs;
     StreamEpoch highest_epoch = 0;
+    std::set<IncarnationId> incarnation_ids;
   };
 
   void check_instances(Tick tick, const Session& session);

@@ -64,7 +64,7 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
         reaches_all_voters = false;
       }
     }
-    if (!node.can_write() || node.is_diverged() ||
+    if (!node.can_write() || node.is_diverged() || node.is_disputed() ||
         (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
       partners[index] = 0;
     }

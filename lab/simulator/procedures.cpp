@@ -1,6 +1,7 @@
 #include "simulator/procedures.h"
 
 #include "logic/consensus/membership.h"
+#include "logic/consensus/storage_format.h"
 #include "protocol/errors.h"
 #include "simulator/scenario_faults.h"
 
@@ -39,6 +40,58 @@ Step create_request_step(SimulatedCluster& cluster, std::function<void(LogicNode
     }
     return false;
   };
+}
+
+/// Returns the leader if it has applied the newest tick.
+SimulatedLogicNode* find_current_leader(const SimulatedCluster& cluster) {
+  SimulatedLogicNode* leader = cluster.find_leader();
+  return leader != nullptr && leader->get_node().get_statistics().applied_tick == cluster.get_applied_tick() ? leader
+                                                                                                             : nullptr;
+}
+
+/// What an operator's commands can change.
+struct OperatorEffects {
+  std::vector<Member> members;
+  std::uint64_t restore_count = 0;
+  Tick replaced_world_tick = 0;
+
+  bool operator==(const OperatorEffects&) const = default;
+};
+
+/// Lasts for duration. Once the logic tier has worked for 2 s, no earlier request may take effect.
+Step create_absence_step(SimulatedCluster& cluster, Duration duration) {
+  return [&cluster, end_time = cluster.get_time() + duration, service_time = cluster.get_time(),
+          expected = std::optional<OperatorEffects>()]() mutable {
+    if (cluster.get_time() >= end_time) {
+      return true;
+    }
+    if (!expected && !cluster.get_context().is_quorum_present) {
+      service_time = cluster.get_time();
+    }
+    if (SimulatedLogicNode* leader = cluster.get_time() >= service_time + 2s ? find_current_leader(cluster) : nullptr) {
+      const ReplicaStatus status = leader->get_node().get_replica_status();
+      const OperatorEffects effects{leader->get_node().get_consensus().get_members(), status.restore_count,
+                                    status.replaced_world_tick};
+      check_invariant(std::exchange(expected, effects).value_or(effects) == effects,
+                      "an abandoned command has taken effect more than 2 s after its last request");
+    }
+    return false;
+  };
+}
+
+Tick find_tick_max(const SimulatedDisk::Files& files) {
+  Tick tick = 0;
+  for (const auto& [name, contents] : files) {
+    const std::optional<SegmentNumber> number = parse_segment_name(name);
+    const SegmentContents segment = number ? decode_segment(*number, contents) : SegmentContents{};
+    for (const LogRecord& record : segment.records) {
+      if (const auto* stored = std::get_if<EntryRecord>(&record);
+          stored != nullptr && stored->entry.kind == EntryKind::command) {
+        tick = std::max(tick, decode_message<TickEntry>(stored->entry.data).value_or(TickEntry{}).tick);
+      }
+    }
+  }
+  return tick;
 }
 
 }  // namespace
@@ -143,25 +196,68 @@ Step create_backup_step(SimulatedCluster& cluster, std::shared_ptr<Backup> backu
 }
 
 Procedure restore_backup(SimulatedCluster& cluster, std::shared_ptr<const Backup> backup) {
-  const auto start_restore = [&cluster, backup](LogicNode& node) {
-    const auto refusal = node.start_restore(cluster.get_context().random(), *backup, encode_backup(*backup));
-    check_invariant(!refusal, "the restore is refused: {}", refusal.value_or(""));
+  const auto request_restore = [&cluster, backup, restore_id = cluster.get_context().random() | 1U] {
+    if (SimulatedLogicNode* leader = cluster.is_backup_restore_expected() ? cluster.find_leader() : nullptr) {
+      OperatorRequests& requests = *leader->get_node().find_operator_requests();
+      if (!requests.continue_restore(restore_id, leader->read_clock() + operator_request_lifetime)) {
+        const auto refusal =
+            requests.stage_restore(leader->read_clock(), {restore_id, true, encode_backup(*backup)}, *backup);
+        check_invariant(!refusal, "the restore is refused: {}", refusal.value_or(""));
+      }
+    }
+    return !cluster.is_backup_restore_expected();
   };
-  Step request_step = create_request_step(cluster, start_restore, [](LogicNode& node) {
-    check_invariant(node.get_restore_progress().phase != RestorePhase::failed, "the restore has failed");
-    return false;
-  });
-  return {create_action_step([&cluster, backup] { cluster.expect_backup_restore(backup->tick); }),
-          [&cluster, request_step] { return !cluster.is_backup_restore_expected() || request_step(); }};
+  const auto save_replaced_world = [&cluster] {
+    SimulatedLogicNode* leader = cluster.find_leader();
+    const std::optional<Backup> world = leader != nullptr ? leader->get_node().get_replaced_world() : std::nullopt;
+    check_invariant(!world || world->tick == cluster.get_backup_restore_tick(),
+                    "the replaced world is not of the restore's tick={}", cluster.get_backup_restore_tick());
+    return world.has_value();
+  };
+  const auto release_replaced_world = [&cluster] {
+    SimulatedLogicNode* leader = find_current_leader(cluster);
+    if (leader == nullptr) {
+      return false;
+    }
+    const ReplicaStatus status = leader->get_node().get_replica_status();
+    const RestorePartCommand command{.restore_count = status.restore_count, .step = RestoreStep::release};
+    leader->get_node().find_operator_requests()->add_command(leader->read_clock(), command,
+                                                             leader->read_clock() + operator_request_lifetime);
+    return status.replaced_world_tick == 0;
+  };
+  return {create_action_step([&cluster, backup] { cluster.expect_backup_restore(backup->tick); }), request_restore,
+          save_replaced_world, release_replaced_world};
+}
+
+Step abandon_procedure(SimulatedCluster& cluster, Procedure procedure, Abandonment abandonment) {
+  return [&cluster, steps = std::move(procedure), plan = std::move(abandonment), index = std::size_t{0},
+          start_time = Duration::max(), absence = Step()]() mutable {
+    if (absence && !absence()) {
+      return false;
+    }
+    while (index < steps.size() && steps[index]()) {
+      ++index;
+    }
+    if (index >= plan.step_index) {
+      start_time = std::min(start_time, cluster.get_time() + plan.delay);
+    }
+    if (!absence && index < steps.size() && cluster.get_time() >= start_time) {
+      cluster.get_context().trace.log("the operator abandons step_index={}", index);
+      cluster.get_context().trace.count_event("commands abandoned");
+      absence = create_absence_step(cluster, plan.start_absence());
+    }
+    return index == steps.size();
+  };
 }
 
 TierCopy take_cold_copy(SimulatedCluster& cluster) {
   cluster.get_context().trace.log("all disks are copied at tick={}", cluster.get_applied_tick());
-  TierCopy copy{.tick = cluster.get_applied_tick(), .uncommitted_tick_count = cluster.count_ticks_since_commit()};
+  TierCopy copy{.tick = cluster.get_applied_tick()};
   for (const auto& node : cluster.get_logic_nodes()) {
     const bool was_running = node->is_running();
     node->crash();
     copy.disks[node->get_id()] = node->get_disk().get_files();
+    copy.tick_max = std::max(copy.tick_max, find_tick_max(node->get_disk().get_files()));
     if (was_running) {
       cluster.schedule_at(cluster.get_time(), [&started = *node] { started.start(); });
     }
@@ -174,7 +270,7 @@ void restore_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration dow
     node->replace_disk(copy.disks.at(node->get_id()));
     cluster.schedule_at(cluster.get_time() + downtime, [&started = *node] { started.start(); });
   }
-  cluster.record_disk_restore(copy.tick, copy.uncommitted_tick_count);
+  cluster.record_disk_restore(copy.tick, copy.tick_max);
 }
 
 }  // namespace twinrender

@@ -27,14 +27,25 @@ void append_steps(Procedure& procedure, Procedure steps);
 
 /// Each asks the leader, and asks again if that node stops.
 [[nodiscard]] Step create_backup_step(SimulatedCluster& cluster, std::shared_ptr<Backup> backup);
+/// It also saves the replaced world, and checks its tick.
 [[nodiscard]] Procedure restore_backup(SimulatedCluster& cluster, std::shared_ptr<const Backup> backup);
+
+/// The operator stops all requests at some time after a step has started, and later runs the command again.
+struct Abandonment {
+  std::size_t step_index = 0;
+  Duration delay{};
+  /// Runs when the requests stop. Returns for how long they do.
+  std::function<Duration()> start_absence;
+};
+
+/// Throws InvariantError if the world or the membership is replaced after 2 s of that absence without an outage.
+[[nodiscard]] Step abandon_procedure(SimulatedCluster& cluster, Procedure procedure, Abandonment abandonment);
 
 /// The disks of all logic nodes, by node id, and a tick that they hold.
 struct TierCopy {
   std::map<NodeId, SimulatedDisk::Files> disks;
   Tick tick = 0;
-  /// The disks may hold uncommitted entries of this many further ticks.
-  TickCount uncommitted_tick_count = 0;
+  Tick tick_max = 0;  ///< Of all entries on the disks, also uncommitted ones.
 };
 
 /// Stops the logic tier, copies every disk and starts the tier again.

@@ -31,20 +31,36 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
     cluster_.schedule_at(time, [this] { copy_disks(); });
   }
   // A kind that is listed twice is twice as likely.
-  std::vector kinds{&RandomFaults::fail_logic_node,         &RandomFaults::fail_logic_node,
-                    &RandomFaults::partition_logic_nodes,   &RandomFaults::fail_disk,
-                    &RandomFaults::restart_logic_tier,      &RandomFaults::restart_logic_tier_behind_minority,
-                    &RandomFaults::remove_learner,          &RandomFaults::degrade_network,
-                    &RandomFaults::fail_random_site,        &RandomFaults::fail_site_in_handover,
-                    &RandomFaults::fail_site_in_handover,   &RandomFaults::fail_renderers,
-                    &RandomFaults::reset_connections,       &RandomFaults::step_wall_clock,
-                    &RandomFaults::disturb_player,          &RandomFaults::disturb_player,
-                    &RandomFaults::replay_datagrams,        &RandomFaults::fail_site_and_its_replacement,
-                    &RandomFaults::restart_player,          &RandomFaults::mount_foreign_disk,
-                    &RandomFaults::duplicate_site,          &RandomFaults::block_leader_disk,
-                    &RandomFaults::slow_down_snapshot_link, &RandomFaults::diverge_replica,
-                    &RandomFaults::replace_voters,          &RandomFaults::restore_cold_copy,
-                    &RandomFaults::restore_live_backup,     &RandomFaults::upgrade_rules};
+  std::vector kinds{&RandomFaults::fail_logic_node,
+                    &RandomFaults::fail_logic_node,
+                    &RandomFaults::partition_logic_nodes,
+                    &RandomFaults::fail_disk,
+                    &RandomFaults::restart_logic_tier,
+                    &RandomFaults::restart_logic_tier_behind_minority,
+                    &RandomFaults::remove_learner,
+                    &RandomFaults::degrade_network,
+                    &RandomFaults::fail_random_site,
+                    &RandomFaults::fail_site_in_handover,
+                    &RandomFaults::fail_site_in_handover,
+                    &RandomFaults::fail_renderers,
+                    &RandomFaults::reset_connections,
+                    &RandomFaults::step_wall_clock,
+                    &RandomFaults::disturb_player,
+                    &RandomFaults::disturb_player,
+                    &RandomFaults::replay_datagrams,
+                    &RandomFaults::fail_site_and_its_replacement,
+                    &RandomFaults::restart_player,
+                    &RandomFaults::mount_foreign_disk,
+                    &RandomFaults::duplicate_site,
+                    &RandomFaults::block_leader_disk,
+                    &RandomFaults::slow_down_snapshot_link,
+                    &RandomFaults::diverge_replica,
+                    &RandomFaults::diverge_replica_without_majority,
+                    &RandomFaults::abandon_command,
+                    &RandomFaults::replace_voters,
+                    &RandomFaults::restore_cold_copy,
+                    &RandomFaults::restore_live_backup,
+                    &RandomFaults::upgrade_rules};
   // Each seed uses a few kinds only, so that many seeds have no outage that would excuse a long gap.
   std::ranges::shuffle(kinds, random_);
   kinds.resize(1 + random_() % 8);
@@ -184,9 +200,28 @@ void RandomFaults::slow_down_snapshot_link() {
 }
 
 void RandomFaults::diverge_replica() {
+  try_diverge_replica(draw_logic_node());
+}
+
+/// The remaining voters are a quorum only with the diverged one.
+void RandomFaults::diverge_replica_without_majority() {
   SimulatedLogicNode& node = draw_logic_node();
-  if (is_replica_diverging_ || !node.is_running()) {
+  if (!try_diverge_replica(node)) {
     return;
+  }
+  std::vector<Member> voters = get_voters(cluster_.get_members());
+  std::erase_if(voters, [&](const Member& voter) { return voter.id == node.get_id(); });
+  std::ranges::shuffle(voters, random_);
+  const Duration duration = std::min(draw_time(1s, 6s), fault_end_time - cluster_.get_time());
+  for (const Member& voter : std::span(voters).first(cluster_.get_scenario().logic_voters / 2)) {
+    schedule_end(duration,
+                 start_logic_fault(cluster_, *cluster_.get_logic_nodes()[voter.id - 1], draw_element(process_faults)));
+  }
+}
+
+bool RandomFaults::try_diverge_replica(SimulatedLogicNode& node) {
+  if (is_replica_diverging_ || !node.is_running()) {
+    return false;
   }
   is_replica_diverging_ = true;
   node.diverge_at_next_input();
@@ -205,6 +240,7 @@ void RandomFaults::diverge_replica() {
     return has_delay_ended() || cluster_.get_time() >= fault_end_time;
   };
   start_procedure(cluster_, {has_stopped, is_restart_due, create_action_step(restart_node)});
+  return true;
 }
 
 void RandomFaults::try_start_procedure(Procedure procedure) {
@@ -214,7 +250,29 @@ void RandomFaults::try_start_procedure(Procedure procedure) {
   }
 }
 
+void RandomFaults::abandon_command() {
+  Procedure procedure = random_.draw_bernoulli(0.6) ? draw_backup_restore() : draw_voter_replacement();
+  if (!procedure.empty()) {
+    const Abandonment abandonment{random_() % procedure.size(), draw_time(0ms, 30ms),
+                                  [this] { return start_operator_absence(); }};
+    try_start_procedure({abandon_procedure(cluster_, std::move(procedure), abandonment)});
+  }
+}
+
+Duration RandomFaults::start_operator_absence() {
+  const Duration duration = std::clamp(fault_end_time - cluster_.get_time(), Duration{}, draw_time(1s, 6s));
+  if (SimulatedLogicNode* leader = cluster_.find_leader();
+      leader != nullptr && duration > 0s && random_.draw_bernoulli(0.8)) {
+    schedule_end(duration, start_logic_fault(cluster_, *leader, draw_element(process_faults)));
+  }
+  return duration + 1s;
+}
+
 void RandomFaults::replace_voters() {
+  try_start_procedure(draw_voter_replacement());
+}
+
+Procedure RandomFaults::draw_voter_replacement() {
   std::vector<Member> voters = get_voters(cluster_.get_members());
   std::ranges::shuffle(voters, random_);
   voters.resize(random_.draw_bernoulli(0.5) ? voters.size() : 1);
@@ -222,9 +280,7 @@ void RandomFaults::replace_voters() {
   for (const Member& voter : voters) {
     append_steps(procedure, replace_voter(cluster_, *cluster_.get_logic_nodes()[voter.id - 1]));
   }
-  if (cluster_.get_logic_nodes().size() + voters.size() <= logic_node_count_max) {
-    try_start_procedure(std::move(procedure));
-  }
+  return cluster_.get_logic_nodes().size() + voters.size() <= logic_node_count_max ? procedure : Procedure{};
 }
 
 void RandomFaults::restore_cold_copy() {
@@ -247,10 +303,14 @@ void RandomFaults::restore_cold_copy() {
 }
 
 void RandomFaults::restore_live_backup() {
+  try_start_procedure(draw_backup_restore());
+}
+
+Procedure RandomFaults::draw_backup_restore() {
   const auto backup = std::make_shared<Backup>();
   Procedure procedure{create_backup_step(cluster_, backup), create_delay_step(cluster_, draw_duration())};
   append_steps(procedure, restore_backup(cluster_, backup));
-  try_start_procedure(std::move(procedure));
+  return procedure;
 }
 
 void RandomFaults::upgrade_rules() {

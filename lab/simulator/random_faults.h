@@ -44,6 +44,8 @@ class RandomFaults {
   void block_leader_disk();
   void slow_down_snapshot_link();
   void diverge_replica();
+  void diverge_replica_without_majority();
+  void abandon_command();
   void replace_voters();
   void restore_cold_copy();
   void restore_live_backup();
@@ -52,6 +54,12 @@ class RandomFaults {
   void copy_disks();
   /// Kills the process of node or cuts its power.
   void crash_logic_node(SimulatedLogicNode& node);
+  /// Returns false if node is down or another one diverges.
+  bool try_diverge_replica(SimulatedLogicNode& node);
+  /// Often fails the leader. Returns for how long the operator sends no request.
+  [[nodiscard]] Duration start_operator_absence();
+  [[nodiscard]] Procedure draw_voter_replacement();
+  [[nodiscard]] Procedure draw_backup_restore();
   /// Does nothing while another procedure runs.
   void try_start_procedure(Procedure procedure);
   /// Returns false if the limit forbids that node loses its data. Otherwise it counts as lost until it has caught up.

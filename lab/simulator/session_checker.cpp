@@ -17,9 +17,9 @@ void SessionChecker::add_process(std::string name, SessionId session_id) {
   processes_.push_back({.name = std::move(name), .session_id = session_id, .first_restore_index = restores_.size()});
 }
 
-void SessionChecker::record_restore(Tick restored_tick, Tick last_tick, TickCount uncommitted_tick_count) {
+void SessionChecker::record_restore(Tick restored_tick, Tick last_tick, Tick copied_tick_max) {
   ledger_.roll_back(restored_tick, last_tick);
-  restores_.push_back({restored_tick, last_tick, uncommitted_tick_count});
+  restores_.push_back({restored_tick, last_tick, copied_tick_max});
 }
 
 void SessionChecker::record_applied_tick(Tick tick) {
@@ -72,6 +72,7 @@ void SessionChecker::check_sessions() const {
     for (std::size_t index = 0; index < processes.size(); ++index) {
       const Processes successors = Processes(processes).subspan(index + 1);
       check_acknowledgements(*processes[index], (*parts)[index]);
+      check_start(*processes[index], Processes(processes).first(index));
       check_opening(*processes[index]);
       check_replacement(*processes[index], successors);
       check_end(*processes[index], !successors.empty());
@@ -110,6 +111,17 @@ void SessionChecker::check_acknowledgements(const Process& process, AppliedInput
   }
 }
 
+void SessionChecker::check_start(const Process& process, Processes predecessors) const {
+  check_invariant(process.is_resumed != true || !predecessors.empty(), "{} resumed a session that nobody had opened",
+                  process.name);
+  const bool has_kept_session =
+      ledger_.get_session(process.session_id).opening_ticks.size() == 1 &&
+      std::ranges::any_of(predecessors, [&](const Process* predecessor) {
+        return predecessor->first_state_tick != 0 && find_restore(predecessor->first_state_tick) == nullptr;
+      });
+  check_invariant(process.is_resumed != false || !has_kept_session, "{} opened a session that was open", process.name);
+}
+
 void SessionChecker::check_opening(const Process& process) const {
   const Restore* restore = find_restore(process.first_state_tick);
   // A join may open the session again, which loses nothing unless an input was acknowledged.
@@ -132,6 +144,9 @@ void SessionChecker::check_end(const Process& process, bool has_successor) const
   if (!process.end_reason || (process.end_reason == AttemptReason::session_replaced && has_successor)) {
     return;
   }
+  check_invariant(process.end_reason == AttemptReason::session_rolled_back,
+                  "{} ended with reason={}, but no other process has replaced it", process.name,
+                  get_name(*process.end_reason));
   // The client learns of an applied input from its acknowledgement, or from a frame that may still be in its buffer.
   const Tick known_tick = std::max(process.acknowledged_ticks.empty() ? 0 : process.acknowledged_ticks.back(),
                                    process.last_state_tick + buffered_tick_count_max);
@@ -139,11 +154,10 @@ void SessionChecker::check_end(const Process& process, bool has_successor) const
     const bool has_lost_input =
         std::ranges::any_of(ledger_.get_session(process.session_id).discarded_input_ticks,
                             [&](Tick tick) { return restore.has_rolled_back(tick) && tick <= known_tick; });
-    // A cold copy can hold an entry that the abandoned history replaced. A new leader's ticks start beyond these.
+    // A cold copy can hold an entry that the abandoned history replaced.
     const bool has_revived_input =
         std::ranges::any_of(ledger_.get_session(process.session_id).inputs, [&](const InputLedger::Input& input) {
-          return restore.has_rolled_back(input.tick) &&
-                 input.tick <= restore.restored_tick + restore.uncommitted_tick_count + prediction_tick_count_max;
+          return restore.has_rolled_back(input.tick) && input.tick <= restore.copied_tick_max;
         });
     // Only a frame proves that the process's attach was in the restored state.
     return has_lost_input || has_revived_input || process.first_state_tick == 0 ||

@@ -10,17 +10,21 @@ namespace twinrender {
 /// - each acknowledged input is among them at the acknowledged tick, unless a restore rolled that tick back;
 /// - a process displays nothing of the world after its replacement, or after a restore that took an acknowledged input
 /// or its session;
-/// - no other process ends.
+/// - no other process ends, and each end and start has the right reason.
 class SessionChecker final : public HistorySink {
  public:
   explicit SessionChecker(InputLedger& ledger) : ledger_(ledger) {}
 
   /// The process has the next player_index.
   void add_process(std::string name, SessionId session_id);
-  /// The logic tier had applied last_tick, and now continues from restored_tick.
-  void record_restore(Tick restored_tick, Tick last_tick, TickCount uncommitted_tick_count = 0);
+  /// The logic tier had applied last_tick, and now continues from restored_tick. A cold copy may hold
+  /// uncommitted entries up to copied_tick_max.
+  void record_restore(Tick restored_tick, Tick last_tick, Tick copied_tick_max = 0);
   /// The ticks that the log skips after a restore's last_tick show the state before them, and so count as rolled back.
   void record_applied_tick(Tick tick);
+  void record_session_start(std::size_t player_index, bool is_resumed) {
+    processes_.at(player_index).is_resumed = is_resumed;
+  }
   /// Returns whether the process is owed no more service, provided that check_sessions() accepts the end.
   [[nodiscard]] bool record_session_end(std::size_t player_index, AttemptReason reason);
   [[nodiscard]] std::optional<AttemptReason> get_end_reason(std::size_t player_index) const {
@@ -47,6 +51,7 @@ class SessionChecker final : public HistorySink {
     /// Of the displayed frames, or 0.
     Tick first_state_tick = 0;
     Tick last_state_tick = 0;
+    std::optional<bool> is_resumed;
     std::optional<AttemptReason> end_reason;
     /// The restores with indexes in this range happened while the process ran.
     std::size_t first_restore_index = 0;
@@ -55,7 +60,7 @@ class SessionChecker final : public HistorySink {
   struct Restore {
     Tick restored_tick = 0;
     Tick last_tick = 0;
-    TickCount uncommitted_tick_count = 0;  ///< The ticks that had passed without a commit when the copy was taken.
+    Tick copied_tick_max = 0;
     bool has_later_tick = false;
 
     [[nodiscard]] bool has_rolled_back(Tick tick) const { return restored_tick < tick && tick <= last_tick; }
@@ -67,6 +72,7 @@ class SessionChecker final : public HistorySink {
   [[nodiscard]] static std::optional<std::vector<AppliedInputs>> assign_inputs(Processes processes,
                                                                                AppliedInputs inputs);
   void check_acknowledgements(const Process& process, AppliedInputs inputs) const;
+  void check_start(const Process& process, Processes predecessors) const;
   void check_opening(const Process& process) const;
   void check_replacement(const Process& process, Processes successors) const;
   void check_end(const Process& process, bool has_successor) const;

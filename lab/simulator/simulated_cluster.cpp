@@ -271,7 +271,13 @@ void SimulatedCluster::start_device(const SessionCredentials& credentials) {
 }
 
 void SimulatedCluster::handle_client_event(std::size_t player_index, const ClientEvent& event) {
-  if (const auto* end = std::get_if<SessionExpired>(&event)) {
+  if (const auto* start = std::get_if<SessionStarted>(&event)) {
+    session_checker_.record_session_start(player_index, start->is_resumed);
+  } else if (std::holds_alternative<StateCorrected>(event)) {
+    check_invariant(diverged_run_.first != 0, "the state of {} is corrected, but no node has diverged",
+                    scenario_.players[player_index].id);
+    context_.trace.count_event("states corrected");
+  } else if (const auto* end = std::get_if<SessionExpired>(&event)) {
     context_.trace.log("{} ends with reason={}", scenario_.players[player_index].id, get_name(end->reason));
     context_.trace.count_event(get_name(end->reason));
     if (session_checker_.record_session_end(player_index, end->reason)) {
@@ -292,13 +298,13 @@ SimulatedDevice& SimulatedCluster::restart_player(const SimulatedDevice& player)
   return *devices_.back();
 }
 
-void SimulatedCluster::record_disk_restore(Tick restored_tick, TickCount uncommitted_tick_count) {
+void SimulatedCluster::record_disk_restore(Tick restored_tick, Tick copied_tick_max) {
   context_.trace.log("the logic tier is restored from tick={} to tick={}", applied_tick_, restored_tick);
   ++context_.restore_count;
   context_.trace.count_event("cold copies restored");
   context_.ledger.rewind(restored_tick);
   invariant_checker_.record_restore(restored_tick);
-  session_checker_.record_restore(restored_tick, std::exchange(applied_tick_, restored_tick), uncommitted_tick_count);
+  session_checker_.record_restore(restored_tick, std::exchange(applied_tick_, restored_tick), copied_tick_max);
 }
 
 void SimulatedCluster::record_backup_restore(Tick restore_tick) {
@@ -324,10 +330,7 @@ void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
   if (node.get_disk_contents() == DiskContents::foreign) {
     return;
   }
-  if (tick > applied_tick_) {
-    applied_tick_ = tick;
-    commit_time_ = context_.scheduler.get_time();
-  }
+  applied_tick_ = std::max(applied_tick_, tick);
   session_checker_.record_applied_tick(tick);
   if (const Tick restore_tick = node.get_node().get_replica_status().last_restore_tick;
       restore_tick > backup_restore_tick_) {

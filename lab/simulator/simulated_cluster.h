@@ -83,13 +83,11 @@ class SimulatedCluster {
 
   /// Returns the newest tick that any logic node has applied.
   [[nodiscard]] Tick get_applied_tick() const { return applied_tick_; }
-  [[nodiscard]] TickCount count_ticks_since_commit() const {
-    return count_ticks(context_.scheduler.get_time() - commit_time_);
-  }
   /// Tells the checkers that the logic tier, which is stopped, continues from the state at restored_tick.
-  void record_disk_restore(Tick restored_tick, TickCount uncommitted_tick_count);
+  void record_disk_restore(Tick restored_tick, Tick copied_tick_max);
   /// Tells the checkers that the next restore through the log is of the state at backup_tick.
   void expect_backup_restore(Tick backup_tick) { expected_backup_tick_ = backup_tick; }
+  [[nodiscard]] Tick get_backup_restore_tick() const { return backup_restore_tick_; }
   [[nodiscard]] bool is_backup_restore_expected() const { return expected_backup_tick_.has_value(); }
 
   [[nodiscard]] const PlayerCounters& get_player_counters() const { return player_context_->counters; }
@@ -129,7 +127,6 @@ class SimulatedCluster {
   TokenKey token_key_;
   Duration start_time_{};
   Tick applied_tick_ = 0;
-  Duration commit_time_{};                         ///< When applied_tick_ last rose.
   std::pair<NodeId, std::uint64_t> diverged_run_;  ///< The id and crash count of the last diverged node.
   std::optional<Tick> expected_backup_tick_;
   Tick backup_restore_tick_ = 0;  ///< Of the last entry that replaced the world.

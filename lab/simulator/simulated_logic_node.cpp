@@ -5,8 +5,8 @@
 namespace twinrender {
 namespace {
 
-/// A diverged node must halt within this many entries, if the other voters are a quorum that can outvote it.
-constexpr std::uint64_t diverged_entry_count_max = 5 * ticks_per_second;
+/// Within this many entries, a diverged node must halt or the dispute must stop the log.
+constexpr std::uint64_t diverged_entry_count_max = 2 * ticks_per_second;
 
 }  // namespace
 
@@ -151,12 +151,15 @@ void SimulatedLogicNode::check_divergence(const ConsensusStatus& status, const C
     get_context().trace.count_event("diverged replicas halted");
     get_context().trace.log("{} halts", get_name());
   }
+  const bool is_disputed = has_diverged() && node_->get_replica_status().is_disputed;
+  if (!std::exchange(is_disputed_, is_disputed) && is_disputed) {
+    get_context().trace.count_event("undecided disputes");
+  }
   if (!has_diverged()) {
     check_invariant(!status.is_halted, "{} has halted, but has not diverged", get_name());
     diverged_entry_count_ = 0;
     has_converged_ = false;
-  } else if (get_context().is_quorum_present && !has_converged_ && !status.is_halted &&
-             status.applied_index != previous.applied_index) {
+  } else if (!has_converged_ && !status.is_halted && status.applied_index != previous.applied_index) {
     check_invariant(++diverged_entry_count_ <= diverged_entry_count_max,
                     "{} has applied more than {} entries since it diverged", get_name(), diverged_entry_count_max);
   }

@@ -75,6 +75,8 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   /// The state can equal the other nodes' again: after the avatar has left, a snapshot copy or a restore.
   void record_convergence() { has_converged_ = true; }
   [[nodiscard]] bool is_diverged() const { return has_diverged() && (!has_converged_ || observed_status_.is_halted); }
+  /// Returns whether its divergence has stopped the log. The state may have converged after the last checkpoint.
+  [[nodiscard]] bool is_disputed() const { return has_diverged() && is_disputed_; }
 
   // For PeerLinks.
   void handle_peer_message(NodeId sender_id, Bytes message);
@@ -114,6 +116,7 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   ConsensusStatus observed_status_;
   std::uint64_t diverged_entry_count_ = 0;
   bool has_converged_ = false;
+  bool is_disputed_ = false;
 };
 
 }  // namespace twinrender

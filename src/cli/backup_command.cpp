@@ -2,8 +2,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cli/config_option.h"
+#include "cli/interrupt_notice.h"
 #include "cli/timeout_option.h"
 #include "config/input_file.h"
+#include "daemon/admin_paths.h"
 #include "daemon/backup_service.h"
 #include "daemon/cluster_admin.h"
 #include "daemon/node_conditions.h"
@@ -21,6 +23,14 @@ void check_new_file(const fs::path& path) {
   }
 }
 
+void check_writable_directory(const fs::path& directory) {
+  if (access(directory.c_str(), W_OK | X_OK) != 0) {
+    throw InputError(
+        fmt::format("the replaced world cannot be saved in {}: {}. Nothing was changed. Choose a file with --save",
+                    directory.string(), std::generic_category().message(errno)));
+  }
+}
+
 /// The file appears only when it is complete and durable, and only its owner can read it.
 void write_backup_file(const fs::path& path, ByteView contents, bool should_replace) {
   const fs::path temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), SystemRandom().draw<std::uint32_t>());
@@ -35,47 +45,62 @@ void write_backup_file(const fs::path& path, ByteView contents, bool should_repl
   Descriptor(fs::absolute(path).parent_path(), O_RDONLY).sync_to_disk();
 }
 
-void save_backup(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout) {
+/// Returns the tick of the backup that the leader serves at endpoint.
+Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path& path, bool should_replace,
+                 Duration timeout) {
   if (!should_replace) {
     check_new_file(path);
   }
   Bytes file;
-  admin.repeat_on_leader([&](const AdminClient& client) { file = client.fetch_backup(); },
+  admin.repeat_on_leader([&](const AdminClient& client) { file = client.fetch_backup(endpoint); },
                          [&](const LogicStatus&) { return !file.empty(); }, timeout, "no backup has completed");
   const Backup backup = decode_backup(file);
   write_backup_file(path, file, should_replace);
   fmt::print("{} holds tick {} of cluster {}: {} sessions, rules version {}, {} bytes\n", path.string(), backup.tick,
              format_cluster_id(backup.cluster_id), backup.session_count, backup.rules_version, file.size());
   std::fflush(stdout);
+  return backup.tick;
+}
+
+void save_replaced_world(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout) {
+  const Tick tick = save_backup(admin, admin_paths::replaced_world, path, should_replace, timeout);
+  admin.repeat_on_leader([&](const AdminClient& client) { client.release_replaced_world(tick); },
+                         [&](const LogicStatus& leader) { return leader.replica.replaced_world_tick != tick; },
+                         timeout);
 }
 
 /// Returns the tick at which the world was replaced.
-Tick submit_restore(const ClusterAdmin& admin, const RestoreOptions& options, ByteView file, Duration timeout) {
+Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_cluster, Duration timeout) {
+  const std::uint64_t restore_id = SystemRandom().draw<std::uint64_t>() | 1U;
   std::optional<std::uint64_t> restore_count;
-  std::optional<std::uint64_t> submitted_term;
+  std::optional<std::uint64_t> staged_term;
   LogicStatus leader;
-  admin.repeat_on_leader(
-      [&](const AdminClient& client) {
-        // The node repeats the parts by itself, so only a new leader needs the file again.
-        if (submitted_term != leader.consensus.term) {
-          client.start_restore(options, file);
-          submitted_term = leader.consensus.term;
-        }
-      },
-      [&](const LogicStatus& status) {
-        leader = status;
-        restore_count = restore_count.value_or(status.replica.restore_count);
-        return status.replica.restore_count > *restore_count;
-      },
-      timeout, "the restore has not completed. It may still take effect: watch the logs for world_restored");
-  if (leader.replica.last_restore_id != options.restore_id || leader.replica.last_restore_tick == 0) {
+  const auto send_request = [&](const AdminClient& client) {
+    if (staged_term != leader.consensus.term) {
+      client.stage_restore(restore_id, allows_other_cluster, file);
+      staged_term = leader.consensus.term;
+    }
+    client.continue_restore(restore_id);
+  };
+  const auto is_done = [&](const LogicStatus& status) {
+    leader = status;
+    restore_count = restore_count.value_or(status.replica.restore_count);
+    return status.replica.restore_count > *restore_count;
+  };
+  install_interrupt_notice();
+  try {
+    admin.repeat_on_leader(send_request, is_done, timeout, "the restore has not completed");
+  } catch (const AdminError& error) {
+    throw AdminError(staged_term ? fmt::format("{}\n{}", error.what(), unknown_outcome_text) : error.what());
+  }
+  if (leader.replica.last_restore_id != restore_id || leader.replica.last_restore_tick == 0) {
     throw std::runtime_error("the log refused the backup, or another restore completed first");
   }
   return leader.replica.last_restore_tick;
 }
 
-void restore_backup(const ClusterAdmin& admin, const fs::path& path, fs::path save_path, bool allows_other_cluster,
-                    Duration timeout) {
+void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::path& save_path,
+                    bool allows_other_cluster, Duration timeout) {
   std::ifstream stream = open_input_file(path, backup_size_max);
   const Bytes file(std::istreambuf_iterator<char>(stream), {});
   const Backup backup = decode_backup(file);
@@ -84,12 +109,21 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, fs::path sa
       mismatch && !allows_other_cluster) {
     throw InputError(fmt::format("{}: {}", path.string(), *mismatch));
   }
-  if (save_path.empty()) {
-    save_path = fmt::format("{}.replaced-{}", path.string(), leader.statistics.applied_tick);
+  const auto get_default_path = [&](Tick tick) { return fs::path(fmt::format("{}.replaced-{}", path.string(), tick)); };
+  check_new_file(save_path);
+  check_writable_directory(fs::absolute(save_path.empty() ? path : save_path).parent_path());
+  if (const Tick earlier_tick = leader.replica.replaced_world_tick; earlier_tick != 0) {
+    save_replaced_world(admin, get_default_path(earlier_tick), false, timeout);
   }
-  save_backup(admin, save_path, false, timeout);
-  const Tick tick =
-      submit_restore(admin, {SystemRandom().draw<std::uint64_t>() | 1U, allows_other_cluster}, file, timeout);
+  const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout);
+  try {
+    save_replaced_world(admin, save_path.empty() ? get_default_path(tick) : save_path, false, timeout);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}\nThe backup is restored at tick {}. The cluster retains the replaced world "
+                    "until `twinrender backup --replaced FILE` saves it",
+                    error.what(), tick));
+  }
   fmt::print("the world of tick {} is restored at tick {}\n", backup.tick, tick);
 }
 
@@ -97,16 +131,25 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, fs::path sa
 
 void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
   CLI::App* backup = app.add_subcommand("backup", "Save the world of a running cluster to a file");
-  set_config_callback(*backup, [path = backup->add_option("file", "The new file")->required(),
-                                force = backup->add_flag("--force")->description("Replace the file if it exists"),
-                                timeout = add_timeout_option(*backup, 60)](const ClusterConfig& config) {
-    save_backup(ClusterAdmin(config), path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
-  });
+  set_config_callback(
+      *backup,
+      [path = backup->add_option("file", "The new file")->required(),
+       force = backup->add_flag("--force")->description("Replace the file if it exists"),
+       replaced =
+           backup->add_flag("--replaced")->description("Save the world that an interrupted restore has replaced"),
+       timeout = add_timeout_option(*backup, 60)](const ClusterConfig& config) {
+        const ClusterAdmin admin(config);
+        if (replaced->as<bool>()) {
+          save_replaced_world(admin, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
+        } else {
+          save_backup(admin, admin_paths::backup, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
+        }
+      });
 
-  CLI::App* restore = app.add_subcommand("restore", "Save the world of a running cluster, and replace it by a backup");
+  CLI::App* restore = app.add_subcommand("restore", "Replace the world of a running cluster by a backup, and save it");
   const CLI::Option* path = restore->add_option("file", "The backup")->required();
   const CLI::Option* save_path =
-      restore->add_option("--save", "The new file for the current world; default: FILE.replaced-TICK")
+      restore->add_option("--save", "The new file for the replaced world; default: FILE.replaced-TICK")
           ->type_name("FILE");
   const CLI::Option* allows_other_cluster =
       restore->add_flag("--allow-other-cluster")

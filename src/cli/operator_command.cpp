@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "cli/config_option.h"
+#include "cli/interrupt_notice.h"
 #include "cli/timeout_option.h"
 #include "daemon/cluster_admin.h"
 #include "protocol/errors.h"
@@ -47,6 +48,7 @@ void add_drain_command(CLI::App& app) {
   set_config_callback(*drain, [=](const ClusterConfig& config) {
     const EdgeConfig& edge = config.get_edge(site->as<std::string>());
     const ClusterAdmin admin(config);
+    install_interrupt_notice();
     if (cancel->as<bool>()) {
       admin.query_edge(edge, &AdminClient::cancel_drain);
       fmt::print("{} accepts arrivals\n", edge.settings.site.id);
@@ -62,6 +64,7 @@ void add_migrations_command(CLI::App& app) {
     CLI::App* command = is_paused ? migrations->add_subcommand("pause", "Make every edge refuse optional handovers")
                                   : migrations->add_subcommand("resume", "Make every edge admit them again");
     set_config_callback(*command, [is_paused](const ClusterConfig& config) {
+      install_interrupt_notice();
       check_replies(ClusterAdmin(config).query_edges(
           [&](const AdminClient& client) { client.set_migrations_paused(is_paused); }));
       fmt::print("migrations are {} on {} edges\n", is_paused ? "paused" : "resumed", config.edges.size());
@@ -85,6 +88,7 @@ void add_member_command(CLI::App& app) {
   set_config_callback(*add, [id = add->add_option("id", "The node's id")->required(),
                              timeout = add_timeout_option(*add, 60)](const ClusterConfig& config) {
     const Member member = config.get_logic_node(id->as<NodeId>()).get_member();
+    install_interrupt_notice();
     ClusterAdmin(config).repeat_on_leader(
         [&](const AdminClient& client) { client.add_member(member); },
         [&](const LogicStatus& leader) {
@@ -101,6 +105,7 @@ void add_member_command(CLI::App& app) {
                                 timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
     const auto node_id = id->as<NodeId>();
     bool is_removed = false;
+    install_interrupt_notice();
     ClusterAdmin(config).repeat_on_leader([&](const AdminClient& client) { client.remove_member(node_id); },
                                           [&](const LogicStatus& leader) {
                                             const bool is_member =
@@ -120,6 +125,7 @@ void add_site_command(CLI::App& app) {
   set_config_callback(*remove, [site = remove->add_option("site", "The site_id")->required(),
                                 timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
     const auto site_id = site->as<std::string>();
+    install_interrupt_notice();
     const bool is_removed = ClusterAdmin(config).repeat_on_leader(
         [&](const AdminClient& client) { client.remove_site(site_id); },
         [&](const LogicStatus& leader) { return std::ranges::count(leader.sites, site_id, &SiteDescriptor::id) == 0; },

@@ -55,7 +55,9 @@ std::string AdminClient::send_request(const std::string& path, std::optional<std
 }
 
 void AdminClient::send_command(const char* path, const json& body) const {
-  std::ignore = send_request(path, format_json(body));
+  json request = body;
+  request["request_time_ns"] = std::strtoll(send_request(admin_paths::request_time).c_str(), nullptr, 10);
+  std::ignore = send_request(path, format_json(request));
 }
 
 bool AdminClient::is_ready() const {
@@ -87,17 +89,25 @@ void AdminClient::remove_site(const std::string& site_id) const {
   send_command(admin_paths::remove_site, {{"site_id", site_id}});
 }
 
-Bytes AdminClient::fetch_backup() const {
-  const std::string file = AdminClient(address_, secret_, timeout_ + backup_timeout).send_request(admin_paths::backup);
+Bytes AdminClient::fetch_backup(const char* path) const {
+  const std::string file = AdminClient(address_, secret_, timeout_ + backup_timeout).send_request(path);
   return {file.begin(), file.end()};
 }
 
-void AdminClient::start_restore(const RestoreOptions& options, ByteView file) const {
+void AdminClient::stage_restore(std::uint64_t restore_id, bool allows_other_cluster, ByteView file) const {
   std::ignore = AdminClient(address_, secret_, timeout_ + backup_timeout)
-                    .send_request(fmt::format("{}?restore_id={}&allow_other_cluster={}", admin_paths::restore,
-                                              options.restore_id, options.allows_other_cluster),
+                    .send_request(fmt::format("{}?restore_id={}&allow_other_cluster={}&staged=true",
+                                              admin_paths::restore, restore_id, allows_other_cluster),
                                   std::string_view(reinterpret_cast<const char*>(file.data()), file.size()),
                                   "application/octet-stream");
+}
+
+void AdminClient::continue_restore(std::uint64_t restore_id) const {
+  send_command(admin_paths::continue_restore, {{"restore_id", restore_id}});
+}
+
+void AdminClient::release_replaced_world(Tick tick) const {
+  send_command(admin_paths::release_replaced_world, {{"tick", tick.get_value()}});
 }
 
 EdgeStatus AdminClient::get_edge_status() const {

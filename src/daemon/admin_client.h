@@ -7,8 +7,6 @@
 
 namespace twinrender {
 
-struct RestoreOptions;
-
 /// The node did not answer, or refused the request. The message names the address and the cause.
 class AdminError : public std::runtime_error {
  public:
@@ -34,10 +32,14 @@ class AdminClient {
   void remove_member(NodeId id) const;
   /// The command may be lost. Repeat it until LogicStatus::sites shows the result.
   void remove_site(const std::string& site_id) const;
-  /// Returns the backup file, after up to backup_timeout.
-  [[nodiscard]] Bytes fetch_backup() const;
+  /// Returns the backup file at path, after up to backup_timeout.
+  [[nodiscard]] Bytes fetch_backup(const char* path) const;
+  /// Each new leader needs the file again.
+  void stage_restore(std::uint64_t restore_id, bool allows_other_cluster, ByteView file) const;
   /// Repeat it until ReplicaStatus::last_restore_id shows the result.
-  void start_restore(const RestoreOptions& options, ByteView file) const;
+  void continue_restore(std::uint64_t restore_id) const;
+  /// Repeat it until ReplicaStatus::replaced_world_tick differs from tick.
+  void release_replaced_world(Tick tick) const;
 
   // Edges.
   [[nodiscard]] EdgeStatus get_edge_status() const;
@@ -47,7 +49,7 @@ class AdminClient {
   /// Makes the edge read its token keys again.
   void reload_keys() const;
 
-  /// Sends body with POST.
+  /// Sends body, which is an object, with POST. The node ignores it after operator_request_lifetime.
   void send_command(const char* path, const nlohmann::json& body) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "daemon/status_json.h"
+#include "logic/operator_requests.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
 
@@ -15,8 +16,9 @@ constexpr double sessions_per_s_max = 1e6;
 
 }  // namespace
 
-RestoreOptions parse_restore_options(const std::string& restore_id, const std::string& allow_other_cluster) {
-  RestoreOptions options{.allows_other_cluster = allow_other_cluster == "true"};
+RestoreOptions parse_restore_options(const std::string& restore_id, const std::string& allow_other_cluster,
+                                     const std::string& staged) {
+  RestoreOptions options{.allows_other_cluster = allow_other_cluster == "true", .is_staged = staged == "true"};
   if (!absl::SimpleAtoi(restore_id, &options.restore_id) || options.restore_id == 0) {
     throw InputError("restore_id must be a positive 64-bit integer");
   }
@@ -25,6 +27,16 @@ RestoreOptions parse_restore_options(const std::string& restore_id, const std::s
 
 json parse_request_body(const std::string& text) {
   return text.empty() ? json::object() : json::parse(text);
+}
+
+TimePoint parse_request_deadline(const json& body, TimePoint now) {
+  const TimePoint request_time =
+      body.contains("request_time_ns") ? TimePoint(body.at("request_time_ns").get<std::int64_t>() * 1ns) : now;
+  if (request_time > now || request_time <= now - operator_request_lifetime) {
+    throw InputError(fmt::format("the request has no effect, since its request_time_ns is not within the last {} s",
+                                 operator_request_lifetime / 1s));
+  }
+  return request_time + operator_request_lifetime;
 }
 
 Member parse_member(const json& body) {

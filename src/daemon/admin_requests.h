@@ -18,13 +18,19 @@ struct RestoreOptions {
   /// Random and nonzero. A repeated request with the same value restores only once.
   std::uint64_t restore_id = 0;
   bool allows_other_cluster = false;
+  /// The restore waits for admin_paths::continue_restore, and the cluster retains the replaced world.
+  bool is_staged = false;
 };
 
 [[nodiscard]] RestoreOptions parse_restore_options(const std::string& restore_id,
-                                                   const std::string& allow_other_cluster);
+                                                   const std::string& allow_other_cluster, const std::string& staged);
 
 /// An empty text is an empty object.
 [[nodiscard]] nlohmann::json parse_request_body(const std::string& text);
+
+/// Returns operator_request_lifetime after the body's request_time_ns, which the client has read from this node's
+/// admin_paths::request_time, or after now if it has none. Throws InputError if that time has passed.
+[[nodiscard]] TimePoint parse_request_deadline(const nlohmann::json& body, TimePoint now);
 
 /// Checks the form of the address, and does not resolve it.
 [[nodiscard]] Member parse_member(const nlohmann::json& body);

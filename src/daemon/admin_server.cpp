@@ -8,6 +8,7 @@
 namespace twinrender {
 namespace {
 
+using Clock = std::chrono::steady_clock;
 using httplib::Request;
 using httplib::Response;
 
@@ -15,16 +16,19 @@ using httplib::Response;
 constexpr std::size_t thread_count = 4;
 
 void add_backup_routes(httplib::Server& server, const AdminRoutes& routes) {
-  server.Get(admin_paths::backup, [create_backup = routes.create_backup](const Request&, Response& response) {
-    const Bytes file = create_backup();
-    response.set_content(reinterpret_cast<const char*>(file.data()), file.size(), "application/octet-stream");
-  });
+  for (const auto& download : routes.downloads) {
+    server.Get(download.first, [create_file = download.second](const Request&, Response& response) {
+      const Bytes file = create_file();
+      response.set_content(reinterpret_cast<const char*>(file.data()), file.size(), "application/octet-stream");
+    });
+  }
   add_post_route(
       server, admin_paths::restore,
       [start_restore = routes.start_restore](const Request& request, const std::string& body, Response&) {
-        start_restore(parse_restore_options(request.get_param_value("restore_id"),
-                                            request.get_param_value("allow_other_cluster")),
-                      Bytes(body.begin(), body.end()));
+        start_restore(
+            parse_restore_options(request.get_param_value("restore_id"), request.get_param_value("allow_other_cluster"),
+                                  request.get_param_value("staged")),
+            Bytes(body.begin(), body.end()));
       },
       backup_size_max);
 }
@@ -44,12 +48,18 @@ void add_routes(httplib::Server& server, const AdminRoutes& routes) {
   server.Get(admin_paths::status, [get_status = routes.get_status](const Request&, Response& response) {
     response.set_content(format_json(get_status()), "application/json");
   });
+  server.Get(admin_paths::request_time, [](const Request&, Response& response) {
+    set_reply(response, 200, std::to_string(Clock::now().time_since_epoch() / 1ns));
+  });
   for (const auto& command : routes.commands) {
     add_post_route(server, command.first, [run = command.second](const Request&, const std::string& body, Response&) {
-      run(parse_request_body(body));
+      const nlohmann::json request = parse_request_body(body);
+      // A paused process finds the requests of abandoned commands in its socket.
+      std::ignore = parse_request_deadline(request, Clock::now());
+      run(request);
     });
   }
-  if (routes.create_backup) {
+  if (routes.start_restore) {
     add_backup_routes(server, routes);
   }
 }

@@ -19,8 +19,8 @@ struct AdminRoutes {
   std::function<std::string()> format_metrics;
   std::function<nlohmann::json()> get_status;
   AdminCommands commands;
-  /// Only a logic node has these two. They return and take a backup file.
-  std::function<Bytes()> create_backup;
+  /// Only a logic node has these two. They return, by path, and take a backup file.
+  std::map<std::string, std::function<Bytes()>> downloads;
   std::function<void(const RestoreOptions&, Bytes)> start_restore;
 };
 

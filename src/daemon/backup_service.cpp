@@ -22,9 +22,20 @@ Bytes BackupService::create_backup() {
     std::ignore = node_.take_backup();  // The result of a request that timed out.
     node_.request_backup();
   });
+  return wait_for_backup([this] { return node_.take_backup(); });
+}
+
+Bytes BackupService::fetch_replaced_world() {
+  if (call_on_event_loop(local_node_, [this] { return node_.get_replica_status().replaced_world_tick; }) == 0) {
+    throw InputError("the cluster retains no replaced world");
+  }
+  return wait_for_backup([this] { return node_.get_replaced_world(); });
+}
+
+Bytes BackupService::wait_for_backup(const std::function<std::optional<Backup>()>& get_backup) {
   for (const TimePoint deadline = Clock::now() + backup_timeout; Clock::now() < deadline;) {
     std::this_thread::sleep_for(backup_poll_interval);
-    if (const auto backup = call_on_event_loop(local_node_, [this] { return node_.take_backup(); })) {
+    if (const std::optional<Backup> backup = call_on_event_loop(local_node_, get_backup)) {
       log_.log_event("backup_created", {{"tick", backup->tick}});
       return encode_backup(*backup);
     }
@@ -34,25 +45,50 @@ Bytes BackupService::create_backup() {
 
 void BackupService::start_restore(const RestoreOptions& options, Bytes file) {
   Backup decoded = decode_backup(file);
-  const std::optional<std::string> refusal =
-      call_on_event_loop(local_node_, [this, options, backup = std::move(decoded), file = std::move(file)]() mutable {
-        std::optional<std::string> reason;
-        if (node_.get_replica_status().last_restore_id == options.restore_id ||
-            (restore_id_ == options.restore_id && node_.get_restore_progress().phase == RestorePhase::running)) {
-          return reason;
-        }
-        if (!options.allows_other_cluster) {
-          reason = find_cluster_mismatch(backup, node_.get_consensus().get_status().cluster_id, node_.get_statistics());
-        }
-        if (!reason) {
-          reason = node_.start_restore(options.restore_id, backup, std::move(file));
-        }
-        if (!reason) {
-          restore_id_ = options.restore_id;
-          log_.log_event("restore_started", {{"backup_tick", backup.tick}});
-        }
-        return reason;
+  const Tick backup_tick = decoded.tick;
+  RestoreRequest request{options.restore_id, options.is_staged, std::move(file)};
+  submit_operator_request(
+      local_node_, node_,
+      [this, options, backup = std::move(decoded), request = std::move(request)](OperatorRequests& requests) mutable {
+        const std::optional<std::string> mismatch =
+            find_cluster_mismatch(backup, node_.get_consensus().get_status().cluster_id, node_.get_statistics());
+        const bool is_completed = node_.get_replica_status().last_restore_id == options.restore_id;
+        return mismatch && !options.allows_other_cluster && !is_completed
+                   ? mismatch
+                   : requests.stage_restore(Clock::now(), std::move(request), backup);
       });
+  log_.log_event("restore_started", {{"backup_tick", backup_tick}});
+  if (!options.is_staged) {
+    continue_restore(options.restore_id, Clock::now() + operator_request_lifetime);
+  }
+}
+
+void BackupService::continue_restore(std::uint64_t restore_id, TimePoint deadline) {
+  submit_operator_request(local_node_, node_, [=](OperatorRequests& requests) {
+    return requests.continue_restore(restore_id, deadline)
+               ? std::nullopt
+               : std::optional(fmt::format("restore_id={} is not staged on this node", restore_id));
+  });
+}
+
+void BackupService::release_replaced_world(Tick tick, TimePoint deadline) {
+  submit_operator_request(local_node_, node_, [=, this](OperatorRequests& requests) {
+    if (const ReplicaStatus status = node_.get_replica_status(); status.replaced_world_tick == tick) {
+      const RestorePartCommand command{.restore_count = status.restore_count, .step = RestoreStep::release};
+      requests.add_command(Clock::now(), command, deadline);
+    }
+    return std::nullopt;
+  });
+}
+
+void submit_operator_request(LocalNode& local_node, LogicNode& node,
+                             std::function<std::optional<std::string>(OperatorRequests&)> request) {
+  const std::optional<std::string> refusal = call_on_event_loop(local_node, [&node, submit = std::move(request)] {
+    OperatorRequests* requests = node.find_operator_requests();
+    return requests != nullptr ? submit(*requests)
+                               : fmt::format("only the leader takes this request, and leader_id={}",
+                                             node.get_consensus().get_status().leader_id);
+  });
   if (refusal) {
     throw InputError(*refusal);
   }

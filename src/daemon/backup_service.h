@@ -16,19 +16,26 @@ class BackupService {
   BackupService(LocalNode& local_node, LogicNode& node, EventLog& log)
       : local_node_(local_node), node_(node), log_(log) {}
 
-  /// Blocks until the log has verified the state. Returns the backup file.
+  /// Each blocks until the log has verified the state, and returns the backup file.
   [[nodiscard]] Bytes create_backup();
-  /// Has no effect if that restore_id runs or has completed. Throws InputError if it refuses file.
+  [[nodiscard]] Bytes fetch_replaced_world();
+  /// These throw InputError if the node refuses the request.
   void start_restore(const RestoreOptions& options, Bytes file);
+  void continue_restore(std::uint64_t restore_id, TimePoint deadline);
+  void release_replaced_world(Tick tick, TimePoint deadline);
 
  private:
+  [[nodiscard]] Bytes wait_for_backup(const std::function<std::optional<Backup>()>& get_backup);
+
   LocalNode& local_node_;
   LogicNode& node_;
   EventLog& log_;
   std::mutex backup_mutex_;
-  /// Of the last restore that this node started. Only the event loop uses it.
-  std::uint64_t restore_id_ = 0;
 };
+
+/// Runs request on the event loop. Throws InputError if node does not lead, or request returns a reason for a refusal.
+void submit_operator_request(LocalNode& local_node, LogicNode& node,
+                             std::function<std::optional<std::string>(OperatorRequests&)> request);
 
 /// Returns a reason if backup is of another cluster and the world is not empty.
 [[nodiscard]] std::optional<std::string> find_cluster_mismatch(const Backup& backup, ClusterId cluster_id,

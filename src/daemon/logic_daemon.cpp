@@ -248,7 +248,8 @@ class LogicDaemon {
         .format_metrics = [this] { return metrics_.format_metrics(fetch_status()); },
         .get_status = [this] { return json(fetch_status()); },
         .commands = hooks_.commands,
-        .create_backup = [this] { return backup_service_.create_backup(); },
+        .downloads = {{admin_paths::backup, [this] { return backup_service_.create_backup(); }},
+                      {admin_paths::replaced_world, [this] { return backup_service_.fetch_replaced_world(); }}},
         .start_restore = std::bind_front(&BackupService::start_restore, &backup_service_)};
     routes.commands[admin_paths::add_member] = [this](const json& body) {
       const Member member = parse_member(body);
@@ -260,7 +261,18 @@ class LogicDaemon {
     };
     routes.commands[admin_paths::remove_site] = [this](const json& body) {
       const RemoveSiteCommand command{parse_site_id(body)};
-      call_on_event_loop(local_node_, [this, command] { node_.submit_command(Clock::now(), command); });
+      const TimePoint deadline = parse_request_deadline(body, Clock::now());
+      submit_operator_request(local_node_, node_, [=](OperatorRequests& requests) {
+        requests.add_command(Clock::now(), command, deadline);
+        return std::nullopt;
+      });
+    };
+    routes.commands[admin_paths::continue_restore] = [this](const json& body) {
+      backup_service_.continue_restore(body.at("restore_id"), parse_request_deadline(body, Clock::now()));
+    };
+    routes.commands[admin_paths::release_replaced_world] = [this](const json& body) {
+      backup_service_.release_replaced_world(body.at("tick").get<std::uint64_t>(),
+                                             parse_request_deadline(body, Clock::now()));
     };
     routes.commands[admin_paths::reload_keys] = [this](const json&) { reload_keys(); };
     return routes;

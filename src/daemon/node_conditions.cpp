@@ -78,6 +78,15 @@ std::string describe_dispute(const LogicStatus& status) {
                                     : "";
 }
 
+std::string describe_replaced_world(const LogicStatus& status) {
+  const Tick tick = status.replica.replaced_world_tick;
+  return tick == 0 ? ""
+                   : fmt::format(
+                         "a restore replaced the world at tick={}, and the replaced world is not saved yet. "
+                         "Run `twinrender backup --replaced FILE`",
+                         tick);
+}
+
 std::string describe_missing_rules(const LogicStatus& status) {
   const std::optional<ReplicaHalt>& halt = status.replica.halt;
   if (!halt || halt->cause != HaltCause::missing_rules) {
@@ -133,6 +142,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"no_membership", false, describe_missing_membership},
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},
+    {"replaced_world_unsaved", false, describe_replaced_world},
     {"rules_rollout", false, describe_rules_rollout},
     {"certificate_expiring", false, describe_certificate_expiry<LogicStatus>},
 });

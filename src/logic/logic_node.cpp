@@ -196,6 +196,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     cluster_id_ = status.cluster_id;
     if (sequencer_ && (status.term != leader_term_ || status.leader_id != settings_.consensus.node_id)) {
       sequencer_.reset();
+      operator_requests_.reset();
     }
     if (!sequencer_ && status.is_ready_leader) {
       start_leading(status.term);
@@ -203,9 +204,6 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     feed_.set_cluster_id(cluster_id_);
     feed_.set_members(consensus_.get_members());
     feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());
-    if (const std::optional<Command> command = restore_sender_.take_command()) {
-      accept_commands(encode_message(*command));
-    }
     if (const ClockFloor& floor = state_.get_clock_floor(); sequencer_) {
       clock_.enforce_floor(now_, get_leader_epoch(), floor.generation_offset,
                            floor.tick + prediction_tick_count_max + 1);
@@ -230,6 +228,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     sealed_rules_version_ = state_.get_rules_version();
     sealed_checkpoint_tick_ = replica_.get_verified().tick;
     sequencer_.emplace(state_);
+    operator_requests_.emplace(state_);
     if (last_sealed_tick_ != 0 && clock_.get_clock().get_epoch() == get_leader_epoch()) {
       sequencer_->hold_inputs_through(restart_tick + reconnection_tick_count);
     }
@@ -257,6 +256,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (replica_.is_disputed() && !checkpoint) {
       // As in any outage, no session expires and the log does not grow.
       return;
+    }
+    for (const Command& command : operator_requests_->take_commands(now_)) {
+      accept_commands(encode_message(command));
     }
     sealed_rules_version_ = reports_.choose_rules_version(now_, members, sealed_rules_version_);
     const TickEntry header{.tick = last_sealed_tick_,
@@ -298,13 +300,13 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;
   ReplicaReports reports_;
-  RestoreSender restore_sender_{state_};
   LogicClock clock_;
   FeedServer feed_;
   LogicStatistics statistics_;
 
   /// Present from the time at which this node is the ready leader of leader_term_ until it stops leading.
   std::optional<Sequencer> sequencer_;
+  std::optional<OperatorRequests> operator_requests_;
   std::optional<LoadController> load_controller_;
   std::uint64_t leader_term_ = 0;
   Tick last_sealed_tick_ = 0;
@@ -358,8 +360,9 @@ TimePoint LogicNode::get_deadline() const {
                    node.find_forwarding_target() != nullptr ? node.forwarding_time_ : never});
 }
 
-void LogicNode::submit_command(TimePoint now, const Command& command) {
-  implementation_->process_event(now, [&] { implementation_->accept_commands(encode_message(command)); });
+OperatorRequests* LogicNode::find_operator_requests() {
+  std::optional<OperatorRequests>& requests = implementation_->operator_requests_;
+  return requests ? &*requests : nullptr;
 }
 
 void LogicNode::request_backup() {
@@ -374,23 +377,14 @@ std::optional<Backup> LogicNode::take_backup() {
   return backup;
 }
 
-std::optional<std::string> LogicNode::start_restore(std::uint64_t restore_id, const Backup& backup, Bytes backup_file) {
-  Implementation& node = *implementation_;
-  if (!node.consensus_.get_status().is_caught_up || node.replica_.get_halt()) {
-    return fmt::format("node {} is not ready", node.settings_.consensus.node_id);
+std::optional<Backup> LogicNode::get_replaced_world() const {
+  const std::optional<ReplacedWorld>& world = implementation_->state_.get_replaced_world();
+  if (!world || implementation_->replica_.get_verified().tick < world->backup.tick) {
+    return std::nullopt;
   }
-  if (get_restore_progress().phase == RestorePhase::running) {
-    return fmt::format("node {} is restoring another backup", node.settings_.consensus.node_id);
-  }
-  std::optional<std::string> refusal = node.state_.find_restore_refusal(backup);
-  if (!refusal) {
-    node.restore_sender_.start(restore_id, backup.tick, std::move(backup_file));
-  }
-  return refusal;
-}
-
-RestoreProgress LogicNode::get_restore_progress() const {
-  return implementation_->restore_sender_.get_progress();
+  Backup backup = world->backup;
+  backup.cluster_id = implementation_->cluster_id_;
+  return backup;
 }
 
 ReplicaStatus LogicNode::get_replica_status() const {
@@ -403,6 +397,9 @@ ReplicaStatus LogicNode::get_replica_status() const {
                        .restore_count = node.state_.get_restore_buffer().restore_count,
                        .last_restore_id = node.state_.get_restore_buffer().last_restore_id,
                        .last_restore_tick = node.state_.get_restore_buffer().last_restore_tick};
+  if (const std::optional<ReplacedWorld>& world = node.state_.get_replaced_world()) {
+    status.replaced_world_tick = world->backup.tick;
+  }
   if (node.sequencer_) {
     status.rules_awaited_member_ids =
         node.reports_.list_awaited_members(node.now_, node.consensus_.get_members(), status.rules_version);

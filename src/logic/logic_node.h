@@ -1,7 +1,7 @@
 #pragma once
 
-#include "logic/backup/restore_sender.h"
 #include "logic/consensus/consensus.h"
+#include "logic/operator_requests.h"
 #include "logic/replica_status.h"
 #include "protocol/commands.h"
 #include "protocol/environment.h"
@@ -55,17 +55,14 @@ class LogicNode {
   /// May change with every other call.
   [[nodiscard]] TimePoint get_deadline() const;
 
-  /// Submits an operator's command. It may be lost, like an edge's.
-  void submit_command(TimePoint now, const Command& command);
+  /// Returns null unless this node leads. The result is valid until the next event.
+  [[nodiscard]] OperatorRequests* find_operator_requests();
   /// Starts a backup of the state after the next entry. take_backup() returns it once the log has verified that state,
   /// which takes up to about 5 s.
   void request_backup();
   [[nodiscard]] std::optional<Backup> take_backup();
-  /// Starts to replace the world by backup through the log. backup_file is its encoding, and restore_id is random.
-  /// Returns the reason if that is not possible. The caller decides whether another cluster's backup is acceptable.
-  [[nodiscard]] std::optional<std::string> start_restore(std::uint64_t restore_id, const Backup& backup,
-                                                         Bytes backup_file);
-  [[nodiscard]] RestoreProgress get_restore_progress() const;
+  /// Returns the world that a restore has replaced, from when the log has verified it until RestoreStep::release.
+  [[nodiscard]] std::optional<Backup> get_replaced_world() const;
 
   /// A halted node serves no edge and takes no part in Raft. It still answers its peers' rejoin gates.
   [[nodiscard]] ReplicaStatus get_replica_status() const;

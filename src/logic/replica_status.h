@@ -33,6 +33,7 @@ struct ReplicaStatus {
   std::uint64_t restore_count = 0;
   std::uint64_t last_restore_id = 0;
   Tick last_restore_tick = 0;
+  Tick replaced_world_tick = 0;  ///< Of the ReplacedWorld that awaits its saving, or 0.
 };
 
 }  // namespace twinrender

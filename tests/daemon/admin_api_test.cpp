@@ -75,6 +75,16 @@ TEST_F(AdminApiTest, commands_and_status_require_the_secret) {
   EXPECT_EQ(drain_rate, 5);
 }
 
+TEST_F(AdminApiTest, a_request_that_has_waited_has_no_effect) {
+  httplib::Client client("127.0.0.1", server.get_port());
+  client.set_read_timeout(60s);
+  client.set_bearer_token_auth("secret");
+  const std::int64_t time_ns = std::stoll(client.Get(admin_paths::request_time)->body);
+  const json body{{"sessions_per_s", 5}, {"request_time_ns", time_ns - 1s / 1ns}};
+  EXPECT_THAT(client.Post(admin_paths::start_drain, body.dump(), "application/json")->body, HasSubstr("no effect"));
+  EXPECT_EQ(drain_rate, 0);
+}
+
 TEST_F(AdminApiTest, the_secret_is_checked_before_the_body_and_the_limit_applies_after_decompression) {
   httplib::Client client("127.0.0.1", server.get_port());
   client.set_read_timeout(60s);

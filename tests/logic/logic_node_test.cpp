@@ -56,7 +56,7 @@ TEST_F(LogicNodeTest, follower_forwards_commands) {
   ASSERT_NE(find_leader(), client.get_active_connection());
   client.submit_command(make_tap(1, 1));
   client.submit_command(AttachCommand{9, 2, 1, boot_id});
-  nodes[0]->logic->submit_command(now, RegisterSiteCommand{{"site"}});
+  submit_operator_command(RegisterSiteCommand{{"site"}});
   run_for(45ms);
   EXPECT_EQ(get_sequence(), 1U);
   EXPECT_EQ(rejections.size(), 1U);

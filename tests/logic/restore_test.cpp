@@ -22,14 +22,23 @@ Backup take_backup(FeedCluster& cluster) {
 
 class RestoreTest : public ScoringCluster {
  protected:
-  [[nodiscard]] std::optional<std::string> start_restore(const Backup& backup, std::size_t index = 0) {
-    return nodes[index]->logic->start_restore(7, backup, encode_backup(backup));
+  [[nodiscard]] std::optional<std::string> start_restore(const Backup& backup) {
+    auto refusal = get_operator_requests().stage_restore(now, {restore_id, true, encode_backup(backup)}, backup);
+    EXPECT_EQ(continue_restore(), !refusal);
+    return refusal;
   }
 
-  void expect_restored(std::uint32_t score, std::size_t index = 0) {
-    run_for(6s);
-    EXPECT_EQ(nodes[index]->logic->get_restore_progress().phase, RestorePhase::completed);
-    EXPECT_EQ(get_status(index).restore_count, 1U);
+  bool continue_restore() {
+    return get_operator_requests().continue_restore(restore_id, now + operator_request_lifetime);
+  }
+
+  void expect_restored(std::uint32_t score) {
+    for (int step = 0; step < 12; ++step) {
+      ASSERT_TRUE(continue_restore());
+      run_for(500ms);
+    }
+    EXPECT_EQ(get_status(0).last_restore_id, restore_id);
+    EXPECT_EQ(get_status(0).restore_count, restore_id);
     EXPECT_EQ(get_score(), score);
     EXPECT_THAT(list_halted_nodes(), IsEmpty());
   }
@@ -41,13 +50,15 @@ class RestoreTest : public ScoringCluster {
     }
     run_for(200ms);
   }
+
+  std::uint64_t restore_id = 1;
 };
 
 TEST_F(RestoreTest, replaces_the_world_and_keeps_the_ticks_and_sites) {
   const Backup backup = take_backup(*this);
   commit_tap();
   const IncarnationNumber old_number = version->find_session(1)->incarnation_number;
-  nodes[0]->logic->submit_command(now, RegisterSiteCommand{{"site"}});
+  submit_operator_command(RegisterSiteCommand{{"site"}});
   std::ignore = take_longest_gap();
   ASSERT_EQ(start_restore(backup), std::nullopt);
   expect_restored(1);
@@ -66,19 +77,69 @@ TEST_F(RestoreTest, survives_a_failover_and_a_restart_between_its_parts) {
   const Backup backup = take_backup(*this);
   commit_tap();
   const std::size_t leader = find_leader();
-  const std::size_t follower = (leader + 1) % node_count;
-  ASSERT_EQ(start_restore(backup, follower), std::nullopt);
-  run_for(100ms);
-  ASSERT_EQ(nodes[follower]->logic->get_restore_progress().phase, RestorePhase::running);
-  ASSERT_GT(nodes[follower]->logic->get_restore_progress().committed_size, 0U);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_for(60ms);
+  ASSERT_EQ(get_status(leader).restore_count, 0U);
   restart_node(leader, game);
-  expect_restored(1, follower);
+  run_for(1s);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  expect_restored(1);
   for (std::size_t index = 0; index < node_count; ++index) {
     restart_node(index, game);
     run_for(1s);
     EXPECT_EQ(nodes[index]->logic->get_statistics().session_count, 1999U);
   }
   EXPECT_THAT(list_halted_nodes(), IsEmpty());
+}
+
+TEST_F(RestoreTest, requests_to_an_isolated_leader_have_no_effect_after_its_return) {
+  const Backup backup = take_backup(*this);
+  submit_operator_command(RegisterSiteCommand{{"site"}});
+  commit_tap();
+  Node& leader = *nodes[find_leader()];
+  leader.is_isolated = true;
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  submit_operator_command(RemoveSiteCommand{"site"});
+  run_for(3s);
+  leader.is_isolated = false;
+  run_for(3s);
+  EXPECT_EQ(get_score(), 2U);
+  EXPECT_EQ(*sites, SiteList{{"site"}});
+}
+
+TEST_F(RestoreTest, requests_expire_on_a_leader_that_stays) {
+  add_sessions();
+  const Backup backup = take_backup(*this);
+  commit_tap();
+  ASSERT_EQ(get_operator_requests().stage_restore(now, {restore_id, true, encode_backup(backup)}, backup),
+            std::nullopt);
+  ASSERT_TRUE(get_operator_requests().continue_restore(restore_id, now + 50ms));
+  get_operator_requests().add_command(now, RegisterSiteCommand{{"site"}}, now);
+  run_for(3s);
+  EXPECT_EQ(get_score(), 2U);
+  EXPECT_THAT(*sites, IsEmpty());
+  expect_restored(1);
+}
+
+TEST_F(RestoreTest, replaced_world_is_of_the_restores_tick_and_stays_until_it_is_released) {
+  add_sessions();
+  const Backup backup = take_backup(*this);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  commit_tap();
+  expect_restored(1);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    restart_node(index, game);
+  }
+  run_for(2s);
+  const Backup replaced = nodes[0]->logic->get_replaced_world().value();
+  EXPECT_EQ(replaced.tick, get_status(0).last_restore_tick);
+
+  ++restore_id;
+  EXPECT_THAT(start_restore(replaced).value(), HasSubstr("not saved"));
+  submit_operator_command(RestorePartCommand{.restore_count = 1, .step = RestoreStep::release});
+  run_for(100ms);
+  ASSERT_EQ(start_restore(replaced), std::nullopt);
+  expect_restored(2);
 }
 
 TEST_F(RestoreTest, migrates_a_backup_of_earlier_rules) {
@@ -100,7 +161,7 @@ TEST_F(RestoreTest, continues_beyond_the_tick_of_a_backup_from_an_older_cluster)
   ASSERT_GT(backup.tick, version->get_tick() + 10 * ticks_per_second);
   ASSERT_EQ(start_restore(backup), std::nullopt);
   expect_restored(0);
-  EXPECT_GT(nodes[0]->logic->get_restore_progress().tick, backup.tick);
+  EXPECT_GT(get_status(0).last_restore_tick, backup.tick);
 }
 
 TEST_F(RestoreTest, refuses_another_game_and_newer_rules) {
@@ -117,7 +178,8 @@ TEST_F(RestoreTest, malformed_snapshot_leaves_the_world_unchanged) {
   commit_tap();
   ASSERT_EQ(start_restore(backup), std::nullopt);
   run_for(1s);
-  EXPECT_EQ(nodes[0]->logic->get_restore_progress().phase, RestorePhase::failed);
+  EXPECT_EQ(get_status(0).last_restore_id, restore_id);
+  EXPECT_EQ(get_status(0).last_restore_tick, 0U);
   EXPECT_EQ(get_score(), 2U);
 }
 
@@ -133,7 +195,7 @@ TEST_F(RestoreTest, damaged_file_is_refused) {
 
 TEST_F(RestoreTest, edge_cannot_submit_an_operators_command) {
   const Backup backup = take_backup(*this);
-  nodes[0]->logic->submit_command(now, RegisterSiteCommand{{"site"}});
+  submit_operator_command(RegisterSiteCommand{{"site"}});
   commit_tap();
   client.submit_command(RestorePartCommand{.step = RestoreStep::replace, .data = encode_backup(backup)});
   client.submit_command(RemoveSiteCommand{"site"});

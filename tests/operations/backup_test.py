@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import unittest
 
 from cluster_fixture import TIMEOUT_S, wait_until
@@ -16,6 +17,9 @@ class BackupTest(ProcessFixture):
     def wait_for_sessions(self, session_count: int) -> None:
         wait_until(lambda: self.get_leader_status()["statistics"]["session_count"] == session_count)
 
+    def wait_for_restore_start(self) -> None:
+        wait_until(lambda: any("restore_started" in path.read_text() for path in self.directory.glob("?.log")))
+
     def test_a_restore_replaces_the_world_and_can_be_undone(self) -> None:
         self.start_cluster()
         first_players = self.start_players()
@@ -27,7 +31,8 @@ class BackupTest(ProcessFixture):
         self.kill_processes(first_players, second_players)
 
         output = self.run_command("restore", self.backup_path)
-        self.assertIn(f"restored at tick {self.get_leader_status()['replica']['last_restore_tick']}\n", output)
+        restore_tick = self.get_leader_status()["replica"]["last_restore_tick"]
+        self.assertRegex(output, f"holds tick {restore_tick} .*\n.*restored at tick {restore_tick}\n")
         self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 2)
         [saved_path] = self.directory.glob("world.backup.*")
         self.run_command("restore", saved_path)
@@ -47,12 +52,38 @@ class BackupTest(ProcessFixture):
         self.start_cluster()
         self.run_command("backup", self.backup_path)
         restore = self.start_command("restore", self.backup_path)
-        assert restore.stdout
-        restore.stdout.readline()  # The current world is saved, and the upload begins.
+        self.wait_for_restore_start()
         self.kill_processes(self.get_leader_status()["id"])
         self.assertEqual(restore.wait(TIMEOUT_S), 0)
         self.assertEqual(self.get_leader_status()["replica"]["restore_count"], 1)
         self.wait_for_service(self.start_players())
+
+    def test_an_interrupted_restore_has_an_unknown_outcome_and_loses_no_world(self) -> None:
+        self.start_cluster([1])
+        self.run_command("backup", self.backup_path)
+        players = self.start_players()
+        self.wait_for_sessions(2)
+        self.kill_processes(players)
+        saved_path = self.directory / "saved.backup"
+
+        def try_interrupt_restore() -> bool:
+            """Returns whether the restore's entry was sealed before the blocked disk stopped the leader."""
+            start_count = self.get_log_path(1).read_text().count("restore_started")
+            self.get_sync_block_path(1).touch()
+            restore = self.start_process("restore", "restore", self.backup_path, "--config", self.config_path)
+            wait_until(lambda: self.get_log_path(1).read_text().count("restore_started") > start_count)
+            tick = self.get_statistic(1, "applied_tick")
+            restore.terminate()
+            self.assertEqual(restore.wait(TIMEOUT_S), -signal.SIGTERM)
+            self.assertIn("outcome is unknown", self.get_log_path("restore").read_text())
+            self.get_sync_block_path(1).unlink()
+            wait_until(lambda: self.get_statistic(1, "applied_tick") > tick + 120)
+            return bool(self.get_leader_status()["replica"]["restore_count"] == 1)
+
+        wait_until(try_interrupt_restore)
+        self.wait_for_condition(1, "replaced_world_unsaved")
+        self.assertIn("2 sessions", self.run_command("backup", "--replaced", saved_path))
+        self.assertEqual(self.get_leader_status()["replica"]["replaced_world_tick"], 0)
 
     def test_files_are_neither_replaced_nor_restored_when_damaged(self) -> None:
         self.start_cluster([1])

@@ -179,11 +179,13 @@ class CApiClusterTest : public testing::Test {
   void expect_resumption(std::uint64_t first_input_count) {
     start_session(0);
     expect_taps_applied(first_input_count);
+    play_until_event(TWINRENDER_EVENT_SESSION_STARTED, "", "session_opened");
     ClientHandle first_client = std::move(client);
     connect_client(0);
     events.clear();
     frame = {};
     expect_taps_applied(1);
+    play_until_event(TWINRENDER_EVENT_SESSION_STARTED, "", "session_resumed");
 
     twinrender_event event{};
     wait_until([&] {

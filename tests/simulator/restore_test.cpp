@@ -1,3 +1,4 @@
+#include "protocol/errors.h"
 #include "simulator/procedures.h"
 #include "support/simulated_street.h"
 
@@ -36,7 +37,7 @@ class Restore : public testing::TestWithParam<RestoreMethod> {
     return cluster.get_end_reason(cluster.get_player(player_id));
   }
 
-  SimulatedCluster cluster{create_scenario(), get_tiny_game()};
+  SimulatedCluster cluster{create_scenario(), get_tiny_game(), {.player_restart_count_max = 1}};
 };
 
 TEST_P(Restore, ends_exactly_the_sessions_that_lost_something) {
@@ -53,7 +54,28 @@ TEST_P(Restore, ends_exactly_the_sessions_that_lost_something) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
+TEST_P(Restore, rolls_back_an_application_that_restarted_after_the_copy) {
+  cluster.advance_time(2s);
+  SimulatedDevice* restarted = nullptr;
+  cluster.schedule_at(9s, [&] {
+    cluster.get_player("p1").stop_without_release();
+    restarted = &cluster.restart_player(cluster.get_player("p1"));
+  });
+  copy_and_restore(11s);
+  cluster.advance_time(3s);
+  EXPECT_EQ(cluster.get_end_reason(*restarted), AttemptReason::session_rolled_back);
+}
+
 INSTANTIATE_TEST_SUITE_P(Simulation, Restore, testing::Values(RestoreMethod::backup, RestoreMethod::cold_copy));
+
+TEST(AbandonedCommand, late_effect_fails_the_run) {
+  SimulatedCluster cluster(create_street(1, 20), get_tiny_game());
+  const auto backup = std::make_shared<Backup>();
+  ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}));
+  start_procedure(cluster, {abandon_procedure(cluster, {create_delay_step(cluster, 1s)}, {0, 0s, [] { return 5s; }})});
+  cluster.advance_time(2100ms);
+  EXPECT_THROW(std::ignore = run_procedure(cluster, restore_backup(cluster, backup)), InvariantError);
+}
 
 }  // namespace
 }  // namespace twinrender

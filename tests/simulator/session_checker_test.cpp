@@ -128,6 +128,40 @@ TEST_F(SessionCheckerTest, requires_the_end_of_a_session_that_lost_an_acknowledg
   EXPECT_TRUE(has_violation());
 }
 
+TEST_F(SessionCheckerTest, rejects_another_reason_than_a_rollback_after_a_restore) {
+  checker.record_restore(4, 30);
+  for (const AttemptReason reason :
+       {AttemptReason::session_replaced, AttemptReason::session_closed, AttemptReason::session_rolled_back}) {
+    end_process(reason);
+    EXPECT_EQ(has_violation(), reason != AttemptReason::session_rolled_back) << get_name(reason);
+  }
+}
+
+TEST_F(SessionCheckerTest, accepts_a_rollback_for_an_uncommitted_input_of_a_cold_copy) {
+  checker.record_restore(10, 30, 12);
+  apply_input(12, 'b');
+  end_process(AttemptReason::session_rolled_back);
+  EXPECT_FALSE(has_violation());
+}
+
+TEST_F(SessionCheckerTest, rejects_a_rollback_for_an_input_beyond_the_cold_copy) {
+  checker.record_restore(10, 30, 12);
+  apply_input(13, 'b');
+  end_process(AttemptReason::session_rolled_back);
+  EXPECT_TRUE(has_violation());
+}
+
+TEST_F(SessionCheckerTest, requires_that_exactly_the_restart_resumes) {
+  restart_process("");
+  for (const bool is_first_resumed : {false, true}) {
+    for (const bool is_second_resumed : {false, true}) {
+      checker.record_session_start(0, is_first_resumed);
+      checker.record_session_start(1, is_second_resumed);
+      EXPECT_EQ(has_violation(), is_first_resumed || !is_second_resumed);
+    }
+  }
+}
+
 TEST_F(SessionCheckerTest, requires_the_end_of_a_session_that_lost_its_opening) {
   checker.add_process("p2", session_id.get_value() + 1);
   ledger.record_opening(writer_id, 20, session_id.get_value() + 1);

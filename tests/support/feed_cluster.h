@@ -137,6 +137,13 @@ class FeedCluster : private MessageSender {
     return leaders.rbegin()->second;
   }
 
+  [[nodiscard]] OperatorRequests& get_operator_requests() {
+    return *nodes[find_leader()]->logic->find_operator_requests();
+  }
+  void submit_operator_command(const Command& command) {
+    get_operator_requests().add_command(now, command, now + operator_request_lifetime);
+  }
+
   /// Makes the edge's preferred node a follower.
   void move_leader_from_first_node() {
     if (find_leader() == 0) {

@@ -9,39 +9,30 @@ constexpr TickCount retry_tick_count = 12;
 
 }  // namespace
 
-void RestoreSender::start(std::uint64_t restore_id, Tick backup_tick, Bytes backup_file) {
-  progress_ = {.phase = RestorePhase::running};
-  restore_id_ = restore_id;
-  restore_count_ = state_.get_restore_buffer().restore_count;
-  backup_tick_ = backup_tick;
-  backup_file_ = std::move(backup_file);
-  retry_tick_ = 0;
-}
+RestoreSender::RestoreSender(const LogicState& state, RestoreRequest request, Tick backup_tick)
+    : state_(state),
+      request_(std::move(request)),
+      backup_tick_(backup_tick),
+      restore_count_(state.get_restore_buffer().restore_count) {}
 
 std::optional<Command> RestoreSender::take_command() {
-  if (progress_.phase != RestorePhase::running) {
-    return std::nullopt;
-  }
   const RestoreBuffer& buffer = state_.get_restore_buffer();
-  if (buffer.restore_count != restore_count_) {
-    progress_.tick = buffer.last_restore_id == restore_id_ ? buffer.last_restore_tick : 0;
-    progress_.phase = progress_.tick != 0 ? RestorePhase::completed : RestorePhase::failed;
-    backup_file_ = Bytes();
-    return std::nullopt;
-  }
-  const std::size_t offset = buffer.restore_id == restore_id_ ? buffer.data.size() : 0;
-  if (std::exchange(progress_.committed_size, offset) == offset && state_.get_tick() < retry_tick_) {
+  const std::size_t offset = buffer.restore_id == request_.restore_id ? buffer.data.size() : 0;
+  if (std::exchange(committed_size_, offset) == offset && state_.get_tick() < retry_tick_) {
     return std::nullopt;
   }
   retry_tick_ = state_.get_tick() + retry_tick_count;
-  // The game must not see time run backwards, as it would in a new cluster.
-  if (state_.get_tick() < backup_tick_) {
-    return AdvanceClockCommand{.tick = backup_tick_};
+  const ByteView remainder = ByteView(request_.backup_file).subspan(std::min(offset, request_.backup_file.size()));
+  RestoreStep step = RestoreStep::append;
+  if (remainder.size() <= part_size) {
+    // The game must not see time run backwards, as it would in a new cluster.
+    if (state_.get_tick() < backup_tick_) {
+      return AdvanceClockCommand{.tick = backup_tick_};
+    }
+    step = request_.should_retain_world ? RestoreStep::replace_and_retain : RestoreStep::replace;
   }
-  const std::size_t end = std::min(offset + part_size, backup_file_.size());
-  return RestorePartCommand{restore_id_, restore_count_, offset,
-                            end == backup_file_.size() ? RestoreStep::replace : RestoreStep::append,
-                            Bytes(backup_file_.begin() + offset, backup_file_.begin() + end)};
+  const ByteView part = remainder.first(std::min(part_size, remainder.size()));
+  return RestorePartCommand{request_.restore_id, restore_count_, offset, step, Bytes(part.begin(), part.end())};
 }
 
 }  // namespace twinrender

@@ -33,10 +33,7 @@ void SnapshotWriter::abandon_snapshots() {
 void SnapshotWriter::advance_backup() {
   if (is_backup_requested_ && target_ == Target::none) {
     is_backup_requested_ = false;
-    backup_ = {.game_name = state_.get_profile().name,
-               .tick = state_.get_tick(),
-               .rules_version = state_.get_rules_version(),
-               .session_count = state_.get_sessions().get_session_count()};
+    backup_ = state_.create_backup_header();
     target_ = Target::backup;
   }
   if (target_ == Target::backup) {

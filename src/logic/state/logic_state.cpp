@@ -62,8 +62,8 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
     close_session(*sessions_.find(session_id));
   }
   sessions_.discard_tombstones(entry_number_);
-  if (const std::optional<Bytes> backup = std::exchange(completed_backup_, std::nullopt)) {
-    replace_world(*backup);
+  if (const std::optional<RestorePartCommand> restore = std::exchange(completed_restore_, std::nullopt)) {
+    replace_world(restore->data, restore->step == RestoreStep::replace_and_retain);
   }
   return events_;
 }
@@ -235,8 +235,13 @@ void LogicState::apply_command(const AdvanceClockCommand& command) {
 }
 
 void LogicState::apply_command(const RestorePartCommand& command) {
-  if (std::optional<Bytes> backup = restore_buffer_.add_part(command)) {
-    completed_backup_ = std::move(backup);
+  if (command.restore_count != restore_buffer_.restore_count) {
+    return;
+  }
+  if (command.step == RestoreStep::release) {
+    replaced_world_.reset();
+  } else if (std::optional<Bytes> backup = restore_buffer_.add_part(command)) {
+    completed_restore_ = {.step = command.step, .data = std::move(*backup)};
   }
 }
 
@@ -251,7 +256,7 @@ std::uint64_t LogicState::get_hash() const {
        {sessions_.get_session_count(), sessions_.get_instance_count(), applied_input_count_}) {
     hash = extend_hash(hash, count);
   }
-  return hash;
+  return replaced_world_ ? extend_hash(hash, replaced_world_->state_hash) : hash;
 }
 
 }  // namespace twinrender

@@ -42,6 +42,14 @@ struct ClockFloor {
   static void visit_fields(auto& self, auto& visit) { visit(self.generation_offset, self.tick); }
 };
 
+/// The world as it was when a restore replaced it. The state holds it until the operator has saved it.
+struct ReplacedWorld {
+  Backup backup;  ///< Without its cluster_id.
+  std::uint64_t state_hash = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.backup, self.state_hash); }
+};
+
 /// The replicated state. It is a function of the log alone.
 class LogicState {
  public:
@@ -58,10 +66,13 @@ class LogicState {
   /// Throws InvariantError if snapshot is malformed or has an unknown version.
   void restore_snapshot(ByteView snapshot);
 
+  /// Returns a backup of this state without its snapshot and cluster_id.
+  [[nodiscard]] Backup create_backup_header() const;
   /// Returns why backup cannot replace this world, apart from its tick.
   [[nodiscard]] std::optional<std::string> find_restore_refusal(const Backup& backup) const;
 
-  /// Covers the entities, the timers, and the numbers of sessions, instances and inputs. It takes constant time.
+  /// Covers the entities, the timers, the replaced world and the numbers of sessions, instances and inputs. It takes
+  /// constant time.
   [[nodiscard]] std::uint64_t get_hash() const;
   /// Returns 0 before the first entry.
   [[nodiscard]] RulesVersion get_rules_version() const { return rules_version_; }
@@ -69,6 +80,7 @@ class LogicState {
   [[nodiscard]] const GameProfile& get_profile() const { return profile_; }
   [[nodiscard]] const ClockFloor& get_clock_floor() const { return clock_floor_; }
   [[nodiscard]] const RestoreBuffer& get_restore_buffer() const { return restore_buffer_; }
+  [[nodiscard]] const std::optional<ReplacedWorld>& get_replaced_world() const { return replaced_world_; }
   /// Returns the clusters whose backups this world descends from. Their edges may join this cluster.
   [[nodiscard]] std::span<const ClusterId> get_ancestor_ids() const { return ancestor_ids_; }
   /// Returns 0 before the first entry.
@@ -96,7 +108,7 @@ class LogicState {
   void apply_command(const RestorePartCommand& command);
   void apply_command(const ReportStallsCommand& command);
   void activate_rules(RulesVersion version);
-  void replace_world(ByteView backup_file);
+  void replace_world(ByteView backup_file, bool should_retain_world);
   [[nodiscard]] std::optional<AttachRejection> find_rejection(const AttachCommand& command,
                                                               const Session* session) const;
   [[nodiscard]] Session* open_session(const AttachCommand& command);
@@ -118,9 +130,10 @@ class LogicState {
   StallRegistry stalls_;
   ClockFloor clock_floor_;
   RestoreBuffer restore_buffer_;
+  std::optional<ReplacedWorld> replaced_world_;
   std::vector<ClusterId> ancestor_ids_;
-  /// The backup that the current entry has completed.
-  std::optional<Bytes> completed_backup_;
+  /// The last part of the restore that the current entry has completed, with the whole backup as its data.
+  std::optional<RestorePartCommand> completed_restore_;
   TickEvents events_;
   bool is_snapshot_started_ = false;
   /// The remaining parts of a snapshot whose world has been replaced.

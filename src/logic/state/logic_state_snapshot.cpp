@@ -17,6 +17,7 @@ void LogicState::write_snapshot_header(Bytes& output) const {
   sites_.save(writer);
   writer(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
   stalls_.save(writer);
+  writer(replaced_world_);
   output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
                  entities_.get_entity_count() * snapshot_bytes_per_entity);
 }
@@ -59,12 +60,23 @@ void LogicState::restore_snapshot(ByteView snapshot) {
     reader(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
     stalls_.load(reader);
   }
+  replaced_world_.reset();
+  if (version >= 4) {
+    reader(replaced_world_);
+  }
   sessions_ = {};
   is_snapshot_started_ = false;
   snapshot_remainder_.reset();
   entities_ = EntityStore(profile_.view_range_cm);
   const bool is_valid = sessions_.load(reader, version) && entities_.load(reader);
   check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
+}
+
+Backup LogicState::create_backup_header() const {
+  return {.game_name = profile_.name,
+          .tick = get_tick(),
+          .rules_version = rules_version_,
+          .session_count = sessions_.get_session_count()};
 }
 
 std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup) const {
@@ -83,7 +95,7 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
 
 /// The tick, the clock, the rules, the sites and their stalls stay. A replica whose build refuses a backup that the
 /// others accept has diverged, and halts at the next checkpoint.
-void LogicState::replace_world(ByteView backup_file) {
+void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
   LogicState restored(profile_, *logic_);
   Backup backup;
   try {
@@ -102,6 +114,11 @@ void LogicState::replace_world(ByteView backup_file) {
     while (!append_snapshot_part(remainder)) {
     }
     snapshot_remainder_ = std::move(remainder);
+  }
+  if (should_retain_world) {
+    Backup replaced = create_backup_header();
+    replaced.snapshot = save_snapshot();
+    replaced_world_ = {std::move(replaced), get_hash()};
   }
   restored.entities_.begin_tick(get_tick());
   entities_ = std::move(restored.entities_);

@@ -27,8 +27,7 @@ struct RestoreBuffer {
 
   /// Returns the whole backup after its last part.
   [[nodiscard]] std::optional<Bytes> add_part(const RestorePartCommand& part) {
-    if (part.restore_count != restore_count || part.offset != data.size() ||
-        (!data.empty() && part.restore_id != restore_id)) {
+    if (part.offset != data.size() || (!data.empty() && part.restore_id != restore_id)) {
       return std::nullopt;
     }
     restore_id = part.restore_id;

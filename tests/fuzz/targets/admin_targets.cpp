@@ -57,6 +57,7 @@ bool run_requests_input(ByteView input) {
   if (!body) {
     return false;
   }
+  try_parse_request(parse_request_deadline, *body, TimePoint(1000s));
   try_parse_request(parse_drain_rate, *body, 1);
   try_parse_request(parse_flag, *body, "is_paused");
   const std::optional<Member> member = try_parse_request(parse_member, *body);
@@ -70,7 +71,9 @@ bool run_requests_input(ByteView input) {
     run_on_leader([&](LogicNode& node, TimePoint now) { std::ignore = node.get_consensus().remove_member(now, *id); });
   }
   if (site_id) {
-    run_on_leader([&](LogicNode& node, TimePoint now) { node.submit_command(now, RemoveSiteCommand{*site_id}); });
+    run_on_leader([&](LogicNode& node, TimePoint now) {
+      node.find_operator_requests()->add_command(now, RemoveSiteCommand{*site_id}, now + 1s);
+    });
   }
   return member.has_value();
 }

@@ -1,0 +1,68 @@
+#include "logic/operator_requests.h"
+
+namespace twinrender {
+namespace {
+
+/// A staged backup stays in memory for this long after its deadline.
+constexpr Duration staged_backup_lifetime = 60s;
+
+}  // namespace
+
+void OperatorRequests::add_command(TimePoint now, Command command, TimePoint deadline) {
+  discard_expired_requests(now);
+  commands_.push_back({std::move(command), deadline});
+}
+
+std::optional<std::string> OperatorRequests::stage_restore(TimePoint now, RestoreRequest request,
+                                                           const Backup& backup) {
+  discard_expired_requests(now);
+  const RestoreBuffer& buffer = state_.get_restore_buffer();
+  if (is_staged(request.restore_id) || buffer.last_restore_id == request.restore_id) {
+    return std::nullopt;
+  }
+  if (restore_ && now < restore_deadline_) {
+    return "another restore is in progress";
+  }
+  if (const std::optional<ReplacedWorld>& world = state_.get_replaced_world(); world && request.should_retain_world) {
+    return fmt::format("the world that was replaced at tick={} is not saved yet", world->backup.tick);
+  }
+  std::optional<std::string> refusal = state_.find_restore_refusal(backup);
+  if (!refusal) {
+    restore_.emplace(state_, std::move(request), backup.tick);
+    restore_deadline_ = now;
+  }
+  return refusal;
+}
+
+bool OperatorRequests::continue_restore(std::uint64_t restore_id, TimePoint deadline) {
+  if (!is_staged(restore_id)) {
+    return state_.get_restore_buffer().last_restore_id == restore_id;
+  }
+  restore_deadline_ = std::max(restore_deadline_, deadline);
+  return true;
+}
+
+std::vector<Command> OperatorRequests::take_commands(TimePoint now) {
+  discard_expired_requests(now);
+  std::vector<Command> commands;
+  for (PendingCommand& pending : std::exchange(commands_, {})) {
+    commands.push_back(std::move(pending.command));
+  }
+  if (std::optional<Command> part = restore_ && now < restore_deadline_ ? restore_->take_command() : std::nullopt) {
+    commands.push_back(std::move(*part));
+  }
+  return commands;
+}
+
+void OperatorRequests::discard_expired_requests(TimePoint now) {
+  std::erase_if(commands_, [&](const PendingCommand& pending) { return now >= pending.deadline; });
+  if (restore_ && (restore_->is_finished() || now - restore_deadline_ >= staged_backup_lifetime)) {
+    restore_.reset();
+  }
+}
+
+bool OperatorRequests::is_staged(std::uint64_t restore_id) const {
+  return restore_ && restore_->get_restore_id() == restore_id;
+}
+
+}  // namespace twinrender

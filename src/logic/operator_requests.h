@@ -1,0 +1,39 @@
+#pragma once
+
+#include "logic/backup/restore_sender.h"
+
+namespace twinrender {
+
+/// An operator's request enters the log within this time or never. See journal/abandoned-commands.md.
+inline constexpr Duration operator_request_lifetime = 1s;
+
+/// The operator's requests that wait for an entry of one leader's term. They are never forwarded, since a queue or a
+/// connection may hold a message for any time.
+class OperatorRequests {
+ public:
+  explicit OperatorRequests(const LogicState& state) : state_(state) {}
+
+  void add_command(TimePoint now, Command command, TimePoint deadline);
+  /// Prepares a restore, which proceeds only after continue_restore(). Returns the reason if that is not possible.
+  [[nodiscard]] std::optional<std::string> stage_restore(TimePoint now, RestoreRequest request, const Backup& backup);
+  /// Lets the restore proceed until deadline. Returns false if it is neither staged nor the last that the log applied.
+  [[nodiscard]] bool continue_restore(std::uint64_t restore_id, TimePoint deadline);
+  /// Returns the commands for an entry that is sealed at now.
+  [[nodiscard]] std::vector<Command> take_commands(TimePoint now);
+
+ private:
+  struct PendingCommand {
+    Command command;
+    TimePoint deadline;
+  };
+
+  void discard_expired_requests(TimePoint now);
+  [[nodiscard]] bool is_staged(std::uint64_t restore_id) const;
+
+  const LogicState& state_;
+  std::vector<PendingCommand> commands_;
+  std::optional<RestoreSender> restore_;
+  TimePoint restore_deadline_ = distant_past;
+};
+
+}  // namespace twinrender
