@@ -44,9 +44,11 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
 
 std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& hooks) {
   std::deque<WorkerLoop> workers;
-  for (std::unique_ptr<UdpSocket>& socket :
-       UdpSocket::open_group(resolve_address(config.get_bind_address()), config.settings.worker_count, config.udp)) {
-    workers.emplace_back(workers.size(), std::move(socket), hooks.should_drop_datagram);
+  std::vector<std::unique_ptr<UdpSocket>> sockets =
+      UdpSocket::open_group(resolve_address(config.get_bind_address()), config.settings.worker_count, config.udp);
+  for (std::size_t index = 0; index < config.settings.worker_count; ++index) {
+    workers.emplace_back(index, std::move(sockets[index]), std::exchange(sockets.back(), nullptr),
+                         hooks.should_drop_datagram);
   }
   return workers;
 }

@@ -15,8 +15,12 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t batch_frame_count_max = 8;
 /// Slow frames make the batches smaller, so that one takes about this long at most.
 constexpr Duration batch_duration_max = 1ms;
-/// A busy worker reads its socket and the feed again after this time.
-constexpr Duration pass_duration_max = 2ms;
+/// A busy worker reads its socket and the feed again after it has rendered for this long. Reading does not count, or an
+/// overloaded worker would do little else.
+constexpr Duration render_duration_max = 2ms;
+/// Per poll interval. They take about 25% and 6% of worker 0's time.
+constexpr std::size_t handshake_count_max = 128;
+constexpr std::size_t backlog_handshake_count_max = 32;
 constexpr Duration idle_threshold = 1s;
 constexpr int idle_timeout_ms = 100;
 
@@ -27,7 +31,8 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
   // The random phase keeps the edges of one machine from waking together.
   const TimePoint origin = Clock::now() - poll_interval * SystemRandom().draw<std::uint16_t>() / 65536;
   while (!stop_token.stop_requested()) {
-    if (run_pass(node, poll_site)) {
+    has_backlog_ = run_pass(node, poll_site);
+    if (has_backlog_) {
       continue;
     }
     const TimePoint now = Clock::now();
@@ -50,9 +55,11 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
       },
       [&](std::span<const ByteView> datagrams) { node.prefetch_receivers(worker_index_, datagrams); });
   if (poll_site) {
+    answer_handshakes(node);
     poll_site();
   }
-  TimePoint now = Clock::now();
+  const TimePoint render_start_time = Clock::now();
+  TimePoint now = render_start_time;
   bool is_batch_full = false;
   do {
     const std::size_t frame_count = node.poll_worker(worker_index_, now, batch_frame_count_);
@@ -65,7 +72,7 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
       batch_frame_count_ =
           batch_duration > batch_duration_max ? 1 : std::min(batch_frame_count_ + 1, batch_frame_count_max);
     }
-  } while (is_batch_full && now - start_time < pass_duration_max);
+  } while (is_batch_full && now - render_start_time < render_duration_max);
   node.record_busy_time(worker_index_, now - start_time);
   if (event_count > 0) {
     activity_time_ = now;
@@ -73,9 +80,30 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
   return is_batch_full;
 }
 
+void WorkerLoop::answer_handshakes(EdgeNode& node) {
+  const TimePoint start_time = Clock::now();
+  if (has_backlog_ && start_time - handshake_read_time_ < node.get_poll_interval()) {
+    return;
+  }
+  handshake_read_time_ = start_time;
+  sending_socket_ = handshake_socket_.get();
+  const std::size_t request_count = handshake_socket_->receive(
+      [&](const Address& source, MutableByteView datagram) {
+        if (should_pass_datagram()) {
+          node.handle_datagram(worker_index_, Clock::now(), source, datagram);
+        }
+      },
+      has_backlog_ ? backlog_handshake_count_max : handshake_count_max);
+  sending_socket_ = socket_.get();
+  if (request_count > 0) {
+    handshake_socket_->flush();
+    handshake_time_ += Clock::now() - start_time;
+  }
+}
+
 void WorkerLoop::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
   if (should_pass_datagram()) {
-    socket_->send_segments(destination, data, segment_size);
+    sending_socket_->send_segments(destination, data, segment_size);
   }
 }
 

@@ -12,10 +12,12 @@ namespace twinrender {
 /// as several frames. See journal/node-event-loops.md.
 class WorkerLoop final : public DatagramSender {
  public:
-  /// should_drop_datagram is that of NodeHooks.
-  WorkerLoop(std::size_t worker_index, std::unique_ptr<UdpSocket> socket, std::function<bool()> should_drop_datagram)
+  /// Only worker 0 has a handshake_socket. should_drop_datagram is that of NodeHooks.
+  WorkerLoop(std::size_t worker_index, std::unique_ptr<UdpSocket> socket, std::unique_ptr<UdpSocket> handshake_socket,
+             std::function<bool()> should_drop_datagram)
       : worker_index_(worker_index),
         socket_(std::move(socket)),
+        handshake_socket_(std::move(handshake_socket)),
         should_drop_datagram_(std::move(should_drop_datagram)) {}
 
   /// Worker 0 passes poll_site, which runs between reading the socket and rendering. The other workers pass nothing,
@@ -25,17 +27,28 @@ class WorkerLoop final : public DatagramSender {
   /// Thread-safe.
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
+  /// Returns the total time spent on handshakes. Only the loop's thread may call it.
+  [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
  private:
   /// Returns true if frames are still due.
   bool run_pass(EdgeNode& node, const std::function<void()>& poll_site);
+  /// Answers a bounded number of requests per poll interval. The kernel drops those that its buffer cannot hold.
+  void answer_handshakes(EdgeNode& node);
   [[nodiscard]] bool should_pass_datagram() const { return !should_drop_datagram_ || !should_drop_datagram_(); }
 
   std::size_t worker_index_;
   std::unique_ptr<UdpSocket> socket_;
+  std::unique_ptr<UdpSocket> handshake_socket_;
+  /// A reply leaves through the socket that received its request, which knows the request's local address.
+  UdpSocket* sending_socket_ = socket_.get();
   std::function<bool()> should_drop_datagram_;
-  /// Of the last datagram or frame.
   std::size_t batch_frame_count_ = 1;
+  /// True if the previous pass has left due frames.
+  bool has_backlog_ = false;
+  TimePoint handshake_read_time_;
+  Duration handshake_time_{};
+  /// Of the last datagram or frame.
   TimePoint activity_time_;
 };
 

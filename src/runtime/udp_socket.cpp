@@ -29,6 +29,9 @@ constexpr std::size_t coalesced_buffer_size = 65'536 + 4096 + 64;
 constexpr std::size_t single_buffer_size = 1536;
 /// The kernel lowers it to net.core.rmem_max and net.core.wmem_max.
 constexpr int kernel_buffer_size = 32 << 20;
+/// Holds about 500 requests. Behind a longer queue, a reply would arrive after its client's timeout.
+constexpr int handshake_buffer_size = 256 << 10;
+constexpr int discarded_error_count_max = 1024;
 
 int check_result(int result, std::string_view operation) {
   if (result < 0) {
@@ -125,6 +128,25 @@ bool is_offload_error(int error) {
   return error == EIO || error == EINVAL || error == EMSGSIZE;
 }
 
+/// With IP_RECVERR, each ICMP error is queued on the socket and fails its next call, whichever peer that concerns.
+/// Returns true if an error was queued. It preserves errno.
+bool discard_queued_errors(int descriptor) {
+  const int error = errno;
+  int error_count = 0;
+  for (msghdr header{}; error_count < discarded_error_count_max && recvmsg(descriptor, &header, MSG_ERRQUEUE) >= 0;) {
+    ++error_count;
+  }
+  errno = error;
+  return error_count > 0;
+}
+
+/// Returns the result of system_call, which is repeated once if a queued error has failed it.
+int call_ignoring_queued_errors(int descriptor, const auto& system_call) {
+  const int result = system_call();
+  return result < 0 && errno != EAGAIN && errno != ENOBUFS && discard_queued_errors(descriptor) ? system_call()
+                                                                                                : result;
+}
+
 /// Returns the number of datagrams that the kernel refused. The last control message of header is UDP_SEGMENT.
 std::size_t send_separately(int descriptor, msghdr header, const MessageSlot& slot) {
   iovec datagram{};
@@ -153,6 +175,7 @@ struct UdpSocket::State {
   /// Only for a socket of a group on a wildcard address.
   std::optional<ReplyAddresses> reply_addresses;
   std::atomic<std::uint64_t> send_drop_count = 0;
+  std::atomic<std::uint64_t> overflow_byte_count = 0;
   std::atomic<std::uint64_t> truncated_count = 0;
 };
 
@@ -192,12 +215,17 @@ void UdpSocket::bind_to(const Address& address) {
 }
 
 // The sockets do not use UDP_GRO: it would merge a sender's datagrams for different workers before they are steered.
-std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bind_address, std::size_t socket_count,
+std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bind_address, std::size_t worker_count,
                                                               UdpOptions options) {
   std::vector<std::unique_ptr<UdpSocket>> sockets;
   const auto add_socket = [&] {
     const int family = to_socket_address(bind_address).generic.sa_family;
     UdpSocket* socket = sockets.emplace_back(std::unique_ptr<UdpSocket>(new UdpSocket(family, options))).get();
+    // Without these options, Linux reports success for a datagram that the interface's queue has dropped.
+    set_option(socket->get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
+    if (family == AF_INET6) {
+      set_option(socket->get_descriptor(), IPPROTO_IPV6, IPV6_RECVERR, 1);
+    }
     if (bind_address.ip == get_wildcard_address(bind_address).ip) {
       set_option(socket->get_descriptor(), family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6,
                  family == AF_INET ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
@@ -208,19 +236,20 @@ std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bin
   // The first socket sets SO_REUSEPORT only after bind(), which therefore fails if another group has the address.
   UdpSocket* first = add_socket();
   first->bind_to(bind_address);
-  if (socket_count <= 1) {
-    return sockets;
-  }
   set_option(first->get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
-  while (sockets.size() < socket_count) {
+  while (sockets.size() <= worker_count) {
     UdpSocket* next = add_socket();
     set_option(next->get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
     next->bind_to(first->get_local_address());
   }
+  set_option(sockets.back()->get_descriptor(), SOL_SOCKET, SO_RCVBUF, handshake_buffer_size);
   // The program returns an index in the order of binding. A load beyond the datagram's end returns 0.
-  std::array<sock_filter, 4> program{{
+  std::array<sock_filter, 7> program{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(DatagramType::handshake_request), 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, static_cast<std::uint32_t>(worker_count)),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, worker_index_offset),
-      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, static_cast<std::uint32_t>(socket_count), 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, static_cast<std::uint32_t>(worker_count), 1, 0),
       BPF_STMT(BPF_RET | BPF_A, 0),
       BPF_STMT(BPF_RET | BPF_K, 0),
   }};
@@ -270,7 +299,9 @@ void UdpSocket::flush() {
   }
   // sendmmsg() stops at a message that fails, and reports the error only if that message is the first.
   for (std::size_t index = 0; index < state.queued_count;) {
-    const int sent_count = sendmmsg(state.descriptor, &state.outgoing.headers[index], state.queued_count - index, 0);
+    const int sent_count = call_ignoring_queued_errors(state.descriptor, [&] {
+      return sendmmsg(state.descriptor, &state.outgoing.headers[index], state.queued_count - index, 0);
+    });
     if (sent_count > 0) {
       index += sent_count;
     } else if (const MessageSlot& slot = state.outgoing.slots[index++];
@@ -278,6 +309,7 @@ void UdpSocket::flush() {
       state.send_drop_count += send_separately(state.descriptor, state.outgoing.headers[index - 1].msg_hdr, slot);
     } else {
       state.send_drop_count += slot.datagram_count;
+      state.overflow_byte_count += errno == ENOBUFS || errno == EAGAIN ? slot.data.iov_len : 0;
     }
   }
   state.queued_count = 0;
@@ -289,7 +321,8 @@ std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, st
   std::size_t datagram_count = 0;
   int message_count = batch_size;
   for (std::size_t total = 0; message_count == batch_size && total < message_count_max; total += batch_size) {
-    message_count = recvmmsg(state_->descriptor, batch.headers.data(), batch_size, 0, nullptr);
+    message_count = call_ignoring_queued_errors(
+        state_->descriptor, [&] { return recvmmsg(state_->descriptor, batch.headers.data(), batch_size, 0, nullptr); });
     std::array<ByteView, batch_size> first_datagrams;
     for (int index = 0; index < message_count; ++index) {
       first_datagrams[index] = {static_cast<std::uint8_t*>(batch.slots[index].data.iov_base),
@@ -326,8 +359,10 @@ Address UdpSocket::get_local_address() const {
 }
 
 UdpCounters UdpSocket::get_counters() const {
-  return {state_->send_drop_count,
-          state_->truncated_count + read_memory_counters(state_->descriptor)[SK_MEMINFO_DROPS]};
+  const MemoryCounters memory = read_memory_counters(state_->descriptor);
+  // The kernel accounts a datagram at about twice its size.
+  return {state_->send_drop_count, state_->truncated_count + memory[SK_MEMINFO_DROPS], state_->overflow_byte_count,
+          memory[SK_MEMINFO_WMEM_ALLOC] / 2};
 }
 
 std::size_t UdpSocket::get_buffer_size() const {

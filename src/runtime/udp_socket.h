@@ -15,13 +15,17 @@ struct UdpOptions {
   bool is_offload_enabled = true;
 };
 
-/// Totals since the socket was opened.
+/// Totals since the socket was opened, except for queued_byte_count.
 struct UdpCounters {
-  /// Datagrams that the kernel refused: its send buffer was full or it had no route.
+  /// Datagrams that the kernel refused: a queue was full or it had no route.
   std::uint64_t send_drop_count = 0;
   /// Messages that were too long, or that the kernel dropped since its receive buffer was full. A message holds
   /// several datagrams only with offload.
   std::uint64_t receive_drop_count = 0;
+  /// Bytes that did not fit the send buffer or, for a socket of a group, the interface's queue.
+  std::uint64_t overflow_byte_count = 0;
+  /// An estimate of the bytes that wait in those queues now.
+  std::uint64_t queued_byte_count = 0;
 };
 
 /// A non-blocking UDP socket. Calls come from one thread, except for the const ones.
@@ -37,11 +41,12 @@ class UdpSocket final : public DatagramSender {
   explicit UdpSocket(const Address& bind_address, UdpOptions options = {});
   ~UdpSocket() override;
 
-  /// Opens socket_count sockets on one address. A datagram goes to the socket that its byte at worker_index_offset
-  /// names, or to socket 0 if there is no such socket. On a wildcard address, each socket replies from the local
-  /// address that the peer sent to. Throws like the constructor.
+  /// Opens worker_count + 1 sockets on one address. The last one receives the handshake requests, so that a flood of
+  /// them displaces no other datagram. Any other goes to the worker that its byte at worker_index_offset names, or to
+  /// worker 0 if there is no such worker. On a wildcard address, each socket replies from the local address that the
+  /// peer sent to. Throws like the constructor.
   [[nodiscard]] static std::vector<std::unique_ptr<UdpSocket>> open_group(const Address& bind_address,
-                                                                          std::size_t socket_count,
+                                                                          std::size_t worker_count,
                                                                           UdpOptions options = {});
 
   /// Queues the datagrams until flush(), or until the queue is full.

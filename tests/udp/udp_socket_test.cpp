@@ -129,10 +129,11 @@ TEST(UdpSocket, ipv6_carries_datagrams) {
   EXPECT_EQ(receive_datagrams(ipv4, 1, source), std::vector<Bytes>(1, Bytes{2}));
 }
 
-TEST(UdpGroup, steers_by_worker_index) {
+TEST(UdpGroup, steers_by_worker_index_and_separates_handshake_requests) {
   const auto group = UdpSocket::open_group(get_loopback_address(), 3, {true});
   UdpSocket sender(get_loopback_address());
-  const std::vector<std::vector<Bytes>> expected{{{9}, {9, 0}, {9, 3}, {9, 4}, {9, 255}}, {{9, 1}}, {{9, 2, 7}}};
+  const std::vector<std::vector<Bytes>> expected{
+      {{9}, {9, 0}, {9, 3}, {9, 4}, {9, 255}}, {{9, 1}}, {{9, 2, 7}}, {{1, 0}, {1, 2}}};
   for (std::size_t index = 0; index < group.size(); ++index) {
     for (const Bytes& datagram : expected[index]) {
       sender.send_datagram(group[0]->get_local_address(), datagram);
@@ -140,6 +141,25 @@ TEST(UdpGroup, steers_by_worker_index) {
     sender.flush();
     EXPECT_EQ(receive_datagrams(*group[index], expected[index].size(), sender.get_local_address()), expected[index]);
   }
+}
+
+TEST(UdpGroup, a_closed_port_of_one_peer_costs_the_others_no_datagram) {
+  const auto group = UdpSocket::open_group(get_loopback_address(), 1);
+  UdpSocket peer(get_loopback_address());
+  const Address closed_address = UdpSocket(get_loopback_address()).get_local_address();
+  const Address server_address = group[0]->get_local_address();
+  const std::vector<Bytes> expected{{9, 0}};
+  for (const std::unique_ptr<UdpSocket>& socket : group) {
+    for (const Address& destination : {closed_address, peer.get_local_address(), closed_address}) {
+      socket->send_datagram(destination, expected[0]);
+      socket->flush();
+    }
+    EXPECT_EQ(receive_datagrams(peer, 1, server_address), expected);
+    EXPECT_EQ(socket->get_counters().send_drop_count, 0U);
+  }
+  peer.send_datagram(server_address, expected[0]);
+  peer.flush();
+  EXPECT_EQ(receive_datagrams(*group[0], 1, peer.get_local_address()), expected);
 }
 
 TEST(UdpGroup, address_in_use_cannot_be_shared) {
@@ -163,7 +183,7 @@ TEST_P(WildcardGroup, replies_to_each_peer_from_the_address_that_it_sent_to) {
     return resolve_address(fmt::format("127.0.0.{}:{}", 2 + index, server.get_local_address().port));
   };
   for (std::size_t index = 0; index < clients.size(); ++index) {
-    clients[index].send_datagram(get_server_address(index), Bytes{1});
+    clients[index].send_datagram(get_server_address(index), Bytes{9});
     clients[index].flush();
     receive_datagrams(server, 1, clients[index].get_local_address());
   }
