@@ -73,7 +73,7 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
     registrar_.handle_lease(*output.site_lease, output.site_lease_tick);
     view_.is_site_owner = !registrar_.is_displaced();
   }
-  const bool have_stalls_changed = output.stall_digest && stalls_.handle_digest(now, std::move(*output.stall_digest));
+  const bool have_stalls_changed = output.stall_digest && stalls_.handle_digest(now, *output.stall_digest);
   sites_ = output.sites ? output.sites : sites_;
   const bool is_state_corrected = output.corrected_tick > corrected_tick_;
   corrected_tick_ = std::max(corrected_tick_, output.corrected_tick);
@@ -93,7 +93,7 @@ void EdgeNode::run_maintenance(TimePoint now) {
     feed_.submit_command(*registration);
   }
   for (const ReportedStall& stall : exchange_.reported_stalls.take_all()) {
-    stalls_.add_report(stall);
+    stalls_.add_report(now, stall);
   }
   if (const auto report = stalls_.take_command(now, view_.get_state_tick())) {
     feed_.submit_command(*report);

@@ -8,10 +8,10 @@ const TickEvents* Replica::apply_entry(ByteView encoding) {
   if (halt_) {
     return nullptr;
   }
-  migrated_entry_ = !encoding.empty() && encoding.front() == 2 ? migrate_version_2_entry(encoding) : std::nullopt;
+  migrated_entry_ = migrate_entry(encoding);
   const std::optional<TickEntry> entry = decode_message<TickEntry>(migrated_entry_ ? *migrated_entry_ : encoding);
   check_invariant(entry && entry->version == tick_entry_version,
-                  "the entry after tick={} is malformed or its version is neither 2 nor {}", state_.get_tick(),
+                  "the entry after tick={} is malformed or its version is not from 2 to {}", state_.get_tick(),
                   tick_entry_version);
   halt_ = check_entry(*entry);
   if (halt_) {

@@ -29,8 +29,7 @@ bool is_valid_command(const Command& command) {
                           return advance.tick < tick_max / 2 && get_clock_generation(advance.clock_epoch) < tick_max;
                         },
                         [](const ReportStallsCommand& report) {
-                          return report.hotspots.size() <= hotspots_per_site_max &&
-                                 report.boundary_sample.gaps_ms.size() <= gaps_per_sample_max &&
+                          return report.boundary_sample.gaps_ms.size() <= gaps_per_sample_max &&
                                  report.interior_sample.gaps_ms.size() <= gaps_per_sample_max;
                         },
                         [](const auto&) { return true; },

@@ -4,7 +4,7 @@
 
 namespace twinrender {
 
-inline constexpr std::uint8_t tick_entry_version = 3;
+inline constexpr std::uint8_t tick_entry_version = 4;
 
 /// Bounds the inputs of an entry, and those that wait for one.
 inline constexpr std::size_t entry_input_size_max = 2U << 20U;

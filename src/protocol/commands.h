@@ -133,19 +133,16 @@ struct RestorePartCommand {
   }
 };
 
-/// One second of an edge's client reports, and all its hotspots. It is not repeated. It applies only if request_tick
-/// exceeds that of the edge's previous one, and the feed answers it with a StallDigest for site_position.
+/// One second of an edge's client reports, without positions. It is not repeated. It applies only if request_tick
+/// exceeds that of the edge's previous one, and the feed answers it with a StallDigest.
 struct ReportStallsCommand {
   BootId boot_id = 0;
   Tick request_tick = 0;
-  CoarsePosition site_position;
   GapSample boundary_sample;
   GapSample interior_sample;
-  std::vector<Hotspot> hotspots;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.boot_id, self.request_tick, self.site_position, self.boundary_sample, self.interior_sample,
-          self.hotspots);
+    visit(self.boot_id, self.request_tick, self.boundary_sample, self.interior_sample);
   }
 };
 

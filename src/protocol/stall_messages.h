@@ -17,7 +17,6 @@ inline constexpr Duration learned_gap_max = 150ms;
 inline constexpr std::chrono::seconds exposure_interval = 2s;
 inline constexpr double hotspot_radius_m = 25;
 inline constexpr std::size_t hotspots_per_site_max = 8;
-inline constexpr std::size_t hotspots_per_digest_max = 12;
 inline constexpr std::size_t gaps_per_sample_max = 64;
 
 /// Returns gap in milliseconds, or nothing if it is outside the learned range.
@@ -65,7 +64,7 @@ struct GapProfile {
   static void visit_fields(auto& self, auto& visit) { visit(self.quantiles_ms); }
 };
 
-/// A circle of hotspot_radius_m in which gaps recur.
+/// A circle of hotspot_radius_m in which gaps recur. Only its edge and that edge's clients know it.
 struct Hotspot {
   CoarsePosition center;
   GapProfile gaps;
@@ -79,8 +78,12 @@ struct StallReport {
   CoarsePosition position;
   bool is_near_boundary = false;
   std::uint8_t gap_ms = 0;  ///< 0 reports exposure.
+  /// The session has had no similar gap recently or at this position, so its own radio is an unlikely cause.
+  bool has_clean_history = false;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.position, self.is_near_boundary, self.gap_ms); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.position, self.is_near_boundary, self.gap_ms, self.has_clean_history);
+  }
 };
 
 /// The sum of some StallReports.
@@ -94,19 +97,19 @@ struct GapSample {
 /// From the log to one edge.
 struct StallDigest {
   GapProfile boundary_gaps;
-  /// Those of all sites that are nearest to the edge.
-  std::vector<Hotspot> hotspots;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.boundary_gaps, self.hotspots); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.boundary_gaps); }
 };
 
 /// What a site tells every client, also in the reply to a probe.
 struct SiteStalls {
-  GapProfile site_gaps;      ///< Anywhere at the site, including the pauses of its edge.
+  GapProfile site_gaps;      ///< The recurring pauses of the edge.
   GapProfile boundary_gaps;  ///< At the cell boundaries of the whole city.
+  /// What most sessions of the edge meet anywhere. It is a start value for a session without its own history there.
+  std::uint8_t radio_gap_ms = 0;
 
   bool operator==(const SiteStalls&) const = default;
-  static void visit_fields(auto& self, auto& visit) { visit(self.site_gaps, self.boundary_gaps); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.site_gaps, self.boundary_gaps, self.radio_gap_ms); }
 };
 
 }  // namespace twinrender

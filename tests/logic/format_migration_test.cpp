@@ -26,6 +26,21 @@ constexpr std::string_view version_2_entry =
     "0000000000001400000000000000010805000000060000000000000000000000050162000000000000084000000000000010400000000000"
     "0000000000000000000000000006016105016100000000000014400000000000001840000000000000000000000000000000000000000020"
     "000000";
+// Written by release 7415513. The snapshot has session 1, boundary gaps of 26 ms and a hotspot at hotspot_center.
+constexpr std::string_view hotspot_snapshot =
+    "03000000e101000000000000e0010000000000000100000000000000000000000000000000e1010000000000000001000000000000000000"
+    "00000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000e1010000"
+    "00000000e1f33401000000000100000300030001975a170000000000000009000000000067e8020000000000e1f334010000000000010700"
+    "000000000000a501000000000000a50100000000000001f53afaff941f16001e283200000000000000000001000000000000000100000000"
+    "000000e1010000000000000100000001010000000a00000000000000000000000000000000000000000500000000000000e1010000e10100"
+    "0000000000010000000000000001000000000000000000000000000000000000000000000000000000000000000000000000000000000000"
+    "00000000000000000000000000000000000000000000000000";
+// Its next entry reports that hotspot again, has a tap of session 1, and registers site "a".
+constexpr std::string_view hotspot_entry =
+    "03e201000000000000010000000000000072090700000000000000e2010000000000000b0000000c0000002800031a1a1a28000001f53afa"
+    "ff941f16001e2832000100000000000000e10301010101050161000000000000144000000000000018400000000000000000000000000000"
+    "000000000a00000000000000e0010000000000000000200000000100000000";
+constexpr CoarsePosition hotspot_center{-378'123, 1'449'876};
 
 Bytes parse_hex(std::string_view text) {
   const std::string bytes = absl::HexStringToBytes({text.data(), text.size()});
@@ -51,6 +66,25 @@ TEST(FormatMigration, released_snapshot_and_entry_give_the_released_state) {
   EXPECT_FALSE(state.get_sessions().can_open(2, 3));
   EXPECT_EQ(state.get_entities().find_entity(3)->position, (WorldPosition{5, 6}));
   EXPECT_THAT(state.get_sites(), ElementsAre(SiteDescriptor{"a", {5, 6}}, SiteDescriptor{"b", {3, 4}}));
+}
+
+bool has_hotspot_center(ByteView encoding) {
+  return !std::ranges::search(encoding, encode_message(hotspot_center)).empty();
+}
+
+TEST(FormatMigration, version_3_opens_whole_except_for_the_hotspots) {
+  const MarkerGame game;
+  Replica replica(game, is_newer_epoch);
+  replica.restore_snapshot(parse_hex(hotspot_snapshot));
+  ASSERT_NE(replica.apply_entry(parse_hex(hotspot_entry)), nullptr);
+
+  const LogicState& state = replica.get_state();
+  EXPECT_EQ(state.get_hash(), 15794423045317189660U);
+  EXPECT_EQ(state.get_sessions().find(1)->inputs.input_sequence, 1U);
+  EXPECT_THAT(state.get_sites(), ElementsAre(SiteDescriptor{"a", {5, 6}}));
+  EXPECT_EQ(state.get_stalls().get_digest().boundary_gaps.get_gap(), 26ms);
+  EXPECT_TRUE(has_hotspot_center(parse_hex(hotspot_snapshot)) && has_hotspot_center(parse_hex(hotspot_entry)));
+  EXPECT_FALSE(has_hotspot_center(state.save_snapshot()));
 }
 
 TEST(FormatMigration, released_entry_needs_the_first_rules) {

@@ -53,8 +53,25 @@ TEST(CityLearning, bridges_a_blackout_zone_for_players_from_another_site) {
   expect_first_blackouts_bridged(cluster);
   for (const auto& site : cluster.get_sites()) {
     EXPECT_EQ(site->get_node().get_stalls().get_stalls(), SiteStalls{});
-    EXPECT_FALSE(site->get_node().get_stalls().get_hotspots().empty());
+    EXPECT_EQ(site->get_node().get_stalls().get_hotspots().empty(), site->get_site().id != "s2");
   }
+}
+
+TEST(CityLearning, broken_radios_at_a_boundary_do_not_lengthen_its_gaps) {
+  const auto learn_boundary_gap = [](double stall_ms) {
+    Scenario scenario = create_procession(street_site_spacing_m / 2);
+    scenario.link.handover_blackout_ms = 40;
+    add_players(scenario, 2, street_site_spacing_m / 2 - 1, street_site_spacing_m / 2 - 1);
+    scenario.link_events = {{.end_s = duration_s,
+                             .player_indexes = std::vector<std::size_t>{20, 30, 40, 50, 60, 61},
+                             .overrides = {{&LinkParameters::stall_ms, stall_ms}}}};
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.run_to_end();
+    return cluster.get_site("s3").get_node().get_stalls().get_stalls().boundary_gaps.get_gap();
+  };
+  const Duration expected_gap = learn_boundary_gap(0);
+  EXPECT_GE(expected_gap, 40ms);
+  EXPECT_LE(learn_boundary_gap(110), expected_gap + tick_period);
 }
 
 TEST(CityLearning, first_player_of_a_pausing_edge_misses_no_refresh) {

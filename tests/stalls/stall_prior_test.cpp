@@ -81,6 +81,30 @@ TEST(StallPrior, applies_the_gaps_of_the_named_sites_within_gap_max) {
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s2"), 0ms);
 }
 
+TEST(StallPrior, own_clean_history_outweighs_the_radios_of_other_sessions) {
+  NoisyPlayer player(1);
+  player.prior.set_site_stalls("s1", {.radio_gap_ms = 70});
+  EXPECT_EQ(player.move(0, 0, 9s), 70ms);
+  EXPECT_EQ(player.move(0, 0, 2s), 0ms);
+  player.prior.record_gap(player.now, 60ms);
+  EXPECT_EQ(player.move(0, 0, 1s), 70ms);
+}
+
+TEST(StallPrior, history_is_clean_only_without_a_similar_gap_recently_or_nearby) {
+  NoisyPlayer player(1);
+  const auto has_clean_history = [&](double start_east_m, double speed_m_per_s, Duration duration, Duration gap) {
+    std::ignore = player.prior.take_report(player.now);
+    std::ignore = player.move(start_east_m, speed_m_per_s, duration);
+    player.prior.record_gap(player.now, gap);
+    return player.prior.take_report(player.now).value().has_clean_history;
+  };
+  EXPECT_FALSE(has_clean_history(0, 0, 2s, 25ms)) << "the session is too young";
+  EXPECT_TRUE(has_clean_history(0, 0, 4s, 100ms)) << "the previous gap is much shorter";
+  EXPECT_FALSE(has_clean_history(0, 0, 60s, 110ms)) << "the previous gap is nearby";
+  EXPECT_FALSE(has_clean_history(0, 10, 8s, 100ms)) << "the previous gap is recent";
+  EXPECT_TRUE(has_clean_history(80, 10, 12s, 100ms));
+}
+
 TEST(StallPrior, reports_each_bridgeable_gap_once_and_exposure_every_2_seconds) {
   NoisyPlayer player(1);
   std::ignore = player.move(boundary_east_m, 0, 10s);

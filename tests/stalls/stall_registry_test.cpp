@@ -20,14 +20,12 @@ class StallRegistryTest : public testing::Test, public LogicScript {
     apply_empty_entries(ticks_per_second - 1);
   }
 
-  [[nodiscard]] Duration get_boundary_gap() const { return state.get_stalls().get_digest({}).boundary_gaps.get_gap(); }
+  [[nodiscard]] Duration get_boundary_gap() const { return state.get_stalls().get_digest().boundary_gaps.get_gap(); }
 };
 
 TEST_F(StallRegistryTest, learns_boundary_gaps_keeps_them_in_snapshots_and_forgets_them) {
   for (int second = 0; second < 10; ++second) {
-    ReportStallsCommand command = create_command(20);
-    command.hotspots = {{{1, 2}, {{30, 40, 50}}}};
-    apply_second({command});
+    apply_second({create_command(20)});
   }
   EXPECT_EQ(get_boundary_gap(), 50ms);
 
@@ -37,12 +35,10 @@ TEST_F(StallRegistryTest, learns_boundary_gaps_keeps_them_in_snapshots_and_forge
     script->apply_empty_entries(90);
   }
   EXPECT_EQ(copy.state.save_snapshot(), state.save_snapshot());
-  EXPECT_EQ(copy.state.get_stalls().get_digest({}).boundary_gaps.get_gap(), 50ms);
-  EXPECT_EQ(copy.state.get_stalls().get_digest({}).hotspots.size(), 1);
+  EXPECT_EQ(copy.state.get_stalls().get_digest().boundary_gaps.get_gap(), 50ms);
 
   apply_empty_entries(600 * ticks_per_second);
   EXPECT_EQ(get_boundary_gap(), 0ms);
-  EXPECT_TRUE(state.get_stalls().get_digest({}).hotspots.empty());
 }
 
 TEST_F(StallRegistryTest, ignores_gaps_that_are_as_frequent_away_from_boundaries) {
@@ -60,26 +56,13 @@ TEST_F(StallRegistryTest, counts_a_repeated_command_once) {
   EXPECT_EQ(get_boundary_gap(), 0ms);
 }
 
-TEST_F(StallRegistryTest, digest_holds_the_nearest_hotspots_of_all_edges) {
-  for (std::int32_t index = 1; index <= 50; ++index) {
-    apply_commands(
-        {ReportStallsCommand{.boot_id = static_cast<std::uint64_t>(index), .hotspots = {{{100 * index, 0}}}}});
-  }
-  const StallDigest digest = state.get_stalls().get_digest({3010, 0});
-  ASSERT_EQ(digest.hotspots.size(), hotspots_per_digest_max);
-  EXPECT_EQ(digest.hotspots.front().center.latitude, 3000);
-  EXPECT_EQ(digest.hotspots.back().center.latitude, 3600);
-}
-
 TEST_F(StallRegistryTest, refuses_oversized_and_foreign_commands) {
-  ReportStallsCommand command = create_command(gaps_per_sample_max, gaps_per_sample_max);
+  const ReportStallsCommand command = create_command(gaps_per_sample_max, gaps_per_sample_max);
   EXPECT_TRUE(is_valid_command(command));
   EXPECT_TRUE(is_permitted_for_edge(command, 7));
   EXPECT_FALSE(is_permitted_for_edge(command, 8));
   EXPECT_FALSE(is_valid_command(create_command(gaps_per_sample_max + 1)));
   EXPECT_FALSE(is_valid_command(create_command(0, gaps_per_sample_max + 1)));
-  command.hotspots.resize(hotspots_per_site_max + 1);
-  EXPECT_FALSE(is_valid_command(command));
 }
 
 }  // namespace

@@ -6,9 +6,17 @@ namespace twinrender {
 namespace {
 
 constexpr std::size_t site_record_count_max = 16;
-constexpr Duration surroundings_interval = 200ms;
-/// Covers surroundings_interval and the time that the lead takes to rise.
+constexpr Duration location_interval = 200ms;
+/// Covers location_interval and the time that the lead takes to rise.
 constexpr Duration forecast_horizon = 1s;
+/// A radio that has had no gap for this long is clean.
+constexpr Duration clean_interval = 10s;
+/// The same for a session that has never had one. It is shorter, so that a new city soon learns its boundaries.
+constexpr Duration initial_clean_interval = 5s;
+
+bool is_much_longer(Duration gap, Duration other_gap) {
+  return 2 * gap > 3 * other_gap;
+}
 
 }  // namespace
 
@@ -30,13 +38,19 @@ SiteStalls StallPrior::get_site_stalls(std::string_view site_id) const {
 
 Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::string_view site_id,
                                       std::string_view other_site_id) {
+  if (site_id != serving_site_id_) {
+    serving_site_id_ = site_id;
+    clean_start_time_ = now;
+  }
   if (sites_.empty() && hotspots_.empty()) {
     return {};
   }
-  if (now - surroundings_time_ >= surroundings_interval) {
-    update_surroundings(now);
+  if (now - location_time_ >= location_interval) {
+    locate_nearby_stalls(now);
   }
-  Duration gap{};
+  const bool has_clean_history = now - clean_start_time_ >= clean_interval;
+  Duration gap = 1ms * std::max<int>(has_clean_history ? 0 : get_site_stalls(site_id).radio_gap_ms,
+                                     get_site_stalls(other_site_id).radio_gap_ms);
   for (const SiteStalls& stalls : {get_site_stalls(site_id), get_site_stalls(other_site_id)}) {
     gap = std::max(
         {gap, stalls.site_gaps.get_gap(gap_max), is_near_boundary_ ? stalls.boundary_gaps.get_gap(gap_max) : 0ns});
@@ -47,8 +61,8 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
   return gap;
 }
 
-void StallPrior::update_surroundings(TimePoint now) {
-  surroundings_time_ = now;
+void StallPrior::locate_nearby_stalls(TimePoint now) {
+  location_time_ = now;
   nearby_hotspot_gaps_.clear();
   if (!selector_.has_position()) {
     is_near_boundary_ = true;
@@ -63,17 +77,29 @@ void StallPrior::update_surroundings(TimePoint now) {
   }
 }
 
-std::optional<StallReport> StallPrior::create_report(TimePoint now, std::uint8_t gap_ms) const {
+std::optional<StallReport> StallPrior::create_report(TimePoint now, std::uint8_t gap_ms, bool is_repeated) const {
   if (!selector_.has_position()) {
     return std::nullopt;
   }
   const StallLocator locator(selector_, now, {});
-  return StallReport{locator.get_position(), locator.is_near_boundary(), gap_ms};
+  return StallReport{locator.get_position(), locator.is_near_boundary(), gap_ms,
+                     !is_repeated && now - start_time_.value_or(now) >= initial_clean_interval};
 }
 
 void StallPrior::record_gap(TimePoint now, Duration gap) {
+  if (gap < learned_gap_min || !selector_.has_position()) {
+    return;
+  }
+  clean_start_time_ = now;
+  const PlanePosition position = selector_.get_filter().predict_position(now);
+  const bool is_repeated = !is_much_longer(gap, previous_gap_.length) &&
+                           (now - previous_gap_.time < clean_interval ||
+                            get_distance_m(position, previous_gap_.position) < hotspot_radius_m);
+  if (!is_repeated || !is_much_longer(previous_gap_.length, gap)) {
+    previous_gap_ = {now, gap, position};
+  }
   if (const std::optional<std::uint8_t> gap_ms = encode_gap(gap)) {
-    gap_report_ = create_report(now, *gap_ms);
+    gap_report_ = create_report(now, *gap_ms, is_repeated);
   }
 }
 
@@ -82,13 +108,14 @@ std::optional<StallReport> StallPrior::take_report(TimePoint now) {
     return std::exchange(gap_report_, std::nullopt);
   }
   if (!exposure_time_) {
+    start_time_ = now;
     exposure_time_ = now + exposure_interval / 2;
   }
   if (now < *exposure_time_) {
     return std::nullopt;
   }
   exposure_time_ = advance_on_grid(*exposure_time_, exposure_interval, now);
-  return create_report(now, 0);
+  return create_report(now, 0, now - previous_gap_.time < clean_interval);
 }
 
 }  // namespace twinrender

@@ -29,18 +29,31 @@ class StallPrior {
     SiteStalls stalls;
   };
 
+  struct Gap {
+    TimePoint time = distant_past;
+    Duration length{};
+    PlanePosition position;
+  };
+
   [[nodiscard]] SiteStalls get_site_stalls(std::string_view site_id) const;
-  [[nodiscard]] std::optional<StallReport> create_report(TimePoint now, std::uint8_t gap_ms) const;
-  void update_surroundings(TimePoint now);
+  [[nodiscard]] std::optional<StallReport> create_report(TimePoint now, std::uint8_t gap_ms, bool is_repeated) const;
+  void locate_nearby_stalls(TimePoint now);
 
   const SiteSelector& selector_;
   /// Only sites with stalls, the latest last.
   std::vector<SiteRecord> sites_;
   std::vector<Hotspot> hotspots_;
 
-  TimePoint surroundings_time_ = distant_past;
+  TimePoint location_time_ = distant_past;
   bool is_near_boundary_ = false;
   std::vector<GapProfile> nearby_hotspot_gaps_;
+
+  std::string serving_site_id_;
+  /// Since then the session has had neither a gap nor another site.
+  TimePoint clean_start_time_;
+  std::optional<TimePoint> start_time_;
+  /// The last gap, except for much shorter ones soon after it.
+  Gap previous_gap_;
 
   std::optional<StallReport> gap_report_;
   std::optional<TimePoint> exposure_time_;

@@ -19,6 +19,9 @@ bool is_in_radius(PlanePosition position, PlanePosition center) {
 void HotspotFinder::add_report(const ReportedStall& stall) {
   const PlanePosition position = projection_.project(stall.report.position.to_degrees());
   if (stall.report.gap_ms != 0) {
+    if (!stall.report.has_clean_history) {
+      return;
+    }
     add_gap(stall, position);
   }
   const bool is_baseline = !is_in_hotspot(stall.report.position);
@@ -45,11 +48,28 @@ void HotspotFinder::add_gap(const ReportedStall& stall, PlanePosition position) 
         clusters_.end(),
         {.center = position, .statistics = GapStatistics(hotspot_test), .baseline = GapStatistics(hotspot_test)});
   }
-  if (cluster->reporters.try_accept(stall.session_id)) {
+  if (cluster->session_ids.insert(stall.session_id).second) {
     const double weight = 1 / static_cast<double>(cluster->statistics.get_gap_count() + 1);
     cluster->center = cluster->center + (position - cluster->center) * weight;
     cluster->statistics.add_gap(stall.report.gap_ms);
+    cluster->is_confirmed = cluster->is_confirmed || do_sessions_confirm(*cluster, reporters_.at(stall.session_id));
   }
+}
+
+bool HotspotFinder::do_sessions_confirm(const Cluster& cluster, const Reporter& reporter) const {
+  std::size_t stalled_count = 0;
+  std::size_t clean_count = 0;
+  for (const auto& [session_id, other] : reporters_) {
+    if (other.last_report_time < reporter.first_report_time) {
+      continue;
+    }
+    if (cluster.session_ids.contains(session_id)) {
+      ++stalled_count;
+    } else if (is_in_radius(projection_.project(other.position.to_degrees()), cluster.center)) {
+      ++clean_count;
+    }
+  }
+  return stalled_count >= std::max(reporter_count_min, clean_count);
 }
 
 void HotspotFinder::finish_second() {
@@ -57,7 +77,8 @@ void HotspotFinder::finish_second() {
     cluster.statistics.finish_second();
     cluster.baseline.finish_second();
     cluster.remaining_visit_s = std::max(cluster.remaining_visit_s - 1, 0);
-    cluster.profile = cluster.statistics.get_profile(&cluster.baseline);
+    absl::erase_if(cluster.session_ids, [&](SessionId session_id) { return !reporters_.contains(session_id); });
+    cluster.profile = cluster.is_confirmed ? cluster.statistics.get_profile(&cluster.baseline) : GapProfile{};
   }
   std::erase_if(clusters_, [](const Cluster& cluster) { return cluster.statistics.get_gap_count() == 0; });
   std::ranges::stable_sort(clusters_, std::greater{}, [](const Cluster& cluster) {

@@ -13,9 +13,14 @@ constexpr int start_value_discount_ms = 8;
 constexpr Duration command_interval = 1s;
 /// Each change is sent to every client, so one that only shortens, moves or removes something waits this long.
 constexpr Duration relaxation_interval = 10s;
+/// Outlasts the dead time of StallReportLimiter.
+constexpr Duration reporter_timeout = 12s;
+/// One session adds at most one gap per interval to the city's statistics. Its exposure is dropped meanwhile.
+constexpr Duration sample_interval = 60s;
+constexpr std::chrono::seconds radio_gap_lifetime(1U << site_test.decay_shift);
 
 Duration sum_gaps(const SiteStalls& stalls, const std::vector<Hotspot>& hotspots) {
-  Duration sum = stalls.site_gaps.get_gap() + stalls.boundary_gaps.get_gap();
+  Duration sum = stalls.site_gaps.get_gap() + stalls.boundary_gaps.get_gap() + stalls.radio_gap_ms * 1ms;
   for (const Hotspot& hotspot : hotspots) {
     sum += hotspot.gaps.get_gap();
   }
@@ -25,12 +30,11 @@ Duration sum_gaps(const SiteStalls& stalls, const std::vector<Hotspot>& hotspots
 }  // namespace
 
 StallAggregator::StallAggregator(GeoPosition site_position, BootId boot_id, Duration poll_interval)
-    : site_position_(CoarsePosition::from_degrees(site_position)),
-      boot_id_(boot_id),
+    : boot_id_(boot_id),
       poll_interval_(poll_interval),
       interior_gaps_(site_test),
       pauses_(site_test),
-      hotspot_finder_(site_position) {}
+      hotspot_finder_(site_position, reporters_) {}
 
 void StallAggregator::record_poll(TimePoint now) {
   const TimePoint previous_time = std::exchange(poll_time_, now).value_or(now);
@@ -39,49 +43,44 @@ void StallAggregator::record_poll(TimePoint now) {
   }
 }
 
-void StallAggregator::add_report(const ReportedStall& stall) {
+void StallAggregator::add_report(TimePoint now, const ReportedStall& stall) {
   const StallReport& report = stall.report;
-  if (report.gap_ms == 0) {
-    add_exposure(stall);
-  } else if (encode_gap(std::chrono::milliseconds(report.gap_ms))) {
-    add_gap(stall);
-  }
-}
-
-void StallAggregator::add_exposure(const ReportedStall& stall) {
-  hotspot_finder_.add_report(stall);
-  if (Region* region = find_region(stall.report)) {
-    region->sample.exposure_s = static_cast<std::uint16_t>(std::min<std::int64_t>(
-        region->sample.exposure_s + exposure_interval.count(), std::numeric_limits<std::uint16_t>::max()));
-    interior_gaps_.add_exposure(region == &interior_ ? exposure_interval.count() : 0);
-  }
-}
-
-void StallAggregator::add_gap(const ReportedStall& stall) {
-  const StallReport& report = stall.report;
-  const std::chrono::milliseconds gap(report.gap_ms);
-  // Gaps of one cause differ by up to a tick. Those that occur all over the site say nothing about a position.
-  const bool is_site_wide = gap <= stalls_.site_gaps.get_gap() + tick_period;
-  if (!is_site_wide && (!report.is_near_boundary || gap > stalls_.boundary_gaps.get_gap())) {
-    hotspot_finder_.add_report(stall);
-  }
-  Region* region = find_region(report);
-  if (region == nullptr || !region->reporters.try_accept(stall.session_id)) {
+  const Duration gap = report.gap_ms * 1ms;
+  const bool is_gap = report.gap_ms != 0;
+  if (is_gap && !encode_gap(gap)) {
     return;
   }
-  if (region == &interior_) {
+  Reporter& reporter = reporters_.try_emplace(stall.session_id, Reporter{.first_report_time = now}).first->second;
+  reporter.last_report_time = now;
+  reporter.position = report.position;
+
+  // Gaps of one cause differ by up to a tick. Those that occur all over the site say nothing about a position.
+  const bool is_local = gap > std::max<Duration>(stalls_.site_gaps.get_gap(), stalls_.radio_gap_ms * 1ms) + tick_period;
+  if (!is_gap || (is_local && (!report.is_near_boundary || gap > stalls_.boundary_gaps.get_gap()))) {
+    hotspot_finder_.add_report(stall);
+  }
+  const std::uint16_t exposure_s = is_gap ? 0 : exposure_interval.count();
+  if (!report.is_near_boundary) {
+    // A hotspot's gaps must not raise the lead of the whole site.
+    if (hotspot_finder_.is_in_hotspot(report.position)) {
+      return;
+    }
+    interior_gaps_.add_exposure(exposure_s);
     interior_gaps_.add_gap(report.gap_ms);
   }
-  if (!is_site_wide && region->sample.gaps_ms.size() < gaps_per_sample_max) {
-    region->sample.gaps_ms.push_back(report.gap_ms);
+  if (is_gap && (!report.is_near_boundary || !report.has_clean_history)) {
+    reporter.gap_time = now;
+    reporter.gap_ms = report.gap_ms;
   }
-}
-
-StallAggregator::Region* StallAggregator::find_region(const StallReport& report) {
-  if (report.is_near_boundary) {
-    return &boundary_;
+  if (report.has_clean_history && now - reporter.sample_time >= sample_interval) {
+    GapSample& sample = report.is_near_boundary ? boundary_sample_ : interior_sample_;
+    sample.exposure_s = static_cast<std::uint16_t>(
+        std::min<int>(sample.exposure_s + exposure_s, std::numeric_limits<std::uint16_t>::max()));
+    if (is_local && sample.gaps_ms.size() < gaps_per_sample_max) {
+      sample.gaps_ms.push_back(report.gap_ms);
+      reporter.sample_time = now;
+    }
   }
-  return hotspot_finder_.is_in_hotspot(report.position) ? nullptr : &interior_;
 }
 
 std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, Tick state_tick) {
@@ -92,34 +91,37 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
   pauses_.add_exposure(1);
   pauses_.finish_second();
   interior_gaps_.finish_second();
+  absl::erase_if(reporters_, [&](const auto& entry) { return now - entry.second.last_report_time > reporter_timeout; });
   hotspot_finder_.finish_second();
-  return ReportStallsCommand{.boot_id = boot_id_,
-                             .request_tick = state_tick,
-                             .site_position = site_position_,
-                             .boundary_sample = std::exchange(boundary_.sample, {}),
-                             .interior_sample = std::exchange(interior_.sample, {}),
-                             .hotspots = hotspot_finder_.get_hotspots()};
+  return ReportStallsCommand{boot_id_, state_tick, std::exchange(boundary_sample_, {}),
+                             std::exchange(interior_sample_, {})};
 }
 
-GapProfile StallAggregator::get_site_gaps() const {
-  // Gaps that occur anywhere differ by radio, and each session soon knows its own, so this is only a start value.
-  const int median_ms = interior_gaps_.get_profile().quantiles_ms.front();
-  GapProfile profile = pauses_.get_profile();
-  for (std::uint8_t& quantile_ms : profile.quantiles_ms) {
-    quantile_ms = static_cast<std::uint8_t>(std::max<int>(quantile_ms, median_ms - start_value_discount_ms));
+std::uint8_t StallAggregator::get_radio_gap_ms(TimePoint now) const {
+  const int recurring_gap_ms = interior_gaps_.get_profile().quantiles_ms.front();
+  if (recurring_gap_ms == 0 || reporters_.size() < reporter_count_min) {
+    return 0;
   }
-  return profile;
+  std::vector<int> gaps_ms;
+  gaps_ms.reserve(reporters_.size());
+  for (const auto& [session_id, reporter] : reporters_) {
+    gaps_ms.push_back(now - reporter.gap_time < radio_gap_lifetime ? reporter.gap_ms : 0);
+  }
+  const auto median =
+      gaps_ms.begin() + static_cast<std::ptrdiff_t>(std::max(gaps_ms.size() / 2, reporter_count_min - 1));
+  std::ranges::nth_element(gaps_ms, median, std::greater{});
+  return static_cast<std::uint8_t>(std::max(std::min(*median, recurring_gap_ms) - start_value_discount_ms, 0));
 }
 
 bool StallAggregator::handle_digest(TimePoint now, StallDigest digest) {
-  const SiteStalls stalls{get_site_gaps(), digest.boundary_gaps};
-  digest.hotspots.resize(std::min(digest.hotspots.size(), hotspots_per_digest_max));
-  if ((stalls == stalls_ && digest.hotspots == hotspots_) ||
-      (sum_gaps(stalls, digest.hotspots) <= sum_gaps(stalls_, hotspots_) && now - change_time_ < relaxation_interval)) {
+  const SiteStalls stalls{pauses_.get_profile(), digest.boundary_gaps, get_radio_gap_ms(now)};
+  std::vector<Hotspot> hotspots = hotspot_finder_.get_hotspots();
+  if ((stalls == stalls_ && hotspots == hotspots_) ||
+      (sum_gaps(stalls, hotspots) <= sum_gaps(stalls_, hotspots_) && now - change_time_ < relaxation_interval)) {
     return false;
   }
   stalls_ = stalls;
-  hotspots_ = std::move(digest.hotspots);
+  hotspots_ = std::move(hotspots);
   change_time_ = now;
   return true;
 }

@@ -9,10 +9,12 @@ namespace twinrender {
 class StallAggregator {
  public:
   StallAggregator(GeoPosition site_position, BootId boot_id, Duration poll_interval);
+  StallAggregator(const StallAggregator&) = delete;
+  StallAggregator& operator=(const StallAggregator&) = delete;
 
   /// Call it at every poll of the edge. A late call is a pause.
   void record_poll(TimePoint now);
-  void add_report(const ReportedStall& stall);
+  void add_report(TimePoint now, const ReportedStall& stall);
   /// Returns a command once per second, which the feed answers with a StallDigest. Call it several times per second.
   [[nodiscard]] std::optional<ReportStallsCommand> take_command(TimePoint now, Tick state_tick);
   /// Returns true if get_stalls() or get_hotspots() has changed.
@@ -22,25 +24,16 @@ class StallAggregator {
   [[nodiscard]] const std::vector<Hotspot>& get_hotspots() const { return hotspots_; }
 
  private:
-  /// The reports for the next command, from near a boundary or from elsewhere.
-  struct Region {
-    GapSample sample;
-    RecentReporters reporters;
-  };
+  [[nodiscard]] std::uint8_t get_radio_gap_ms(TimePoint now) const;
 
-  void add_exposure(const ReportedStall& stall);
-  void add_gap(const ReportedStall& stall);
-  /// Returns null for the interior's hotspots, whose gaps must not raise the lead of the whole site.
-  [[nodiscard]] Region* find_region(const StallReport& report);
-  [[nodiscard]] GapProfile get_site_gaps() const;
-
-  CoarsePosition site_position_;
   BootId boot_id_;
   Duration poll_interval_;
   std::optional<TimePoint> poll_time_;
   std::optional<TimePoint> command_time_;
-  Region boundary_;
-  Region interior_;
+  ReporterTable reporters_;
+  /// The reports for the next command, from near a boundary and from elsewhere.
+  GapSample boundary_sample_;
+  GapSample interior_sample_;
   GapStatistics interior_gaps_;
   GapStatistics pauses_;
   HotspotFinder hotspot_finder_;

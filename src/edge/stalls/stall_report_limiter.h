@@ -30,21 +30,4 @@ class StallReportLimiter {
   TimePoint exposure_time_ = distant_past;
 };
 
-/// Accepts a session's gap only if three other sessions have had one since its last, so that up to three sessions
-/// alone are no recurrence, however often they reconnect.
-class RecentReporters {
- public:
-  [[nodiscard]] bool try_accept(SessionId session_id) {
-    if (std::ranges::count(session_ids_, session_id) > 0) {
-      return false;
-    }
-    std::shift_right(session_ids_.begin(), session_ids_.end(), 1);
-    session_ids_.front() = session_id;
-    return true;
-  }
-
- private:
-  std::array<SessionId, 3> session_ids_{};
-};
-
 }  // namespace twinrender

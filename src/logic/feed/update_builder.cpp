@@ -90,9 +90,9 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
       edge->update.site_lease = lease;
     }
   }
-  for (const auto& [boot_id, site_position] : events.stall_reporters) {
+  for (const BootId boot_id : events.stall_reporters) {
     if (Edge* edge = find_edge(boot_id)) {
-      edge->update.stall_digest = state_.get_stalls().get_digest(site_position);
+      edge->update.stall_digest = state_.get_stalls().get_digest();
     }
   }
   for (auto& [boot_id, edge] : edges_) {

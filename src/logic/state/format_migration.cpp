@@ -56,19 +56,52 @@ std::optional<std::vector<Session>> convert_sessions(WireReader& reader) {
   return sessions ? std::optional(std::vector<Session>(sessions->begin(), sessions->end())) : std::nullopt;
 }
 
+/// Version 3 differs only in this record, whose positions are discarded.
+struct Version3StallReport {
+  ReportStallsCommand command;
+
+  static void visit_fields(Version3StallReport& self, WireReader& visit) {
+    CoarsePosition site_position;
+    std::vector<Hotspot> hotspots;
+    visit(self.command.boot_id, self.command.request_tick, site_position, self.command.boundary_sample,
+          self.command.interior_sample, hotspots);
+  }
+};
+
+using Version3Command =
+    std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand, RegisterSiteCommand,
+                 RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand, Version3StallReport>;
+
+template <typename StoredCommand>
+std::optional<Bytes> migrate_commands(TickEntry entry) {
+  Bytes commands;
+  const auto write_command = [&](const auto& record) {
+    if constexpr (requires { record.command; }) {
+      WireWriter{commands}(Command(record.command));
+    } else {
+      WireWriter{commands}(Command(record));
+    }
+  };
+  const bool is_valid = visit_records<StoredCommand>(
+      entry.commands, [&](const StoredCommand& record, ByteView) { std::visit(write_command, record); });
+  entry.commands = commands;
+  return is_valid ? std::optional(encode_message(entry)) : std::nullopt;
+}
+
 }  // namespace
 
-std::optional<Bytes> migrate_version_2_entry(ByteView encoding) {
+std::optional<Bytes> migrate_entry(ByteView encoding) {
   WireReader reader(encoding);
   TickEntry entry;
   std::uint8_t version = 0;
   reader(version, entry.tick, entry.clock_epoch, entry.commands, entry.limits);
-  Bytes commands;
-  const bool are_commands_valid = visit_records<Version2Command>(entry.commands, [&](const auto& record, ByteView) {
-    std::visit([&](const auto& alternative) { WireWriter{commands}(Command(alternative.command)); }, record);
-  });
-  entry.commands = commands;
-  return reader.is_valid() && are_commands_valid ? std::optional(encode_message(entry)) : std::nullopt;
+  if (version == 3) {
+    reader(entry.rules_version, entry.checkpoint);
+  }
+  if (!reader.is_valid() || (version != 2 && version != 3)) {
+    return std::nullopt;
+  }
+  return version == 2 ? migrate_commands<Version2Command>(entry) : migrate_commands<Version3Command>(entry);
 }
 
 std::optional<std::vector<Session>> read_sessions(WireReader& reader, std::uint32_t snapshot_version) {

@@ -247,7 +247,7 @@ void LogicState::apply_command(const RestorePartCommand& command) {
 
 void LogicState::apply_command(const ReportStallsCommand& command) {
   stalls_.apply_command(command);
-  events_.stall_reporters.push_back({command.boot_id, command.site_position});
+  events_.stall_reporters.push_back(command.boot_id);
 }
 
 std::uint64_t LogicState::get_hash() const {

@@ -26,8 +26,7 @@ struct TickEvents {
   std::vector<EdgeEvent<AttachRejection>> rejections;
   std::vector<SiteChange> site_changes;
   std::vector<EdgeEvent<SiteLease>> site_leases;
-  /// The site position of each edge that has reported stalls.
-  std::vector<EdgeEvent<CoarsePosition>> stall_reporters;
+  std::vector<BootId> stall_reporters;
   DeferredShare deferred_share = 0;
   /// A backup has replaced the entities and sessions, so no other event describes the change.
   bool is_world_replaced = false;

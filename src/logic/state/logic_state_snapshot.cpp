@@ -58,7 +58,7 @@ void LogicState::restore_snapshot(ByteView snapshot) {
     stalls_ = {};
   } else {
     reader(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
-    stalls_.load(reader);
+    stalls_.load(reader, version);
   }
   replaced_world_.reset();
   if (version >= 4) {

@@ -7,29 +7,25 @@
 
 namespace twinrender {
 
-/// The replicated knowledge of the city's stalls: the gaps at all cell boundaries, and each edge's hotspots. It ages by
-/// log entries, so it survives an outage.
+/// The replicated statistics of the gaps at all cell boundaries. They age by log entries, so they survive an outage.
 class StallRegistry {
  public:
   StallRegistry();
 
   void begin_entry();
   void apply_command(const ReportStallsCommand& command);
-  [[nodiscard]] StallDigest get_digest(CoarsePosition site_position) const;
+  [[nodiscard]] StallDigest get_digest() const { return {boundary_gaps_.get_profile(&interior_gaps_)}; }
 
   void save(WireWriter& writer) const;
-  void load(WireReader& reader);
+  void load(WireReader& reader, std::uint32_t snapshot_version);
 
  private:
   struct EdgeRecord {
     BootId boot_id = 0;
     Tick request_tick = 0;
     std::uint64_t entry_number = 0;
-    std::vector<Hotspot> hotspots;
 
-    static void visit_fields(auto& self, auto& visit) {
-      visit(self.boot_id, self.request_tick, self.entry_number, self.hotspots);
-    }
+    static void visit_fields(auto& self, auto& visit) { visit(self.boot_id, self.request_tick, self.entry_number); }
   };
 
   std::uint64_t entry_number_ = 0;

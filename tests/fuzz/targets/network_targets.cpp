@@ -211,7 +211,7 @@ std::vector<Bytes> create_uplink_seeds() {
   update.request.tick = 20;
   update.parity_count = parity_count_max;
   update.may_request_resend = true;
-  update.stall_report = StallReport{{-1, 1}, true, 40};
+  update.stall_report = StallReport{{-1, 1}, true, 40, true};
   StreamUpdate last_update = update;
   last_update.stall_report = StallReport{{std::numeric_limits<std::int32_t>::min(), 0}, false, 255};
   last_update.request.tick = std::numeric_limits<Tick>::max();
@@ -237,10 +237,9 @@ std::vector<Bytes> create_downlink_seeds() {
 }
 
 std::vector<Bytes> create_feed_request_seeds() {
-  ReportStallsCommand report{.boot_id = 5, .request_tick = 1, .site_position = {0, 1}};
+  ReportStallsCommand report{.boot_id = 5, .request_tick = 1};
   report.boundary_sample = {2, {0, 40, 255}};
   report.interior_sample = {65'535, {150}};
-  report.hotspots.push_back({{-1, 1}, {{30, 50, 90}}});
   const Bytes commands =
       encode_commands({make_join(2, 5), make_tap(1, 2), DetachCommand{1, 1}, RenewCommand{1}, CloseCommand{2, 1},
                        RegisterSiteCommand{{"s3", {1, 1}}}, RemoveSiteCommand{"s2"}, report});
@@ -257,18 +256,17 @@ std::vector<Bytes> create_feed_response_seeds() {
       encode_message(CellChange{0, {4}, {reinterpret_cast<const std::uint8_t*>(&avatar), sizeof avatar}});
   const Bytes inputs = encode_message(FeedInput{fuzzed_session_id, 1, {}});
   return create_scripts<FeedResponse>(
-      {FeedPong{1000s, {9, 1s}, 60},
-       FeedUpdate{.subscription_id = 1,
-                  .clock = {9, 1s},
-                  .tick = 60,
-                  .is_snapshot = true,
-                  .cell_changes = cells,
-                  .dropped_cell_keys = {3},
-                  .inputs = inputs,
-                  .sessions = {{fuzzed_session_id, {1}}},
-                  .rejections = {{fuzzed_session_id, 2}},
-                  .site_changes = {RemoveSiteCommand{"s1"}},
-                  .stall_digest = StallDigest{{{30, 50, 90}}, std::vector<Hotspot>(200)}}});
+      {FeedPong{1000s, {9, 1s}, 60}, FeedUpdate{.subscription_id = 1,
+                                                .clock = {9, 1s},
+                                                .tick = 60,
+                                                .is_snapshot = true,
+                                                .cell_changes = cells,
+                                                .dropped_cell_keys = {3},
+                                                .inputs = inputs,
+                                                .sessions = {{fuzzed_session_id, {1}}},
+                                                .rejections = {{fuzzed_session_id, 2}},
+                                                .site_changes = {RemoveSiteCommand{"s1"}},
+                                                .stall_digest = StallDigest{{{30, 50, 90}}}}});
 }
 
 std::vector<Bytes> create_peer_seeds() {
