@@ -1,6 +1,7 @@
 #include "video/frame_signature.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -22,8 +23,8 @@ constexpr std::size_t detail_offset = 8;
 constexpr std::size_t chroma_offset = detail_offset + detail_column_count * detail_row_count;
 constexpr std::size_t luma_offset = chroma_offset + luma_section_size;
 
-/// A folded value counts half levels modulo 256. Only differences matter, and those of similar frames are small.
-constexpr float steps_per_level = 2;
+/// A folded value is a signed 16-bit sum of at most 16 cells, half of them negated, so it cannot overflow.
+constexpr float steps_per_level = 16;
 /// A detail value is this many steps per doubling of the mean squared gradient.
 constexpr float detail_steps_per_octave = 32;
 /// Added to the mean squared gradient, so that invisible noise does not change the detail of a flat area.
@@ -71,17 +72,31 @@ std::vector<float> compute_cell_means(ByteView plane, std::size_t width) {
                             });
 }
 
-/// Appends count values. Each is the alternating sum of cells that lie far apart, so a local defect changes it by its
-/// full amount, while a difference that is common to all cells cancels. The plane's mean detects that one.
-void append_folded_means(const std::vector<float>& means, std::size_t count, Bytes& signature) {
-  for (std::size_t index = 0; index < count; ++index) {
+void append_word(std::uint16_t word, Bytes& signature) {
+  signature.push_back(static_cast<std::uint8_t>(word));
+  signature.push_back(word >> 8U);
+}
+
+std::uint16_t read_word(ByteView signature, std::size_t offset) {
+  return static_cast<std::uint16_t>(signature[offset] + 256 * signature[offset + 1]);
+}
+
+/// Appends section_size bytes. Each value sums cells that lie far apart, half of them negated, so a local defect
+/// changes it by its full amount, while a difference that is common to all cells cancels. The plane's mean detects that
+/// one.
+void append_folded_means(const std::vector<float>& means, std::size_t section_size, Bytes& signature) {
+  const std::size_t value_count = section_size / 2;
+  const std::size_t part_count = means.size() / value_count;
+  for (std::size_t index = 0; index < value_count; ++index) {
+    // The signs cycle through all Walsh functions but the constant one, so no pattern of rows cancels in every value.
+    const std::size_t sign_mask = 1 + index % (part_count - 1);
     float sum = 0;
-    for (std::size_t part = 0; part < means.size() / count; ++part) {
+    for (std::size_t part = 0; part < part_count; ++part) {
       // The rotation puts the cells of one value into different columns.
-      const float mean = means[part * count + (index + part * 23) % count];
-      sum += part % 2 == 0 ? mean : -mean;
+      const float mean = means[part * value_count + (index + part * 23) % value_count];
+      sum += std::popcount(part & sign_mask) % 2 == 0 ? mean : -mean;
     }
-    signature.push_back(static_cast<std::uint8_t>(std::lround(sum * steps_per_level)));
+    append_word(static_cast<std::uint16_t>(std::lround(sum * steps_per_level)), signature);
   }
 }
 
@@ -100,16 +115,24 @@ void append_details(ByteView luma, std::size_t width, Bytes& signature) {
 void append_mean(const std::vector<float>& means, const std::vector<float>& weights, Bytes& signature) {
   const std::uint16_t mean = std::lround(256 * std::transform_reduce(means.begin(), means.end(), weights.begin(), 0.0) /
                                          std::max(std::reduce(weights.begin(), weights.end(), 0.0), 1.0));
-  signature.push_back(static_cast<std::uint8_t>(mean));
-  signature.push_back(mean >> 8U);
+  append_word(mean, signature);
 }
 
-int find_difference_max(ByteView source, ByteView twin, std::size_t begin, std::size_t end) {
-  int result = 0;
-  for (std::size_t index = begin; index < end; ++index) {
-    result = std::max(result, std::abs(static_cast<std::int8_t>(source[index] - twin[index])));
+float compare_folded_means(ByteView source, ByteView twin, std::size_t begin, std::size_t end) {
+  int difference_max = 0;
+  for (std::size_t offset = begin; offset < end; offset += 2) {
+    difference_max = std::max(difference_max, std::abs(static_cast<std::int16_t>(read_word(source, offset)) -
+                                                       static_cast<std::int16_t>(read_word(twin, offset))));
   }
-  return result;
+  return difference_max / steps_per_level;
+}
+
+float compare_details(ByteView source, ByteView twin) {
+  int difference_max = 0;
+  for (std::size_t offset = detail_offset; offset < chroma_offset; ++offset) {
+    difference_max = std::max(difference_max, std::abs(source[offset] - twin[offset]));
+  }
+  return std::exp2(difference_max / (2 * detail_steps_per_octave));
 }
 
 }  // namespace
@@ -158,14 +181,12 @@ SignatureScores compare_signatures(const FrameFormat& format, ByteView source, B
     return {infinity, infinity, infinity, infinity};
   }
   const auto compare_means = [&](std::size_t plane_index) {
-    const std::size_t index = 2 * plane_index;
-    return std::abs(source[index + 1] - twin[index + 1] + (source[index] - twin[index]) / 256.0F);
+    return std::abs(read_word(source, 2 * plane_index) - read_word(twin, 2 * plane_index)) / 256.0F;
   };
-  return {compare_means(0),
-          std::max(find_difference_max(source, twin, luma_offset, size) / steps_per_level, compare_means(3)),
-          std::max({find_difference_max(source, twin, chroma_offset, luma_offset) / steps_per_level, compare_means(1),
-                    compare_means(2)}),
-          std::exp2(find_difference_max(source, twin, detail_offset, chroma_offset) / (2 * detail_steps_per_octave))};
+  return {
+      compare_means(0), std::max(compare_folded_means(source, twin, luma_offset, size), compare_means(3)),
+      std::max({compare_folded_means(source, twin, chroma_offset, luma_offset), compare_means(1), compare_means(2)}),
+      compare_details(source, twin)};
 }
 
 }  // namespace twinrender

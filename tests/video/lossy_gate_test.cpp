@@ -44,6 +44,36 @@ TEST(FrameSignature, detects_local_and_uniform_changes_of_each_plane) {
   }
 }
 
+TEST(FrameSignature, rejects_a_panel_at_every_difference_above_the_limit) {
+  constexpr FrameFormat format{256, 144, true};
+  const std::size_t luma_size = format.get_luma_size();
+  const Bytes source(format.get_frame_size());
+  // The offset of each plane and the divisor of its resolution. The panel covers 2x2 cells.
+  for (const auto& [offset, divisor] :
+       {std::array<std::size_t, 2>{0, 1}, {luma_size, 2}, {luma_size * 5 / 4, 2}, {luma_size * 3 / 2, 1}}) {
+    for (int difference = 7; difference <= 255; ++difference) {
+      Bytes twin = source;
+      for (std::size_t row = 0; row < 8 / divisor; ++row) {
+        std::fill_n(&twin[offset + row * format.width / divisor], 8 / divisor, difference);
+      }
+      EXPECT_FALSE(is_match(format, source, twin)) << "offset=" << offset << " difference=" << difference;
+    }
+  }
+}
+
+TEST(FrameSignature, differences_in_bands_of_rows_do_not_cancel) {
+  constexpr FrameFormat format{128, 72, true};
+  const Bytes source(format.get_frame_size(), 128);
+  for (const std::array<int, 4>& differences : {std::array{10, 10, 0, 0}, {99, 99, -99, -99}, {99, -99, -99, 99}}) {
+    Bytes twin = source;
+    const std::span alpha = std::span(twin).last(format.get_luma_size());
+    for (std::size_t index = 0; index < alpha.size(); ++index) {
+      alpha[index] += differences.at(index * differences.size() / alpha.size());
+    }
+    EXPECT_FALSE(is_match(format, source, twin)) << testing::PrintToString(differences);
+  }
+}
+
 TEST(FrameSignature, transparent_pixels_do_not_dilute_the_mean) {
   EXPECT_FALSE(is_match(alpha_format, create_overlay_frame(100), create_overlay_frame(103)));
 }
