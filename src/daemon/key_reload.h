@@ -9,7 +9,8 @@ namespace twinrender {
 /// Reads the role's certificates on the calling thread, which is not the event loop's. Open connections stay.
 inline void reload_certificates(LocalNode& node, const std::filesystem::path& keys_directory, std::string_view role,
                                 EventLog& log) {
-  const auto context = std::make_shared<TlsContext>(get_tls_files(keys_directory, role));
+  const auto context =
+      std::make_shared<TlsContext>(get_tls_files(keys_directory, role), TlsContext::ValidityPeriod::checked);
   const std::int64_t expiry_unix_s = context->get_expiry_unix_s();
   call_on_event_loop(node, [&node, context] { node.tls = std::move(*context); });
   log.log_event("certificates_reloaded", {{"expiry_unix_s", expiry_unix_s}});

@@ -23,10 +23,10 @@ class CertificateTest(ProcessFixture):
         [expiry_s] = re.findall(r"^twinrender_certificate_expiry_timestamp_seconds (\d+)$", metrics, re.M)
         return round((int(expiry_s) - time.time()) / DAY_S)
 
-    def verify_strictly(self) -> None:
+    def verify_strictly(self, *options: str) -> None:
         for role, purpose in (("logic", "sslserver"), ("logic", "sslclient"), ("edge", "sslclient")):
             subprocess.run(["openssl", "verify", "-x509_strict", "-purpose", purpose, "-CAfile", "authority.pem",
-                            f"{role}.pem"], cwd=self.keys_directory, check=True)
+                            *options, f"{role}.pem"], cwd=self.keys_directory, check=True)
 
     def test_a_running_cluster_warns_of_its_expiry_and_is_renewed(self) -> None:
         self.start_cluster([1])
@@ -62,6 +62,19 @@ class CertificateTest(ProcessFixture):
         wait_until(lambda: self.get_remaining_days(1) == 4000)
         self.run_command("keys", "reload")
         self.assertEqual(self.get_remaining_days("a"), 4000)
+
+    def test_renewed_certificates_are_valid_for_a_clock_that_is_behind(self) -> None:
+        self.start_cluster([1])
+        self.run_command("keys", "renew")
+        self.verify_strictly("-attime", str(int(time.time()) - 3 * DAY_S))
+
+    def test_a_node_refuses_to_reload_a_certificate_outside_its_validity_period(self) -> None:
+        self.start_cluster([1])
+        subprocess.run(["openssl", "x509", "-in", "edge.pem", "-CA", "authority.pem", "-CAkey", "authority.key",
+                        "-days", "-1", "-out", "expired.pem"], cwd=self.keys_directory, check=True)
+        (self.keys_directory / "expired.pem").replace(self.keys_directory / "edge.pem")
+        self.assertIn("certificate has expired", self.run_command("keys", "reload", expected_statuses=(1,)))
+        self.assertEqual(self.get_remaining_days("a"), 3650)
 
     def test_wrong_files_change_neither_the_keys_nor_a_running_node(self) -> None:
         self.start_cluster([1])

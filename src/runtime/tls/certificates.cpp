@@ -47,11 +47,11 @@ CertificatePointer create_certificate(std::string_view common_name, EVP_PKEY* ke
   X509* certificate = result.get();
   issuer = issuer != nullptr ? issuer : certificate;
   const Bytes name(common_name.begin(), common_name.end());
-  // Validity starts a day early, for machines whose clocks are behind.
+  // Validity starts in 1970, so that no difference between the signer's clock and a node's can postpone it.
   check_openssl(
       result && X509_set_version(certificate, X509_VERSION_3) == 1 &&
           ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), SystemRandom().draw<std::uint64_t>() | 1U) == 1 &&
-          X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
+          ASN1_TIME_set(X509_getm_notBefore(certificate), 0) != nullptr &&
           X509_time_adj_ex(X509_getm_notAfter(certificate), validity_day_count, 0, nullptr) != nullptr &&
           X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_ASC, name.data(),
                                      name.size(), -1, 0) == 1 &&

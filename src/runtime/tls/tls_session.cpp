@@ -14,18 +14,28 @@ void check_loaded(int result, const std::filesystem::path& path) {
   }
 }
 
-/// Returns the first expiry in the chain. It ignores the time, since a wrong clock at boot is no invalid configuration.
-std::int64_t verify_own_chain(SSL_CTX* context, const TlsFiles& files) {
+bool is_time_error(std::int64_t error) {
+  return error == X509_V_ERR_CERT_HAS_EXPIRED || error == X509_V_ERR_CERT_NOT_YET_VALID;
+}
+
+/// Returns the first expiry in the chain.
+std::int64_t verify_own_chain(SSL_CTX* context, const TlsFiles& files, TlsContext::ValidityPeriod period) {
   const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
   check_openssl(verification && X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
                                                     SSL_CTX_get0_certificate(context), nullptr) == 1,
                 "preparing the verification of a certificate");
-  X509_STORE_CTX_set_flags(verification.get(), X509_V_FLAG_NO_CHECK_TIME);
+  if (period == TlsContext::ValidityPeriod::ignored) {
+    X509_STORE_CTX_set_flags(verification.get(), X509_V_FLAG_NO_CHECK_TIME);
+  }
   if (X509_verify_cert(verification.get()) != 1) {
     ERR_clear_error();
+    const int error = X509_STORE_CTX_get_error(verification.get());
+    if (is_time_error(error)) {
+      throw InputError(fmt::format("{}: {}; compare this node's clock with that of the machine that signed it",
+                                   files.certificate.string(), X509_verify_cert_error_string(error)));
+    }
     throw InputError(fmt::format("{} was not issued by the authority in {}: {}", files.certificate.string(),
-                                 files.authority_certificate.string(),
-                                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get()))));
+                                 files.authority_certificate.string(), X509_verify_cert_error_string(error)));
   }
   std::int64_t expiry_unix_s = std::numeric_limits<std::int64_t>::max();
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verification.get());
@@ -43,15 +53,14 @@ std::string describe_failure(const SSL* ssl) {
   if (result == X509_V_OK) {
     return cause;
   }
-  const bool is_time_invalid = result == X509_V_ERR_CERT_HAS_EXPIRED || result == X509_V_ERR_CERT_NOT_YET_VALID;
   return fmt::format("the peer's certificate chain is invalid ({}); {}", X509_verify_cert_error_string(result),
-                     is_time_invalid ? "check the clock, or run `twinrender keys renew`"
-                                     : "both nodes need certificates of the same authority.pem");
+                     is_time_error(result) ? "check the clock, or run `twinrender keys renew`"
+                                           : "both nodes need certificates of the same authority.pem");
 }
 
 }  // namespace
 
-TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method())) {
+TlsContext::TlsContext(const TlsFiles& files, ValidityPeriod period) : context_(SSL_CTX_new(TLS_method())) {
   SSL_CTX* context = context_.get();
   check_openssl(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                     SSL_CTX_set_num_tickets(context, 0) == 1,
@@ -62,7 +71,7 @@ TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method(
   check_loaded(SSL_CTX_load_verify_file(context, files.authority_certificate.c_str()), files.authority_certificate);
   check_loaded(SSL_CTX_use_certificate_file(context, files.certificate.c_str(), SSL_FILETYPE_PEM), files.certificate);
   check_loaded(SSL_CTX_use_PrivateKey_file(context, files.private_key.c_str(), SSL_FILETYPE_PEM), files.private_key);
-  expiry_unix_s_ = verify_own_chain(context, files);
+  expiry_unix_s_ = verify_own_chain(context, files, period);
 }
 
 TlsSession::TlsSession(const TlsContext& context, bool is_client, std::uint64_t key_record_count_max)

@@ -19,8 +19,11 @@ class ConnectionError : public std::runtime_error {
 /// A node's identity. Both sides of a session must present a certificate of the same authority.
 class TlsContext {
  public:
+  /// A wrong clock at boot is no invalid configuration, but a reload must not replace certificates with unusable ones.
+  enum class ValidityPeriod : std::uint8_t { ignored, checked };
+
   /// Throws InputError with the file and cause.
-  explicit TlsContext(const TlsFiles& files);
+  explicit TlsContext(const TlsFiles& files, ValidityPeriod period = ValidityPeriod::ignored);
 
   /// Returns when the node's certificate or its authority's expires, whichever is first.
   [[nodiscard]] std::int64_t get_expiry_unix_s() const { return expiry_unix_s_; }
