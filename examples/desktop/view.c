@@ -31,7 +31,7 @@ void open_view(struct View* view, twinrender_frame_format format) {
   view->scaled_texture =
       SDL_CreateTexture(view->renderer, SDL_PIXELFORMAT_RGB888, SDL_TEXTUREACCESS_TARGET, view_width, view_height);
   check_sdl(view->texture != NULL && view->scaled_texture != NULL);
-  SDL_SetYUVConversionMode(SDL_YUV_CONVERSION_BT601);
+  SDL_SetYUVConversionMode(SDL_YUV_CONVERSION_JPEG);  // BT.601 with full range.
   SDL_SetRenderDrawBlendMode(view->renderer, SDL_BLENDMODE_BLEND);
 }
 

@@ -44,6 +44,7 @@ typedef struct twinrender_site {
 } twinrender_site;
 
 /// Planar I420, followed by a full-resolution alpha plane if has_alpha. Rows have no padding.
+/// Samples have full range (0 to 255) and encode sRGB with the BT.601 matrix, as in JPEG.
 typedef struct twinrender_frame_format {
   uint32_t width;  ///< Both are multiples of 8, from 8 to 4096.
   uint32_t height;

@@ -55,6 +55,7 @@ struct ViewPose {
 };
 
 /// Planar I420, followed by a full-resolution alpha plane if has_alpha. Rows have no padding.
+/// Samples have full range (0 to 255) and encode sRGB with the BT.601 matrix, as in JPEG.
 /// width and height are multiples of 8.
 struct FrameFormat {
   std::uint32_t width = 0;

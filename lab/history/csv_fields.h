@@ -30,7 +30,7 @@ template <typename... Names>
 template <typename Enum, std::size_t count>
 [[nodiscard]] Enum get_enum(const CsvReader& reader, std::size_t column,
                             const std::array<std::string_view, count>& names) {
-  const auto name = std::ranges::find(names, reader.get_text(column));
+  const auto name = std::ranges::find(names, reader.get_trimmed_text(column));
   if (name == names.end()) {
     reader.throw_error(fmt::format("\"{}\" is not one of {}", reader.get_text(column), fmt::join(names, ", ")));
   }

@@ -15,7 +15,7 @@ constexpr std::size_t host_text_size_max = 100;
 
 /// Returns a field that is safe in a file name or an address.
 std::string get_plain_text(const CsvReader& reader, std::size_t column, std::string_view punctuation) {
-  const std::string_view text = reader.get_text(column);
+  const std::string_view text = reader.get_trimmed_text(column);
   const auto is_allowed = [&](char character) {
     return absl::ascii_isalnum(character) || punctuation.find(character) != std::string_view::npos;
   };

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t chunk_size = 16'384;
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+constexpr std::array<std::pair<std::string_view, std::string_view>, 4> compressed_formats{
+    {{"\x1F\x8B", "gzip"}, {"PK\x03\x04", "zip"}, {"\xFD\x37zXZ", "xz"}, {"\x28\xB5\x2F\xFD", "zstd"}}};
 
 std::string_view trim_spaces(std::string_view text) {
   const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
@@ -49,6 +51,11 @@ void CsvReader::read_header() {
   if (chunk.starts_with("\xFF\xFE") || chunk.starts_with("\xFE\xFF")) {
     throw_error("the file is UTF-16; save it as UTF-8");
   }
+  for (const auto& [magic_number, format_name] : compressed_formats) {
+    if (chunk.starts_with(magic_number)) {
+      throw_error(fmt::format("the file is compressed with {}; decompress it, or export it as CSV", format_name));
+    }
+  }
   if (chunk.starts_with(byte_order_mark)) {
     chunk.remove_prefix(byte_order_mark.size());
   }
@@ -61,7 +68,7 @@ void CsvReader::read_header() {
   }
   header_line_number_ = row_.line_number;
   for (std::size_t column = 0; column < row_.field_count; ++column) {
-    std::string name(trim_spaces(get_text(column)));
+    std::string name(get_trimmed_text(column));
     absl::AsciiStrToLower(&name);
     column_names_.push_back(std::move(name));
   }
@@ -87,6 +94,13 @@ std::size_t CsvReader::get_column(std::initializer_list<std::string_view> names)
   }
   throw_error_at(header_line_number_, fmt::format("missing column {:?}; the header row has {:?}",
                                                   fmt::join(names, " or "), fmt::join(column_names_, ", ")));
+}
+
+void CsvReader::set_default_header(std::initializer_list<std::string_view> names) {
+  if (names.size() == column_names_.size() && std::ranges::find_first_of(names, column_names_) == names.end()) {
+    column_names_.assign(names.begin(), names.end());
+    --next_row_index_;
+  }
 }
 
 bool CsvReader::read_row() {
@@ -117,12 +131,16 @@ std::string_view CsvReader::get_text(std::size_t column) const {
   return {text_.data() + field_offsets_[index], field_offsets_[index + 1] - field_offsets_[index]};
 }
 
+std::string_view CsvReader::get_trimmed_text(std::size_t column) const {
+  return trim_spaces(get_text(column));
+}
+
 template <typename Number>
 Number CsvReader::get_number(std::size_t column, Number minimum, Number maximum) const {
   constexpr bool is_real = std::is_floating_point_v<Number>;
   Number value{};
   if (!parse_number(get_text(column), value)) {
-    std::string text(trim_spaces(get_text(column)));
+    std::string text(get_trimmed_text(column));
     if (is_real && csv_get_delim(parser_.get()) == ';') {
       std::ranges::replace(text, ',', '.');
     }

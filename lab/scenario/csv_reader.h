@@ -33,11 +33,17 @@ class CsvReader {
   [[nodiscard]] std::size_t get_column(std::initializer_list<std::string_view> names) const;
   [[nodiscard]] std::optional<std::size_t> find_column(std::string_view name) const;
 
+  /// For a format that is also published without its header. If the first row has as many fields as names and equals
+  /// none of them, it is data, and the columns get these names. Call it before read_row().
+  void set_default_header(std::initializer_list<std::string_view> names);
+
   /// Advances to the next row that is not blank. Returns false at the end of the file.
   bool read_row();
 
   /// Returns the field byte for byte. The view is valid until the next read_row().
   [[nodiscard]] std::string_view get_text(std::size_t column) const;
+  /// The same without surrounding whitespace, for a field that is no arbitrary identifier.
+  [[nodiscard]] std::string_view get_trimmed_text(std::size_t column) const;
 
   /// Number is double, std::int64_t, std::uint64_t or std::uint32_t. The bounds are inclusive.
   template <typename Number>

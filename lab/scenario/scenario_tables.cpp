@@ -69,7 +69,7 @@ IdentifierIndex read_sites(const std::filesystem::path& path, Scenario& scenario
         .worker_count = reader.find_number<std::uint32_t>(worker_count_column, 1, worker_count_max),
         .render_extra_cost = reader.find_number(extra_cost_column, 0U, render_extra_cost_max).value_or(0),
         .render_serial_cost = reader.find_number(serial_cost_column, 0U, render_extra_cost_max).value_or(0),
-        .defect = std::string(defect_column ? reader.get_text(*defect_column) : ""),
+        .defect = std::string(defect_column ? reader.get_trimmed_text(*defect_column) : ""),
     };
     id_checker.check_identifier(site.id);
     if (!site_indexes.emplace(site.id, scenario.sites.size()).second) {

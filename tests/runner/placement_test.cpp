@@ -128,6 +128,14 @@ TEST(ScenarioCluster, spreads_feeds_over_learners_first_and_gives_every_node_its
   EXPECT_EQ(addresses.size(), 13);
 }
 
+TEST(HostList, ignores_spaces_around_fields) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "hosts.csv";
+  write_text_file(path, "name, address, role, weight\n a , h, district , 2\n");
+  const Host host = load_hosts(path).at(0);
+  EXPECT_EQ(host.name + host.address, "ah");
+}
+
 TEST(HostList, names_the_line_and_cause_of_an_error) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "hosts.csv";

@@ -38,6 +38,8 @@ TEST_F(CsvTest, errors_name_the_line_and_cause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "1: the file has no header row"},
       {"\xFF\xFEi", "1: the file is UTF-16"},
+      {"\x1F\x8B\x08 a\"b", "1: the file is compressed with gzip"},
+      {"PK\x03\x04", "1: the file is compressed with zip"},
       {"\nid,amount\n", "2: missing column \"value\""},
       {"id,value,ID\n", "1: the header has column \"id\" more than once"},
       {"id,value\r\n\r\na,1,5\r\n", "3: the row has 3 fields, but the header has 2; use decimal points"},

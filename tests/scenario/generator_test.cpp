@@ -219,6 +219,9 @@ TEST_F(GeneratorTest, reads_gtfs_and_opencellid_tables_as_they_are_published) {
   EXPECT_THAT(list_latitudes(read_site_positions(
                   write_file("cells.csv", "radio,mcc,net,area,cell,unit,lon,lat\nLTE,262,1,2,3,0,11,48\n"))),
               testing::ElementsAre(48));
+  EXPECT_THAT(list_latitudes(read_site_positions(
+                  write_file("262.csv", "LTE,262,1,2,3,0,11,48,900,7,1,1,2,0\nGSM,262,1,2,4,0,11,49,900,7,1,1,2,0\n"))),
+              testing::ElementsAre(48, 49));
   EXPECT_THAT([&] { std::ignore = read_site_positions(write_file("cells.csv", "lon,lat\n,\n11,\n")); },
               throws_input_error("cells.csv:3: lat is"));
 }

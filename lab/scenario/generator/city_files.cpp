@@ -50,6 +50,9 @@ std::vector<RouteRows> read_route_rows(CsvReader& reader) {
 
 std::vector<GeoPosition> read_site_positions(const std::filesystem::path& path) {
   CsvReader reader(path, city_file_size_max);
+  // OpenCelliD's exports by country have no header row.
+  reader.set_default_header({"radio", "mcc", "net", "area", "cell", "unit", "lon", "lat", "range", "samples",
+                             "changeable", "created", "updated", "averagesignal"});
   const PositionColumns position_columns(reader);
   const std::optional<std::size_t> location_type_column = reader.find_column("location_type");
   std::vector<GeoPosition> positions;

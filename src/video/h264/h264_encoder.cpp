@@ -62,6 +62,10 @@ void configure_encoder(ISVCEncoder& encoder, const FrameFormat& format, int bitr
   layer.bVideoSignalTypePresent = true;
   layer.uiVideoFormat = VF_UNDEF;
   layer.bFullRange = true;
+  layer.bColorDescriptionPresent = true;
+  layer.uiColorPrimaries = CP_BT709;
+  layer.uiTransferCharacteristics = TRC_IEC61966_2_1;
+  layer.uiColorMatrix = CM_SMPTE170M;
   check_result(encoder.InitializeExt(&parameters), "InitializeExt");
 }
 
