@@ -61,3 +61,11 @@ One loaded core, in ms. The blend's loops now use Highway.
 | Signature, on the edge | 0.06 | 0.13 |
 | Fit and flicker prediction | 0.18 | 0.59 |
 | One frame of the blend | 0.06 | 0.21 |
+
+## Without wraparound
+
+The sums modulo 128 levels accepted a panel whose alpha differed by 255, and one alternating sign pattern cancelled equal
+differences in two bands of rows. Each value now has 16 bits and sums 8 luma or alpha cells or 16 chroma cells, with signs from
+a different Walsh function per value. The size is unchanged. Wider values of the old sums would take 1,664 bytes.
+`lossy_gate_experiment 5 1000 20 3000` matched 60 of 60 healthy and noisy twins and none of 360 defective ones. The healthy cell
+luma p99 rose from 2 to 2.25, against the limit of 6.

@@ -68,3 +68,23 @@ the boundary profile appeared within 10 s, and nothing was learned in 55 s on th
 | The median minus 8 ms (chosen) | 0.0004% | 202 ms |
 
 With loss in bursts of 20 ms, the three gave 0.059%, 0.052% and 0.064%, which one seed cannot tell apart.
+
+## Counting sessions, and hotspots outside the log
+
+Two faults had one cause: the statistics counted gaps. One device that started the game three times made a hotspot, whose
+center reached backups. One stalling radio among 400 raised the boundaries' p99.5, and the city's tap p99 from 125 to 172 ms.
+With 8 of 40 stalling, the others' median pose age rose from 35 to 119 ms. The digest also scanned all hotspots for each edge,
+101 ms per second at 750 sites. Those figures are carried over.
+
+Hotspots left the log, which removes the scan. The price is that an edge warns only its own players, and siblings learn
+separately. The client now says whether a gap repeats for it, since only the client's history survives a handover. Rejected
+on paper:
+
+| Option | Why not |
+| --- | --- |
+| A lower quantile, or a higher least count per length | 1% of broken radios pass either in a large city, and a small one would lose its longest blackouts. |
+| Judging repetition at the edge | A blackout often follows the handover within a second, when the new edge has no history. |
+| Counting only gaps beside a handover | A pedestrian's handover comes many seconds after the crossing. |
+
+A radio whose stalls are over 5 s apart still counts once, and again after each 10 s and 25 m without one, at most once a
+minute. Three of them near boundaries, without as many elsewhere, can lengthen a small city's profile until that decays.

@@ -74,7 +74,7 @@ bool has_hotspot_center(ByteView encoding) {
 
 TEST(FormatMigration, version_3_opens_whole_except_for_the_hotspots) {
   const MarkerGame game;
-  Replica replica(game, is_newer_epoch);
+  Replica replica(game);
   replica.restore_snapshot(parse_hex(hotspot_snapshot));
   ASSERT_NE(replica.apply_entry(parse_hex(hotspot_entry)), nullptr);
 

@@ -70,9 +70,11 @@ class CertificateTest(ProcessFixture):
 
     def test_a_node_refuses_to_reload_a_certificate_outside_its_validity_period(self) -> None:
         self.start_cluster([1])
-        subprocess.run(["openssl", "x509", "-in", "edge.pem", "-CA", "authority.pem", "-CAkey", "authority.key",
-                        "-days", "-1", "-out", "expired.pem"], cwd=self.keys_directory, check=True)
-        (self.keys_directory / "expired.pem").replace(self.keys_directory / "edge.pem")
+        subprocess.run(["openssl", "pkey", "-in", "edge.key", "-pubout", "-out", "edge.pub"],
+                       cwd=self.keys_directory, check=True)
+        subprocess.run(["openssl", "x509", "-new", "-subj", "/CN=edge", "-force_pubkey", "edge.pub", "-days", "-1",
+                        "-CA", "authority.pem", "-CAkey", "authority.key", "-out", "edge.pem"],
+                       cwd=self.keys_directory, check=True)
         self.assertIn("certificate has expired", self.run_command("keys", "reload", expected_statuses=(1,)))
         self.assertEqual(self.get_remaining_days("a"), 3650)
 

@@ -1,22 +1,26 @@
-"""Data that version 0.1.0 wrote opens whole. data/README.md describes it."""
+"""Data that earlier releases wrote opens whole. data/README.md describes it."""
 
 import fcntl
 import json
 import os
+import struct
 import tarfile
 import unittest
 from pathlib import Path
+from typing import Any
 
 from process_fixture import NodeName, ProcessFixture
 
-ARCHIVE_PATH = Path(__file__).parent / "data/cluster-0.1.0.tar.xz"
+DATA_DIRECTORY = Path(__file__).parent / "data"
+HOTSPOT_CENTER = struct.pack("<ii", 13, -17)
 CREATURE_LIFETIME_TICK_COUNT_MIN = 1200
 ENTITY_COUNTS = (14, 13, 12)  # Two captured creatures expire within 2 s, as they do under version 0.1.0.
 
 
 class UpgradeTest(ProcessFixture):
-    def test_data_of_the_first_release_opens_whole(self) -> None:
-        with tarfile.open(ARCHIVE_PATH) as archive:
+    def extract_release(self, release: str) -> Any:
+        """Returns the last status of that release's leader."""
+        with tarfile.open(DATA_DIRECTORY / f"cluster-{release}.tar.xz") as archive:
             archive.extractall(self.cluster_directory)
         old_status = json.loads((self.cluster_directory / "status.json").read_text())
         # The log holds the members' addresses, so concurrent runs of this test take turns.
@@ -26,7 +30,10 @@ class UpgradeTest(ProcessFixture):
         fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
         self.write_config([1, 2, 3])
         self.run_command("keys", "generate")
+        return old_status
 
+    def check_upgrade(self, old_status: Any, entity_counts: tuple[int, ...], entity_count_end_tick: int) -> None:
+        """The world has one of entity_counts before entity_count_end_tick."""
         for _ in range(2):  # The second start reads what the first has written.
             for node_id in (1, 2, 3):
                 self.start_node(node_id)
@@ -37,8 +44,8 @@ class UpgradeTest(ProcessFixture):
                 self.assertGreaterEqual(statistics["applied_tick"], old_status["statistics"]["applied_tick"])
                 for key in ("session_count", "applied_input_count"):
                     self.assertEqual(statistics[key], old_status["statistics"][key])
-                if statistics["applied_tick"] < CREATURE_LIFETIME_TICK_COUNT_MIN:
-                    self.assertIn(statistics["entity_count"], ENTITY_COUNTS)
+                if statistics["applied_tick"] < entity_count_end_tick:
+                    self.assertIn(statistics["entity_count"], entity_counts)
             self.kill_processes(1, 2, 3)
 
         names: list[NodeName] = [1, 2, 3, "a", "b"]
@@ -49,6 +56,16 @@ class UpgradeTest(ProcessFixture):
         cluster_ids = {status["consensus"]["cluster_id"] for status in self.get_statuses("logic").values()}
         self.assertEqual(len(cluster_ids), 1)
         self.assertNotIn(0, cluster_ids)
+
+    def test_data_of_the_first_release_opens_whole(self) -> None:
+        self.check_upgrade(self.extract_release("0.1.0"), ENTITY_COUNTS, CREATURE_LIFETIME_TICK_COUNT_MIN)
+
+    def test_data_of_the_second_release_opens_whole_except_for_hotspots(self) -> None:
+        # This log has state hashes, so a node whose entities differ would halt.
+        self.check_upgrade(self.extract_release("7415513"), (), 0)
+        self.run_on_leader("backup", self.directory / "new.backup")
+        self.assertIn(HOTSPOT_CENTER, (self.cluster_directory / "world.backup").read_bytes())
+        self.assertNotIn(HOTSPOT_CENTER, (self.directory / "new.backup").read_bytes())
 
 
 if __name__ == "__main__":

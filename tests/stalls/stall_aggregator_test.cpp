@@ -63,8 +63,8 @@ TEST_F(StallAggregatorTest, second_vehicle_confirms_a_hotspot_which_ages_out) {
 TEST_F(StallAggregatorTest, three_sessions_alone_teach_nothing) {
   run_seconds(600, [&](int) {
     for (std::uint64_t session_id = 1; session_id <= 3; ++session_id) {
-      aggregator.add_report(now, {session_id, create_report(0, 100)});
       aggregator.add_report(now, {session_id, create_report(200, 100, true)});
+      aggregator.add_report(now, {session_id, create_report(0, 100)});
     }
   });
   EXPECT_EQ(change_count, 0);
@@ -96,9 +96,10 @@ TEST_F(StallAggregatorTest, gaps_without_a_clean_history_are_no_evidence_for_a_p
 
 TEST_F(StallAggregatorTest, gaps_everywhere_yield_a_start_value_below_their_median_and_no_hotspot) {
   run_seconds(60, [&](int) {
+    std::uint64_t session_id = last_session_id;
     for (const double east_m : {100, 200, 300}) {
       for (const std::uint8_t gap_ms : {30, 42, 42, 42, 130, 0, 0}) {
-        aggregator.add_report(now, {++last_session_id, create_report(east_m, gap_ms)});
+        aggregator.add_report(now, {++session_id, create_report(east_m, gap_ms)});
       }
     }
   });

@@ -52,15 +52,16 @@ void HotspotFinder::add_gap(const ReportedStall& stall, PlanePosition position) 
     const double weight = 1 / static_cast<double>(cluster->statistics.get_gap_count() + 1);
     cluster->center = cluster->center + (position - cluster->center) * weight;
     cluster->statistics.add_gap(stall.report.gap_ms);
-    cluster->is_confirmed = cluster->is_confirmed || do_sessions_confirm(*cluster, reporters_.at(stall.session_id));
+    cluster->session_start_time =
+        std::min(cluster->session_start_time, reporters_.at(stall.session_id).first_report_time);
   }
 }
 
-bool HotspotFinder::do_sessions_confirm(const Cluster& cluster, const Reporter& reporter) const {
+bool HotspotFinder::do_sessions_confirm(const Cluster& cluster) const {
   std::size_t stalled_count = 0;
   std::size_t clean_count = 0;
   for (const auto& [session_id, other] : reporters_) {
-    if (other.last_report_time < reporter.first_report_time) {
+    if (other.last_report_time < cluster.session_start_time) {
       continue;
     }
     if (cluster.session_ids.contains(session_id)) {
@@ -78,6 +79,9 @@ void HotspotFinder::finish_second() {
     cluster.baseline.finish_second();
     cluster.remaining_visit_s = std::max(cluster.remaining_visit_s - 1, 0);
     absl::erase_if(cluster.session_ids, [&](SessionId session_id) { return !reporters_.contains(session_id); });
+    cluster.is_confirmed =
+        cluster.is_confirmed || (cluster.session_start_time != never && do_sessions_confirm(cluster));
+    cluster.session_start_time = never;
     cluster.profile = cluster.is_confirmed ? cluster.statistics.get_profile(&cluster.baseline) : GapProfile{};
   }
   std::erase_if(clusters_, [](const Cluster& cluster) { return cluster.statistics.get_gap_count() == 0; });

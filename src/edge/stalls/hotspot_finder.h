@@ -33,13 +33,15 @@ class HotspotFinder {
     int remaining_visit_s = 0;
     /// Those of reporters_ that have had a gap here.
     absl::flat_hash_set<SessionId> session_ids;
+    /// The first report of any session that has had a gap here in the current second.
+    TimePoint session_start_time = never;
     bool is_confirmed = false;
     GapProfile profile;  ///< Empty unless the cluster is a hotspot.
   };
 
   void add_gap(const ReportedStall& stall, PlanePosition position);
-  /// Tests the sessions that are concurrent with reporter.
-  [[nodiscard]] bool do_sessions_confirm(const Cluster& cluster, const Reporter& reporter) const;
+  /// Tests the sessions that have reported since Cluster::session_start_time.
+  [[nodiscard]] bool do_sessions_confirm(const Cluster& cluster) const;
 
   Projection projection_;
   const ReporterTable& reporters_;

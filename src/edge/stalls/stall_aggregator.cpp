@@ -99,13 +99,18 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
 
 std::uint8_t StallAggregator::get_radio_gap_ms(TimePoint now) const {
   const int recurring_gap_ms = interior_gaps_.get_profile().quantiles_ms.front();
-  if (recurring_gap_ms == 0 || reporters_.size() < reporter_count_min) {
+  if (recurring_gap_ms == 0) {
     return 0;
   }
   std::vector<int> gaps_ms;
-  gaps_ms.reserve(reporters_.size());
   for (const auto& [session_id, reporter] : reporters_) {
-    gaps_ms.push_back(now - reporter.gap_time < radio_gap_lifetime ? reporter.gap_ms : 0);
+    // A shorter history says little, and one device could fill the table with such sessions.
+    if (reporter.last_report_time - reporter.first_report_time >= reporter_timeout / 2) {
+      gaps_ms.push_back(now - reporter.gap_time < radio_gap_lifetime ? reporter.gap_ms : 0);
+    }
+  }
+  if (gaps_ms.size() < reporter_count_min) {
+    return 0;
   }
   const auto median =
       gaps_ms.begin() + static_cast<std::ptrdiff_t>(std::max(gaps_ms.size() / 2, reporter_count_min - 1));
