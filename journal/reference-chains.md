@@ -11,7 +11,7 @@ undecodable too, and a client has only 1 to 3 ticks of slack.
   frame, so no loss needs a keyframe. A ring of recent frames was rejected unbuilt: every frame would write to cold memory. The
   acknowledged references in inter-frame-codec.md do that, and take 1.3 µs more.
 - Feedback is four ticks that never decrease. It can ride on every update and needs no retransmission.
-- `ChainDecoder` decodes in tick order, and holds back a decodable frame while an earlier one may still be displayed. Otherwise
+- `ReferenceTracker` accepts frames in tick order, and holds back a decodable frame while an earlier one may still be displayed. Otherwise
   a recovery frame would overwrite the reference of the resent frame that it overtook.
 - One number, `unacknowledged_tick_count_max`, spans the policies. Beyond it the encoder references an acknowledged frame
   without being asked, so the first frame after a long blackout decodes. At 0 it always does.

@@ -118,7 +118,7 @@ void measure_stream(benchmark::State& state, const char* codec_name) {
     start = Clock::now();
     benchmark::DoNotOptimize(stream.decode_packet(packet));
     decode_s += get_seconds_since(start);
-    stream.encoder->handle_feedback(stream.decoder.get_feedback());
+    stream.encoder->handle_feedback(stream.references.get_feedback());
     byte_count += packet.encoded.size();
   }
   state.counters["bytes"] = byte_count / tick;

@@ -41,6 +41,11 @@ class Client::Implementation {
     while (!is_video_work_deferred && presenter.has_work()) {
       presenter.run_work(run_in_place);
     }
+    for (Stream* stream : attempts.get_streams()) {
+      if (stream != nullptr) {
+        stream->handle_decoder_progress();
+      }
+    }
   }
 
   ClientContext context;
@@ -119,6 +124,7 @@ void Client::prefetch_state() const {
   if (Stream* stream = implementation_->attempts.get_source()) {
     prefetch_object(*stream);
     stream->prefetch_frames();
+    stream->get_decode_queue()->prefetch_frames();
   }
 }
 
@@ -159,7 +165,7 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   if (implementation_->attempts.is_closed()) {
     return std::nullopt;
   }
-  std::optional<PresentedFrame> frame = implementation_->presenter.present_frame(now, display_time, pixels);
+  std::optional<PresentedFrame> frame = implementation_->presenter.present_frame(now, display_time, pixels, !implementation_->is_video_work_deferred);
   implementation_->outages.record_refresh(now, frame.has_value());
   implementation_->freezes.record_refresh(display_time, implementation_->attempts.get_source(),
                                           frame ? std::optional(frame->tick) : std::nullopt);

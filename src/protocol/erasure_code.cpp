@@ -173,8 +173,13 @@ void PayloadAssembler::reset(std::size_t payload_size, std::size_t shard_size_ma
 }
 
 std::optional<Bytes> PayloadAssembler::add_shard(std::size_t block_index, std::size_t index, ByteView shard) {
-  if (block_index >= blocks_.size() || blocks_[block_index].is_complete()) {
+  if (is_complete() || block_index >= blocks_.size() || blocks_[block_index].is_complete()) {
     return std::nullopt;
+  }
+  // Most payloads are one shard, which needs no pass through the block's buffer.
+  if (index == 0 && shard.size() == payload_size_) {
+    missing_block_count_ = 0;
+    return Bytes(shard.begin(), shard.end());
   }
   blocks_[block_index].add_shard(index, shard);
   if (!blocks_[block_index].is_complete() || --missing_block_count_ > 0) {

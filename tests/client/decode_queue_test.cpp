@@ -56,15 +56,38 @@ TEST_F(DecodeQueueTest, withholds_a_frame_until_its_reference_arrives_even_after
 }
 
 TEST_F(DecodeQueueTest, decodes_a_reference_that_arrives_while_the_lock_is_released) {
-  receive_frame(1);
+  receive_frame(3);
   bool has_arrived = false;
-  receive_frame(3, [&](const std::function<void()>& work) {
+  receive_frame(1, [&](const std::function<void()>& work) {
     work();
     if (!std::exchange(has_arrived, true)) {
       queue.add_frame(frames.at(2));
     }
   });
   EXPECT_EQ(get_newest_sample(), 3);
+}
+
+TEST_F(DecodeQueueTest, acknowledges_a_frame_at_once_and_decodes_it_when_it_is_due) {
+  queue.decode_through(1);
+  for (const Tick tick : {1, 2, 3}) {
+    receive_frame(tick);
+  }
+  EXPECT_EQ(queue.get_feedback().decoded_tick, 3U);
+  EXPECT_EQ(get_newest_sample(), 1);
+  queue.decode_through(3);
+  EXPECT_EQ(get_newest_sample(), 3);
+}
+
+TEST_F(DecodeQueueTest, fails_the_acknowledged_frames_behind_a_malformed_one) {
+  frames.at(2).payload.pop_back();
+  queue.decode_through(1);
+  for (const Tick tick : {1, 2, 3}) {
+    receive_frame(tick);
+  }
+  queue.decode_through(3);
+  EXPECT_EQ(get_newest_sample(), 1);
+  EXPECT_EQ(queue.get_feedback().decoded_tick, 1U);
+  EXPECT_EQ(queue.get_feedback().failed_tick, 3U);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST_P(LossRecovery, a_decoder_failure_yields_one_keyframe) {
   }
   EXPECT_EQ(stream.decode_packet({stream.encode_frame(get_clip().get_input(20)).link, {1}}), DecodeResult::discarded);
   EXPECT_EQ(stream.decode_packet(stream.encode_frame(get_clip().get_input(21))), DecodeResult::discarded);
-  stream.encoder->handle_feedback(stream.decoder.get_feedback());
+  stream.encoder->handle_feedback(stream.references.get_feedback());
   EXPECT_EQ(stream.transmit_frame(get_clip().get_input(22)).link.reference_tick, 0);
   EXPECT_EQ(stream.transmit_frame(get_clip().get_input(23)).link.reference_tick, 22);
 }
@@ -96,7 +96,7 @@ TEST(AcknowledgedReferences, lose_no_more_refreshes_than_independent_frames) {
   }
 }
 
-TEST(ChainDecoder, discards_impossible_links) {
+TEST(ReferenceTracker, discards_impossible_links) {
   VideoStream stream("tile", get_clip().format);
   const VideoPacket packet = stream.encode_frame(get_clip().get_input(5));
   for (const FrameLink& link : {FrameLink{0}, {5, 5}, {5, 3, 4}, {5, 0, 0, reference_slot_count}}) {

@@ -67,7 +67,7 @@ inline PlayoutResult play_clip(std::string_view codec_name, const VideoClip& cli
         received_packets[entry->second.link.tick] = entry->second;
       }
     }
-    stream.decoder.expire_through(now - std::min(now, settings.slack_tick_count + 1));
+    stream.references.expire_through(now - std::min(now, settings.slack_tick_count + 1));
     std::erase_if(received_packets, [&](const auto& entry) {
       const DecodeResult outcome = stream.decode_packet(entry.second);
       if (outcome == DecodeResult::decoded) {
@@ -77,10 +77,10 @@ inline PlayoutResult play_clip(std::string_view codec_name, const VideoClip& cli
       }
       return outcome != DecodeResult::deferred;
     });
-    result.last_decoded_tick = stream.decoder.get_feedback().decoded_tick;
+    result.last_decoded_tick = stream.references.get_feedback().decoded_tick;
     expected_pictures.erase(expected_pictures.begin(), expected_pictures.upper_bound(result.last_decoded_tick));
     feedback_by_arrival[now + settings.round_trip_tick_count] =
-        is_lost ? DecoderFeedback{} : stream.decoder.get_feedback();
+        is_lost ? DecoderFeedback{} : stream.references.get_feedback();
   }
   result.missed_refresh_count = settings.tick_count - displayed_count;
   return result;

@@ -3,7 +3,7 @@
 
 #include "support/scene_script.h"
 #include "twinrender/codecs.h"
-#include "video/chain_decoder.h"
+#include "video/reference_tracker.h"
 
 namespace twinrender {
 
@@ -58,7 +58,15 @@ struct VideoStream {
     return {frame.link, Bytes(buffer.begin(), buffer.begin() + frame.size)};
   }
 
-  DecodeResult decode_packet(const VideoPacket& packet) { return decoder.decode(packet.link, packet.encoded, picture); }
+  DecodeResult decode_packet(const VideoPacket& packet) {
+    const api::Tick decoded_tick = references.get_feedback().decoded_tick;
+    const DecodeResult result = references.accept_frame(packet.link);
+    if (result == DecodeResult::decoded && !decoder->decode(packet.link, packet.encoded, picture)) {
+      references.record_failure(decoded_tick);
+      return DecodeResult::discarded;
+    }
+    return result;
+  }
 
   /// Encodes and decodes a frame, and returns the feedback without delay.
   VideoPacket transmit_frame(const EncoderInput& input) {
@@ -66,7 +74,7 @@ struct VideoStream {
     if (decode_packet(packet) != DecodeResult::decoded) {
       throw std::runtime_error("the frame of tick=" + std::to_string(input.tick) + " was not decoded");
     }
-    encoder->handle_feedback(decoder.get_feedback());
+    encoder->handle_feedback(references.get_feedback());
     return packet;
   }
 
@@ -75,7 +83,8 @@ struct VideoStream {
   Bytes buffer;
   Bytes picture;  ///< The last one decoded.
   std::unique_ptr<StreamEncoder> encoder = encoder_codec->create_encoder();
-  ChainDecoder decoder{decoder_codec->create_decoder()};
+  std::unique_ptr<StreamDecoder> decoder = decoder_codec->create_decoder();
+  ReferenceTracker references;
 };
 
 }  // namespace twinrender

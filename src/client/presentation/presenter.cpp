@@ -12,7 +12,7 @@ constexpr Duration correction_guard_time = get_tick_duration(3);
 
 }  // namespace
 
-std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint display_time, MutableByteView pixels) {
+std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint display_time, MutableByteView pixels, bool should_decode) {
   context_.timeline.handle_refresh(now, display_time, should_defer_correction(display_time));
   if (!context_.timeline.is_started()) {
     return std::nullopt;
@@ -22,6 +22,11 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     resumption_tick_ = due_tick - suspension_tick_count;
   }
   resumption_tick_ = std::min(resumption_tick_, due_tick);
+  for (const Stream* stream : attempts_.get_streams()) {
+    if (stream != nullptr && should_decode) {
+      stream->get_decode_queue()->decode_through(due_tick);
+    }
+  }
   DecodedFramePointer frame = try_switch(now, display_time, due_tick);
   if (frame == nullptr) {
     frame = find_displayable_frame(attempts_.get_source(), due_tick);

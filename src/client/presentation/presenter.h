@@ -11,9 +11,9 @@ class Presenter {
  public:
   Presenter(ClientContext& context, AttemptStateMachine& attempts) : context_(context), attempts_(attempts) {}
 
-  /// See Client::get_frame().
+  /// See Client::get_frame(). With should_decode, it first decodes the frames that are due.
   [[nodiscard]] std::optional<PresentedFrame> present_frame(TimePoint now, TimePoint display_time,
-                                                            MutableByteView pixels);
+                                                            MutableByteView pixels, bool should_decode);
   /// See Client::run_video_work().
   [[nodiscard]] bool has_work() const {
     return pending_pair_ || !blended_frames_.empty() || find_stream_to_decode() != nullptr;

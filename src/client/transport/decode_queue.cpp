@@ -3,32 +3,57 @@
 namespace twinrender {
 namespace {
 
-/// The allocator may return a larger block to the kernel, which takes long. It reuses a smaller one while it is cached.
-constexpr std::size_t reused_frame_size_min = 128U << 10U;
+/// A larger picture takes too long to decode at its refresh, and the allocator may return its block to the kernel. A
+/// smaller one is decoded, copied and freed while it is in the cache.
+constexpr std::size_t large_frame_size_min = 128U << 10U;
 constexpr std::size_t spare_frame_count_max = 4;
 
 }  // namespace
 
 void DecodeQueue::add_frame(ReceivedFrame frame) {
-  const Tick tick = frame.header.tick;
-  received_frames_.try_emplace(tick, std::move(frame));
-  if (received_frames_.size() > buffered_frame_count_max) {
-    received_frames_.erase(received_frames_.begin());
+  const auto get_tick = [](const ReceivedFrame& element) { return element.header.tick; };
+  const auto waiting_frames = std::views::drop(received_frames_, accepted_count_);
+  received_frames_.insert(std::ranges::upper_bound(waiting_frames, frame.header.tick, {}, get_tick), std::move(frame));
+  if (received_frames_.size() - accepted_count_ > buffered_frame_count_max) {
+    received_frames_.erase(received_frames_.begin() + accepted_count_);
   }
-  has_work_ = true;
+  accept_frames();
+  if (accepted_count_ > buffered_frame_count_max) {
+    fail_accepted_frames();
+  }
+}
+
+void DecodeQueue::accept_frames() {
+  for (auto frame = received_frames_.begin() + accepted_count_; frame != received_frames_.end();) {
+    const DecodeResult result = references_.accept_frame(frame->header.get_link());
+    if (result == DecodeResult::decoded) {
+      frame = received_frames_.erase(received_frames_.begin() + accepted_count_++, frame);
+    }
+    frame = result == DecodeResult::discarded ? received_frames_.erase(frame) : frame + 1;
+  }
+}
+
+void DecodeQueue::fail_accepted_frames() {
+  received_frames_.erase(received_frames_.begin(), received_frames_.begin() + std::exchange(accepted_count_, 0));
+  references_.record_failure(decoded_tick_);
 }
 
 void DecodeQueue::expire_through(Tick tick) {
-  if (tick > expired_tick_) {
-    expired_tick_ = tick;
-    has_work_ = has_work_ || !received_frames_.empty();
+  references_.expire_through(tick);
+  accept_frames();
+}
+
+void DecodeQueue::decode_through(Tick due_tick) {
+  due_tick_ = frame_size_ < large_frame_size_min ? due_tick : due_tick_;
+  while (has_work()) {
+    decode_next_frame(run_in_place);
   }
 }
 
 void DecodeQueue::discard_through(Tick tick) {
   discarded_tick_ = std::max(discarded_tick_, tick);
   std::erase_if(decoded_frames_, [&](const DecodedFramePointer& frame) {
-    if (frame->header.tick <= tick && frame_size_ >= reused_frame_size_min &&
+    if (frame->header.tick <= tick && frame_size_ >= large_frame_size_min &&
         spare_frames_.size() < spare_frame_count_max) {
       spare_frames_.push_back(frame);
     }
@@ -36,13 +61,15 @@ void DecodeQueue::discard_through(Tick tick) {
   });
 }
 
-void DecodeQueue::reuse_spare_frame() {
+std::shared_ptr<DecodedFrame> DecodeQueue::take_spare_frame() {
   // References are only dropped under the lock, so the count is exact.
   const auto spare = std::ranges::find_if(spare_frames_, [](const auto& frame) { return frame.use_count() == 1; });
-  if (!output_ && spare != spare_frames_.end()) {
-    output_ = std::const_pointer_cast<DecodedFrame>(*spare);
-    spare_frames_.erase(spare);
+  if (spare == spare_frames_.end()) {
+    return nullptr;
   }
+  std::shared_ptr<DecodedFrame> frame = std::const_pointer_cast<DecodedFrame>(*spare);
+  spare_frames_.erase(spare);
+  return frame;
 }
 
 DecodedFramePointer DecodeQueue::find_frame(Tick first_tick, Tick last_tick) const {
@@ -54,45 +81,39 @@ DecodedFramePointer DecodeQueue::find_frame(Tick first_tick, Tick last_tick) con
   return nullptr;
 }
 
-DecodeResult DecodeQueue::decode_frame(const ReceivedFrame& frame, Tick expired_tick) {
+bool DecodeQueue::decode_frame(ReceivedFrame& frame, std::shared_ptr<DecodedFrame>& output) {
+  prefetch_span(frame.get_image());
   if (!decoder_) {
-    decoder_.emplace(codec_.create_decoder());
+    decoder_ = codec_.create_decoder();
   }
-  if (!output_) {
-    output_ = std::make_shared<DecodedFrame>(DecodedFrame{.pixels = AlignedBytes(frame_size_)});
+  if (!output) {
+    output = std::make_shared<DecodedFrame>(DecodedFrame{.pixels = AlignedBytes(frame_size_)});
   }
-  decoder_->expire_through(expired_tick);
-  return decoder_->decode(frame.header.get_link(), frame.get_image(), output_->pixels);
+  output->header = frame.header;
+  output->receive_time = frame.receive_time;
+  output->signature = std::move(frame.signature);
+  return decoder_->decode(frame.header.get_link(), frame.get_image(), output->pixels);
 }
 
 void DecodeQueue::decode_next_frame(const UnlockedRunner& run_unlocked) {
-  has_work_ = false;
-  reuse_spare_frame();
-  for (auto entry = received_frames_.begin(); entry != received_frames_.end();) {
-    auto node = received_frames_.extract(entry);
-    struct {
-      ReceivedFrame& frame;
-      Tick expired_tick;
-      DecodeResult result{};
-    } job{node.mapped(), expired_tick_};
-    run_unlocked([this, &job] { job.result = decode_frame(job.frame, job.expired_tick); });
-    feedback_ = decoder_->get_feedback();
-    has_work_ = has_work_ || expired_tick_ != job.expired_tick;
-    if (job.result == DecodeResult::deferred) {
-      entry = std::next(received_frames_.insert(std::move(node)).position);
-      continue;
-    }
-    if (job.result == DecodeResult::decoded && node.key() > discarded_tick_) {
-      output_->header = job.frame.header;
-      output_->receive_time = job.frame.receive_time;
-      output_->signature = std::move(job.frame.signature);
-      decoded_frames_.push_back(std::move(output_));
-      if (decoded_frames_.size() > buffered_frame_count_max) {
-        decoded_frames_.erase(decoded_frames_.begin());
-      }
-    }
-    has_work_ = !received_frames_.empty();
+  struct {
+    ReceivedFrame frame;
+    std::shared_ptr<DecodedFrame> output;
+    bool is_decoded = false;
+  } job{std::move(received_frames_.front()), take_spare_frame()};
+  received_frames_.erase(received_frames_.begin());
+  --accepted_count_;
+  run_unlocked([this, &job] { job.is_decoded = decode_frame(job.frame, job.output); });
+  if (!job.is_decoded) {
+    fail_accepted_frames();
     return;
+  }
+  decoded_tick_ = job.frame.header.tick;
+  if (decoded_tick_ > discarded_tick_) {
+    decoded_frames_.push_back(std::move(job.output));
+  }
+  if (decoded_frames_.size() > buffered_frame_count_max) {
+    decoded_frames_.erase(decoded_frames_.begin());
   }
 }
 

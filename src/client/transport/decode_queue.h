@@ -1,10 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "client/transport/frame_buffer.h"
 #include "client/unlocked_runner.h"
-#include "video/chain_decoder.h"
+#include "video/reference_tracker.h"
 
 namespace twinrender {
 
@@ -25,36 +23,44 @@ class DecodeQueue {
   void add_frame(ReceivedFrame frame);
   /// The refreshes up to tick have passed, so a missing one of their frames delays only those that reference it.
   void expire_through(Tick tick);
+  /// Decodes the frames up to due_tick. From then on, a later frame is no work unless it is large.
+  void decode_through(Tick due_tick);
   /// Frees the pictures up to tick. Their frames are still decoded, as references.
   void discard_through(Tick tick);
   /// Returns the newest picture with a tick in [first_tick, last_tick], or null.
   [[nodiscard]] DecodedFramePointer find_frame(Tick first_tick, Tick last_tick) const;
-  [[nodiscard]] const DecoderFeedback& get_feedback() const { return feedback_; }
+  [[nodiscard]] const DecoderFeedback& get_feedback() const { return references_.get_feedback(); }
+  void prefetch_frames() const {
+    prefetch_span(std::span(received_frames_.data(), std::min(received_frames_.size() + 1, received_frames_.capacity())));
+    __builtin_prefetch(decoder_.get());
+  }
 
-  [[nodiscard]] bool has_work() const { return has_work_; }
-  /// Decodes the oldest frame that can be decoded, if any. Calls must not overlap. The other methods may be called
+  [[nodiscard]] bool has_work() const { return accepted_count_ > 0 && received_frames_.front().header.tick <= due_tick_; }
+  /// Requires has_work(). Calls must not overlap. The other methods may be called
   /// while run_unlocked runs.
   void decode_next_frame(const UnlockedRunner& run_unlocked);
 
  private:
-  void reuse_spare_frame();
-  /// Leaves the picture in output_.
-  [[nodiscard]] DecodeResult decode_frame(const ReceivedFrame& frame, Tick expired_tick);
+  void accept_frames();
+  /// The decoder has rejected a frame or has fallen too far behind, so the stream needs a keyframe.
+  void fail_accepted_frames();
+  [[nodiscard]] std::shared_ptr<DecodedFrame> take_spare_frame();
+  /// Allocates output if it is null.
+  [[nodiscard]] bool decode_frame(ReceivedFrame& frame, std::shared_ptr<DecodedFrame>& output);
 
   StreamCodec& codec_;
   std::size_t frame_size_;
-  std::map<Tick, ReceivedFrame> received_frames_;
+  ReferenceTracker references_;
+  /// The accepted frames and then those that wait for an earlier one, each by ascending tick.
+  std::vector<ReceivedFrame> received_frames_;
+  std::size_t accepted_count_ = 0;
   std::vector<DecodedFramePointer> decoded_frames_;  ///< By ascending tick.
   /// Discarded large pictures, for reuse.
   std::vector<DecodedFramePointer> spare_frames_;
-  DecoderFeedback feedback_;
-  Tick expired_tick_ = 0;
+  Tick due_tick_ = std::numeric_limits<Tick>::max();
+  Tick decoded_tick_ = 0;
   Tick discarded_tick_ = 0;
-  bool has_work_ = false;
-
-  /// Only decode_next_frame() uses these two.
-  std::optional<ChainDecoder> decoder_;
-  std::shared_ptr<DecodedFrame> output_;
+  std::unique_ptr<StreamDecoder> decoder_;  ///< Only decode_frame() uses it.
 };
 
 }  // namespace twinrender

@@ -19,7 +19,7 @@ bool decode_records(std::string_view codec_name, ByteView input) {
     const FrameLink link{tick, tick - input[0], tick - input[1], input[2]};
     const std::size_t size = std::min<std::size_t>(input[3] | input[4] << 8U, input.size() - record_header_size);
     const ByteView encoded = input.subspan(record_header_size, size);
-    stream.decoder.expire_through(tick - 1);
+    stream.references.expire_through(tick - 1);
     is_accepted &= stream.decode_packet({link, Bytes(encoded.begin(), encoded.end())}) == DecodeResult::decoded;
     input = input.subspan(record_header_size + size);
   }

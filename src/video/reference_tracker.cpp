@@ -1,10 +1,8 @@
-#include "video/chain_decoder.h"
-
-#include <algorithm>
+#include "video/reference_tracker.h"
 
 namespace twinrender {
 
-DecodeResult ChainDecoder::decode(const FrameLink& link, ByteView encoded, MutableByteView frame) {
+DecodeResult ReferenceTracker::accept_frame(const FrameLink& link) {
   const Tick consumed_tick = std::max(feedback_.decoded_tick, feedback_.failed_tick);
   if (link.tick <= consumed_tick || link.previous_tick >= link.tick || link.reference_tick > link.previous_tick ||
       link.slot_index >= reference_slot_count) {
@@ -22,17 +20,18 @@ DecodeResult ChainDecoder::decode(const FrameLink& link, ByteView encoded, Mutab
   if (!is_next) {
     return DecodeResult::deferred;
   }
-  if (!decoder_->decode(link, encoded, frame)) {
-    slot_ticks_ = {};
-    feedback_.failed_tick = link.tick;
-    return DecodeResult::discarded;
-  }
   slot_ticks_[link.slot_index] = link.tick;
   feedback_.decoded_tick = link.tick;
   if (link.slot_index != 0) {
     feedback_.long_term_tick = link.tick;
   }
   return DecodeResult::decoded;
+}
+
+void ReferenceTracker::record_failure(Tick decoded_tick) {
+  slot_ticks_ = {};
+  feedback_.failed_tick = std::max(feedback_.failed_tick, feedback_.decoded_tick);
+  feedback_.decoded_tick = decoded_tick;
 }
 
 }  // namespace twinrender
