@@ -1,51 +1,63 @@
 #include "loadgen/datagram_relay.h"
 
+#include <sys/epoll.h>
+#include <unistd.h>
+
 #include <algorithm>
 
+#include "protocol/errors.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
 namespace {
 
-/// A datagram waits up to this long in each direction, on top of its emulated delay.
+/// A datagram waits up to this long in each direction. On the downlink that is part of its emulated delay.
 constexpr Duration bundle_interval = 2ms;
 constexpr std::size_t bundle_size_max = 48'000;
 constexpr std::size_t peer_count_max = 1024;
 
-/// Calls visit(edge, datagram) for each datagram in bundle.
-void visit_bundle(MutableByteView bundle, const auto& visit) {
+/// Calls visit(edge, datagram, hold_time) for each datagram in bundle.
+void visit_bundle(ByteView bundle, const auto& visit) {
   for (WireReader reader(bundle); !reader.get_remainder().empty();) {
     Address edge;
     ByteView datagram;
-    reader(edge, datagram);
+    Duration hold_time{};
+    reader(edge, datagram, Compact(hold_time));
     if (reader.is_valid() && !datagram.empty()) {
-      visit(edge, bundle.subspan(datagram.data() - bundle.data(), datagram.size()));
+      visit(edge, datagram, std::clamp(hold_time, Duration{}, bundle_interval));
     }
   }
 }
 
 }  // namespace
 
-void BundleWriter::add_datagram(const Address& destination, const Address& edge, ByteView datagram) {
-  Bytes& bundle = bundles_[destination];
-  WireWriter{bundle}(edge, datagram);
+void BundleWriter::add_datagram(const Address& destination, const Address& edge, ByteView datagram,
+                                Duration hold_time) {
+  const auto entry = bundles_.try_emplace(destination).first;
+  Bytes& bundle = entry->second;
+  if (bundle.empty()) {
+    pending_bundles_.push_back(entry);
+  }
+  WireWriter{bundle}(edge, datagram, Compact(hold_time));
   if (bundle.size() >= bundle_size_max) {
     flush();
   }
 }
 
 void BundleWriter::flush() {
-  for (auto& [destination, bundle] : bundles_) {
-    socket_.send_datagram(destination, bundle);
-    bundle.clear();
+  for (const auto& entry : pending_bundles_) {
+    socket_.send_datagram(entry->first, entry->second);
+    entry->second.clear();
   }
+  pending_bundles_.clear();
   socket_.flush();
 }
 
-RelayClient::RelayClient(const Address& local_relay) : local_relay_(local_relay), socket_(Address{local_relay.ip, 0}) {}
+RelayClient::RelayClient(const Address& local_relay)
+    : local_relay_(local_relay), socket_(Address{local_relay.ip, 0}, {.has_receive_times = true}) {}
 
 void RelayClient::send_datagram(const Address& edge, ByteView datagram) {
-  writer_.add_datagram({edge.ip, local_relay_.port}, edge, datagram);
+  writer_.add_datagram({edge.ip, local_relay_.port}, edge, datagram, {});
 }
 
 void RelayClient::flush(TimePoint now) {
@@ -55,12 +67,24 @@ void RelayClient::flush(TimePoint now) {
   }
 }
 
-void RelayClient::receive(UdpSocket::DatagramHandler handler) {
-  socket_.receive([&](const Address&, MutableByteView bundle) { visit_bundle(bundle, handler); });
+void RelayClient::receive(DatagramHandler handler, std::size_t bundle_count_max) {
+  socket_.receive(
+      [&](const Address&, ByteView bundle) {
+        visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration hold_time) {
+          handler(edge, datagram, socket_.get_receive_time(), hold_time);
+        });
+      },
+      bundle_count_max);
+}
+
+std::uint64_t RelayClient::count_socket_drops() const {
+  const UdpCounters counters = socket_.get_counters();
+  return counters.receive_drop_count + counters.send_drop_count;
 }
 
 DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges)
-    : address_(address), edges_(std::move(edges)), socket_(address) {
+    : address_(address), edges_(std::move(edges)), socket_(address), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+  check_invariant(epoll_descriptor_ >= 0, "epoll_create1 failed with errno={}", errno);
   std::ranges::sort(edges_);
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
@@ -71,12 +95,20 @@ DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges)
   });
 }
 
+DatagramRelay::~DatagramRelay() {
+  thread_ = {};
+  close(epoll_descriptor_);
+}
+
 void DatagramRelay::forward_datagrams() {
   socket_.receive([this](const Address& peer, MutableByteView bundle) { forward_bundle(peer, bundle); });
-  for (const auto& [peer, socket] : peer_sockets_) {
-    socket->flush();
-    socket->receive([this, &destination = peer](const Address& edge, ByteView datagram) {
-      writer_.add_datagram(destination, edge, datagram);
+  std::array<epoll_event, peer_count_max> events;
+  const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
+  for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+    const auto& peer = *static_cast<const decltype(peer_sockets_)::value_type*>(event.data.ptr);
+    const TimePoint now = std::chrono::steady_clock::now();
+    peer.second->receive([&](const Address& edge, ByteView datagram) {
+      writer_.add_datagram(peer.first, edge, datagram, now - peer.second->get_receive_time());
     });
   }
   writer_.flush();
@@ -88,13 +120,20 @@ void DatagramRelay::forward_bundle(const Address& peer, MutableByteView bundle) 
     if (peer_sockets_.size() == peer_count_max || !std::ranges::binary_search(edges_, peer.ip, {}, &Address::ip)) {
       return;
     }
-    entry = peer_sockets_.emplace(peer, std::make_unique<UdpSocket>(Address{address_.ip, 0})).first;
+    entry =
+        peer_sockets_
+            .emplace(peer, std::make_unique<UdpSocket>(Address{address_.ip, 0}, UdpOptions{.has_receive_times = true}))
+            .first;
+    epoll_event event{EPOLLIN, {.ptr = &*entry}};
+    const int result = epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, entry->second->get_descriptor(), &event);
+    check_invariant(result == 0, "epoll_ctl failed with errno={}", errno);
   }
-  visit_bundle(bundle, [&](const Address& edge, ByteView datagram) {
+  visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration /*hold_time*/) {
     if (edge.ip == address_.ip && std::ranges::binary_search(edges_, edge)) {
       entry->second->send_datagram(edge, datagram);
     }
   });
+  entry->second->flush();
 }
 
 }  // namespace twinrender

@@ -10,22 +10,28 @@
 
 namespace twinrender {
 
-/// Collects datagrams, each with the address of its edge, into one bundle per destination.
+/// Collects datagrams, each with the address of its edge and the time that it has waited, into one bundle per
+/// destination.
 class BundleWriter {
  public:
   explicit BundleWriter(UdpSocket& socket) : socket_(socket) {}
 
-  void add_datagram(const Address& destination, const Address& edge, ByteView datagram);
+  void add_datagram(const Address& destination, const Address& edge, ByteView datagram, Duration hold_time);
   void flush();
 
  private:
   UdpSocket& socket_;
   std::map<Address, Bytes> bundles_;
+  std::vector<std::map<Address, Bytes>::iterator> pending_bundles_;  ///< Those that are not empty.
 };
 
 /// A load generator thread's side: reaches the edges of other hosts through those hosts' relays.
 class RelayClient {
  public:
+  /// The datagram's bundle has arrived at receive_time, and the datagram had waited hold_time for it.
+  using DatagramHandler =
+      absl::FunctionRef<void(const Address& edge, ByteView datagram, TimePoint receive_time, Duration hold_time)>;
+
   /// local_relay is this host's address, and the port on which every host's relay listens.
   explicit RelayClient(const Address& local_relay);
 
@@ -33,8 +39,8 @@ class RelayClient {
   void send_datagram(const Address& edge, ByteView datagram);
   /// Sends the bundles if they are due.
   void flush(TimePoint now);
-  /// Passes each datagram to handler, with its edge as the source.
-  void receive(UdpSocket::DatagramHandler handler);
+  void receive(DatagramHandler handler, std::size_t bundle_count_max);
+  [[nodiscard]] std::uint64_t count_socket_drops() const;
 
  private:
   Address local_relay_;
@@ -49,6 +55,9 @@ class DatagramRelay {
  public:
   /// edges are those of all hosts. Only a host with an edge can be a peer. Throws std::system_error.
   DatagramRelay(const Address& address, std::vector<Address> edges);
+  DatagramRelay(const DatagramRelay&) = delete;
+  DatagramRelay& operator=(const DatagramRelay&) = delete;
+  ~DatagramRelay();
 
  private:
   void forward_datagrams();
@@ -60,6 +69,7 @@ class DatagramRelay {
   BundleWriter writer_{socket_};
   /// Each peer has its own socket, so that the edges' replies find their way back.
   std::map<Address, std::unique_ptr<UdpSocket>> peer_sockets_;
+  int epoll_descriptor_;  ///< Watches peer_sockets_, most of which are empty at any time.
   std::jthread thread_;
 };
 

@@ -20,12 +20,16 @@ class GapEvidence {
     }
   }
 
+  /// The host skips refreshes of the player.
+  void record_shedding() { is_in_gap_ = is_shed_ = true; }
+
   /// Returns the cause of the gap that has just ended, if any.
   [[nodiscard]] std::optional<FreezeCause> finish_gap(FreezeCause client_cause) {
     if (!std::exchange(is_in_gap_, false)) {
       return std::nullopt;
     }
-    if (is_host_late_ && client_cause != FreezeCause::feed && client_cause != FreezeCause::edge_late) {
+    if (std::exchange(is_shed_, false) ||
+        (is_host_late_ && client_cause != FreezeCause::feed && client_cause != FreezeCause::edge_late)) {
       return FreezeCause::client_late;
     }
     return is_radio_impaired_ && client_cause == FreezeCause::network ? FreezeCause::radio : client_cause;
@@ -34,6 +38,7 @@ class GapEvidence {
  private:
   WindowedExtremum<Duration, std::greater<>> lags_{80ms};
   bool is_in_gap_ = false;
+  bool is_shed_ = false;
   bool is_host_late_ = false;
   bool is_radio_impaired_ = false;
 };

@@ -26,16 +26,31 @@ LinkInterruptions::LinkInterruptions(const Scenario& scenario, std::size_t playe
   stall_phase_ = random.draw_uniform();
 }
 
+void LinkInterruptions::find_nearest_site(PlanePosition position) {
+  const auto project_site = [projection = scenario_.get_projection()](const ScenarioSite& site) {
+    return projection.project(site.position);
+  };
+  const auto get_site_distance_m = [&](const ScenarioSite& site) {
+    return get_distance_m(position, project_site(site));
+  };
+  nearest_site_ = &*std::ranges::min_element(scenario_.sites, {}, get_site_distance_m);
+  search_position_ = position;
+  search_radius_m_ = std::numeric_limits<double>::infinity();
+  for (const ScenarioSite& site : scenario_.sites) {
+    if (project_site(site) != project_site(*nearest_site_)) {
+      search_radius_m_ =
+          std::min(search_radius_m_, (get_site_distance_m(site) - get_site_distance_m(*nearest_site_)) / 2);
+    }
+  }
+}
+
 void LinkInterruptions::update_position(Duration time, PlanePosition position) {
-  if (has_cell_blackouts_) {
-    const Projection projection = scenario_.get_projection();
-    const ScenarioSite* nearest = &*std::ranges::min_element(scenario_.sites, {}, [&](const ScenarioSite& site) {
-      return get_distance_m(position, projection.project(site.position));
-    });
-    if (nearest_site_ != nullptr && nearest != nearest_site_) {
+  if (has_cell_blackouts_ && get_distance_m(position, search_position_) >= search_radius_m_) {
+    const ScenarioSite* previous_site = nearest_site_;
+    find_nearest_site(position);
+    if (previous_site != nullptr && previous_site != nearest_site_) {
       site_change_time_ = time;
     }
-    nearest_site_ = nearest;
   }
   const PlanePosition previous_position = std::exchange(position_, position).value_or(position);
   for (const BlackoutZone& zone : scenario_.blackout_zones) {

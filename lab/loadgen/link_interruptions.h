@@ -26,6 +26,8 @@ class LinkInterruptions {
   [[nodiscard]] const std::vector<LinkInterruption>& get_blackouts() const { return blackouts_; }
 
  private:
+  void find_nearest_site(PlanePosition position);
+
   const Scenario& scenario_;
   bool has_cell_blackouts_;
   // The player's own draws, from 0 to 1.
@@ -34,6 +36,9 @@ class LinkInterruptions {
   double stall_phase_ = 0;
 
   const ScenarioSite* nearest_site_ = nullptr;
+  /// That site is the nearest within this circle.
+  PlanePosition search_position_;
+  double search_radius_m_ = 0;
   std::optional<Duration> site_change_time_;
   std::optional<PlanePosition> position_;
   std::optional<LinkInterruption> zone_blackout_;

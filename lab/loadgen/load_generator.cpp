@@ -26,7 +26,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 /// Leaves room for all of a thread's players to recover at once. See journal/load-generator.md.
-constexpr std::size_t players_per_thread = 150;
+constexpr std::size_t players_per_thread = 250;
 /// Covers the start of the threads.
 constexpr Duration start_delay = 200ms;
 constexpr Duration token_margin = 1h;
@@ -109,6 +109,7 @@ std::string format_progress(Duration scenario_time, std::deque<WorkerThread>& th
   for (WorkerThread& thread : threads) {
     const WorkerProgress progress = thread.take_progress();
     add_count("active_players", progress.counters.active_player_count);
+    add_count("shed_players", progress.shed_player_count);
     add_count("frames_displayed", progress.counters.frame_count);
     add_count("missed_refreshes", progress.counters.missed_refresh_count);
     add_count("completed_handovers", progress.counters.completed_handover_count);

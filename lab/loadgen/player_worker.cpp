@@ -4,7 +4,6 @@
 
 #include "loadgen/stream_capture.h"
 #include "protocol/datagram.h"
-#include "protocol/prefetch.h"
 #include "runtime/address_text.h"
 
 namespace twinrender {
@@ -14,9 +13,12 @@ using Clock = std::chrono::steady_clock;
 
 /// A shorter interval adds less delay to each datagram, and costs more wake-ups.
 constexpr Duration poll_interval = 1ms;
-/// At this ratio a receive buffer of 4 MiB outlasts a stall of about 50 ms.
+/// At this ratio a receive buffer of 4 MiB outlasts a stall of about 200 ms.
 constexpr std::size_t players_per_socket = 256;
 constexpr std::size_t socket_count_max = 16;
+constexpr Duration shed_duration = PlayerLimiter::interval * 5 / 4;
+/// Exceeds what a receive buffer holds, so that no timer runs before a datagram that arrived earlier is read.
+constexpr std::size_t received_message_count_max = 1U << 16U;
 
 }  // namespace
 
@@ -35,7 +37,8 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
       context_(settings.scenario, settings.game, settings.sites, history),
       player_indexes_(std::move(player_indexes)),
       relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
-      timers_(player_indexes_.size(), Clock::now()) {
+      timers_(player_indexes_.size(), Clock::now()),
+      limiter_(Clock::now()) {
   context_.read_wall_clock = Clock::now;
   std::ranges::sort(player_indexes_, {}, [&](std::size_t player_index) {
     return settings.scenario.players[player_index].waypoints.front().time_s;
@@ -48,22 +51,17 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
 }
 
 LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_token) {
+  std::size_t shed_count = 0;
   while (finished_count_ < player_indexes_.size()) {
     const TimePoint poll_time = Clock::now();
     if (stop_token.stop_requested()) {
       remove_players(poll_time);
     }
     create_players(poll_time);
-    const auto handler = [this](const Address& source, ByteView datagram) { handle_datagram(source, datagram); };
-    for (SharedSocket& shared : sockets_) {
-      shared.socket.receive(handler);
-    }
-    if (relay_) {
-      relay_->receive(handler);
-    }
+    receive_datagrams();
     // A late worker catches up in steps, so that it keeps reading its sockets.
-    const TimePoint step_time = std::min<TimePoint>(Clock::now(), timers_.get_time() + 2 * poll_interval);
-    timers_.expire_timers(step_time, [this](std::uint32_t slot_index) { handle_timer(slot_index); });
+    const TimePoint step_time = std::min<TimePoint>(poll_time, timers_.get_time() + 2 * poll_interval);
+    timers_.expire_timers(step_time, [&](std::uint32_t slot_index) { handle_timer(slot_index, step_time); });
     for (SharedSocket& shared : sockets_) {
       shared.socket.flush();
     }
@@ -71,9 +69,14 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
       // The last pass sends the last players' releases.
       relay_->flush(finished_count_ < player_indexes_.size() ? poll_time : poll_time + 1s);
     }
+    if (const TimePoint now = Clock::now();
+        limiter_.record_pass(now, now - poll_time, now - step_time, players_.size() - finished_count_)) {
+      shed_count = shed_players(now);
+    }
     {
       const std::scoped_lock lock(progress_mutex_);
       progress_.counters = context_.counters;
+      progress_.shed_player_count = shed_count;
       progress_.lag_max = std::max(progress_.lag_max, std::exchange(lag_max_, {}));
     }
     std::this_thread::sleep_until(std::min(poll_time, step_time) + poll_interval);
@@ -103,6 +106,9 @@ void PlayerWorker::create_players(TimePoint now) {
     }
     SharedSocket& socket = sockets_[slot_index % sockets_.size()];
     players_.push_back(std::make_unique<SimulatedPlayer>(context_, player_index, std::move(options), socket));
+    if (players_.size() - finished_count_ > limiter_.get_limit().value_or(players_.size())) {
+      players_.back()->shed_until(now + shed_duration);
+    }
     timers_.schedule(slot_index, players_.back()->get_deadline());
   }
 }
@@ -116,7 +122,33 @@ void PlayerWorker::remove_players(TimePoint now) {
   }
 }
 
-void PlayerWorker::handle_datagram(const Address& source, ByteView datagram) {
+std::size_t PlayerWorker::shed_players(TimePoint now) {
+  const std::size_t played_count_max = limiter_.get_limit().value_or(players_.size());
+  std::size_t player_count = 0;
+  for (const auto& player : players_) {
+    if (player && ++player_count > played_count_max) {
+      player->shed_until(now + shed_duration);
+    }
+  }
+  return player_count - std::min(player_count, played_count_max);
+}
+
+void PlayerWorker::receive_datagrams() {
+  // A datagram arrives when the kernel received it, however late the worker reads it.
+  for (SharedSocket& shared : sockets_) {
+    shared.socket.receive(
+        [&](const Address& source, ByteView datagram) {
+          handle_datagram(source, datagram, shared.socket.get_receive_time(), {});
+        },
+        received_message_count_max);
+  }
+  if (relay_) {
+    relay_->receive(std::bind_front(&PlayerWorker::handle_datagram, this), received_message_count_max);
+  }
+}
+
+void PlayerWorker::handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time,
+                                   Duration hold_time) {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   const auto slot = header ? slot_indexes_.find(header->session_id) : slot_indexes_.end();
   if (slot == slot_indexes_.end()) {
@@ -125,20 +157,19 @@ void PlayerWorker::handle_datagram(const Address& source, ByteView datagram) {
   }
   const std::uint32_t slot_index = slot->second;
   if (SimulatedPlayer* player = players_[slot_index].get()) {
-    // The clock is read after the datagram, so a late worker makes it arrive later and never earlier.
-    player->handle_datagram(Clock::now(), source, datagram);
+    player->handle_datagram(receive_time, source, datagram, hold_time);
     timers_.schedule(slot_index, player->get_deadline());
   }
 }
 
-void PlayerWorker::handle_timer(std::uint32_t slot_index) {
+void PlayerWorker::handle_timer(std::uint32_t slot_index, TimePoint step_time) {
   SimulatedPlayer& player = *players_[slot_index];
-  prefetch_object(player);
-  if (const TimePoint now = Clock::now(); player.get_deadline() <= now) {
+  if (player.get_deadline() <= step_time) {
+    const TimePoint now = Clock::now();
     const Duration lag = now - player.get_deadline();
     statistics_.record_lag(lag);
     lag_max_ = std::max(lag_max_, lag);
-    player.handle_timeout(now);
+    player.handle_timeout(now, step_time);
   }
   if (player.is_finished()) {
     players_[slot_index].reset();
@@ -149,7 +180,7 @@ void PlayerWorker::handle_timer(std::uint32_t slot_index) {
 }
 
 std::uint64_t PlayerWorker::count_socket_drops() const {
-  std::uint64_t drop_count = 0;
+  std::uint64_t drop_count = relay_ ? relay_->count_socket_drops() : 0;
   for (const SharedSocket& shared : sockets_) {
     const UdpCounters counters = shared.socket.get_counters();
     drop_count += counters.receive_drop_count + counters.send_drop_count;
@@ -160,7 +191,7 @@ std::uint64_t PlayerWorker::count_socket_drops() const {
 WorkerProgress PlayerWorker::take_progress() {
   const std::uint64_t socket_drop_count = count_socket_drops();
   const std::scoped_lock lock(progress_mutex_);
-  return {progress_.counters, socket_drop_count, std::exchange(progress_.lag_max, {})};
+  return {progress_.counters, socket_drop_count, progress_.shed_player_count, std::exchange(progress_.lag_max, {})};
 }
 
 }  // namespace twinrender

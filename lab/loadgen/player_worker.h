@@ -7,6 +7,7 @@
 #include "history/summary.h"
 #include "loadgen/datagram_relay.h"
 #include "loadgen/overlap_recorder.h"
+#include "loadgen/player_limiter.h"
 #include "loadgen/simulated_player.h"
 #include "loadgen/timer_wheel.h"
 #include "runtime/udp_socket.h"
@@ -32,6 +33,7 @@ struct PlayerWorkerSettings {
 struct WorkerProgress {
   PlayerCounters counters;
   std::uint64_t socket_drop_count = 0;
+  std::uint64_t shed_player_count = 0;
   Duration lag_max{};  ///< Since the previous report.
 };
 
@@ -50,7 +52,8 @@ class PlayerWorker {
   /// One socket that several players share. It passes the datagrams for other hosts to the relay, if there is one.
   class SharedSocket final : public DatagramSender {
    public:
-    SharedSocket(const Address& bind_address, RelayClient* relay) : socket(bind_address), relay_(relay) {}
+    SharedSocket(const Address& bind_address, RelayClient* relay)
+        : socket(bind_address, {.has_receive_times = true}), relay_(relay) {}
 
     void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
 
@@ -62,8 +65,11 @@ class PlayerWorker {
 
   void create_players(TimePoint now);
   void remove_players(TimePoint now);
-  void handle_datagram(const Address& source, ByteView datagram);
-  void handle_timer(std::uint32_t slot_index);
+  void receive_datagrams();
+  void handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time, Duration hold_time);
+  void handle_timer(std::uint32_t slot_index, TimePoint step_time);
+  /// Suspends the players beyond the limit for the limiter's next interval, and returns their number.
+  std::size_t shed_players(TimePoint now);
   [[nodiscard]] std::uint64_t count_socket_drops() const;
 
   const PlayerWorkerSettings& settings_;
@@ -77,6 +83,7 @@ class PlayerWorker {
   std::vector<std::unique_ptr<SimulatedPlayer>> players_;
   std::size_t finished_count_ = 0;
   TimerWheel timers_;
+  PlayerLimiter limiter_;
   LoadGeneratorStatistics statistics_;
   Duration lag_max_{};
 

@@ -9,7 +9,7 @@
 namespace twinrender {
 namespace {
 
-/// A host that is later than this discards a datagram, since handling it would keep the host from catching up.
+/// A host that is later than this discards an uplink datagram, whose frame could no longer be displayed.
 constexpr Duration host_lag_max = 100ms;
 constexpr std::size_t backlog_input_count_max = 4096;
 
@@ -46,10 +46,12 @@ SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_inde
   update_event_time();
 }
 
-void SimulatedPlayer::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+void SimulatedPlayer::handle_datagram(TimePoint receive_time, const Address& source, ByteView datagram,
+                                      Duration hold_time) {
   if (client_ && !has_left_) {
     recorder_.count_datagram(datagram.size());
-    transmit(now, LinkDirection::downlink, source, datagram);
+    downlink_time_ = std::max(downlink_time_, receive_time - hold_time);
+    transmit(downlink_time_, LinkDirection::downlink, source, datagram, receive_time);
     if (queued_handshake_count_ > 0) {
       update_event_time();
     }
@@ -59,11 +61,12 @@ void SimulatedPlayer::handle_datagram(TimePoint now, const Address& source, Byte
 void SimulatedPlayer::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
   for (std::size_t offset = 0; offset < data.size(); offset += segment_size) {
     transmit(client_time_, LinkDirection::uplink, destination,
-             data.subspan(offset, std::min(segment_size, data.size() - offset)));
+             data.subspan(offset, std::min(segment_size, data.size() - offset)), client_time_);
   }
 }
 
-void SimulatedPlayer::transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram) {
+void SimulatedPlayer::transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram,
+                               TimePoint arrival_time_min) {
   DelayQueue& queue = direction == LinkDirection::uplink ? uplink_ : downlink_;
   const LinkSite* site = context_.find_site(peer);
   if (site == nullptr || queue.is_full()) {
@@ -71,7 +74,7 @@ void SimulatedPlayer::transmit(TimePoint now, LinkDirection direction, const Add
     return;
   }
   for (const Duration arrival_time : link_.transmit(now - start_time_, direction, *site, datagram.size())) {
-    queue.push({start_time_ + arrival_time, context_.buffers.copy_data(datagram), peer});
+    queue.push({std::max(start_time_ + arrival_time, arrival_time_min), context_.buffers.copy_data(datagram), peer});
     queued_handshake_count_ += direction == LinkDirection::downlink && is_handshake(datagram) ? 1 : 0;
   }
 }
@@ -88,15 +91,17 @@ void SimulatedPlayer::update_event_time() {
                                                  tap_time_, leave_time_, handshake_time}));
 }
 
-void SimulatedPlayer::handle_timeout(TimePoint now) {
-  if (client_ && event_time_ <= now) {
+void SimulatedPlayer::handle_timeout(TimePoint now, TimePoint read_time) {
+  const TimePoint end_time = std::min(now, read_time);
+  if (event_time_ <= end_time && client_) {
+    prefetch_span(std::span(reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&random_)));
     client_->prefetch_state();
-    downlink_.prefetch_datagrams(now);
+    downlink_.prefetch_datagrams(end_time);
     gap_evidence_.record_lag(event_time_, now - event_time_);
   }
-  while (event_time_ <= now) {
+  while (event_time_ <= end_time) {
     if (downlink_.get_next_time() <= event_time_) {
-      deliver_datagram(now);
+      deliver_datagram();
     } else {
       client_time_ = event_time_;
       run_event();
@@ -141,15 +146,11 @@ void SimulatedPlayer::poll_events() {
   }
 }
 
-void SimulatedPlayer::deliver_datagram(TimePoint now) {
+void SimulatedPlayer::deliver_datagram() {
   DelayedDatagram datagram = downlink_.pop();
   queued_handshake_count_ -= queued_handshake_count_ > 0 && is_handshake(datagram.data) ? 1 : 0;
   client_time_ = std::max(client_time_, datagram.arrival_time);
-  if (now - client_time_ <= host_lag_max) {
-    client_->handle_datagram(client_time_, datagram.data);
-  } else {
-    ++context_.counters.discarded_datagram_count;
-  }
+  client_->handle_datagram(client_time_, datagram.data);
   context_.buffers.release_buffer(std::move(datagram.data));
 }
 
@@ -263,6 +264,11 @@ void SimulatedPlayer::send_backlog() {
 void SimulatedPlayer::suspend_until(TimePoint resume_time) {
   client_time_ = std::max(client_time_, resume_time);
   update_event_time();
+}
+
+void SimulatedPlayer::shed_until(TimePoint resume_time) {
+  gap_evidence_.record_shedding();
+  suspend_until(std::min(resume_time, leave_time_));
 }
 
 void SimulatedPlayer::set_refresh_interval(Duration refresh_interval) {

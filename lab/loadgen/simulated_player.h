@@ -37,20 +37,24 @@ struct PlayerOptions {
 /// Scenario::seed, player_index and the calls. Calls come from one thread, with a time that never decreases.
 ///
 /// The client sees each event at its scheduled time, however late handle_timeout() runs. A late host delays or
-/// loses datagrams, and its late decodes are recorded. The device itself never stalls.
+/// loses uplink datagrams, and its late decodes are recorded. The device itself never stalls.
 class SimulatedPlayer final : private DatagramSender {
  public:
   /// sender receives each uplink datagram once it has passed the link.
   SimulatedPlayer(PlayerContext& context, std::size_t player_index, PlayerOptions options, DatagramSender& sender);
 
-  /// datagram enters the downlink at now. May advance the deadline.
-  void handle_datagram(TimePoint now, const Address& source, ByteView datagram);
-  void handle_timeout(TimePoint now);
+  /// The host has received datagram at receive_time, after a relay had held it for hold_time. That time counts
+  /// towards the link's delay. May advance the deadline.
+  void handle_datagram(TimePoint receive_time, const Address& source, ByteView datagram, Duration hold_time = {});
+  /// The client runs at most until read_time, up to which the host has passed on the received datagrams.
+  void handle_timeout(TimePoint now, TimePoint read_time = never);
   /// Returns never once is_finished().
   [[nodiscard]] TimePoint get_deadline() const { return std::min(event_time_, uplink_.get_next_time()); }
 
   /// Suspends the application: nothing calls the client before resume_time, and datagrams wait in its socket.
   void suspend_until(TimePoint resume_time);
+  /// Like suspend_until(), for a host that has no time for this player. The player still leaves on time.
+  void shed_until(TimePoint resume_time);
   /// Changes the display's rate after the next refresh. Requires that the player has joined.
   void set_refresh_interval(Duration refresh_interval);
   /// Leaves at now, if that is before the scenario says so.
@@ -63,11 +67,12 @@ class SimulatedPlayer final : private DatagramSender {
 
  private:
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
-  void transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram);
+  void transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram,
+                TimePoint arrival_time_min);
 
   void update_event_time();
   void run_event();
-  void deliver_datagram(TimePoint now);
+  void deliver_datagram();
   void poll_events();
   void join();
   void create_client();
@@ -87,6 +92,7 @@ class SimulatedPlayer final : private DatagramSender {
   DelayQueue downlink_;
   std::size_t queued_handshake_count_ = 0;
   bool has_left_ = false;
+  TimePoint downlink_time_ = distant_past;  ///< When the last datagram entered the downlink.
   EmulatedLink link_;
 
   std::unique_ptr<Client> client_;

@@ -165,7 +165,8 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   if (implementation_->attempts.is_closed()) {
     return std::nullopt;
   }
-  std::optional<PresentedFrame> frame = implementation_->presenter.present_frame(now, display_time, pixels, !implementation_->is_video_work_deferred);
+  std::optional<PresentedFrame> frame =
+      implementation_->presenter.present_frame(now, display_time, pixels, !implementation_->is_video_work_deferred);
   implementation_->outages.record_refresh(now, frame.has_value());
   implementation_->freezes.record_refresh(display_time, implementation_->attempts.get_source(),
                                           frame ? std::optional(frame->tick) : std::nullopt);

@@ -170,6 +170,11 @@ struct UdpSocket::State {
   std::size_t queued_count = 0;
   Bytes send_buffer;
   MessageBatch incoming;
+  std::size_t handled_index = 0;
+  /// Two clocks' readings after the batch was read, and a time at which the socket was empty.
+  std::chrono::system_clock::time_point batch_system_time;
+  TimePoint batch_time;
+  TimePoint empty_time;
   /// Uninitialized, so that only the pages that receive data take memory.
   std::unique_ptr<std::uint8_t[]> receive_buffer;
   /// Only for a socket of a group on a wildcard address.
@@ -195,6 +200,9 @@ UdpSocket::UdpSocket(const Address& bind_address, UdpOptions options)
     : UdpSocket(to_socket_address(bind_address).generic.sa_family, options) {
   if (options.is_offload_enabled) {
     set_option(state_->descriptor, SOL_UDP, UDP_GRO, 1);
+  }
+  if (options.has_receive_times) {
+    set_option(state_->descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   }
   bind_to(bind_address);
 }
@@ -318,6 +326,7 @@ void UdpSocket::flush() {
 
 std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, std::size_t message_count_max) {
   MessageBatch& batch = state_->incoming;
+  const TimePoint start_time = state_->options.has_receive_times ? std::chrono::steady_clock::now() : TimePoint{};
   std::size_t datagram_count = 0;
   int message_count = batch_size;
   for (std::size_t total = 0; message_count == batch_size && total < message_count_max; total += batch_size) {
@@ -328,9 +337,14 @@ std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, st
       first_datagrams[index] = {static_cast<std::uint8_t*>(batch.slots[index].data.iov_base),
                                 get_segment_size(batch.headers[index])};
     }
+    if (state_->options.has_receive_times && message_count > 0) {
+      state_->batch_system_time = std::chrono::system_clock::now();
+      state_->batch_time = std::chrono::steady_clock::now();
+    }
     preview(std::span(first_datagrams).first(std::max(message_count, 0)));
     for (int index = 0; index < message_count; ++index) {
       const mmsghdr& message = batch.headers[index];
+      state_->handled_index = index;
       MutableByteView data(static_cast<std::uint8_t*>(batch.slots[index].data.iov_base), message.msg_len);
       if ((message.msg_hdr.msg_flags & MSG_TRUNC) != 0) {
         ++state_->truncated_count;
@@ -348,7 +362,18 @@ std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, st
       batch.prepare_header(index);
     }
   }
+  state_->empty_time = message_count != batch_size ? start_time : state_->empty_time;
   return datagram_count;
+}
+
+TimePoint UdpSocket::get_receive_time() const {
+  const State& state = *state_;
+  const timespec time =
+      find_control_value<timespec>(state.incoming.headers[state.handled_index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS)
+          .value();
+  const Duration age = state.batch_system_time.time_since_epoch() - (time.tv_sec * 1s + time.tv_nsec * 1ns);
+  // The bounds hold if the system clock steps.
+  return std::clamp(state.batch_time - age, state.empty_time, state.batch_time);
 }
 
 Address UdpSocket::get_local_address() const {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "protocol/environment.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 
@@ -13,6 +14,9 @@ struct UdpOptions {
   /// once. Where the kernel cannot segment, each datagram then costs a system call, so turn it off there.
   /// See journal/udp-transport.md.
   bool is_offload_enabled = true;
+  /// Enables UdpSocket::get_receive_time(). It is off because the kernel then reads its clock for every packet of the
+  /// machine. See journal/load-generator.md.
+  bool has_receive_times = false;
 };
 
 /// Totals since the socket was opened, except for queued_byte_count.
@@ -61,6 +65,8 @@ class UdpSocket final : public DatagramSender {
   /// Calls preview before handler for each batch, so that the caller can prefetch the state that the batch needs.
   std::size_t receive(DatagramHandler handler, BatchPreview preview, std::size_t message_count_max = 1024);
 
+  /// Returns when the kernel received the handler's datagram. Requires UdpOptions::has_receive_times.
+  [[nodiscard]] TimePoint get_receive_time() const;
   [[nodiscard]] Address get_local_address() const;
   [[nodiscard]] UdpCounters get_counters() const;
   /// Returns the smaller of the sizes that the kernel granted for SO_RCVBUF and SO_SNDBUF, in the unit of

@@ -32,15 +32,19 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
         }) > 0;
       },
       delivery_timeout);
+  const TimePoint send_time = std::chrono::steady_clock::now();
   edge.flush();
 
   std::vector<std::size_t> sizes;
   wait_until(
       [&] {
-        client.receive([&](const Address& source, ByteView datagram) {
-          EXPECT_EQ(source, edge.get_local_address());
-          sizes.push_back(datagram.size());
-        });
+        client.receive(
+            [&](const Address& source, ByteView datagram, TimePoint receive_time, Duration hold_time) {
+              EXPECT_GE(receive_time - hold_time, send_time - 100us);
+              EXPECT_EQ(source, edge.get_local_address());
+              sizes.push_back(datagram.size());
+            },
+            64);
         return sizes.size() >= 3;
       },
       delivery_timeout);

@@ -7,10 +7,12 @@
 
 #include <algorithm>
 #include <system_error>
+#include <thread>
 
 #include "runtime/address_text.h"
 #include "runtime/reply_addresses.h"
 #include "runtime/system_random.h"
+#include "support/wait_until.h"
 
 namespace twinrender {
 namespace {
@@ -196,6 +198,24 @@ TEST_P(WildcardGroup, replies_to_each_peer_from_the_address_that_it_sent_to) {
 
 INSTANTIATE_TEST_SUITE_P(UdpSocket, WildcardGroup,
                          testing::Combine(testing::Values("0.0.0.0:0", "[::]:0"), testing::Bool()));
+
+TEST(UdpSocket, reports_when_the_kernel_received_a_datagram) {
+  UdpSocket socket(get_loopback_address(), {.has_receive_times = true});
+  // The kernel enables its timestamps asynchronously, and reports the time of reading until then.
+  wait_until(
+      [&] {
+        const TimePoint send_time = std::chrono::steady_clock::now();
+        socket.send_datagram(socket.get_local_address(), Bytes{1});
+        socket.flush();
+        EXPECT_TRUE(wait_until_readable(socket));
+        std::this_thread::sleep_for(20ms);
+        TimePoint receive_time;
+        socket.receive([&](const Address&, ByteView) { receive_time = socket.get_receive_time(); });
+        EXPECT_GE(receive_time, send_time);
+        return receive_time < send_time + 10ms;
+      },
+      20s);
+}
 
 TEST(ReplyAddresses, keeps_active_peers_and_forgets_the_others) {
   ReplyAddresses addresses;

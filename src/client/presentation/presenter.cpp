@@ -12,7 +12,8 @@ constexpr Duration correction_guard_time = get_tick_duration(3);
 
 }  // namespace
 
-std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint display_time, MutableByteView pixels, bool should_decode) {
+std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint display_time, MutableByteView pixels,
+                                                       bool should_decode) {
   context_.timeline.handle_refresh(now, display_time, should_defer_correction(display_time));
   if (!context_.timeline.is_started()) {
     return std::nullopt;

@@ -31,11 +31,14 @@ class DecodeQueue {
   [[nodiscard]] DecodedFramePointer find_frame(Tick first_tick, Tick last_tick) const;
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return references_.get_feedback(); }
   void prefetch_frames() const {
-    prefetch_span(std::span(received_frames_.data(), std::min(received_frames_.size() + 1, received_frames_.capacity())));
+    prefetch_span(
+        std::span(received_frames_.data(), std::min(received_frames_.size() + 1, received_frames_.capacity())));
     __builtin_prefetch(decoder_.get());
   }
 
-  [[nodiscard]] bool has_work() const { return accepted_count_ > 0 && received_frames_.front().header.tick <= due_tick_; }
+  [[nodiscard]] bool has_work() const {
+    return accepted_count_ > 0 && received_frames_.front().header.tick <= due_tick_;
+  }
   /// Requires has_work(). Calls must not overlap. The other methods may be called
   /// while run_unlocked runs.
   void decode_next_frame(const UnlockedRunner& run_unlocked);
