@@ -6,8 +6,15 @@ namespace twinrender {
 namespace {
 
 constexpr std::size_t socket_datagram_count_max = 4096;
-/// The frames of one batch leave at its start, so this bounds how much too early a frame is.
+/// The frames of one batch leave at its start, so this bounds how much too early a frame is. A frame that takes
+/// longer leaves when it is finished.
 constexpr Duration batch_duration_max = 200us;
+/// See the stages in journal/edge-speed.md. One send takes all segments of a frame.
+constexpr Duration receive_cost = 4us;
+constexpr Duration send_cost = 4us;
+constexpr Duration byte_cost = 2ns;
+/// The part of frame_cost that these three stand for.
+constexpr Duration typical_datagram_cost = 10us;
 
 }  // namespace
 
@@ -81,20 +88,29 @@ void SimulatedEdge::handle_timer() {
 
 void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   Worker& worker = workers_[worker_index];
+  datagram_cost_sum_ = send_delay_ = {};
   if (now >= worker.poll_time) {
     worker.poll_time += ((now - worker.poll_time) / settings_.poll_interval + 1) * settings_.poll_interval;
     for (auto& [source, datagram] : worker.socket) {
       node_->handle_datagram(worker_index, now, source, datagram);
     }
+    datagram_cost_sum_ += receive_cost * std::ssize(worker.socket);
     worker.socket.clear();
     if (worker_index == 0) {
       node_->poll(now, read_wall_clock_s());
       follow_spare_targets();
     }
   }
-  const std::size_t batch_size = std::max<std::int64_t>(1, batch_duration_max / std::max(frame_cost_, Duration(1)));
+  const auto get_wall_time = [&](Duration cpu_time) { return std::chrono::round<Duration>(cpu_time / cpu_share_); };
+  const Duration render_time = get_wall_time(std::max<Duration>(frame_cost_ - typical_datagram_cost, 1us));
+  const std::size_t batch_size =
+      std::max<std::int64_t>(1, batch_duration_max / (render_time + get_wall_time(typical_datagram_cost)));
+  send_count_ = 0;
+  send_delay_ = render_time > batch_duration_max ? render_time : Duration{};
   const std::size_t frame_count = node_->poll_worker(worker_index, now, batch_size);
-  const Duration busy_time = frame_cost_ * static_cast<std::int64_t>(frame_count);
+  // A tick that the frame rate omits sends nothing.
+  const Duration busy_time =
+      render_time * static_cast<std::int64_t>(std::min(frame_count, send_count_)) + get_wall_time(datagram_cost_sum_);
   node_->record_busy_time(worker_index, busy_time);
   worker.wake_time = frame_count == batch_size ? now + busy_time : std::max(now + busy_time, worker.poll_time);
 }
@@ -122,8 +138,19 @@ void SimulatedEdge::receive_datagram(const Address& source, ByteView datagram) {
 }
 
 void SimulatedEdge::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
+  ++send_count_;
+  datagram_cost_sum_ += send_cost;
   for (std::size_t offset = 0; offset < data.size(); offset += segment_size) {
-    datagram_handler_(destination, data.subspan(offset, std::min(segment_size, data.size() - offset)));
+    const ByteView datagram = data.subspan(offset, std::min(segment_size, data.size() - offset));
+    datagram_cost_sum_ += byte_cost * std::ssize(datagram);
+    if (send_delay_ == Duration{}) {
+      datagram_handler_(destination, datagram);
+    } else {
+      get_context().scheduler.schedule_after(send_delay_,
+                                             [this, destination, copy = Bytes(datagram.begin(), datagram.end())] {
+                                               datagram_handler_(destination, copy);
+                                             });
+    }
   }
 }
 

@@ -7,7 +7,8 @@
 
 namespace twinrender {
 
-/// Hosts an EdgeNode. Each worker wakes every poll_interval, and is busy for frame_cost per frame.
+/// Hosts an EdgeNode. Each worker wakes every poll_interval, and is busy for about frame_cost per frame. A part of
+/// that is charged per datagram and per byte, so resends, repeated requests and larger frames take CPU time.
 class SimulatedEdge final : public SimulatedServer, private DatagramSender, private MessageSender {
  public:
   /// Receives each datagram that the edge sends.
@@ -33,6 +34,8 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   /// While it is set, every instance's call of that function throws.
   void set_throwing_call(std::optional<GameCall> call);
   [[nodiscard]] bool has_throwing_call() const { return throwing_call_.has_value(); }
+  /// Gives each worker cpu_share of a core, as beside a competing process. Requires cpu_share > 0.
+  void set_cpu_share(double cpu_share) { cpu_share_ = cpu_share; }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return settings_.site; }
   /// Requires is_running().
@@ -68,6 +71,11 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   std::optional<GameCall> throwing_call_;
   ThrowingGame game_;
   Duration frame_cost_;
+  double cpu_share_ = 1;
+  /// Of the current run_worker() call.
+  Duration datagram_cost_sum_{};
+  std::size_t send_count_ = 0;
+  Duration send_delay_{};
   bool is_feed_throttled_ = false;
   DatagramHandler datagram_handler_;
   const LogicNodeList& logic_nodes_;

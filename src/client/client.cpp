@@ -191,6 +191,10 @@ void Client::run_video_work(const UnlockedRunner& run_unlocked) {
   implementation_->presenter.run_work(run_unlocked);
 }
 
+void Client::record_video_work_time(Duration duration) {
+  implementation_->context.playout.record_decode_time(duration);
+}
+
 std::optional<ClientEvent> Client::poll_event() {
   return implementation_->context.events.pop();
 }

@@ -105,6 +105,8 @@ class Client {
   [[nodiscard]] bool has_video_work() const;
   /// Does one step. Any other method may be called while run_unlocked runs.
   void run_video_work(const UnlockedRunner& run_unlocked);
+  /// Records how long one step took. Frames are requested earlier by the mean.
+  void record_video_work_time(Duration duration);
 
   [[nodiscard]] std::optional<ClientEvent> poll_event();
   /// Ends the session and reports every unfinished attempt.

@@ -8,12 +8,19 @@ namespace {
 
 /// A client can request a frame again for this many ticks after it was rendered.
 constexpr std::size_t retained_frame_count = 16;
-/// A request that arrives sooner after a transmission of its frame is a duplicate, or has crossed the frame.
+/// A request that arrives sooner after a transmission of its frame is a duplicate.
 constexpr Duration resend_interval_min = 3ms;
 /// Resends add at most about half to an instance's traffic, or an overload that delays frames would sustain itself.
 /// A resend takes these from the allowance, which gains one second per second.
 constexpr Duration resend_cost = 2 * tick_period;
 constexpr Duration extra_shards_cost = 4 * tick_period;
+/// A frame without parity gets extra shards only if the last resend is this long ago, as on a link that rarely loses
+/// one.
+constexpr Duration isolated_loss_interval = 1s;
+/// An uplink delay that exceeds the least one by a poll interval and this is a stall.
+constexpr Duration uplink_jitter_max = 8ms;
+/// Most datagrams take at most this much longer than the downlink's least delay.
+constexpr Duration downlink_jitter = 3ms;
 constexpr Duration challenge_interval = 25ms;
 static_assert(block_data_shard_count_max / parity_group_shard_count * parity_count_max +
                   2 * block_data_shard_count_max + 2 * resend_extra_shard_count <=
@@ -62,9 +69,20 @@ void Downlink::handle_challenge(const PathChallenge& challenge) {
   }
 }
 
-void Downlink::set_loss_protection(std::size_t parity_count, bool may_request_resend) {
-  parity_count_ = std::min(parity_count, parity_count_max);
-  retained_frames_.resize(may_request_resend ? retained_frame_count : 0);
+void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
+  record_uplink_delay(now, update.send_time);
+  parity_count_ = std::min<std::size_t>(update.parity_count, parity_count_max);
+  retained_frames_.resize(update.may_request_resend ? retained_frame_count : 0);
+}
+
+TimePoint Downlink::record_uplink_delay(TimePoint now, Duration send_time) {
+  const Duration delay = now.time_since_epoch() - std::clamp(send_time, Duration::min() / 4, Duration::max() / 4);
+  uplink_delay_.add_sample(now, delay);
+  const Duration excess_delay = delay - uplink_delay_.get_value();
+  if (excess_delay > context_.poll_interval + uplink_jitter_max) {
+    stall_end_time_ = now;
+  }
+  return now - excess_delay;
 }
 
 void Downlink::send_message(const DownlinkMessage& message) {
@@ -88,25 +106,38 @@ void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
     retained.header = header;
     retained.padded_payload.assign(padded_payload.begin(), padded_payload.end());
     retained.parity_count = parity_count_;
-    retained.send_time = now;
+    retained.first_send_time = retained.send_time = now;
   }
 }
 
-void Downlink::resend_frame(TimePoint now, Tick tick) {
-  if (retained_frames_.empty()) {
+void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
+  const TimePoint send_time_max =
+      record_uplink_delay(now, resend.send_time) - resend.round_trip_ms * 1ms - downlink_jitter;
+  // A stall delivers the frames that it has held at its end.
+  if (retained_frames_.empty() || stall_end_time_ > send_time_max) {
     return;
   }
-  RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
-  if (retained.header.tick != tick || retained.padded_payload.empty() ||
-      now - retained.send_time < resend_interval_min || resend_allowance_.get_balance(now) < resend_cost) {
-    return;
+  for (const FrameRequest& request : resend.requests) {
+    RetainedFrame& retained = retained_frames_[request.tick % retained_frames_.size()];
+    // On a lossy link, a further resend does not wait for the outcome of the previous one.
+    const TimePoint send_time = retained.parity_count > 0 ? retained.first_send_time : retained.send_time;
+    if (retained.header.tick == request.tick && !retained.padded_payload.empty() && send_time <= send_time_max &&
+        now - retained.send_time >= resend_interval_min && resend_allowance_.get_balance(now) >= resend_cost) {
+      resend_frame(now, retained);
+    }
   }
+}
+
+void Downlink::resend_frame(TimePoint now, RetainedFrame& retained) {
   retained.send_time = now;
+  const bool may_be_burst =
+      now - std::exchange(resend_time_, now) >= isolated_loss_interval || retained.parity_count > 0;
   // The first resends of a burst are the largest, since a short slack leaves time for no others.
   const Duration spent = resend_allowance_max - resend_allowance_.get_balance(now);
-  const std::size_t extra_count = spent < 2 * extra_shards_cost      ? 2 * resend_extra_shard_count
-                                  : spent < resend_allowance_max / 3 ? resend_extra_shard_count
-                                                                     : 0;
+  const std::size_t extra_count = !may_be_burst || context_.is_late(now) ? 0
+                                  : spent < 2 * extra_shards_cost        ? 2 * resend_extra_shard_count
+                                  : spent < resend_allowance_max / 3     ? resend_extra_shard_count
+                                                                         : 0;
   resend_allowance_.spend(now, resend_cost + (extra_count > 0 ? extra_shards_cost : Duration{}));
   send_shards(now, retained.header, retained.padded_payload, retained.parity_count, extra_count);
   context_.counters.retransmitted_frames.add(1);

@@ -15,14 +15,14 @@ class Downlink {
   /// Authenticates and decrypts datagram. If it came from a new address, it starts to validate that address.
   [[nodiscard]] std::optional<ByteView> open_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   void handle_challenge(const PathChallenge& challenge);
-  void set_loss_protection(std::size_t parity_count, bool may_request_resend);
+  void handle_update(TimePoint now, const StreamUpdate& update);
 
   void send_message(const DownlinkMessage& message);
   void send_encoded_message(ByteView plaintext);
   /// Overwrites up to data_shard_count_max bytes after payload with padding.
   void send_frame(TimePoint now, Tick tick, MutableByteView payload);
-  /// Sends new parity shards of a recent frame, enough to restore it even if every earlier shard was lost.
-  void resend_frame(TimePoint now, Tick tick);
+  /// Resends the requested frames, except those that may have been in flight when the request was sent.
+  void handle_resend(TimePoint now, const ResendRequest& resend);
   /// Sends the next burst of the shards that wait, if it is due.
   void send_paced_shards(TimePoint now);
 
@@ -33,6 +33,7 @@ class Downlink {
     FrameShard header;
     Bytes padded_payload;
     std::size_t parity_count = 0;
+    TimePoint first_send_time;
     TimePoint send_time;
   };
   struct PathValidation {
@@ -42,6 +43,10 @@ class Downlink {
   };
 
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
+  /// send_time is on the client's clock. Returns when the message would have arrived without any queue.
+  TimePoint record_uplink_delay(TimePoint now, Duration send_time);
+  /// Sends new parity shards of retained, enough to restore it even if every earlier shard was lost.
+  void resend_frame(TimePoint now, RetainedFrame& retained);
   /// resend_extra_count is set for a resend, which has that many shards more than the frame has data shards.
   void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count,
                    std::optional<std::size_t> resend_extra_count);
@@ -60,6 +65,10 @@ class Downlink {
   /// Indexed by tick modulo size. Empty unless the client may request a resend.
   std::vector<RetainedFrame> retained_frames_;
   BurstAllowance resend_allowance_{resend_allowance_max};
+  TimePoint resend_time_ = distant_past;
+  /// The uplink's least delay plus the offset between the clocks.
+  WindowedMinimum<Duration> uplink_delay_{1s};
+  TimePoint stall_end_time_ = distant_past;  ///< When a message last arrived that the path or the worker had held.
   ShardPacer pacer_;
 };
 

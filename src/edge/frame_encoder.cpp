@@ -11,7 +11,10 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
   control_ = {update.bitrate_kbit_per_s == 0 ? bitrate_max : std::min(update.bitrate_kbit_per_s, bitrate_max),
               update.unacknowledged_tick_count_max};
   should_send_checksum_ = update.should_send_checksum;
-  has_missed_update_ = has_missed_update_ || update.request.tick > requested_tick_ + 1;
+  has_missed_update_ =
+      has_missed_update_ ||
+      update.request.tick > requested_tick_ + 1 + count_omitted_ticks(std::max<std::uint8_t>(update.frame_rate, 1));
+  is_loss_expected_ = update.parity_count > 0;
   requested_tick_ = std::max(requested_tick_, update.request.tick);
   handle_feedback(update.feedback);
 }
@@ -25,8 +28,10 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
     signature = compute_signature(context_.game.get_profile().frame_format, context_.pixels);
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
+  // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.
   EncoderControl control = control_;
-  if (std::exchange(has_missed_update_, false) || header.tick > requested_tick_) {
+  if ((std::exchange(has_missed_update_, false) || header.tick > requested_tick_ + (is_loss_expected_ ? 0 : 1)) &&
+      !status.is_edge_late) {
     control.unacknowledged_tick_count_max = 0;
   }
   // The prefix names the references, so it is written after the image, and ends where that starts.

@@ -27,6 +27,7 @@ class FrameEncoder {
   Tick requested_tick_ = 0;
   /// An update has been missed since the last frame.
   bool has_missed_update_ = false;
+  bool is_loss_expected_ = false;
   bool should_send_checksum_ = false;
 };
 

@@ -19,6 +19,10 @@ constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
 }  // namespace
 
+bool PendingFrame::is_too_late(TimePoint now) const {
+  return deadline < now - lateness_max;
+}
+
 bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval) const {
   if (now + poll_interval / 2 >= deadline) {
     return true;

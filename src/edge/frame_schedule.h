@@ -13,6 +13,8 @@ struct PendingFrame {
   bool has_pose = false;
   bool is_handing_over = false;
 
+  /// True if a frame that leaves now misses its refresh.
+  [[nodiscard]] bool is_too_late(TimePoint now) const;
   [[nodiscard]] bool is_due(TimePoint now, Tick state_tick, Duration poll_interval) const;
 };
 

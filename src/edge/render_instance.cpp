@@ -12,6 +12,9 @@ namespace {
 constexpr std::uint64_t ungranted_frame_count = 4;
 /// A twin waits this many ticks for the pose history, then warms up without it.
 constexpr std::uint32_t pose_history_wait_tick_count = 30;
+/// A worker counts as late for lateness_memory after a frame has waited for longer than wait_time_max.
+constexpr Duration wait_time_max = 10ms;
+constexpr Duration lateness_memory = 250ms;
 constexpr Duration site_update_interval = 500ms;
 /// Each attempt report becomes a log line, so a client may send one per interval after an initial burst.
 constexpr Duration report_interval = 250ms;
@@ -145,7 +148,7 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
       clock.get_epoch() != 0 && update.clock_epoch == static_cast<std::uint8_t>(clock.get_epoch());
   schedule_.add_update(now, update, context_.poll_interval,
                        has_same_clock ? std::optional(clock.get_seal_time(update.request.tick)) : std::nullopt);
-  downlink_.set_loss_protection(update.parity_count, update.may_request_resend);
+  downlink_.handle_update(now, update);
   encoder_->handle_update(update);
   if (update.stall_report && stall_report_limiter_.try_accept(now, *update.stall_report)) {
     context_.exchange.reported_stalls.push({get_identity().session_id, *update.stall_report});
@@ -166,8 +169,8 @@ bool RenderInstance::handle_resend(TimePoint now, const ResendRequest& resend) {
   }
   for (const FrameRequest& request : resend.requests) {
     schedule_.add_repeated_request(request);
-    downlink_.resend_frame(now, request.tick);
   }
+  downlink_.handle_resend(now, resend);
   return true;
 }
 
@@ -201,22 +204,29 @@ void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
   }
 }
 
-void RenderInstance::run_tick(TimePoint now) {
+void RenderInstance::run_tick(TimePoint now, Duration wait_time) {
+  const Tick first_tick = schedule_.get_pending_frame().tick;
   schedule_.skip_late_ticks(now, context_.poll_interval);
   const PendingFrame pending = schedule_.get_pending_frame();
+  if (wait_time > wait_time_max) {
+    context_.lateness_end_time = now + lateness_memory;
+    context_.counters.missed_ticks.add(std::max(pending.tick, first_tick) - first_tick +
+                                       (pending.is_too_late(now) ? 1 : 0));
+  }
   if (!pending.is_due(now, context_.view->get_state_tick(), context_.poll_interval)) {
     return;
   }
-  const bool should_render = !record_->has_ended() && is_tick_rendered(pending.tick, frame_rate_);
+  const bool should_render =
+      !record_->has_ended() && is_tick_rendered(pending.tick, frame_rate_, get_identity().session_id);
   bool is_rendered = false;
-  run_game_code([&] { is_rendered = should_render && render_frame(now, pending.tick); });
+  run_game_code([&] { is_rendered = should_render && render_frame(now, pending.tick, wait_time); });
   if (should_render && !is_rendered) {
     downlink_.send_message(get_status(now));
   }
   schedule_.finish_tick();
 }
 
-bool RenderInstance::render_frame(TimePoint now, Tick tick) {
+bool RenderInstance::render_frame(TimePoint now, Tick tick, Duration wait_time) {
   // A cold restart of the logic tier sets the clock back. A tick that the client requested on the previous clock would
   // block all earlier ticks, since none is rendered after a later one.
   const TickClock& clock = context_.view->clock;
@@ -245,6 +255,7 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick) {
   FrameHeader header{tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose};
   header.is_granted = should_grant && record_->try_grant();
   header.is_session_resumed = session->incarnation_start.is_resumption();
+  header.edge_delay_ms = to_saturated_ms(wait_time);
   send_frame(now, header);
   context_.counters.rendered_frames.add(1);
   context_.counters.predicted_frames.add(state->state_tick < tick ? 1 : 0);
@@ -286,7 +297,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .pressure = view.pressure,
                       .has_pose_history = has_pose_history_,
                       .should_leave = record_->should_leave,
-                      .bitrate_max_kbit_per_s = context_.bitrate_max_kbit_per_s};
+                      .bitrate_max_kbit_per_s = context_.bitrate_max_kbit_per_s,
+                      .is_edge_late = context_.is_late(now)};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

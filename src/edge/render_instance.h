@@ -25,7 +25,8 @@ class RenderInstance {
     return frame;
   }
   /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.
-  void run_tick(TimePoint now);
+  /// wait_time is how long the frame has been due.
+  void run_tick(TimePoint now, Duration wait_time);
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
   /// Ends the instance if its lease has expired. Once it has ended, sends a StreamEnd, and returns true unless
   /// that has to be repeated.
@@ -49,7 +50,7 @@ class RenderInstance {
   void handle_release(const StreamRelease& release);
   void report_attempt(TimePoint now, AttemptSummary summary);
   /// Returns false if tick has no frame: the instance has no state for it, or is still warming up.
-  bool render_frame(TimePoint now, Tick tick);
+  bool render_frame(TimePoint now, Tick tick, Duration wait_time);
   /// Returns true if scene only advanced the renderer's temporal state.
   bool advance_warmup(const Scene& scene);
   void send_frame(TimePoint now, const FrameHeader& header);

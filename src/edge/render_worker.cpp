@@ -54,6 +54,7 @@ void RenderWorker::load_site_updates(TimePoint now) {
     indexes_[key] = instances_.size();
     instances_.push_back(std::make_unique<RenderInstance>(now, std::move(record), context_));
     pending_frames_.emplace_back();
+    due_times_.push_back(never);
   }
 }
 
@@ -66,6 +67,8 @@ void RenderWorker::remove_instance(std::size_t index) {
   indexes_.erase(get_key(index));
   std::swap(instances_[index], instances_.back());
   pending_frames_[index] = pending_frames_.back();
+  due_times_[index] = due_times_.back();
+  due_times_.pop_back();
   instances_.pop_back();
   pending_frames_.pop_back();
 }
@@ -104,6 +107,24 @@ bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const D
   return is_valid;
 }
 
+void RenderWorker::collect_due_frames(TimePoint now) {
+  const Tick state_tick = context_.view->get_state_tick();
+  const TimePoint poll_time = std::min(now, next_poll_time_);
+  bool has_pending_frame = false;
+  due_frames_.clear();
+  for (std::size_t index = 0; index < pending_frames_.size(); ++index) {
+    const PendingFrame& frame = pending_frames_[index];
+    has_pending_frame = has_pending_frame || frame.deadline != never;
+    if (frame.is_due(now, state_tick, context_.poll_interval)) {
+      due_times_[index] = std::min(due_times_[index], poll_time);
+      due_frames_.emplace_back(frame.deadline - (frame.is_handing_over ? handover_priority : Duration{}), index);
+    } else {
+      due_times_[index] = never;
+    }
+  }
+  next_poll_time_ = has_pending_frame ? now + context_.poll_interval : never;
+}
+
 void RenderWorker::run_due_frames(TimePoint now, std::size_t frame_count) {
   // The next two instances load while one renders, also across calls.
   const std::size_t sorted_count = std::min(due_frames_.size(), frame_count + 2);
@@ -116,8 +137,11 @@ void RenderWorker::run_due_frames(TimePoint now, std::size_t frame_count) {
       instances_[due_frames_[position + 1].second]->prefetch_frame_state();
     }
     const std::size_t index = due_frames_[position].second;
-    instances_[index]->run_tick(now);
+    const Tick tick = pending_frames_[index].tick;
+    instances_[index]->run_tick(now, now - due_times_[index]);
     pending_frames_[index] = instances_[index]->get_pending_frame();
+    due_times_[index] +=
+        get_tick_duration(static_cast<std::int64_t>(std::max(pending_frames_[index].tick, tick) - tick));
   }
 }
 
@@ -137,16 +161,10 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
     }
   }
 
-  const Tick state_tick = context_.view->get_state_tick();
   std::size_t frame_count = 0;
   // An instance that has fallen behind has another tick due at once, hence the outer loop.
   do {
-    due_frames_.clear();
-    for (std::size_t index = 0; index < pending_frames_.size(); ++index) {
-      if (const PendingFrame& frame = pending_frames_[index]; frame.is_due(now, state_tick, context_.poll_interval)) {
-        due_frames_.emplace_back(frame.deadline - (frame.is_handing_over ? handover_priority : Duration{}), index);
-      }
-    }
+    collect_due_frames(now);
     const std::size_t count = std::min(due_frames_.size(), frame_count_max - frame_count);
     run_due_frames(now, count);
     frame_count += count;

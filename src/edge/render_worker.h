@@ -28,17 +28,23 @@ class RenderWorker {
   /// Takes the latest view and the new instances from the control thread.
   void load_site_updates(TimePoint now);
   void remove_instance(std::size_t index);
+  /// Fills due_frames_ and due_times_.
+  void collect_due_frames(TimePoint now);
   /// Runs the frame_count earliest elements of due_frames_.
   void run_due_frames(TimePoint now, std::size_t frame_count);
 
   WorkerContext context_;
   Mailbox<std::shared_ptr<InstanceRecord>> new_records_;
-  /// instances_ and pending_frames_ are parallel.
+  /// These three are parallel.
   std::vector<std::unique_ptr<RenderInstance>> instances_;
   std::vector<PendingFrame> pending_frames_;
+  /// When an idle worker would have run each pending frame, or never if it is not due.
+  std::vector<TimePoint> due_times_;
   absl::flat_hash_map<Key, std::size_t> indexes_;
   std::vector<std::pair<TimePoint, std::size_t>> due_frames_;
   TimePoint update_time_ = distant_past;
+  /// When the next poll is expected, or never if no frame is pending.
+  TimePoint next_poll_time_ = never;
   TimePoint next_end_check_time_ = distant_past;
 };
 

@@ -75,6 +75,9 @@ struct WorkerCounters {
   Counter busy_ns;
   Counter rendered_frames;
   Counter run_ticks;
+  /// Ticks that were skipped or missed their refresh because they had waited for the worker. run_ticks omits the
+  /// skipped.
+  Counter missed_ticks;
   Counter predicted_frames;
   Counter retransmitted_frames;
   Counter sent_bytes;
@@ -85,6 +88,9 @@ struct WorkerCounters {
 
 /// What the instances of one worker share. Only that worker's thread uses it.
 struct WorkerContext {
+  /// See StreamStatus::is_edge_late.
+  [[nodiscard]] bool is_late(TimePoint now) const { return now < lateness_end_time; }
+
   const Game& game;
   const RendererSettings renderer_settings;
   const Duration poll_interval;
@@ -99,6 +105,7 @@ struct WorkerContext {
   WorkerCounters counters;
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
+  TimePoint lateness_end_time = distant_past;
 
   /// Scratch buffers, so that a frame allocates nothing.
   std::vector<const Entity*> entities;

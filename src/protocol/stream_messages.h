@@ -27,6 +27,12 @@ inline constexpr TickCount state_lag_max = 16;
 inline constexpr std::size_t pose_history_count_max = 60;
 inline constexpr TickCount pose_history_stride = 2;
 
+/// Returns duration in whole milliseconds, limited to one byte.
+constexpr std::uint8_t to_saturated_ms(Duration duration) {
+  return static_cast<std::uint8_t>(
+      std::clamp<std::int64_t>(duration / 1ms, 0, std::numeric_limits<std::uint8_t>::max()));
+}
+
 /// What an instance is to its client.
 enum class StreamRole : std::uint8_t {
   twin,          ///< Warms up, then renders for the gate.
@@ -102,9 +108,15 @@ struct StreamUpdate {
   }
 };
 
-/// True for frame_rate evenly spaced ticks per second, the same ones in every instance.
-constexpr bool is_tick_rendered(Tick tick, std::uint8_t frame_rate) {
-  return tick % ticks_per_second * frame_rate % ticks_per_second < frame_rate;
+/// True for frame_rate evenly spaced ticks per second. They are the same in every instance of a session, and differ
+/// between sessions.
+constexpr bool is_tick_rendered(Tick tick, std::uint8_t frame_rate, SessionId session_id) {
+  return (tick.get_value() + session_id.get_value()) % ticks_per_second * frame_rate % ticks_per_second < frame_rate;
+}
+
+/// Returns the most ticks that is_tick_rendered() omits between two frames. Requires frame_rate > 0.
+constexpr TickCount count_omitted_ticks(std::uint8_t frame_rate) {
+  return (ticks_per_second - 1) / frame_rate;
 }
 
 /// The client's recent poses, oldest first and pose_history_stride ticks apart, from which a twin warms up.
@@ -117,8 +129,11 @@ struct PoseHistory {
 /// Repeats the requests of overdue frames, since either a request or its frame may have been lost.
 struct ResendRequest {
   absl::InlinedVector<FrameRequest, 2> requests;
+  /// From these two, the edge tells whether a frame could have arrived before the request was sent.
+  Duration send_time{};
+  std::uint8_t round_trip_ms = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.requests); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.requests, self.send_time, self.round_trip_ms); }
 };
 
 struct StreamRelease {
@@ -185,6 +200,8 @@ struct FrameHeader {
   /// The CRC-32 of the pixels that a lossless encoder received, if the client has asked for it.
   std::optional<std::uint32_t> pixel_checksum;
   bool is_session_resumed = false;  ///< See IncarnationStart.
+  /// How long the frame, or the ticks that were skipped just before it, waited for a busy or stalled worker.
+  std::uint8_t edge_delay_ms = 0;
 
   [[nodiscard]] FrameLink get_link() const { return {tick, previous_tick, reference_tick, slot_index}; }
 
@@ -192,7 +209,8 @@ struct FrameHeader {
   static void visit_fields(auto& self, auto& visit) {
     visit(CompactBefore(self.state_tick, self.tick), self.state_hash, Compact(self.input_sequence), self.input_digest,
           self.pose, self.is_granted, CompactBefore(self.previous_tick, self.tick),
-          CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum, self.is_session_resumed);
+          CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum, self.is_session_resumed,
+          self.edge_delay_ms);
   }
 };
 

@@ -7,6 +7,12 @@ namespace {
 
 class Playout : public testing::Test {
  protected:
+  Playout() {
+    for (int count = 0; count < ticks_per_second; ++count) {
+      controller.record_frame(1);
+    }
+  }
+
   /// Plans once per tick for duration, and returns the last plan.
   RequestPlan run_for(Duration duration) {
     RequestPlan plan = controller.plan_requests(now, conditions);
@@ -41,11 +47,57 @@ class Playout : public testing::Test {
       .round_trip = 8ms, .state_transit_time = 12ms, .presentation_delay = 44ms, .latch_time = 2ms};
 };
 
-TEST_F(Playout, a_clean_link_gets_one_parity_shard_and_nothing_else) {
+TEST_F(Playout, a_clean_link_gets_resends_and_nothing_else) {
   const RequestPlan plan = run_for(30s);
   expect_clean_timing(plan);
+  EXPECT_EQ(plan.parity_count, 0);
+  EXPECT_TRUE(plan.overdue_time);
+  EXPECT_FALSE(plan.should_repeat_inputs);
+}
+
+TEST_F(Playout, a_distant_site_on_the_reference_link_gets_parity_instead_of_lead) {
+  conditions.round_trip = 14ms;
+  const RequestPlan plan = run_for(1s);
+  EXPECT_LT(plan.pose_lead, 2 * tick_period);
   EXPECT_EQ(plan.parity_count, 1);
-  EXPECT_FALSE(plan.overdue_time);
+}
+
+TEST_F(Playout, a_long_path_gets_more_slack_and_more_again_near_a_handover) {
+  for (const Duration excess : {4ms, 8ms, 20ms}) {
+    conditions.round_trip = 8ms + excess;
+    conditions.excess_round_trip = excess;
+    conditions.is_near_handover = false;
+    EXPECT_EQ(get_slack(run_for(1s)), 49ms);
+    EXPECT_EQ(run_for({}).parity_count, 0);
+    conditions.is_near_handover = true;
+    EXPECT_EQ(get_slack(run_for({})), 69ms);
+  }
+  conditions.round_trip = 8ms;
+  conditions.excess_round_trip = {};
+  expect_clean_timing(run_for(4s));
+}
+
+TEST_F(Playout, a_slow_decoder_takes_none_of_the_slack) {
+  for (int count = 0; count < 1000; ++count) {
+    controller.record_decode_time(6ms);
+  }
+  conditions.stream_count = 2;
+  EXPECT_GT(get_slack(run_for({})), PlayoutController::base_slack + 2 * 6ms);
+}
+
+TEST_F(Playout, most_poses_reach_the_edge_after_their_state_at_any_lead) {
+  for (const Duration gap : {30ms, 45ms, 60ms, 100ms}) {
+    conditions.expected_gap = gap;
+    int early_pose_count = 0;
+    for (conditions.presentation_delay = 60ms; conditions.presentation_delay > 44ms;
+         conditions.presentation_delay -= 1ms) {
+      const RequestPlan plan = run_for({});
+      const Duration state_lead =
+          conditions.presentation_delay + get_tick_duration(static_cast<std::int64_t>(plan.state_lag));
+      early_pose_count += get_slack(plan) > state_lead - conditions.state_transit_time ? 1 : 0;
+    }
+    EXPECT_LE(early_pose_count, 6);
+  }
 }
 
 TEST_F(Playout, a_handover_on_a_clean_link_gets_protection_but_no_lead) {
@@ -57,7 +109,7 @@ TEST_F(Playout, a_handover_on_a_clean_link_gets_protection_but_no_lead) {
   EXPECT_TRUE(plan.overdue_time);
 }
 
-TEST_F(Playout, one_gap_turns_resends_on_and_a_second_adds_lead) {
+TEST_F(Playout, only_a_second_gap_adds_lead) {
   run_for(30s);
   RequestPlan plan = record_gaps({70});
   expect_clean_timing(plan);

@@ -12,9 +12,13 @@ inline void enable_pose_tracker(std::size_t /*player_index*/, PlayerOptions& opt
   options.has_pose_tracker = true;
 }
 
-/// Expects the guards for the reference link to pass, except those that need pose prediction or an inter-frame codec.
+/// Expects every guard for the reference link to pass.
 inline void expect_guards_passed(const Evaluation& evaluation) {
-  EXPECT_THAT(list_missed_guards(evaluation.guards), testing::IsSubsetOf({"view_error_p99_deg", "bytes_per_frame"}))
+  EXPECT_THAT(list_missed_guards(evaluation.guards), testing::IsEmpty()) << format_figures_text(evaluation);
+}
+
+inline void expect_real_conditions_guards_passed(const Evaluation& evaluation) {
+  EXPECT_THAT(list_missed_guards(evaluation.real_conditions_guards), testing::IsEmpty())
       << format_figures_text(evaluation);
 }
 

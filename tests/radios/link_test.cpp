@@ -19,13 +19,7 @@ class IndependentLoss : public testing::TestWithParam<double> {};
 TEST_P(IndependentLoss, freezes_no_handover) {
   Scenario scenario = create_riders(40);
   scenario.link.loss_percent = GetParam();
-  expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 40);
-  // A lost update adds a tick to its frame's pose age, which leaves no time for an earlier frame request.
-  const auto configure_player = [](std::size_t /*index*/, PlayerOptions& options) {
-    options.latch_time = 50us;
-    options.has_pose_tracker = true;
-  };
-  const Evaluation evaluation = run_scenario(scenario, get_creatures_game(), {.configure_player = configure_player});
+  const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
   expect_handovers_without_freeze(evaluation, 40);
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
 }
@@ -88,8 +82,8 @@ TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   expect_handovers_without_freeze(run_scenario(scenario), 80);
   const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
   expect_handovers_without_freeze(evaluation, 80);
+  expect_real_conditions_guards_passed(evaluation);
   EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
-  EXPECT_LE(evaluation.get_figure("view_error_p99_deg"), 4);
 
   scenario.client.is_adaptive_parity_enabled = false;
   scenario.client.is_retransmission_enabled = false;
@@ -129,7 +123,12 @@ TEST(PathDelay, every_pair_of_paths_hands_over_without_a_freeze) {
       scenario.sites[1].backhaul_ms = destination.backhaul_ms;
       const Evaluation evaluation = run_scenario(scenario);
       expect_handovers_without_freeze(evaluation, 8);
-      EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
+      // A path that is longer than the reference link gets its slack from state lag.
+      if (std::max(source.delay_ms, destination.delay_ms) <= LinkParameters{}.base_delay_ms) {
+        EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
+      }
+      EXPECT_EQ(evaluation.get_figure("missed_refresh_count"), 0);
+      EXPECT_LE(evaluation.get_figure("view_error_p99_deg"), 4);
     }
   }
 }
@@ -228,9 +227,11 @@ TEST(PathMtu, twin_whose_frames_do_not_fit_is_cancelled) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
-/// Returns the scenario with a downlink that has room for stream_count streams with their base parity.
+/// Returns the scenario with a downlink that has room for stream_count streams with one parity shard per frame.
 Scenario limit_bandwidth(Scenario scenario, double stream_count) {
-  SimulatedCluster cluster(scenario, get_creatures_game());
+  Scenario parity_scenario = scenario;
+  parity_scenario.client.is_retransmission_enabled = false;
+  SimulatedCluster cluster(parity_scenario, get_creatures_game());
   cluster.advance_time(2s);
   double bit_count = 0;
   cluster.set_datagram_filter([&](const RadioDatagram& datagram) {

@@ -14,15 +14,6 @@ Scenario create_warm_ride(const LinkParameters& link = {}) {
   return scenario;
 }
 
-/// These riders are near a handover ten times as often as in a rush hour, so the median latency stands for the p99
-/// there.
-void expect_gaps_bridged(const Evaluation& evaluation, double tap_latency_p50_max_ms) {
-  expect_handovers_without_freeze(evaluation, rider_count);
-  EXPECT_LE(evaluation.get_figure("missed_refreshes_percent"), 0.05);
-  EXPECT_LE(evaluation.get_figure("tap_latency_p50_ms"), tap_latency_p50_max_ms);
-  EXPECT_LE(evaluation.get_figure("view_error_p99_deg"), 4);
-}
-
 /// Returns the largest difference of tick and state tick among the frames displayed in [start_s, end_s).
 TickCount get_state_lag_max(const std::vector<FrameRecord>& frames, std::int64_t start_s, std::int64_t end_s) {
   TickCount lag = 0;
@@ -40,28 +31,42 @@ class PlayoutCodec : public testing::TestWithParam<std::string> {
     scenario.codec_name = GetParam();
     return run_scenario(scenario, get_creatures_game());
   }
+
+  static void expect_guards_of_codec_passed(Evaluation evaluation) {
+    // The limit on bytes is defined for the reference profile's codec.
+    std::erase_if(evaluation.real_conditions_guards, [](const GuardResult& guard) {
+      return guard.figure_name == "bytes_per_frame" && GetParam() != "inter";
+    });
+    expect_real_conditions_guards_passed(evaluation);
+  }
+
+  static void expect_gaps_bridged(const Evaluation& evaluation) {
+    expect_handovers_without_freeze(evaluation, rider_count);
+    expect_guards_of_codec_passed(evaluation);
+  }
 };
 
 TEST_P(PlayoutCodec, bridges_a_stall_in_every_second) {
-  expect_gaps_bridged(run_with_codec(create_warm_ride({.stall_ms = 80})), 145);
+  expect_gaps_bridged(run_with_codec(create_warm_ride({.stall_ms = 80})));
 }
 
 TEST_P(PlayoutCodec, bridges_a_blackout_in_every_second) {
-  expect_gaps_bridged(run_with_codec(create_warm_ride({.blackout_ms = 60})), 145);
+  expect_gaps_bridged(run_with_codec(create_warm_ride({.blackout_ms = 60})));
 }
 
 TEST_P(PlayoutCodec, bridges_bursts_of_packets_on_a_long_path) {
   expect_gaps_bridged(
-      run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_packets = 4})), 180);
+      run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_packets = 4})));
 }
 
 TEST_P(PlayoutCodec, bridges_bursts_in_time_on_a_long_path) {
   // These lengths have no upper bound, so some exceed any budget. Without one, 3% of the refreshes are missed.
-  const Evaluation evaluation =
-      run_with_codec(create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20}));
+  Scenario scenario = create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20});
+  // With these, the shares rest on enough bursts, and handovers are as frequent as in a rush hour.
+  add_players(scenario, 6 * rider_count, 0, 0);
+  const Evaluation evaluation = run_with_codec(scenario);
   EXPECT_EQ(evaluation.get_figure("handover_count"), rider_count);
-  EXPECT_LE(evaluation.get_figure("missed_refreshes_percent"), 0.2);
-  EXPECT_LE(evaluation.get_figure("tap_latency_p50_ms"), 180);
+  expect_guards_of_codec_passed(evaluation);
 }
 
 TEST_P(PlayoutCodec, bridges_the_pauses_of_every_edge) {
@@ -69,7 +74,7 @@ TEST_P(PlayoutCodec, bridges_the_pauses_of_every_edge) {
   for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
     scenario.node_stalls.push_back({FaultTarget::edge_site, index, 0.5 * static_cast<double>(index + 1), 20, 2, 0.04});
   }
-  expect_gaps_bridged(run_with_codec(scenario), 115);
+  expect_gaps_bridged(run_with_codec(scenario));
 }
 
 INSTANTIATE_TEST_SUITE_P(Codecs, PlayoutCodec, testing::Values("inter", "tile"));

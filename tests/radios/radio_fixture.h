@@ -20,6 +20,21 @@ class FrameLog final : public HistorySink {
   }
   /// Returns the longest time from the creation of an input to its acknowledgement.
   [[nodiscard]] Duration get_latency_max(std::size_t player_index) const { return latencies_.at(player_index); }
+  /// Covers the inputs of every kind that were displayed in [start_s, end_s).
+  [[nodiscard]] Duration get_mean_tap_latency(double start_s, double end_s) const {
+    Duration sum{};
+    int count = 0;
+    for (const auto& [input, created_us] : created_us_) {
+      const std::vector<FrameRecord>& frames = get_frames(input.first);
+      const auto frame = std::ranges::lower_bound(frames, input.second, {}, &FrameRecord::input_sequence);
+      if (frame != frames.end() && frame->display_us * 1us >= from_seconds(start_s) &&
+          frame->display_us * 1us < from_seconds(end_s)) {
+        sum += (frame->display_us - created_us) * 1us;
+        ++count;
+      }
+    }
+    return sum / count;
+  }
 
   void record_frame(std::size_t player_index, const FrameRecord& frame) override {
     frames_[player_index].push_back(frame);
@@ -27,6 +42,7 @@ class FrameLog final : public HistorySink {
   void record_input(std::size_t player_index, InputSequence sequence, InputKind /*kind*/, ByteView /*payload*/,
                     std::int64_t created_us) override {
     created_us_[{player_index, sequence}] = created_us;
+    frames_.try_emplace(player_index);
   }
   void record_acknowledgement(std::size_t player_index, InputSequence sequence, Tick /*tick*/,
                               std::int64_t ack_us) override {

@@ -180,6 +180,8 @@ TEST(Recovery, probes_that_waited_at_a_paused_site_cause_no_later_freeze) {
 
 TEST(Recovery, logic_outage_starts_one_round_of_probes) {
   Scenario scenario = create_street(4, 5);
+  // A slow reply would cause a retransmission within the round.
+  scenario.link.delay_per_km_ms = scenario.link.jitter_ms = 0;
   add_player(scenario, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(1s);

@@ -15,51 +15,61 @@ TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Strea
                   seal_time + get_state_transit_time(stream.get_status().feed_delay, stream.get_round_trip()));
 }
 
-std::optional<Duration> GapMeter::measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
-                                              const RequestLog& requests) {
+std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
+                                         const RequestLog& requests) {
   if (std::exchange(stream_epoch_, source.get_stream_epoch()) != source.get_stream_epoch() ||
       context.requested_tick - measured_tick_ > RequestLog::capacity) {
     skip_through(context.requested_tick);
   }
+  has_counted_pause_ = has_counted_pause_ && source.get_status().is_edge_late;
   while (measured_tick_ < context.requested_tick) {
     const SentRequest* sent = requests.find_request(measured_tick_ + 1);
-    const std::optional<Duration> delay = sent != nullptr ? measure_delay(now, context, source, *sent) : std::nullopt;
-    if (sent != nullptr && !delay) {
+    const std::optional<FrameArrival> arrival = find_arrival(now, context, source, measured_tick_ + 1);
+    if (sent != nullptr && !arrival) {
       break;
     }
     ++measured_tick_;
-    if (delay > gap_length_min) {
-      length_ = std::max(length_, *delay);
-    } else if (delay && length_ > Duration{}) {
-      return std::exchange(length_, {});
+    if (sent == nullptr) {
+      continue;
+    }
+    if (const Duration delay = measure_delay(context, source, *sent, *arrival); delay > gap_length_min) {
+      gap_ = delay > gap_.length ? Gap{delay, arrival->edge_delay > delay / 2} : gap_;
+    } else if (const Gap gap = std::exchange(gap_, {});
+               gap.length > Duration{} && !(gap.is_edge_pause && std::exchange(has_counted_pause_, true))) {
+      return gap;
     }
   }
   return std::nullopt;
 }
 
-std::optional<Duration> GapMeter::measure_delay(TimePoint now, const ClientContext& context, const Stream& source,
-                                                const SentRequest& sent) {
-  const FrameRequest& request = sent.request;
-  const TimePoint deadline = context.timeline.get_arrival_deadline(request.tick);
-  if (const std::optional<FrameArrival> arrival = source.find_arrival(request.tick)) {
-    // The edge has spent the slack on waiting for its feed, and then predicted the state.
-    const bool has_waited = arrival->state_tick + request.state_lag < request.tick && arrival->time <= deadline;
-    return has_waited ? Duration{} : arrival->time - get_earliest_arrival(context.timeline, source, sent);
-  }
-  if (now <= deadline || source.get_newest_tick() < request.tick) {
-    return std::nullopt;
-  }
-  if (!context.settings.tuning.is_retransmission_enabled) {
-    return Duration{};
+std::optional<FrameArrival> GapMeter::find_arrival(TimePoint now, const ClientContext& context, const Stream& source,
+                                                   Tick tick) {
+  std::optional<FrameArrival> arrival = source.find_arrival(tick);
+  if (arrival || now <= context.timeline.get_arrival_deadline(tick) || source.get_newest_tick() < tick) {
+    return arrival;
   }
   // A resend would have arrived within a round trip of the next frame that did.
-  TimePoint next_arrival_time = now;
-  for (Tick tick = request.tick + 1; tick <= std::min(source.get_newest_tick(), context.requested_tick); ++tick) {
-    if (const std::optional<FrameArrival> arrival = source.find_arrival(tick)) {
-      next_arrival_time = std::min(next_arrival_time, arrival->time);
-    }
+  FrameArrival next{.time = now};
+  for (Tick next_tick = tick + 1; next_tick <= std::min(source.get_newest_tick(), context.requested_tick);
+       ++next_tick) {
+    arrival = source.find_arrival(next_tick);
+    next = arrival && arrival->time <= next.time ? *arrival : next;
   }
-  return next_arrival_time + source.get_round_trip() - get_earliest_arrival(context.timeline, source, sent);
+  return FrameArrival{tick, tick, next.time + source.get_round_trip(), next.edge_delay, true};
+}
+
+Duration GapMeter::measure_delay(const ClientContext& context, const Stream& source, const SentRequest& sent,
+                                 const FrameArrival& arrival) {
+  const FrameRequest& request = sent.request;
+  const Duration delay = arrival.time - get_earliest_arrival(context.timeline, source, sent);
+  // The edge has spent the slack on waiting for its feed, and then predicted the state.
+  const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&
+                          arrival.time <= context.timeline.get_arrival_deadline(request.tick);
+  const Duration resend_time = source.get_round_trip() + (source.get_status().is_edge_late ? tick_period : Duration{});
+  // Lead is no remedy for a loss that parity would have repaired, or for any loss while resends are disabled.
+  const bool needs_parity = arrival.is_resent && (!context.settings.tuning.is_retransmission_enabled ||
+                                                  (!sent.has_parity && delay <= gap_length_min + resend_time));
+  return has_waited || needs_parity ? Duration{} : delay;
 }
 
 }  // namespace twinrender

@@ -9,28 +9,36 @@ namespace twinrender {
 [[nodiscard]] TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Stream& stream,
                                              const SentRequest& sent);
 
+struct Gap {
+  Duration length{};
+  bool is_edge_pause = false;
+};
+
 /// Measures the gaps of the displayed stream, as PlayoutController defines them. A frame's delay counts from its
-/// earliest arrival, so the lead does not affect it.
+/// earliest arrival, so the lead does not affect it. A period in which the edge is late counts as one pause, so
+/// recurring pauses earn lead and an overload does not.
 class GapMeter {
  public:
-  /// Evaluates the requested ticks in order, as far as their outcome is known. Returns the length of a gap that has
-  /// ended, if any.
-  [[nodiscard]] std::optional<Duration> measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
-                                                    const RequestLog& requests);
+  /// Evaluates the requested ticks in order, as far as their outcome is known. Returns a gap that has ended, if any.
+  [[nodiscard]] std::optional<Gap> measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
+                                               const RequestLog& requests);
   /// Discards the outstanding requests and the current gap.
   void skip_through(Tick tick) {
     measured_tick_ = tick;
-    length_ = {};
+    gap_ = {};
   }
 
  private:
-  /// Returns nothing while the frame may still arrive.
-  [[nodiscard]] static std::optional<Duration> measure_delay(TimePoint now, const ClientContext& context,
-                                                             const Stream& source, const SentRequest& sent);
+  /// Returns the frame's arrival, or that of the resend which it lacked. Returns nothing while it may still arrive.
+  [[nodiscard]] static std::optional<FrameArrival> find_arrival(TimePoint now, const ClientContext& context,
+                                                                const Stream& source, Tick tick);
+  [[nodiscard]] static Duration measure_delay(const ClientContext& context, const Stream& source,
+                                              const SentRequest& sent, const FrameArrival& arrival);
 
   StreamEpoch stream_epoch_ = 0;
   Tick measured_tick_ = 0;
-  Duration length_{};
+  Gap gap_;
+  bool has_counted_pause_ = false;  ///< Since the edge became late.
 };
 
 }  // namespace twinrender

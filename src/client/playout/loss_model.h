@@ -16,6 +16,8 @@ class LossModel {
   [[nodiscard]] double get_loss_share() const { return loss_share_; }
   /// True if the recent losses, outages aside, came at least two at a time on average.
   [[nodiscard]] bool is_bursty() const { return mean_burst_length_ >= 2; }
+  /// Returns the share of the frames that are lost at loss_share without parity.
+  [[nodiscard]] double get_lost_frame_share(double loss_share) const { return mean_data_shard_count_ * loss_share; }
   /// Returns the least parity count, from 1, with which at most residual_share of the frames are lost at loss_share.
   [[nodiscard]] int get_parity_count(double loss_share, double residual_share) const;
 

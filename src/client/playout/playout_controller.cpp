@@ -21,7 +21,13 @@ constexpr Duration clean_lead_max = 2 * tick_period - pose_sampling_time;
 constexpr Duration predictable_time = get_tick_duration(prediction_tick_count_max - 6);
 /// A site reports its median feed delay. Nearly every tick arrives within this of it.
 constexpr Duration feed_margin = 5ms;
-/// Covers the jitter between two gaps of one cause. Rounding the lead up to whole ticks adds half a tick on average.
+/// A round trip that exceeds the reference link's by more than this, decoding included, belongs to a long path.
+constexpr Duration excess_round_trip_max = 3500us;
+constexpr Duration long_path_memory = 3s;
+/// The further hosts and queues of a long or noisy path cause delays that are too rare to be learned in time. Such a
+/// path gets this much more slack, and twice as much near a handover.
+constexpr Duration path_margin = 20ms;
+/// Covers the jitter between two gaps of one cause.
 constexpr Duration gap_margin = 2ms;
 /// A handover changes the path, and with it a gap's phase against the ticks.
 constexpr Duration handover_gap_margin = 10ms;
@@ -42,8 +48,8 @@ constexpr Duration overdue_time_min = 8ms;
 /// a handover is protected as on a lossy link.
 constexpr double clean_loss_share = 0.001;
 constexpr double lossy_loss_share = 0.005;
-/// Resends cost no latency, so one burst turns them on for this long.
-constexpr Duration burst_memory = 20s;
+/// After a loss burst, the link counts as lossy for this long.
+constexpr Duration burst_memory = 12s;
 /// Most loss bursts are repaired without a gap, so the gaps would show only much later that some need a series of
 /// resends, which takes this long.
 constexpr Duration burst_repair_time = 35ms;
@@ -52,6 +58,12 @@ constexpr double residual_share = 1e-4;
 constexpr double handover_residual_share = 1e-6;
 /// A resend that fits into the slack repairs all but about one in this many of those.
 constexpr double resend_gain = 10;
+/// An edge gets no optional work for this long after it was late.
+constexpr Duration edge_lateness_memory = 3s;
+/// The spacing of a frame's shards measures the capacity, so a session's first frames have parity, and so have those
+/// within bottleneck_memory of a lack of bandwidth.
+constexpr std::uint64_t probe_frame_count = 20;
+constexpr Duration bottleneck_memory = 10s;
 constexpr std::uint8_t chain_tick_count_max = 60;
 
 std::int64_t count_started_ticks(Duration duration) {
@@ -65,6 +77,11 @@ void PlayoutController::record_queueing_delay(Duration queueing_delay) {
       (std::min(queueing_delay, queueing_delay_max) - mean_queueing_delay_) / averaging_sample_count;
 }
 
+void PlayoutController::record_frame(std::size_t data_shard_count) {
+  ++frame_count_;
+  losses_.record_frame(data_shard_count);
+}
+
 void PlayoutController::record_losses(TimePoint now, std::uint64_t loss_count) {
   burst_time_ = loss_count > 1 ? now : burst_time_;
   lost_datagram_count_ += loss_count;
@@ -74,8 +91,11 @@ void PlayoutController::record_losses(TimePoint now, std::uint64_t loss_count) {
 void PlayoutController::record_gap(TimePoint now, Duration length) {
   if (length <= base_slack + tuning_.latency_budget) {
     gaps_.record_gap(now, length, now - burst_time_ < burst_memory);
-    gap_time_ = now;
   }
+}
+
+void PlayoutController::record_decode_time(Duration decode_time) {
+  mean_decode_time_ += (std::min(decode_time, tick_period) - mean_decode_time_) / averaging_sample_count;
 }
 
 Duration PlayoutController::get_jitter_margin() const {
@@ -91,9 +111,25 @@ Duration PlayoutController::get_required_delay(Duration state_transit_time) cons
 }
 
 const RequestPlan& PlayoutController::plan_requests(TimePoint now, const PlayoutConditions& conditions) {
+  edge_lateness_time_ = conditions.is_edge_late ? now : edge_lateness_time_;
+  if (std::cmp_less_equal(conditions.budget.spare_shard_count, 2 * resend_extra_shard_count)) {
+    bottleneck_time_ = now;
+  }
   plan_timing(now, conditions);
   plan_protection(now, conditions);
   return plan_;
+}
+
+Duration PlayoutController::choose_path_slack(TimePoint now, const PlayoutConditions& conditions) {
+  if (conditions.excess_round_trip + mean_decode_time_ > excess_round_trip_max) {
+    long_path_time_ = now;
+  }
+  const bool is_noisy =
+      gaps_.update_forecast(now).recurring_length > base_slack ||
+      (conditions.expected_gap > Duration{} && conditions.expected_gap <= base_slack + tuning_.latency_budget);
+  return is_noisy || now - long_path_time_ < long_path_memory
+             ? base_slack + (conditions.is_near_handover ? 2 : 1) * path_margin
+             : Duration{};
 }
 
 Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditions& conditions) {
@@ -119,7 +155,8 @@ Duration PlayoutController::choose_gap_slack(TimePoint now, const PlayoutConditi
   if (now - burst_time_ < burst_memory && losses_.is_bursty() && may_resend(conditions)) {
     slack = std::max(slack, overdue_time_min + conditions.round_trip + burst_repair_time);
   }
-  slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), slack_max);
+  slack = std::min(std::max({slack, base_slack + conditions.budget.queueing_time, choose_path_slack(now, conditions)}),
+                   slack_max);
   if (conditions.is_near_handover || conditions.is_near_boundary) {
     slack = std::max(slack, base_slack + tuning_.handover_extra_lead);
   }
@@ -134,22 +171,24 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
   const Duration budget =
       std::max(tuning_.latency_budget,
                tuning_.handover_extra_lead > Duration{} ? tuning_.handover_extra_lead + tick_period : Duration{});
-  const Duration round_trip = conditions.round_trip;
+  // The round trip includes rendering and encoding. One thread decodes every stream.
+  const Duration decode_time = conditions.stream_count * mean_decode_time_;
+  const Duration round_trip = conditions.round_trip + decode_time;
+  const Duration state_transit_time = conditions.state_transit_time + decode_time;
   const Duration jitter_margin = get_jitter_margin();
   const Duration lead_min = round_trip + slack_min + jitter_margin / 2;
   Duration lead = std::min(round_trip + base_slack + jitter_margin, pose_age_max - conditions.latch_time);
   if (lead_min <= clean_lead_max) {
     lead = std::min(lead, clean_lead_max + jitter_margin);
   }
-  lead = std::max(lead, lead_min);
-  if (gap_slack_ > Duration{}) {
-    const Duration rounded_lead =
-        get_tick_duration(count_started_ticks(round_trip + gap_slack_ + pose_sampling_time)) - pose_sampling_time;
-    lead = std::max(lead, std::min(rounded_lead, round_trip + base_slack + budget));
-  }
+  // Only the state lag is rounded up to whole ticks. A pose thus reaches the edge after its state, and frames become
+  // due at their displays' random phases, not all at the arrival of a tick.
+  lead = std::max({lead, lead_min, round_trip + std::min(gap_slack_ + held_request_time, base_slack + budget)});
   // On a very long path, a late frame is better than a request that the edge cannot predict.
   lead = std::min(lead, conditions.presentation_delay + predictable_time);
-  plan_.downlink_margin = std::min(get_downlink_margin(), std::max(lead - round_trip, slack_min) / 2);
+  const Duration downlink_margin =
+      get_downlink_margin() + (now - long_path_time_ < long_path_memory ? path_margin / 2 : Duration{});
+  plan_.downlink_margin = decode_time + std::min(downlink_margin, std::max(lead - round_trip, slack_min) / 2);
   plan_.pose_lead = std::max(lead, plan_.pose_lead - release);
 
   // A gap without loss includes the held request's way to the edge. A frame does not depend on that, since the edge
@@ -158,9 +197,8 @@ void PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& cond
                        tuning_.handover_extra_lead == Duration{};
   const Duration state_slack = gap_slack_ - (is_held ? held_request_time : Duration{});
   const auto get_state_lag = [&](Duration presentation_delay) {
-    const std::int64_t clean_lag =
-        count_started_ticks(get_required_delay(conditions.state_transit_time) - presentation_delay);
-    const std::int64_t gap_lag = count_started_ticks(conditions.state_transit_time + state_slack - presentation_delay);
+    const std::int64_t clean_lag = count_started_ticks(get_required_delay(state_transit_time) - presentation_delay);
+    const std::int64_t gap_lag = count_started_ticks(state_transit_time + state_slack - presentation_delay);
     return std::min(static_cast<TickCount>(std::clamp(gap_lag, clean_lag, clean_lag + count_ticks(budget))),
                     state_lag_max);
   };
@@ -178,18 +216,33 @@ void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& 
   // Parity and resends use only spare bandwidth, so a loss that congestion has caused does not add to it.
   const ProtectionBudget& budget = conditions.budget;
   const int stream_count = conditions.stream_count;
-  const double loss_share =
-      std::max(losses_.get_loss_share(), conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
+  const bool is_edge_busy = now - edge_lateness_time_ < edge_lateness_memory;
+  const double loss_share = std::max(is_edge_busy ? 0 : losses_.get_loss_share(),
+                                     conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
+  const bool has_bursts = now - burst_time_ < burst_memory && !is_edge_busy;
+  const bool is_lossy = has_bursts || loss_share >= lossy_loss_share;
+  const bool has_spare_bandwidth = frame_count_ >= probe_frame_count && now - bottleneck_time_ >= bottleneck_memory;
+
   const Duration overdue_time = overdue_time_min + get_jitter_margin() / 2 + budget.transmission_time;
+  const Duration resend_time = overdue_time + conditions.round_trip;
   const bool should_resend = may_resend(conditions) &&
-                             (loss_share >= lossy_loss_share || gap_slack_ > Duration{} ||
-                              now - std::max(burst_time_, gap_time_) < burst_memory) &&
-
-                             plan_.pose_lead >= 2 * conditions.round_trip + overdue_time;
+                             (has_spare_bandwidth || is_lossy || conditions.expected_gap > Duration{}) &&
+                             plan_.pose_lead - conditions.round_trip >= resend_time;
   plan_.overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt;
+  plan_.should_repeat_inputs = should_resend && is_lossy;
+  plan_.should_repeat_requests =
+      loss_share >= lossy_loss_share && has_spare_bandwidth && !is_edge_busy && gap_slack_ == Duration{};
 
+  const Duration state_lead =
+      conditions.presentation_delay + get_tick_duration(static_cast<std::int64_t>(plan_.state_lag));
+  const Duration slack = std::min(plan_.pose_lead - conditions.round_trip, state_lead - conditions.state_transit_time);
+  // A resend is as late as a first transmission may be.
+  const bool needs_parity = !should_resend || !tuning_.is_adaptive_parity_enabled || !has_spare_bandwidth ||
+                            slack < resend_time + overdue_time || has_bursts ||
+                            losses_.get_lost_frame_share(loss_share) >= lossy_loss_share;
   const int preferred_count =
-      tuning_.is_adaptive_parity_enabled
+      !needs_parity ? 0
+      : tuning_.is_adaptive_parity_enabled
           ? losses_.get_parity_count(loss_share,
                                      (conditions.is_near_handover ? handover_residual_share : residual_share) *
                                          (should_resend ? resend_gain : 1))
@@ -204,7 +257,8 @@ void PlayoutController::plan_protection(TimePoint now, const PlayoutConditions& 
   const bool has_unrepaired_loss = should_resend
                                        ? conditions.is_codec_lossless && gaps_.update_forecast(now).is_unbounded
                                        : losses_.get_loss_share() >= lossy_loss_share;
-  const bool should_chain = !has_unrepaired_loss || budget.is_congested || budget.spare_shard_count <= 0;
+  const bool should_chain =
+      !has_unrepaired_loss || is_edge_busy || budget.is_congested || budget.spare_shard_count <= 0;
   plan_.unacknowledged_tick_count_max = should_chain ? chain_tick_count_max : 0;
 }
 

@@ -71,9 +71,10 @@ Duration PresentationTimeline::get_delay() const {
 void PresentationTimeline::correct_delay(Duration tolerance) {
   const Duration delay = get_delay();
   const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
-  // A repeated tick is a missed refresh, so it waits until drift has used up a whole tick.
+  // A repeated tick is a missed refresh, so it waits until drift has used up a tick, less the
+  // drift of one deferral.
   const bool is_pending = std::exchange(is_target_pending_, false);
-  const Duration delay_min = is_pending ? target_delay_ : target_delay_ - tick_period;
+  const Duration delay_min = is_pending ? target_delay_ : target_delay_ - tick_period + delay_headroom;
   const bool is_too_short = delay < delay_min - tolerance;
   if (is_too_short || delay > target_delay_ + phase_range + drift_tolerance + tolerance) {
     const Duration error = delay - (is_too_short && !is_pending ? delay_min + delay_headroom : target_delay_);
@@ -94,10 +95,6 @@ void PresentationTimeline::record_required_delay(TimePoint now, Duration require
   required_delays_.add_sample(now, required_delays_.has_value() ? required_delay : target_delay_);
   target_delay_ =
       std::clamp(required_delays_.get_value() + reach_margin_ + delay_headroom, default_delay, target_delay_);
-}
-
-Tick PresentationTimeline::get_tick_step_max() const {
-  return is_phase_locked() ? 1 : static_cast<Tick>(count_ticks(refresh_interval_)) + 1;
 }
 
 bool PresentationTimeline::is_phase_locked() const {

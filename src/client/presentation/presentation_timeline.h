@@ -42,8 +42,6 @@ class PresentationTimeline {
   /// Returns how long before a refresh the application asks for its frame.
   [[nodiscard]] Duration get_latch_time() const { return latch_time_; }
   [[nodiscard]] Duration get_refresh_interval() const { return refresh_interval_; }
-  /// Returns the most ticks that become due from one refresh to the next: above 1 on a display slower than the ticks.
-  [[nodiscard]] Tick get_tick_step_max() const;
   /// Changes with every correction.
   [[nodiscard]] std::uint8_t get_id() const { return id_; }
   [[nodiscard]] std::uint64_t get_clock_epoch() const { return clock_epoch_; }

@@ -39,7 +39,9 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     displayed_state_tick_ = frame->header.state_tick;
   }
   // A display slower than the ticks omits those before the next refresh's.
-  const Tick expired_tick = due_tick + (context_.timeline.get_tick_step_max().get_value() - 1);
+  const Tick expired_tick = std::max<Tick>(
+      due_tick,
+      subtract_saturated(context_.timeline.get_due_tick(display_time + context_.timeline.get_refresh_interval()), 1));
   for (const Stream* stream : attempts_.get_streams()) {
     if (stream != nullptr) {
       stream->get_decode_queue()->expire_through(expired_tick);
@@ -131,7 +133,7 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
     return;
   }
   const std::optional<SimilarityScores> scores = result.scores;
-  gate->add_pair(pair.source->header.tick, std::move(result), context_.timeline.get_tick_step_max());
+  gate->add_pair(pair.source->header.tick, std::move(result), pair.tick_step);
   if (observer_) {
     observer_({.tick = pair.source->header.tick,
                .source = pair.source->pixels,
@@ -156,7 +158,12 @@ DecodedFramePointer Presenter::find_displayable_frame(const Stream* stream, Tick
     return nullptr;
   }
   const Tick first_tick = std::max(displayed_tick_ + 1, resumption_tick_);
-  const DecodedFramePointer frame = stream->get_decode_queue()->find_frame(first_tick, due_tick);
+  DecodedFramePointer frame = stream->get_decode_queue()->find_frame(first_tick, due_tick);
+  // While all frames are late, one stays in reserve, or jitter around a refresh would skip one and then miss one.
+  if (frame != nullptr && frame->header.tick + 1 < due_tick) {
+    const DecodedFramePointer previous = stream->get_decode_queue()->find_frame(first_tick, frame->header.tick - 1);
+    frame = previous != nullptr ? previous : frame;
+  }
   return frame != nullptr && frame->header.state_tick >= displayed_state_tick_ ? frame : nullptr;
 }
 
@@ -209,7 +216,7 @@ void Presenter::pair_with_twin(const DecodedFramePointer& source_frame) {
     comparison->source_frame = source_frame;
   } else if (auto twin_frame = twin != nullptr ? twin->get_decode_queue()->find_frame(tick, tick) : nullptr) {
     comparison->gate.compare_state(source_frame->header, twin_frame->header);
-    pending_pair_ = {twin->get_stream_epoch(), source_frame, std::move(twin_frame)};
+    pending_pair_ = {twin->get_stream_epoch(), source_frame, std::move(twin_frame), tick - displayed_tick_};
     return;
   }
   if (observer_) {

@@ -34,6 +34,7 @@ class Presenter {
     StreamEpoch twin_epoch = 0;
     DecodedFramePointer source;
     DecodedFramePointer twin;
+    TickCount tick_step = 0;  ///< From the frame that was displayed before.
   };
 
   /// A frame that was displayed with a blend, and whose flicker is yet to be measured.

@@ -12,15 +12,23 @@ constexpr Duration busy_time_min = 40ms;
 constexpr int shard_count_min = 3;
 /// Exceeds the jitter and the resolution of the send times.
 constexpr Duration wait_time_min = 5ms;
-/// With fewer paired shards than this share of the bytes, nothing tells a longer path from a queue.
+/// With fewer paired shards than this share of the bytes, only rise_count_min rises tell a queue from a longer path.
 constexpr double paired_share_min = 0.1;
+constexpr int rise_count_min = 3;
 constexpr double busy_share_min = 0.4;
 
 }  // namespace
 
-void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacing) {
+void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacing, bool is_bottleneck_known) {
   if (arrival.frame_size > 0) {
     wait_time_ = std::max(arrival.excess_delay - spacing, Duration{});
+  }
+  if (arrival.excess_delay >= risen_delay_ + wait_time_min) {
+    risen_delay_ = arrival.excess_delay;
+    rise_count_ = is_bottleneck_known ? rise_count_min : rise_count_ + 1;
+  } else if (arrival.excess_delay < wait_time_min) {
+    risen_delay_ = {};
+    rise_count_ = 0;
   }
   if (wait_time_ == Duration{}) {
     all_shards_ = paired_shards_ = {};
@@ -44,8 +52,9 @@ void QueueEstimator::record_arrival(const ShardArrival& arrival, Duration spacin
 
 bool QueueEstimator::has_queue() const {
   return wait_time_ >= wait_time_min && busy_time_ >= busy_time_min && shard_count_ >= shard_count_min &&
-         (paired_shards_.size < paired_share_min * all_shards_.size ||
-          paired_shards_.ns >= busy_share_min * paired_shards_.size * get_ns_per_byte());
+         (paired_shards_.size < paired_share_min * all_shards_.size
+              ? rise_count_ >= rise_count_min
+              : paired_shards_.ns >= busy_share_min * paired_shards_.size * get_ns_per_byte());
 }
 
 }  // namespace twinrender

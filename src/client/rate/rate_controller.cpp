@@ -51,13 +51,16 @@ void RateController::record_arrival(TimePoint now, const ShardArrival& arrival) 
     dispersion_.add_sample(
         now, static_cast<double>(arrival.index_step * spacing.count()) / static_cast<double>(arrival.packet_size));
   }
-  queue_.record_arrival(arrival, spacing);
+  queue_.record_arrival(arrival, spacing, queue_measurement_.get_ns_per_byte(now) > 0);
   if (const std::optional<double> ns_per_byte = dispersion_.get_ns_per_byte(now)) {
     dispersion_measurement_ = {now, *ns_per_byte};
   }
   has_overflowed_ = has_overflowed_ && queue_.has_queue();
   if (queue_.has_queue()) {
     queue_measurement_ = {now, queue_.get_ns_per_byte()};
+  } else if (queue_.is_delay_rising()) {
+    // Probing pauses while a queue may be forming.
+    queue_measurement_.time += spacing;
   }
   ns_per_byte_ = std::max(
       {dispersion_measurement_.get_ns_per_byte(now), queue_measurement_.get_ns_per_byte(now), ns_per_byte_min});
@@ -156,7 +159,8 @@ bool RateController::can_carry_twin() const {
 
 std::uint8_t RateController::get_frame_rate() const {
   const double share = overload_.is_confirmed ? get_frame_share(1) : 1;
-  return static_cast<std::uint8_t>(std::max(share * ticks_per_second, frame_rate_min));
+  return static_cast<std::uint8_t>(
+      std::max(std::min<double>(share * ticks_per_second, frame_rate_max_), frame_rate_min));
 }
 
 std::uint32_t RateController::get_bitrate_kbit_per_s(int stream_count) const {
@@ -168,8 +172,8 @@ std::uint32_t RateController::get_bitrate_kbit_per_s(int stream_count) const {
 }
 
 Duration RateController::get_pacing_gap() const {
-  const int frame_rate = get_frame_rate();
-  return get_tick_duration((ticks_per_second - 1) / frame_rate) + Duration(std::llround(ns_per_byte_ * packet_size_));
+  return get_tick_duration(static_cast<std::int64_t>(count_omitted_ticks(get_frame_rate()))) +
+         Duration(std::llround(ns_per_byte_ * packet_size_));
 }
 
 }  // namespace twinrender

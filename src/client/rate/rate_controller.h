@@ -16,6 +16,9 @@ class RateController {
   void record_loss() { has_overflowed_ = is_congested(); }
   /// Call it once per tick. Otherwise a link that has stopped would be filled at the full rate until it returns.
   void record_silence(TimePoint now);
+  /// Sets the least StreamStatus::frame_rate_max of the streams.
+  void set_frame_rate_max(std::uint8_t frame_rate_max) { frame_rate_max_ = frame_rate_max; }
+  [[nodiscard]] bool is_limited_by_edge() const { return frame_rate_max_ < ticks_per_second; }
 
   /// Returns how many shards per tick fit beside the data shards of frame_count frames. Negative on overload.
   [[nodiscard]] int get_spare_shard_count(int frame_count) const;
@@ -78,6 +81,7 @@ class RateController {
   double frame_size_ = 0;
   double frame_size_deviation_ = 0;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
+  std::uint8_t frame_rate_max_ = ticks_per_second;
   bool has_overflowed_ = false;
   Overload overload_;
   Overload twin_overload_;

@@ -13,6 +13,8 @@ class RoundTripEstimator {
   void add_sample(TimePoint now, Duration round_trip, bool is_queued);
 
   [[nodiscard]] Duration get_round_trip() const { return least_.get_value(); }
+  /// Returns a value that the path's round trip is unlikely to be below. The least of a few samples includes jitter.
+  [[nodiscard]] Duration get_lower_bound() const;
   /// True if the last several round trips have all been well above the estimate.
   [[nodiscard]] bool is_delayed() const;
 
@@ -20,6 +22,7 @@ class RoundTripEstimator {
   WindowedMinimum<Duration> least_{1s};
   WindowedMinimum<Duration> recent_least_{120ms};
   std::uint32_t delayed_count_ = 0;
+  std::int64_t sample_count_ = 1;
 };
 
 }  // namespace twinrender

@@ -9,7 +9,7 @@ constexpr Duration pause_min = get_tick_duration(4);
 constexpr Duration resend_interval = 5ms;
 /// The least mean interval of those requests, so that they do not add much to the load of a host that is late.
 constexpr Duration resend_request_cost = 2 * tick_period;
-/// While resends are on, a new input is repeated this many times, or a loss burst would delay it by several ticks.
+/// On a lossy link, a new input is repeated this many times, or a loss burst would delay it by several ticks.
 constexpr int input_repeat_count = 6;
 /// A larger step back is a restart of the tick clock, not a correction of the timeline.
 constexpr TickCount correction_tick_count_max = 12;
@@ -22,6 +22,11 @@ constexpr int resend_time_ratio = 4;
 TimePoint FrameRequester::send_requests(TimePoint now) {
   const PresentationTimeline& timeline = context_.timeline;
   context_.rate.record_silence(now);
+  std::uint8_t frame_rate_max = ticks_per_second;
+  for (const Stream* stream : attempts_.get_streams()) {
+    frame_rate_max = stream != nullptr ? std::min(frame_rate_max, stream->get_status().frame_rate_max) : frame_rate_max;
+  }
+  context_.rate.set_frame_rate_max(frame_rate_max);
   record_gaps(now);
   const PlayoutConditions conditions = get_conditions(now);
   const RequestPlan& plan = context_.playout.plan_requests(now, conditions);
@@ -42,9 +47,15 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
     send_updates(now, plan);
   }
   const TimePoint update_time = std::min(timeline.get_arrival_deadline(requested_tick + 1) - lead, repeat_inputs(now));
-  return plan.overdue_time
-             ? std::min(update_time, request_resends(now, *plan.overdue_time, conditions.budget.transmission_time))
-             : update_time;
+  // The frames that a late client misses are probably in its socket.
+  if (now - resend_interval > wake_time_) {
+    resend_check_time_ = std::max(resend_check_time_, now + resend_interval);
+  }
+  wake_time_ =
+      plan.overdue_time
+          ? std::min(update_time, request_resends(now, *plan.overdue_time, conditions.budget.transmission_time))
+          : update_time;
+  return wake_time_;
 }
 
 void FrameRequester::record_gaps(TimePoint now) {
@@ -54,9 +65,11 @@ void FrameRequester::record_gaps(TimePoint now) {
     gap_meter_.skip_through(context_.requested_tick);
     return;
   }
-  while (const std::optional<Duration> gap = gap_meter_.measure_gap(now, context_, *source, requests_)) {
-    context_.playout.record_gap(now, *gap);
-    context_.stalls.record_gap(now, *gap);
+  while (const std::optional<Gap> gap = gap_meter_.measure_gap(now, context_, *source, requests_)) {
+    context_.playout.record_gap(now, gap->length);
+    if (!gap->is_edge_pause) {
+      context_.stalls.record_gap(now, gap->length);
+    }
   }
 }
 
@@ -76,6 +89,11 @@ PlayoutConditions FrameRequester::get_conditions(TimePoint now) const {
   for (const Stream* stream : attempts_.get_streams()) {
     if (stream != nullptr) {
       conditions.round_trip = std::max(conditions.round_trip, stream->get_round_trip());
+      conditions.is_edge_late = conditions.is_edge_late || stream->get_status().is_edge_late;
+      const double distance_m = get_distance_m(context_.selector.get_filter().predict_position(now),
+                                               context_.selector.get_projection().project(stream->get_site().position));
+      conditions.excess_round_trip = std::max(
+          conditions.excess_round_trip, stream->get_round_trip_lower_bound() - get_reference_round_trip(distance_m));
     }
   }
   conditions.state_transit_time = attempts_.get_state_transit_time();
@@ -107,17 +125,20 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
   update.timeline_id = timeline_id_ + pause_count_;
   update.request = create_request(now, plan);
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
-  if (tick % context_.uplink.get_update_interval() != 0) {
+  update.frame_rate = context_.rate.get_frame_rate();
+  const bool is_rendered = is_tick_rendered(tick, update.frame_rate, context_.settings.credentials.token.session_id);
+  // An update costs an overloaded edge a part of what the omitted frame saves.
+  if (++unsent_update_count_ < context_.uplink.get_update_interval() ||
+      (!is_rendered && context_.rate.is_limited_by_edge())) {
     return;
   }
+  unsent_update_count_ = 0;
   update.bitrate_kbit_per_s = context_.rate.get_bitrate_kbit_per_s(
       attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1);
-  update.frame_rate = context_.rate.get_frame_rate();
-  update.seal_budget_ms = static_cast<std::uint8_t>(std::clamp<std::int64_t>(
-      (context_.timeline.get_delay() - plan.downlink_margin / 2) / 1ms, 0, update.seal_budget_ms));
+  update.seal_budget_ms = to_saturated_ms(context_.timeline.get_delay() - plan.downlink_margin / 2);
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
-  if (is_tick_rendered(tick, update.frame_rate)) {
-    requests_.add_request({update.request, now});
+  if (is_rendered) {
+    requests_.add_request({update.request, now, plan.parity_count > 0});
   }
   update.may_request_resend = plan.overdue_time.has_value();
   // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
@@ -142,6 +163,10 @@ void FrameRequester::send_updates(TimePoint now, const RequestPlan& plan) {
       stream->send_message(poses_.get_history());
     }
     stream->send_message(message);
+    if (plan.should_repeat_requests) {
+      stream->send_message(
+          ResendRequest{{update.request}, update.send_time, to_saturated_ms(stream->get_round_trip())});
+    }
   }
 }
 
@@ -149,7 +174,7 @@ TimePoint FrameRequester::send_inputs(TimePoint now) {
   // Further inputs of the same tick wait for its update, which bounds the packet rate.
   if (std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
     send_input_batch();
-    input_repeat_count_ = context_.playout.get_plan().overdue_time ? input_repeat_count : 0;
+    input_repeat_count_ = context_.playout.get_plan().should_repeat_inputs ? input_repeat_count : 0;
     input_repeat_time_ = now + resend_interval;
   }
   return input_repeat_count_ > 0 ? input_repeat_time_ : never;
@@ -193,10 +218,12 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
     }
     // A path that delays by more than the slack would deliver every request, and every resend too late.
     const Duration slack = context_.playout.get_plan().pose_lead - stream->get_round_trip();
-    if (std::max(context_.rate.get_excess_delay(), now - stream->get_receive_time() - tick_period) > slack) {
+    if (std::max(context_.rate.get_excess_delay(), now - stream->get_receive_time() - tick_period) > slack ||
+        stream->is_delayed()) {
       continue;
     }
-    ResendRequest resend;
+    ResendRequest resend{.send_time = now.time_since_epoch(),
+                         .round_trip_ms = to_saturated_ms(stream->get_round_trip())};
     const std::optional<FrameArrival> newest = stream->find_arrival(stream->get_newest_tick());
     const Tick expired_tick = context_.timeline.get_tick_at_deadline(now + stream->get_round_trip());
     const Tick settled_tick = std::max<Tick>({stream->get_feedback().decoded_tick, first_frame->tick,
@@ -204,7 +231,9 @@ TimePoint FrameRequester::request_resends(TimePoint now, Duration overdue_time, 
     for (Tick tick = settled_tick + 1; tick <= context_.requested_tick; ++tick) {
       const SentRequest* sent = requests_.find_request(tick);
       // A frame that has missed its refresh is still needed by the later ones that have arrived and reference it.
-      const bool is_needed = tick > expired_tick || tick < stream->get_newest_tick();
+      // At a late edge, a frame is probably still queued unless a later one has arrived.
+      const bool is_needed =
+          (tick > expired_tick && !stream->get_status().is_edge_late) || tick < stream->get_newest_tick();
       if (sent == nullptr || !is_needed || stream->has_frame(tick)) {
         continue;
       }

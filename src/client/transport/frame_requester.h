@@ -37,6 +37,8 @@ class FrameRequester {
   std::uint8_t timeline_id_ = 0;
   std::uint8_t pause_count_ = 0;  ///< Of pauses in the updates, with wraparound.
   TimePoint update_time_ = distant_past;
+  int unsent_update_count_ = 0;
+  TimePoint wake_time_ = never;  ///< The last result of send_requests().
   TimePoint resend_check_time_ = distant_past;
   BurstAllowance resend_allowance_{3s};
   Tick requested_state_tick_ = 0;

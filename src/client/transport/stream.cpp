@@ -62,7 +62,8 @@ void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
   context_.session.record_frame(header, context_.events);
   context_.playout.record_frame(get_shard_layout(shard.payload_size, shard_size_max).data_count);
   first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
-  arrivals_[shard.tick % arrivals_.size()] = {shard.tick, header.state_tick, now};
+  arrivals_[shard.tick % arrivals_.size()] = {shard.tick, header.state_tick, now, header.edge_delay_ms * 1ms,
+                                              shard.index >= shard.shard_count};
   newest_tick_ = std::max(newest_tick_, shard.tick);
   context_.is_session_open = true;
   handle_status(now, assembled->status);
@@ -102,8 +103,8 @@ void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClo
   if (is_valid_reading(clock)) {
     context_.uplink.record_delay(now, clock.tick_time - (now.time_since_epoch() - round_trip));
   }
-  // A standing queue or a longer path is not jitter.
-  if (!round_trip_.is_delayed()) {
+  // A standing queue, a longer path or a late edge is not jitter.
+  if (!round_trip_.is_delayed() && !status_.is_edge_late) {
     context_.playout.record_queueing_delay(round_trip - get_round_trip());
   }
   if (const std::optional<Duration> path_delay = context_.clock_filter.get_path_delay(now, clock, round_trip)) {

@@ -16,6 +16,8 @@ struct FrameArrival {
   Tick tick = 0;
   Tick state_tick = 0;
   TimePoint time;
+  Duration edge_delay{};  ///< See FrameHeader::edge_delay_ms.
+  bool is_resent = false;
 };
 
 /// The client's connection to one render instance.
@@ -68,6 +70,9 @@ class Stream {
   [[nodiscard]] std::uint32_t get_site_update_checksum() const { return site_update_checksum_; }
   /// Returns the path's least round trip.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_round_trip(); }
+  [[nodiscard]] Duration get_round_trip_lower_bound() const { return round_trip_.get_lower_bound(); }
+  /// See RoundTripEstimator.
+  [[nodiscard]] bool is_delayed() const { return round_trip_.is_delayed(); }
 
  private:
   void handle_shard(TimePoint now, const FrameShard& shard);
