@@ -21,8 +21,15 @@ had passed its old value.
 - A majority's, and the leader's after 2 s without one: the first version. A review of it found that a diverged leader
   with one voter down would commit the wrong hash. The healthy follower, the returning voter and even the restarted leader
   would then all halt at every replay: two tolerable faults would stop the city for good.
-- **A majority's, and the leader's only once all voters have reported.** In an open tie the follower that differs stops
-  feeding, which is reversible, so edges see one world. `tie_keeps_one_world_served_until_the_third_voter_decides` plays it.
+- A majority's, and the leader's only once all voters have reported. In an open tie the follower that differs stopped
+  feeding. So with one voter down, every site showed a diverged leader's world without limit, and the displayed taps then
+  fell from 445 to 254 without an event.
+- Feeding only within 1 s of a verified hash: a voter that replays its log beside a dead one would stop the city. Not built.
+- **Only a majority's.** Nodes pass on the tick of any disagreement. After 1 s none feeds, and the leader seals nothing,
+  so no session expires and the log does not grow. The wrong world was displayed for 1.5 s, predicted frames included.
+
+Every client that played during a divergence gets the correction event, also at a site with a healthy feed. Telling them
+apart would need a hash history on each node and edge, which is lost in the restart that repairs the node.
 
 A halted node could keep voting, which would keep a quorum. Its log would then grow without snapshots, by 2.6 MB/s in a
 city, so it leaves Raft. It keeps answering rejoin gates, or it would block its peers' restarts.

@@ -64,3 +64,14 @@ was committed, which would have halted every healthy node for good.
 Seed 50555 on 5 voters elects no leader for 5 s. Voters 4 and 5 restart on empty disks while 3 and 4 cannot send to 1
 and 2. Voter 5 reaches every voter, so 1, 2 and 5 count as a quorum. Voter 4 could not learn the cluster id from a
 majority, so it did not answer voter 5's rejoin gate. An empty node now answers without an id.
+
+## Stricter oracles
+
+| Before | Now |
+| --- | --- |
+| After a restore, any reason could end a session. | Only `session_rolled_back`, unless another process exists. Each start must say rightly whether it resumed. |
+| A cold copy could revive inputs up to 30 ticks beyond the time since its last commit. | Up to the highest tick in the copied logs. |
+| A diverged node could apply 300 entries, and any number without a quorum against it. | 120 in any case. |
+
+`no_epoch_check` and its seam in the product are removed. `invariant_checker_test.cpp` shows that the check for a revived
+instance fails. Of 200 seeds on 3 voters, 28 abandon a command and 24 reach an undecided dispute.

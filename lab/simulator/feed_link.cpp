@@ -34,7 +34,7 @@ void FeedLink::set_target(SimulatedLogicNode* logic_node) {
   }
 }
 
-void FeedLink::supervise() {
+void FeedLink::check_connection() {
   if (logic_node_ == nullptr) {
     return;
   }

@@ -30,7 +30,7 @@ class FeedLink {
   void throttle(double kbit_per_s) { to_edge_.kbit_per_s = kbit_per_s; }
   void set_delay(Duration delay) { delay_ = delay; }
   /// Opens, resumes and times out the connection. Call it every few milliseconds.
-  void supervise();
+  void check_connection();
 
  private:
   struct Direction {

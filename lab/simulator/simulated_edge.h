@@ -26,7 +26,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   /// The spare links come last.
   [[nodiscard]] std::deque<FeedLink>& get_feed_links() { return feed_links_; }
   /// Call it every few milliseconds.
-  void supervise_feed_links() { std::ranges::for_each(feed_links_, &FeedLink::supervise); }
+  void supervise_feed_links() { std::ranges::for_each(feed_links_, &FeedLink::check_connection); }
   /// Limits the rate at which each logic node sends to this edge. 0 removes the limit.
   void throttle_feed(double kbit_per_s);
   [[nodiscard]] bool is_feed_throttled() const { return is_feed_throttled_; }

@@ -113,7 +113,12 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
   check_new_file(save_path);
   check_writable_directory(fs::absolute(save_path.empty() ? path : save_path).parent_path());
   if (const Tick earlier_tick = leader.replica.replaced_world_tick; earlier_tick != 0) {
-    save_replaced_world(admin, get_default_path(earlier_tick), false, timeout);
+    fs::path earlier_path = get_default_path(earlier_tick);
+    // The earlier command may have been interrupted between its save and its release.
+    while (fs::exists(earlier_path)) {
+      earlier_path += ".copy";
+    }
+    save_replaced_world(admin, earlier_path, false, timeout);
   }
   const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout);
   try {

@@ -11,6 +11,18 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration backup_poll_interval = 50ms;
 
+/// Converts the snapshot to the current format, so that the log gets nothing that a migration drops.
+Backup migrate_backup(Backup backup, const Game& game) {
+  LogicState state(game.get_profile(), game.get_logic());
+  try {
+    state.restore_snapshot(backup.snapshot);
+  } catch (const InvariantError& error) {
+    throw InputError(fmt::format("the backup is unreadable: {}", error.what()));
+  }
+  backup.snapshot = state.save_snapshot();
+  return backup;
+}
+
 }  // namespace
 
 Bytes BackupService::create_backup() {
@@ -43,10 +55,10 @@ Bytes BackupService::wait_for_backup(const std::function<std::optional<Backup>()
   throw std::runtime_error(fmt::format("the log has verified no state within {} s", backup_timeout / 1s));
 }
 
-void BackupService::start_restore(const RestoreOptions& options, Bytes file) {
-  Backup decoded = decode_backup(file);
+void BackupService::start_restore(const RestoreOptions& options, ByteView file) {
+  Backup decoded = migrate_backup(decode_backup(file), game_);
   const Tick backup_tick = decoded.tick;
-  RestoreRequest request{options.restore_id, options.is_staged, std::move(file)};
+  RestoreRequest request{options.restore_id, options.is_staged, encode_backup(decoded)};
   submit_operator_request(
       local_node_, node_,
       [this, options, backup = std::move(decoded), request = std::move(request)](OperatorRequests& requests) mutable {

@@ -13,14 +13,14 @@ namespace twinrender {
 /// threads, which also encode and verify the file, so that the event loop keeps its deadlines.
 class BackupService {
  public:
-  BackupService(LocalNode& local_node, LogicNode& node, EventLog& log)
-      : local_node_(local_node), node_(node), log_(log) {}
+  BackupService(LocalNode& local_node, LogicNode& node, const Game& game, EventLog& log)
+      : local_node_(local_node), node_(node), game_(game), log_(log) {}
 
   /// Each blocks until the log has verified the state, and returns the backup file.
   [[nodiscard]] Bytes create_backup();
   [[nodiscard]] Bytes fetch_replaced_world();
   /// These throw InputError if the node refuses the request.
-  void start_restore(const RestoreOptions& options, Bytes file);
+  void start_restore(const RestoreOptions& options, ByteView file);
   void continue_restore(std::uint64_t restore_id, TimePoint deadline);
   void release_replaced_world(Tick tick, TimePoint deadline);
 
@@ -29,6 +29,7 @@ class BackupService {
 
   LocalNode& local_node_;
   LogicNode& node_;
+  const Game& game_;
   EventLog& log_;
   std::mutex backup_mutex_;
 };

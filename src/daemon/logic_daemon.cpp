@@ -88,7 +88,7 @@ class LogicDaemon {
             [this](const std::string& cause) { log_.log_event("disk_record_unavailable", {{"cause", cause}}); }),
         node_(Clock::now(), make_settings(cluster, config, should_bootstrap, disk_record_), game, disk_, *network_,
               *network_),
-        backup_service_(local_node_, node_, log_),
+        backup_service_(local_node_, node_, game, log_),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
     network_->set_receiver(node_);
   }

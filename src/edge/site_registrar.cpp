@@ -29,18 +29,18 @@ void SiteRegistrar::handle_lease(const SiteLease& lease, Tick entry_tick) {
   if (lease.owner.boot_id == boot_id_) {
     registration_.ownership = lease.is_removed ? SiteOwnership::removed : SiteOwnership::owned;
     has_owned_ = true;
-    rival_.reset();
-  } else if (!rival_ || rival_->first != lease.owner.boot_id) {
+    other_owner_.reset();
+  } else if (!other_owner_ || other_owner_->first != lease.owner.boot_id) {
     registration_.ownership = SiteOwnership::pending;
-    rival_ = {lease.owner.boot_id, entry_tick};
-  } else if (lease.owner.request_tick > rival_->second) {
+    other_owner_ = {lease.owner.boot_id, entry_tick};
+  } else if (lease.owner.request_tick > other_owner_->second) {
     // A delayed renewal of a predecessor cannot name a tick that was committed after this edge had started.
     registration_.ownership = has_owned_ ? SiteOwnership::lost : SiteOwnership::duplicate;
   }
 }
 
 bool SiteRegistrar::is_displaced() const {
-  return rival_ && (registration_.ownership != SiteOwnership::pending || registration_.owner != site_);
+  return other_owner_ && (registration_.ownership != SiteOwnership::pending || registration_.owner != site_);
 }
 
 }  // namespace twinrender

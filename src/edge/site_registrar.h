@@ -44,7 +44,7 @@ class SiteRegistrar {
   bool has_owned_ = false;
   bool is_answer_pending_ = false;  ///< The last command may have been lost.
   /// The other edge that holds the lease, and the tick at which this one learned of it.
-  std::optional<std::pair<BootId, Tick>> rival_;
+  std::optional<std::pair<BootId, Tick>> other_owner_;
   TimePoint submit_time_ = distant_past;
 };
 

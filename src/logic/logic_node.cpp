@@ -202,7 +202,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       start_leading(status.term);
     }
     feed_.set_cluster_id(cluster_id_);
-    feed_.set_members(consensus_.get_members());
+    if (std::exchange(fed_members_index_, status.applied_index) != status.applied_index) {
+      feed_.set_members(consensus_.get_members());
+    }
     feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());
     if (const ClockFloor& floor = state_.get_clock_floor(); sequencer_) {
       clock_.enforce_floor(now_, get_leader_epoch(), floor.generation_offset,
@@ -299,6 +301,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   Replica replica_;
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;
+  std::uint64_t fed_members_index_ = 0;  ///< The applied index at which feed_ last got the membership.
   ReplicaReports reports_;
   LogicClock clock_;
   FeedServer feed_;

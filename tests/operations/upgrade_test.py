@@ -67,6 +67,15 @@ class UpgradeTest(ProcessFixture):
         self.assertIn(HOTSPOT_CENTER, (self.cluster_directory / "world.backup").read_bytes())
         self.assertNotIn(HOTSPOT_CENTER, (self.directory / "new.backup").read_bytes())
 
+    def test_backup_of_the_second_release_is_restored_whole_except_for_hotspots(self) -> None:
+        with tarfile.open(DATA_DIRECTORY / "cluster-7415513.tar.xz") as archive:
+            archive.extractall(self.directory / "release")
+        self.start_cluster([1])
+        self.run_command("restore", self.directory / "release" / "world.backup")
+        self.assertEqual(self.get_statistic(1, "session_count"), 10)
+        log = b"".join(path.read_bytes() for path in self.get_data_directory(1).glob("log-*"))
+        self.assertEqual((b"TWRB" in log, HOTSPOT_CENTER in log), (True, False))
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -42,7 +42,7 @@ void SnapshotWriter::advance_backup() {
 }
 
 void SnapshotWriter::append_backup_part() {
-  if (state_.append_snapshot_part(backup_->snapshot)) {
+  if (state_.append_snapshot_part(backup_->snapshot, true)) {
     target_ = Target::none;
   }
 }

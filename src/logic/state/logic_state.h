@@ -61,7 +61,8 @@ class LogicState {
   /// Equal states give equal bytes.
   [[nodiscard]] Bytes save_snapshot() const;
   /// Appends the next part of a snapshot of the state as it was at the first part. Returns true after the last one.
-  bool append_snapshot_part(Bytes& output);
+  /// A backup omits the replaced world.
+  bool append_snapshot_part(Bytes& output, bool is_backup = false);
   /// Throws InvariantError if snapshot is malformed or has an unknown version.
   void restore_snapshot(ByteView snapshot);
 
@@ -94,7 +95,7 @@ class LogicState {
   [[nodiscard]] const StallRegistry& get_stalls() const { return stalls_; }
 
  private:
-  void write_snapshot_header(Bytes& output) const;
+  void write_snapshot_header(Bytes& output, bool is_backup) const;
   void prefetch_inputs(const InputPreview& inputs) const;
   void apply_input(const InputCommand& command, ByteView payload);
   void apply_command(const AttachCommand& command);

@@ -11,33 +11,34 @@ constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
 
 }  // namespace
 
-void LogicState::write_snapshot_header(Bytes& output) const {
+void LogicState::write_snapshot_header(Bytes& output, bool is_backup) const {
   WireWriter writer(output);
   writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
   sites_.save(writer);
   writer(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
   stalls_.save(writer);
-  writer(replaced_world_);
+  const std::optional<ReplacedWorld> no_world;
+  writer(is_backup ? no_world : replaced_world_);
   output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
                  entities_.get_entity_count() * snapshot_bytes_per_entity);
 }
 
 Bytes LogicState::save_snapshot() const {
   Bytes snapshot;
-  write_snapshot_header(snapshot);
+  write_snapshot_header(snapshot, false);
   WireWriter writer(snapshot);
   sessions_.save(writer);
   entities_.save(writer);
   return snapshot;
 }
 
-bool LogicState::append_snapshot_part(Bytes& output) {
+bool LogicState::append_snapshot_part(Bytes& output, bool is_backup) {
   if (const std::optional<Bytes> remainder = std::exchange(snapshot_remainder_, std::nullopt)) {
     output.insert(output.end(), remainder->begin(), remainder->end());
     return true;
   }
   if (!is_snapshot_started_) {
-    write_snapshot_header(output);
+    write_snapshot_header(output, is_backup);
     sessions_.start_snapshot();
     entities_.start_snapshot();
   }
