@@ -15,7 +15,8 @@ namespace {
 
 constexpr TickCount warmup_tick_count = 300;
 constexpr int measured_tick_count = 600;
-constexpr std::uint64_t fed_edge_count = 150;
+constexpr std::size_t players_per_server = 56;
+constexpr std::size_t feed_node_count = 12;
 constexpr std::size_t retained_version_count = 16;
 
 double read_cpu_time_us() {
@@ -41,8 +42,10 @@ void measure_stage(benchmark::State& state, const std::string& name, const auto&
 
 struct WarmCity {
   explicit WarmCity(const benchmark::State& arguments)
-      : size{static_cast<std::size_t>(arguments.range(0)), static_cast<std::size_t>(arguments.range(1)),
-             static_cast<std::size_t>(arguments.range(2))} {
+      : size{.player_count = static_cast<std::size_t>(arguments.range(0)),
+             .site_count = static_cast<std::size_t>(arguments.range(1)),
+             .crowd_player_count = static_cast<std::size_t>(arguments.range(2)),
+             .players_per_server = players_per_server} {
     while (logic.get_tick() < SyntheticCity::join_tick_count + warmup_tick_count) {
       apply_commands(generate_commands());
     }
@@ -50,7 +53,7 @@ struct WarmCity {
 
   Bytes generate_commands() {
     Bytes records;
-    for (std::uint64_t edge_index = 0; edge_index < size.edge_count; ++edge_index) {
+    for (std::uint64_t edge_index = 0; edge_index < generator.get_edge_count(); ++edge_index) {
       if (logic.get_tick() < SyntheticCity::join_tick_count) {
         generator.append_joins(edge_index, logic.get_tick(), records);
       } else {
@@ -71,19 +74,23 @@ struct WarmCity {
   UpdateBuilder builder{logic};
 };
 
-/// A node that leads and also feeds the 150 edges around the center.
+/// A node that leads and also feeds one in feed_node_count of the edges.
 void run_logic_tick(benchmark::State& state) {
   WarmCity city(state);
-  const std::uint64_t first_edge = city.generator.get_central_edge().get_value() - fed_edge_count / 2;
+  std::vector<BootId> boot_ids;
+  for (std::size_t index = 0; index < city.generator.get_edge_count(); index += feed_node_count) {
+    boot_ids.emplace_back(index);
+  }
+  state.counters["edges"] = boot_ids.size();
   const auto take_updates = [&] {
     std::size_t size = 0;
-    for (BootId boot_id = first_edge; boot_id < first_edge + fed_edge_count; ++boot_id) {
+    for (const BootId boot_id : boot_ids) {
       size += city.builder.take_update(boot_id, 1, {}).size();
     }
     return size;
   };
   const double subscribe_us = measure_cpu_time_us([&] {
-    for (BootId boot_id = first_edge; boot_id < first_edge + fed_edge_count; ++boot_id) {
+    for (const BootId boot_id : boot_ids) {
       city.builder.add_edge(boot_id);
     }
     state.counters["subscribe_bytes"] = take_updates();

@@ -95,10 +95,20 @@ struct FeedInput {
 /// The changes of one cell. A cell that the edge does not hold counts as empty.
 struct CellChange {
   std::uint64_t cell_key = 0;
-  absl::InlinedVector<std::uint64_t, 4> removed_ids;
-  ByteView entities;  ///< The new and changed entities, each as the bytes of its struct.
+  ByteView edits;  ///< See world/cell_edits.h.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.cell_key, self.removed_ids, self.entities); }
+  /// The column and the row of cell_key are near 0, so each is encoded as a Varint of its zigzag code.
+  template <typename Self>
+  static void visit_fields(Self& self, auto& visit) {
+    const auto encode = [](std::uint32_t index) { return Varint{index << 1U ^ (0 - (index >> 31U))}; };
+    Varint column = encode(self.cell_key >> 32U);
+    Varint row = encode(self.cell_key);
+    visit(column, row, self.edits);
+    if constexpr (!std::is_const_v<Self>) {
+      const auto decode = [](std::uint32_t code) { return std::uint64_t{code >> 1U ^ (0 - (code & 1U))}; };
+      self.cell_key = decode(column.value) << 32U | decode(row.value);
+    }
+  }
 };
 
 /// A session at the end of a tick in which its instances on the edge changed.

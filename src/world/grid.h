@@ -37,6 +37,8 @@ class Grid {
   }
 
   [[nodiscard]] std::int32_t get_view_range_cm() const { return view_range_cm_; }
+  /// In grid units.
+  [[nodiscard]] std::int32_t get_cell_size() const { return cell_size_; }
   [[nodiscard]] SquaredDistance get_cell_area() const { return cell_size_ * cell_size_; }
   /// Returns true if a neighborhood covers range_cm and its distances are not rounded.
   [[nodiscard]] bool is_exact_within(std::int32_t range_cm) const {
@@ -50,6 +52,14 @@ class Grid {
 
   [[nodiscard]] CellKey get_cell_key(WorldPosition position) const {
     return make_key(split(position.east_cm).index, split(position.north_cm).index);
+  }
+
+  /// Returns how many grid units position lies east and north of the lower bounds of the cell of key.
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> get_offset(CellKey key, WorldPosition position) const {
+    const auto subtract_bound = [&](std::int32_t coordinate_cm, CellKey index) {
+      return (coordinate_cm >> unit_shift_) - std::int64_t{static_cast<std::int32_t>(index)} * cell_size_;
+    };
+    return {subtract_bound(position.east_cm, key >> 32U), subtract_bound(position.north_cm, key)};
   }
 
   [[nodiscard]] PackedPosition pack_position(WorldPosition position) const {

@@ -2,8 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cstring>
 
-#include "world/entity_records.h"
+#include "twinrender/game.h"
 
 namespace twinrender {
 
@@ -28,7 +29,7 @@ inline std::uint64_t hash_bytes(ByteView bytes) {
 /// The hash of a set of entities is the wrapping sum of these values, so it is incremental and independent of order.
 inline std::uint64_t hash_entity(const Entity& entity) {
   static_assert(std::has_unique_object_representations_v<Entity>);
-  return hash_bytes(view_entity_records({&entity, 1}));
+  return hash_bytes({reinterpret_cast<const std::uint8_t*>(&entity), sizeof entity});
 }
 
 }  // namespace twinrender

@@ -160,6 +160,103 @@ TEST(WorldVersion, equals_brute_force_on_every_instruction_set) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+/// Edge 0 has the first few sessions, edge 1 has their twins, and the others' edge is not fed.
+class Crowd : public ReplicaSet {
+ public:
+  static constexpr std::uint64_t viewer_count = 6;
+
+  Crowd(std::uint64_t session_count, std::int32_t extent_cm, std::int32_t view_range_cm = 15'000)
+      : ReplicaSet(view_range_cm), session_count_(session_count) {
+    std::vector<Command> commands;
+    for (SessionId id = 1; id <= session_count; ++id) {
+      commands.emplace_back(make_join(id, id <= viewer_count ? 0 : edge_count, draw_position({}, extent_cm)));
+      if (id <= viewer_count) {
+        commands.emplace_back(AttachCommand{id, 2, 1, 1});
+      }
+    }
+    run_tick(commands);
+  }
+
+  /// Moves each session for which should_move(avatar) holds by up to step_cm along each axis.
+  void move_sessions(std::int32_t step_cm, const auto& should_move) {
+    std::vector<Command> commands;
+    for (SessionId id = 1; id <= session_count_; ++id) {
+      if (const Entity& avatar = *state.get_entities().find_entity(id); should_move(avatar)) {
+        const InputSequence last = find_session(id)->inputs.input_sequence;
+        commands.emplace_back(
+            InputCommand{id, last + 1, last, MarkerGame::encode_position(draw_position(avatar.position, step_cm))});
+      }
+    }
+    run_tick(commands);
+  }
+
+  void expect_exact_views() {
+    for (SessionId id = 1; id <= viewer_count; ++id) {
+      const Entity avatar = *state.get_entities().find_entity(id);
+      std::vector<Entity> expected =
+          copy_entities(state.get_entities().find_nearest(avatar.position, game.get_profile().view_range_cm, 65));
+      std::erase(expected, avatar);
+      expected.resize(std::min<std::size_t>(expected.size(), 64));
+      std::ranges::sort(expected, {}, &Entity::id);
+      ASSERT_EQ(get_view(*versions[0], id).second, expected) << "session_id=" << id << " tick=" << state.get_tick();
+      ASSERT_EQ(get_view(*versions[0], id), get_view(*versions[1], id));
+    }
+  }
+
+  std::mt19937 random{1};
+
+ private:
+  WorldPosition draw_position(WorldPosition center, std::int32_t range_cm) {
+    std::uniform_int_distribution offset(-range_cm, range_cm);
+    return {center.east_cm + offset(random), center.north_cm + offset(random)};
+  }
+
+  std::uint64_t session_count_;
+};
+
+TEST(WorldVersion, views_stay_exact_while_a_crowd_moves_and_disperses) {
+  for (const std::int32_t range_cm : {15'000, 21'000, 50}) {
+    Crowd crowd(4000, range_cm * 2 / 3, range_cm);
+    for (int tick = 1; tick <= 600; ++tick) {
+      if (tick % 50 == 0) {
+        // A viewer's neighbors all leave in one tick.
+        const WorldPosition center =
+            crowd.state.get_entities().find_entity(1 + tick / 50 % Crowd::viewer_count)->position;
+        crowd.move_sessions(2 * range_cm, [&](const Entity& avatar) {
+          return avatar.id > Crowd::viewer_count && std::abs(avatar.position.east_cm - center.east_cm) < range_cm / 4 &&
+                 std::abs(avatar.position.north_cm - center.north_cm) < range_cm / 4;
+        });
+      } else {
+        crowd.move_sessions(range_cm / 15, [&](const Entity&) { return crowd.random() % 30 == 0; });
+      }
+      if (tick % 7 == 0) {
+        crowd.subscribe_edge(1);
+      }
+      ASSERT_NO_FATAL_FAILURE(crowd.expect_exact_views()) << "range_cm=" << range_cm;
+    }
+  }
+}
+
+TEST(WorldVersion, feed_follows_the_visible_entities_and_not_the_crowd) {
+  constexpr std::size_t session_count = 15'000;
+  Crowd crowd(session_count, 13'000);
+  crowd.move_sessions(100, [](const Entity&) { return true; });
+  // A move takes at least 4 bytes, and every viewer has over a third of the crowd in its neighborhood.
+  EXPECT_LT(crowd.messages[0].size(), 2 * session_count);
+  crowd.expect_exact_views();
+}
+
+TEST(WorldVersion, tiles_that_no_session_needs_are_dropped) {
+  Crowd crowd(15'000, 13'000);
+  crowd.move_sessions(5000, [](const Entity& avatar) { return avatar.id <= Crowd::viewer_count; });
+  for (int tick = 0; tick < 128; ++tick) {
+    crowd.run_tick({});
+  }
+  crowd.subscribe_edge(1);
+  crowd.move_sessions(100, [](const Entity& avatar) { return avatar.id > Crowd::viewer_count; });
+  EXPECT_EQ(crowd.messages[0].size(), crowd.messages[1].size());
+}
+
 TEST(WorldVersion, supports_a_view_range_beyond_sixteen_bits) {
   ReplicaSet replicas(100'000);
   replicas.run_tick({make_join(1, 0, {49'999, 0}), make_join(2, 1, {149'900, 0}), make_join(3, 1, {-50'100, 0}),

@@ -29,12 +29,12 @@ SyntheticCity::SyntheticCity(const Game& game, const CitySize& size, bool is_los
       is_lossless_(is_lossless),
       sites_per_row_(static_cast<std::int32_t>(std::ceil(std::sqrt(size.site_count)))),
       extent_cm_(sites_per_row_ * site_spacing_cm / 2),
-      players_by_edge_(size.edge_count),
       progress_(size.player_count) {
   SeededRandom random(1);
   const auto draw_offset = [&](std::int32_t range) {
     return static_cast<std::int32_t>(random.draw_uniform(-range, range));
   };
+  std::vector<Player> players;
   Player player;
   for (std::size_t index = 0; index < size.player_count; ++index) {
     const bool is_on_tram = index < size.player_count / 5;
@@ -52,7 +52,19 @@ SyntheticCity::SyntheticCity(const Game& game, const CitySize& size, bool is_los
     }
     player.session_id = random() & ~game_entity_bit;
     player.progress_index = progress_indexes_[player.session_id] = index;
-    players_by_edge_[get_edge(player.site_index)].push_back(player);
+    players.push_back(player);
+  }
+  const std::size_t site_count = sites_per_row_ * sites_per_row_;
+  for (std::size_t site_index = 0; site_index < site_count; ++site_index) {
+    const double player_count = std::ranges::count(players, site_index, &Player::site_index);
+    first_edge_indexes_.push_back(size.players_per_server == 0
+                                      ? (site_index + 1) * size.edge_count / site_count
+                                      : first_edge_indexes_.back() +
+                                            std::max(1L, std::lround(player_count / size.players_per_server)));
+  }
+  players_by_edge_.resize(first_edge_indexes_.back());
+  for (const Player& other : players) {
+    players_by_edge_[get_edge(other)].push_back(other);
   }
 }
 
@@ -64,14 +76,16 @@ std::uint32_t SyntheticCity::find_site(WorldPosition position) const {
   return find_index(position.north_cm) * sites_per_row_ + find_index(position.east_cm);
 }
 
-BootId SyntheticCity::get_edge(std::uint32_t site_index) const {
-  return site_index * players_by_edge_.size() / sites_per_row_ / sites_per_row_;
+BootId SyntheticCity::get_edge(const Player& player) const {
+  const std::size_t first_index = first_edge_indexes_[player.site_index];
+  return first_index + player.session_id.get_value() %
+                           std::max<std::size_t>(1, first_edge_indexes_[player.site_index + 1] - first_index);
 }
 
 void SyntheticCity::append_joins(std::uint64_t edge_index, Tick tick, Bytes& records) const {
   for (const Player& player : players_by_edge_[edge_index]) {
     if ((tick + player.session_id.get_value()) % join_tick_count == 0) {
-      WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, 0, get_edge(player.site_index),
+      WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, 0, get_edge(player),
                                                 game_.encode_move(player.position, player.velocity)}));
     }
   }
@@ -117,8 +131,10 @@ void SyntheticCity::forward_inputs(Player& player, Tick tick, SeededRandom& rand
   }
   while (player.forwarded_sequence < std::min(player.sequence, committed_sequence + inputs_per_update_max)) {
     const InputSequence sequence = ++player.forwarded_sequence;
+    const auto add_noise = [&](std::int32_t cm) { return cm + static_cast<std::int32_t>(random.draw_normal(500)); };
     Bytes payload = player.move_flags[sequence % pending_input_count_max]
-                        ? game_.encode_move(player.position, player.velocity)
+                        ? game_.encode_move({add_noise(player.position.east_cm), add_noise(player.position.north_cm)},
+                                            player.velocity)
                         : game_.encode_tap({.yaw = static_cast<std::uint16_t>(random())});
     WireWriter{records}(Command(InputCommand{player.session_id, sequence, committed_sequence, std::move(payload)}));
   }
@@ -136,8 +152,7 @@ bool SyntheticCity::advance_player(Player& player, Bytes& records) const {
   advance_coordinate(player.position.east_cm, player.velocity.east_cm_per_s);
   advance_coordinate(player.position.north_cm, player.velocity.north_cm_per_s);
   const auto append_attach = [&] {
-    WireWriter{records}(
-        Command(AttachCommand{player.session_id, player.epoch, player.epoch - 1, get_edge(player.site_index)}));
+    WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, player.epoch - 1, get_edge(player)}));
   };
   if (player.has_source_instance) {
     if (!is_lossless_ && progress_[player.progress_index].epoch < player.epoch) {

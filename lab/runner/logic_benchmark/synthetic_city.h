@@ -18,6 +18,8 @@ struct CitySize {
   std::size_t crowd_player_count = 0;
   /// Each edge serves a run of consecutive sites. At most site_count.
   std::size_t edge_count = site_count;
+  /// If not 0, it replaces edge_count: each site gets the nearest number of edges for its initial players.
+  std::size_t players_per_server = 0;
 };
 
 struct CommandCounts {
@@ -60,7 +62,8 @@ class SyntheticCity {
     return progress_[progress_indexes_.at(session_id)];
   }
 
-  [[nodiscard]] BootId get_central_edge() const { return get_edge(find_site({})); }
+  [[nodiscard]] std::size_t get_edge_count() const { return players_by_edge_.size(); }
+  [[nodiscard]] BootId get_central_edge() const { return get_edge({.site_index = find_site({})}); }
 
  private:
   struct Player {
@@ -83,7 +86,7 @@ class SyntheticCity {
   };
 
   [[nodiscard]] std::uint32_t find_site(WorldPosition position) const;
-  [[nodiscard]] BootId get_edge(std::uint32_t site_index) const;
+  [[nodiscard]] BootId get_edge(const Player& player) const;
   /// Returns true if the player starts a handover.
   bool advance_player(Player& player, Bytes& records) const;
   void forward_inputs(Player& player, Tick tick, SeededRandom& random, Bytes& records) const;
@@ -92,6 +95,8 @@ class SyntheticCity {
   bool is_lossless_;
   std::int32_t sites_per_row_;
   std::int32_t extent_cm_;
+  /// The index of each site's first edge, and lastly the number of edges.
+  std::vector<std::size_t> first_edge_indexes_{0};
   std::vector<std::vector<Player>> players_by_edge_;
   std::vector<CommittedProgress> progress_;
   absl::flat_hash_map<SessionId, std::uint32_t> progress_indexes_;

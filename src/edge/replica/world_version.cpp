@@ -1,9 +1,25 @@
 #include "edge/replica/world_version.h"
 
-#include "world/entity_records.h"
+#include <absl/numeric/int128.h>
+
+#include "world/cell_edits.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
+namespace {
+
+/// Each frame hashes all its entities, so this takes 4 independent multiplications (the NH hash) where hash_entity()
+/// takes 16 dependent ones.
+std::uint64_t hash_visible_entity(const Entity& entity) {
+  const auto words = std::bit_cast<std::array<std::uint64_t, 8>>(entity);
+  absl::uint128 sum = 0;
+  for (std::size_t index = 0; index < words.size(); index += 2) {
+    sum += absl::uint128(words[index] + extend_hash(0, index)) * (words[index + 1] + extend_hash(0, index + 1));
+  }
+  return extend_hash(absl::Uint128High64(sum), absl::Uint128Low64(sum));
+}
+
+}  // namespace
 
 WorldVersion::WorldVersion(const GameProfile& profile, bool should_corrupt_entities)
     : grid_(profile.view_range_cm),
@@ -37,33 +53,20 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
 bool WorldVersion::apply_cell_change(const CellChange& change) {
   CellSlot& slot = cells_[change.cell_key];
   auto cell = slot.cell ? std::make_shared<Cell>(*slot.cell) : std::make_shared<Cell>();
-  const auto subtract_hash = [&](EntityId id) {
-    if (const Entity* entity = cell->find_entity(id)) {
-      slot.hash -= hash_entity(*entity);
-    }
-  };
-  for (const EntityId id : change.removed_ids) {
-    subtract_hash(id);
-    cell->remove_entity(id);
-  }
-  bool are_positions_valid = true;
-  const bool is_complete = visit_entity_records(change.entities, [&](Entity& entity) {
-    are_positions_valid = are_positions_valid && grid_.get_cell_key(entity.position) == change.cell_key;
-    entity.data.back() ^= (entity.id & game_entity_bit) != 0 ? corruption_mask_ : 0;
-    subtract_hash(entity.id);
-    slot.hash += hash_entity(entity);
-    cell->put_entity(grid_, entity);
-    if (const auto [index, is_found] = search_id(session_ids_, entity.id); is_found) {
-      sessions_[index].avatar = entity;
-    }
-  });
+  const bool is_valid =
+      apply_cell_edits(grid_, change.cell_key, change.edits, *cell, [&](EditKind kind, Entity& entity) {
+        entity.data.back() ^= kind == EditKind::insertion && (entity.id & game_entity_bit) != 0 ? corruption_mask_ : 0;
+        if (const auto [index, is_found] = search_id(session_ids_, entity.id); is_found) {
+          sessions_[index].avatar = entity;
+        }
+      });
   if (cell->get_entities().empty()) {
     cells_.erase(change.cell_key);
   } else {
     slot.source = NearestEntityQuery::make_source(*cell, 0);
     slot.cell = std::move(cell);
   }
-  return is_complete && are_positions_valid;
+  return is_valid;
 }
 
 void WorldVersion::apply_input(const FeedInput& input) {
@@ -113,20 +116,22 @@ std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session,
                                                      std::vector<const Entity*>& entities) const {
   const Entity& avatar = session.avatar;
   NearestEntityQuery query(grid_, avatar.position, grid_.get_view_range_cm(), visible_entity_count_max_);
-  std::uint64_t entity_hash = 0;
   grid_.visit_neighborhood(avatar.position, [&](CellKey key, SquaredDistance distance_min) {
     const auto entry = cells_.find(key);
     if (entry == cells_.end()) {
       return;
     }
     const CellSlot& slot = entry->second;
-    entity_hash += slot.hash;
     query.add_source({slot.source.entities, slot.source.positions, slot.source.entity_count, distance_min});
     if (const Entity* own_entity = distance_min == 0 ? slot.cell->find_entity(avatar.id) : nullptr) {
       query.exclude_entity(own_entity - slot.source.entities);
     }
   });
   cache.distance_hint = query.select(cache.distance_hint, entities);
+  std::uint64_t entity_hash = hash_visible_entity(avatar);
+  for (const Entity* entity : entities) {
+    entity_hash += hash_visible_entity(*entity);
+  }
   return extend_hash(extend_hash(extend_hash(entity_hash, avatar.id), session.input_sequence), session.input_digest);
 }
 

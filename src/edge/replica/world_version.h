@@ -60,15 +60,14 @@ class WorldVersion {
   [[nodiscard]] std::size_t get_cell_count() const { return cells_.size(); }
 
   /// Replaces entities with the nearest ones in view range, by stored position with ties broken by id, in unspecified
-  /// order and without the avatar. Returns the state hash, which covers the session's inputs and every cell in view
-  /// range and not the tick. Both depend only on logical state.
+  /// order and without the avatar. Returns the state hash, which covers the session's inputs, its avatar and those
+  /// entities, and not the tick. Both depend only on logical state.
   std::uint64_t collect_visible_entities(const SessionView& session, VisibilityCache& cache,
                                          std::vector<const Entity*>& entities) const;
 
  private:
   /// A cell that is not empty. source repeats its array addresses, which saves a query one cache miss per cell.
   struct CellSlot {
-    std::uint64_t hash = 0;
     NearestEntityQuery::Source source{};
     std::shared_ptr<const Cell> cell;
   };

@@ -1,22 +1,14 @@
 #include "logic/feed/update_builder.h"
 
-#include "world/entity_records.h"
-
 namespace twinrender {
 namespace {
 
 /// Covers the fields of an ordinary update other than its cell changes and inputs.
 constexpr std::size_t update_overhead_size = 512;
-
-/// Decrements the count of key, which must be present. Returns true, and erases it, if it reaches 0.
-bool release_reference(absl::flat_hash_map<CellKey, std::uint32_t>& counts, CellKey key) {
-  const auto entry = counts.find(key);
-  if (--entry->second > 0) {
-    return false;
-  }
-  counts.erase(entry);
-  return true;
-}
+/// An edge gets a whole cell unless that has more than this many times the entities that one session sees.
+constexpr std::size_t crowded_cell_factor = 2;
+/// A tile stays for one to two times this many entries after its last use, so that noisy positions do not resend it.
+constexpr std::uint64_t tile_retention_entry_count = 64;
 
 std::span<const Instance> get_instances(const Session* session) {
   return session != nullptr ? std::span(session->instances) : std::span<const Instance>{};
@@ -39,12 +31,15 @@ void UpdateBuilder::add_edge(BootId boot_id) {
   for (const SiteDescriptor& site : state_.get_sites()) {
     edge.update.site_changes.emplace_back(RegisterSiteCommand{site});
   }
+  write_whole_cells();
+  mark_visible_tiles(edge);
+  write_crowded_cells();
 }
 
 void UpdateBuilder::remove_edge(BootId boot_id) {
-  const Edge& edge = edges_.at(boot_id);
-  for (const auto& [key, count] : edge.viewer_counts) {
-    remove_viewer(key, edge);
+  Edge& edge = edges_.at(boot_id);
+  for (const auto& [session_id, avatar] : edge.avatars) {
+    release_neighborhood(edge, avatar.cell_key);
   }
   edges_.erase(boot_id);
 }
@@ -60,7 +55,6 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   if (edges_.empty()) {
     return;
   }
-  // Changes go to the viewers of the previous tick. A cell that becomes visible below is sent whole.
   const EntityStore& entities = state_.get_entities();
   add_entity_changes(entities);
   for (const auto& [boot_id, input] : events.inputs) {
@@ -98,43 +92,95 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
   for (auto& [boot_id, edge] : edges_) {
     edge.update.site_changes = events.site_changes;
     edge.update.deferred_share = events.deferred_share;
+    for (const CellKey center : edge.vacated_cells) {
+      release_neighborhood(edge, center);
+    }
+    edge.vacated_cells.clear();
   }
+  write_whole_cells();
+  for (auto& [boot_id, edge] : edges_) {
+    mark_visible_tiles(edge);
+  }
+  write_crowded_cells();
 }
 
 void UpdateBuilder::add_entity_changes(const EntityStore& entities) {
   visible_changes_.clear();
   std::ranges::copy_if(entities.get_changes(), std::back_inserter(visible_changes_),
-                       [&](const EntityChange& change) { return viewers_.contains(change.cell_key); });
-  std::ranges::sort(visible_changes_);
-  visible_changes_.erase(std::unique(visible_changes_.begin(), visible_changes_.end()), visible_changes_.end());
+                       [&](const EntityChange& change) { return cells_.contains(change.cell_key); });
+  std::ranges::sort(visible_changes_, {},
+                    [](const EntityChange& change) { return absl::MakeUint128(change.cell_key, change.id); });
   std::vector<EntityId> changed_ids(visible_changes_.size());
   std::ranges::transform(visible_changes_, changed_ids.begin(), &EntityChange::id);
   entities.prefetch_entities(changed_ids);
+  for (const EntityChange& change : visible_changes_) {
+    cells_.at(change.cell_key).prefetch_rows();
+  }
+  patches_.clear();
   for (auto begin = visible_changes_.begin(); begin != visible_changes_.end();) {
     const auto end = std::find_if(begin, visible_changes_.end(),
                                   [&](const EntityChange& change) { return change.cell_key != begin->cell_key; });
-    add_cell_changes({std::exchange(begin, end), end});
+    cells_.at(begin->cell_key).add_changes({begin, end}, patches_);
+    changed_cells_.push_back(begin->cell_key);
+    begin = end;
   }
 }
 
-/// changes are those of one cell that has viewers, in ascending id order.
-void UpdateBuilder::add_cell_changes(std::span<const EntityChange> changes) {
-  const EntityStore& entities = state_.get_entities();
-  CellChange change{.cell_key = changes.front().cell_key};
-  changed_entities_.clear();
-  for (const auto& [cell_key, id] : changes) {
-    const Entity* entity = entities.find_entity(id);
-    if (entity != nullptr && entities.get_grid().get_cell_key(entity->position) == cell_key) {
-      changed_entities_.push_back(*entity);
-    } else {
-      change.removed_ids.push_back(id);
+/// Writes the changed cells that are not crowded, and updates crowded_cells_.
+void UpdateBuilder::write_whole_cells() {
+  for (const CellKey key : changed_cells_) {
+    const auto entry = cells_.find(key);
+    if (entry == cells_.end()) {
+      continue;
+    }
+    ViewedCell& cell = entry->second;
+    if (cell.get_entity_count() > crowded_cell_factor * state_.get_profile().visible_entity_count_max) {
+      crowded_cells_[key] = cell.count_tile_entities();
+      continue;
+    }
+    crowded_cells_.erase(key);
+    for (CellView& view : cell.get_views()) {
+      view.marked_tiles = all_tiles;
+    }
+    cell.write_changes(patches_);
+  }
+  changed_cells_.clear();
+}
+
+/// Marks the tiles of crowded cells in which the edge's sessions can see an entity. A session's marks remain
+/// sufficient until its avatar moves or its disc loses entities. It renews them once in each retention period.
+void UpdateBuilder::mark_visible_tiles(Edge& edge) {
+  const std::uint64_t phase = ++edge.update_count % tile_retention_entry_count;
+  std::vector<CrowdedView> views;
+  for (const auto& [key, tile_counts] : crowded_cells_) {
+    if (CellView* view = cells_.at(key).find_view(edge.cell_changes)) {
+      view->retained_tiles = phase == 0 ? std::exchange(view->marked_tiles, 0) : view->retained_tiles;
+      views.push_back({key, &tile_counts, view});
     }
   }
-  change.entities = view_entity_records(changed_entities_);
-  encoded_change_.clear();
-  WireWriter{encoded_change_}(change);
-  for (Edge* edge : viewers_.at(change.cell_key)) {
-    edge->cell_changes.insert(edge->cell_changes.end(), encoded_change_.begin(), encoded_change_.end());
+  if (views.empty()) {
+    return;
+  }
+  const EntityStore& entities = state_.get_entities();
+  entities.prefetch_entities(std::views::keys(edge.avatars));
+  for (auto& [session_id, avatar] : edge.avatars) {
+    const WorldPosition position = entities.find_entity(session_id)->position;
+    const CrowdInterest interest(entities.get_grid(), views, position,
+                                 std::size_t{state_.get_profile().visible_entity_count_max} + 1);
+    if (std::exchange(avatar.marked_position, position) != position ||
+        session_id.get_value() % tile_retention_entry_count == phase) {
+      avatar.marked_distance = 0;
+    }
+    const SquaredDistance distance = interest.find_distance_bound(avatar.marked_distance);
+    if (std::exchange(avatar.marked_distance, distance) != distance) {
+      interest.mark_tiles(distance);
+    }
+  }
+}
+
+void UpdateBuilder::write_crowded_cells() {
+  for (const auto& [key, tile_counts] : crowded_cells_) {
+    cells_.at(key).write_changes(patches_);
   }
 }
 
@@ -161,11 +207,11 @@ void UpdateBuilder::add_session_snapshot(BootId boot_id, Edge& edge, SessionId s
 
 /// Without cell_key, the session leaves the edge.
 void UpdateBuilder::move_avatar(Edge& edge, SessionId session_id, std::optional<CellKey> cell_key) {
-  if (const auto previous = edge.avatar_cells.extract(session_id)) {
-    edge.vacated_cells.push_back(previous.mapped());
+  if (const auto previous = edge.avatars.extract(session_id)) {
+    edge.vacated_cells.push_back(previous.mapped().cell_key);
   }
   if (cell_key) {
-    edge.avatar_cells.emplace(session_id, *cell_key);
+    edge.avatars.emplace(session_id, Avatar{*cell_key});
     acquire_neighborhood(edge, *cell_key);
   }
 }
@@ -175,43 +221,31 @@ void UpdateBuilder::acquire_neighborhood(Edge& edge, CellKey center) {
     return;
   }
   Grid::visit_neighborhood(center, [&](CellKey key) {
-    if (edge.viewer_counts[key]++ > 0) {
-      return;
-    }
-    viewers_[key].push_back(&edge);
-    state_.get_entities().copy_cell_entities(key, changed_entities_);
-    if (!changed_entities_.empty()) {
-      WireWriter{edge.cell_changes}(CellChange{.cell_key = key, .entities = view_entity_records(changed_entities_)});
+    if (cells_.try_emplace(key, state_.get_entities(), key).first->second.acquire_view(edge.cell_changes)) {
+      changed_cells_.push_back(key);
     }
   });
 }
 
 void UpdateBuilder::release_neighborhood(Edge& edge, CellKey center) {
-  if (!release_reference(edge.avatar_counts, center)) {
+  if (--edge.avatar_counts.at(center) > 0) {
     return;
   }
+  edge.avatar_counts.erase(center);
   Grid::visit_neighborhood(center, [&](CellKey key) {
-    if (release_reference(edge.viewer_counts, key)) {
-      remove_viewer(key, edge);
+    ViewedCell& cell = cells_.at(key);
+    if (cell.release_view(edge.cell_changes)) {
       edge.update.dropped_cell_keys.push_back(key);
+    }
+    if (cell.get_views().empty()) {
+      cells_.erase(key);
+      crowded_cells_.erase(key);
     }
   });
 }
 
-void UpdateBuilder::remove_viewer(CellKey key, const Edge& edge) {
-  const auto viewers = viewers_.find(key);
-  viewers->second.erase(std::ranges::find(viewers->second, &edge));
-  if (viewers->second.empty()) {
-    viewers_.erase(viewers);
-  }
-}
-
 Bytes UpdateBuilder::take_update(BootId boot_id, SubscriptionId subscription_id, const TickClockReading& clock) {
   Edge& edge = edges_.at(boot_id);
-  for (const CellKey center : edge.vacated_cells) {
-    release_neighborhood(edge, center);
-  }
-  edge.vacated_cells.clear();
   FeedUpdate update = std::exchange(edge.update, {});
   update.subscription_id = subscription_id;
   update.clock = clock;

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
+
+#include "logic/feed/crowd_interest.h"
 #include "logic/state/logic_state.h"
 
 namespace twinrender {
 
-/// Tracks which cells each subscribed edge can see, and collects each edge's share of a tick's changes.
+/// Tracks which cells and tiles each subscribed edge can see, and collects each edge's share of a tick's changes.
 class UpdateBuilder {
  public:
   explicit UpdateBuilder(const LogicState& state) : state_(state) {}
@@ -23,37 +26,45 @@ class UpdateBuilder {
   [[nodiscard]] std::size_t get_edge_count() const { return edges_.size(); }
 
  private:
+  struct Avatar {
+    CellKey cell_key = 0;
+    /// The disc whose tiles were last marked.
+    WorldPosition marked_position;
+    SquaredDistance marked_distance = 0;
+  };
+
   struct Edge {
-    /// The cell of each session's avatar, as the edge knows it.
-    absl::flat_hash_map<SessionId, CellKey> avatar_cells;
+    absl::flat_hash_map<SessionId, Avatar> avatars;
     absl::flat_hash_map<CellKey, std::uint32_t> avatar_counts;
-    /// For each visible cell, the number of cells of avatar_counts whose neighborhood contains it.
-    absl::flat_hash_map<CellKey, std::uint32_t> viewer_counts;
     /// The neighborhoods that avatars have left in this tick. They are released last, so that a cell that stays
     /// visible is not dropped and sent again.
     std::vector<CellKey> vacated_cells;
     Bytes cell_changes;
     Bytes inputs;
     FeedUpdate update;
+    std::uint64_t update_count = 0;
   };
 
   [[nodiscard]] Edge* find_edge(BootId boot_id);
   void add_entity_changes(const EntityStore& entities);
-  void add_cell_changes(std::span<const EntityChange> changes);
   void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id);
   void move_avatar(Edge& edge, SessionId session_id, std::optional<CellKey> cell_key);
   void acquire_neighborhood(Edge& edge, CellKey center);
   void release_neighborhood(Edge& edge, CellKey center);
-  void remove_viewer(CellKey key, const Edge& edge);
+  void write_whole_cells();
+  void mark_visible_tiles(Edge& edge);
+  void write_crowded_cells();
 
   const LogicState& state_;
   std::vector<FeedNode> members_;
   Tick corrected_tick_ = 0;
   absl::node_hash_map<BootId, Edge> edges_;
-  absl::flat_hash_map<CellKey, absl::InlinedVector<Edge*, 6>> viewers_;
+  absl::flat_hash_map<CellKey, ViewedCell> cells_;
+  /// The cells whose entities or views have changed since write_whole_cells(), with repeats.
+  std::vector<CellKey> changed_cells_;
+  std::map<CellKey, TileCounts> crowded_cells_;
   std::vector<EntityChange> visible_changes_;
-  std::vector<Entity> changed_entities_;
-  Bytes encoded_change_;
+  Bytes patches_;
 };
 
 }  // namespace twinrender

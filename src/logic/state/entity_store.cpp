@@ -1,5 +1,6 @@
 #include "logic/state/entity_store.h"
 
+#include "world/cell_edits.h"
 #include "world/nearest_entities.h"
 #include "world/state_hash.h"
 
@@ -33,28 +34,23 @@ std::vector<EntityId> EntityStore::list_entity_ids() const {
   return ids;
 }
 
-void EntityStore::copy_cell_entities(CellKey key, std::vector<Entity>& entities) const {
-  entities.clear();
-  if (const auto cell = cell_ids_.find(key); cell != cell_ids_.end()) {
-    prefetch_entities(cell->second);
-    for (const EntityId id : cell->second) {
-      entities.push_back(*find_entity(id));
-    }
-  }
+std::span<const EntityId> EntityStore::get_cell_entity_ids(CellKey key) const {
+  const auto cell = cell_ids_.find(key);
+  return cell != cell_ids_.end() ? std::span(cell->second) : std::span<const EntityId>{};
 }
 
 const Cell* EntityStore::load_query_cell(CellKey key) const {
   if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
     return &cell->second;
   }
-  std::vector<Entity> entities;
-  copy_cell_entities(key, entities);
-  if (entities.empty()) {
+  const std::span<const EntityId> ids = get_cell_entity_ids(key);
+  if (ids.empty()) {
     return nullptr;
   }
+  prefetch_entities(ids);
   Cell* cell = &query_cells_[key];
-  for (const Entity& entity : entities) {
-    cell->put_entity(grid_, entity);
+  for (const EntityId id : ids) {
+    cell->put_entity(grid_, *find_entity(id));
   }
   return cell;
 }
@@ -121,10 +117,12 @@ void EntityStore::remove_entity(EntityId id) {
 
 void EntityStore::store_entity(Entity entity) {
   const CellKey key = grid_.get_cell_key(entity.position);
+  EntityChange change{key, entity.id};
   hash_ += hash_entity(entity);
   if (Entity* stored = entities_.find(entity.id)) {
     hash_ -= hash_entity(*stored);
     const CellKey previous_key = stored->position == entity.position ? key : grid_.get_cell_key(stored->position);
+    change.changed_bytes = find_changed_bytes(*stored, entity);
     *stored = entity;
     if (previous_key != key) {
       remove_from_cell(previous_key, entity.id);
@@ -140,7 +138,7 @@ void EntityStore::store_entity(Entity entity) {
   if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
     cell->second.put_entity(grid_, entity);
   }
-  changes_.push_back({key, entity.id});
+  changes_.push_back(change);
 }
 
 void EntityStore::erase_entity(EntityId id) {

@@ -14,8 +14,8 @@ namespace twinrender {
 struct EntityChange {
   CellKey cell_key = 0;
   EntityId id = 0;
-
-  auto operator<=>(const EntityChange&) const = default;
+  /// One bit for each byte of the entity that may have changed.
+  std::uint64_t changed_bytes = ~std::uint64_t{0};
 };
 
 /// The game's entities and timers on a logic node, with a record of the current tick's changes.
@@ -48,8 +48,8 @@ class EntityStore final : public World {
   [[nodiscard]] std::vector<EntityId> list_entity_ids() const;
   /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
-  /// Replaces entities with those of the cell, in ascending id order.
-  void copy_cell_entities(CellKey key, std::vector<Entity>& entities) const;
+  /// Returns them in ascending order.
+  [[nodiscard]] std::span<const EntityId> get_cell_entity_ids(CellKey key) const;
   /// Requires that the entity exists.
   [[nodiscard]] CellKey get_cell_key(EntityId id) const { return grid_.get_cell_key(find_entity(id)->position); }
   /// Returns the current tick's changes, with repeats.

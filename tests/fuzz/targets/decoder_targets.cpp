@@ -7,6 +7,7 @@
 #include "runtime/tls/tls_session.h"
 #include "support/logic_script.h"
 #include "twinrender/codecs.h"
+#include "world/cell_edits.h"
 
 namespace twinrender {
 namespace {
@@ -82,10 +83,39 @@ std::vector<Bytes> create_decoders_seeds() {
   return seeds;
 }
 
+/// Applies CellChange records to one cell.
+bool run_cell_edits_input(ByteView input) {
+  const Grid grid(15'000);
+  Cell cell;
+  bool is_valid = true;
+  const bool is_complete = visit_records<CellChange>(input, [&](const CellChange& change, ByteView /*encoding*/) {
+    is_valid = apply_cell_edits(grid, change.cell_key, change.edits, cell, [](EditKind, Entity&) {}) && is_valid;
+    check_invariant(std::ranges::is_sorted(cell.get_entities(), std::less_equal{}, &Entity::id),
+                    "the ids of cell_key={} do not ascend", change.cell_key);
+  });
+  return is_complete && is_valid;
+}
+
+std::vector<Bytes> create_cell_edits_seeds() {
+  Bytes first_edits;
+  for (const EntityId id : {3, 5, 9}) {
+    append_insertion(0, {.id = id, .position = {100, 7000}}, first_edits);
+  }
+  Bytes second_edits;
+  append_edit_header(0, EditKind::removal, second_edits);
+  append_insertion(1, {.id = 7}, second_edits);
+  append_edit_header(0, EditKind::update, second_edits);
+  append_patch({.id = 9, .kind = 2}, ~ByteMask{0}, second_edits);
+  std::vector<Bytes> seeds(1);
+  WireWriter{seeds[0]}(CellChange{0, first_edits}, CellChange{0, second_edits});
+  return seeds;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_decoder_targets() {
-  return {{"decoders", run_decoders_input, create_decoders_seeds}};
+  return {{"decoders", run_decoders_input, create_decoders_seeds},
+          {"cell_edits", run_cell_edits_input, create_cell_edits_seeds}};
 }
 
 }  // namespace twinrender

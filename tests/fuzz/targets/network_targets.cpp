@@ -6,6 +6,7 @@
 #include "protocol/stream_messages.h"
 #include "support/logic_script.h"
 #include "support/scripted_player.h"
+#include "world/cell_edits.h"
 
 namespace twinrender {
 namespace {
@@ -251,9 +252,9 @@ std::vector<Bytes> create_feed_request_seeds() {
 }
 
 std::vector<Bytes> create_feed_response_seeds() {
-  const Entity avatar{.id = fuzzed_session_id};
-  const Bytes cells =
-      encode_message(CellChange{0, {4}, {reinterpret_cast<const std::uint8_t*>(&avatar), sizeof avatar}});
+  Bytes edits;
+  append_insertion(0, {.id = fuzzed_session_id}, edits);
+  const Bytes cells = encode_message(CellChange{0, edits});
   const Bytes inputs = encode_message(FeedInput{fuzzed_session_id, 1, {}});
   return create_scripts<FeedResponse>(
       {FeedPong{1000s, {9, 1s}, 60}, FeedUpdate{.subscription_id = 1,

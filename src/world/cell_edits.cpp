@@ -1,0 +1,76 @@
+#include "world/cell_edits.h"
+
+namespace twinrender {
+namespace {
+
+using EntityBytes = std::array<std::uint8_t, sizeof(Entity)>;
+constexpr std::size_t word_size = 8;
+constexpr std::size_t word_count = sizeof(Entity) / word_size;
+
+/// Reads a mask of one byte, and calls visit with the index of each bit that is set.
+void visit_mask_bits(WireReader& reader, const auto& visit) {
+  std::uint8_t mask = 0;
+  reader(mask);
+  for (unsigned bits = mask; bits != 0; bits &= bits - 1) {
+    visit(std::countr_zero(bits));
+  }
+}
+
+Entity read_patch(WireReader& reader, const Entity& base) {
+  auto bytes = std::bit_cast<EntityBytes>(base);
+  visit_mask_bits(reader, [&](std::size_t word_index) {
+    visit_mask_bits(reader, [&](std::size_t byte_index) { reader(bytes[word_index * word_size + byte_index]); });
+  });
+  return std::bit_cast<Entity>(bytes);
+}
+
+}  // namespace
+
+void append_patch(const Entity& entity, ByteMask changed_bytes, Bytes& edits) {
+  const auto bytes = std::bit_cast<EntityBytes>(entity);
+  std::array<std::uint8_t, 1 + word_count + sizeof(Entity)> patch{};
+  std::size_t size = 1;
+  for (std::size_t word_index = 0; changed_bytes != 0; ++word_index, changed_bytes >>= word_size) {
+    if (unsigned bits = changed_bytes & 0xFFU; bits != 0) {
+      patch[0] |= 1U << word_index;
+      patch[size++] = bits;
+      for (; bits != 0; bits &= bits - 1) {
+        patch[size++] = bytes[word_index * word_size + std::countr_zero(bits)];
+      }
+    }
+  }
+  WireWriter{edits}.write_raw(patch.data(), size);
+}
+
+bool apply_cell_edits(const Grid& grid, CellKey key, ByteView edits, Cell& cell,
+                      absl::FunctionRef<void(EditKind, Entity&)> visit_before_store) {
+  std::size_t index = 0;
+  for (WireReader reader(edits); !reader.get_remainder().empty();) {
+    Varint header;
+    reader(header);
+    const auto kind = static_cast<EditKind>(header.value % (1U << edit_kind_bit_count));
+    index += header.value >> edit_kind_bit_count;
+    const std::span<const Entity> entities = cell.get_entities();
+    const bool is_insertion = kind == EditKind::insertion;
+    if (!reader.is_valid() || kind > EditKind::removal || index >= entities.size() + (is_insertion ? 1 : 0)) {
+      return false;
+    }
+    if (kind == EditKind::removal) {
+      cell.remove_entity(entities[index].id);
+      continue;
+    }
+    Entity entity = read_patch(reader, is_insertion ? Entity{} : entities[index]);
+    const bool is_ordered = is_insertion ? (index == 0 || entities[index - 1].id < entity.id) &&
+                                               (index == entities.size() || entity.id < entities[index].id)
+                                         : entity.id == entities[index].id;
+    if (!reader.is_valid() || !is_ordered || grid.get_cell_key(entity.position) != key) {
+      return false;
+    }
+    visit_before_store(kind, entity);
+    cell.put_entity(grid, entity);
+    ++index;
+  }
+  return true;
+}
+
+}  // namespace twinrender
