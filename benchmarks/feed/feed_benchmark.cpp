@@ -9,6 +9,7 @@
 #include "logic/feed/update_builder.h"
 #include "logic/sequencer.h"
 #include "runner/logic_benchmark/synthetic_city.h"
+#include "runner/scenario_cluster.h"
 
 namespace twinrender {
 namespace {
@@ -57,7 +58,7 @@ struct WarmCity {
       if (logic.get_tick() < SyntheticCity::join_tick_count) {
         generator.append_joins(edge_index, logic.get_tick(), records);
       } else {
-        generator.append_commands(edge_index, logic.get_tick(), records);
+        generator.append_commands(edge_index, logic.get_tick() - SyntheticCity::join_tick_count, records);
       }
     }
     return records;
@@ -78,8 +79,10 @@ struct WarmCity {
 void run_logic_tick(benchmark::State& state) {
   WarmCity city(state);
   std::vector<BootId> boot_ids;
-  for (std::size_t index = 0; index < city.generator.get_edge_count(); index += feed_node_count) {
-    boot_ids.emplace_back(index);
+  for (std::size_t index = 0; index < city.generator.get_edge_count(); ++index) {
+    if (choose_feed_node_index(index, city.generator.get_edge_count(), feed_node_count) == 0) {
+      boot_ids.emplace_back(index);
+    }
   }
   state.counters["edges"] = boot_ids.size();
   const auto take_updates = [&] {

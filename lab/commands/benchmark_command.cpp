@@ -1,14 +1,39 @@
+#include <fstream>
+
 #include "commands/lab_commands.h"
+#include "protocol/errors.h"
+#include "runner/logic_benchmark/benchmark_report.h"
 #include "runner/logic_benchmark/logic_benchmark.h"
 
 namespace twinrender {
+namespace {
+
+void add_merge_command(CLI::App& parent) {
+  const auto paths = std::make_shared<std::vector<std::string>>();
+  CLI::App* command = parent.add_subcommand("merge", "Merge the hosts' results of a logic benchmark");
+  command->add_option("results", *paths, "What each host printed")->required()->check(CLI::ExistingFile);
+  command->callback([paths] {
+    std::vector<ReportJson> results;
+    try {
+      for (const std::string& path : *paths) {
+        results.push_back(ReportJson::parse(std::ifstream(path)));
+      }
+      std::puts(create_benchmark_report(results).dump(2).c_str());
+    } catch (const ReportJson::exception& error) {
+      throw InputError(fmt::format("{} is not a result of `benchmark logic --hosts`: {}",
+                                   results.size() < paths->size() ? (*paths)[results.size()] : "a file", error.what()));
+    }
+  });
+}
+
+}  // namespace
 
 void add_benchmark_command(CLI::App& app, CommandContext& context) {
   const auto settings = std::make_shared<LogicBenchmarkSettings>();
   settings->parent_directory = ".";
-  CLI::App* command = app.add_subcommand("benchmark", "Measure one tier alone")
-                          ->require_subcommand(1)
-                          ->add_subcommand("logic", "Drive logic processes on loopback with synthetic edges");
+  CLI::App* parent = app.add_subcommand("benchmark", "Measure one tier alone")->require_subcommand(1);
+  CLI::App* command = parent->add_subcommand("logic", "Drive logic processes with synthetic edges");
+  add_merge_command(*parent);
   command->option_defaults()->always_capture_default();
   command->add_option("--load", settings->load, "Multiple of 40,000 sessions at 300 sites, with a crowd of 5,000")
       ->check(CLI::Range(0.001, 50.0));
@@ -18,12 +43,30 @@ void add_benchmark_command(CLI::App& app, CommandContext& context) {
       ->check(CLI::Range(0, 32));
   command->add_option("--edges", settings->edge_count, "Number of edges that share the sites; 0 for one per site")
       ->check(CLI::Range(0, 15'000));
+  command
+      ->add_option("--players-per-server", settings->players_per_server,
+                   "Split each site into edges of about this many players; 0 for none")
+      ->check(CLI::IsMember({0}) | CLI::Range(10, 100'000))
+      ->excludes("--edges");
   command->add_option("--threads", settings->thread_count, "Number of driver threads; 0 to follow the load")
       ->check(CLI::Range(0, 256));
   command->add_option("--data-directory", settings->parent_directory, "Where the nodes keep their temporary data");
-  command->callback([&context, settings] {
+  CLI::Option* hosts = command->add_option("--hosts", "hosts.csv of a run on several machines")->expected(1);
+  CLI::Option* host = command->add_option("--host", "This machine's name in --hosts")->expected(1);
+  for (CLI::Option* option :
+       {host, command->add_option("--keys", settings->keys_directory, "The keys that all hosts share"),
+        command->add_option("--start-unix-s", settings->start_unix_s, "When the players start to join")}) {
+    option->needs(hosts);
+    hosts->needs(option);
+  }
+  command->callback([&context, settings, hosts, host] {
     settings->program = std::filesystem::read_symlink("/proc/self/exe");
-    std::puts(run_logic_benchmark(*settings, context.game).dump(2).c_str());
+    if (!hosts->empty()) {
+      settings->hosts = load_hosts(hosts->as<std::string>());
+      settings->host_index = get_host_index(settings->hosts, host->as<std::string>(), hosts->as<std::string>());
+    }
+    const ReportJson result = run_logic_benchmark(*settings, context.game);
+    std::puts((hosts->empty() ? create_benchmark_report({&result, 1}).dump(2) : result.dump()).c_str());
   });
 }
 

@@ -33,10 +33,7 @@ struct RunOptions {
 DistributedRunSettings load_distributed_settings(const RunOptions& options) {
   DistributedRunSettings settings = options.distributed;
   settings.hosts = load_hosts(options.hosts_path);
-  settings.host_index = std::ranges::find(settings.hosts, options.host_name, &Host::name) - settings.hosts.begin();
-  if (settings.host_index == settings.hosts.size()) {
-    throw InputError(fmt::format("{}: no host has the name \"{}\"", options.hosts_path.string(), options.host_name));
-  }
+  settings.host_index = get_host_index(settings.hosts, options.host_name, options.hosts_path);
   settings.start_unix_us = options.start_unix_s * second_us;
   if (!settings.should_resume && settings.start_unix_us <= ScenarioClock::get_unix_time_us()) {
     throw InputError(fmt::format("--start-unix-s {} has passed", options.start_unix_s));

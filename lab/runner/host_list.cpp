@@ -47,6 +47,14 @@ std::vector<Host> load_hosts(const std::filesystem::path& path) {
   return hosts;
 }
 
+std::size_t get_host_index(const std::vector<Host>& hosts, const std::string& name, const std::filesystem::path& path) {
+  const auto host = std::ranges::find(hosts, name, &Host::name);
+  if (host == hosts.end()) {
+    throw InputError(fmt::format("{}: no host has the name \"{}\"", path.string(), name));
+  }
+  return host - hosts.begin();
+}
+
 Host create_loopback_host() {
   std::random_device random;
   std::uniform_int_distribution draw_byte(1, 254);

@@ -21,6 +21,9 @@ struct Host {
 
 /// Reads the columns name, address, role and the optional weight. Throws InputError with the file, line and cause.
 [[nodiscard]] std::vector<Host> load_hosts(const std::filesystem::path& path);
+/// Throws InputError, which names path, if no host has that name.
+[[nodiscard]] std::size_t get_host_index(const std::vector<Host>& hosts, const std::string& name,
+                                         const std::filesystem::path& path);
 
 /// Returns a district host with a random 127.x.y.z address, so that runs on one machine can use the same ports.
 [[nodiscard]] Host create_loopback_host();

@@ -26,12 +26,15 @@ NodeConfig create_node_config(const Host& host, std::size_t port, std::size_t ad
           .admin_address = fmt::format("{}:{}", is_loopback ? address : "127.0.0.1", admin_port)};
 }
 
-/// Learners come before voters, to keep the fan-out away from the quorum. Each group rotates with site_index.
+/// Learners come before voters, to keep the fan-out away from the quorum. The standbys vary among a node's
+/// edges, so that its failure spreads them over the whole group.
 std::vector<NodeId> choose_feed_nodes(const Scenario& scenario, std::size_t site_index) {
   std::vector<NodeId> node_ids;
   const auto append_group = [&](NodeId first_id, std::size_t node_count) {
     for (std::size_t offset = 0; offset < node_count && node_ids.size() < feed_node_count_max; ++offset) {
-      node_ids.push_back(first_id + (site_index + offset) % node_count);
+      const std::size_t distance = offset == 0 ? 0 : 1 + (site_index / node_count + offset - 1) % (node_count - 1);
+      node_ids.push_back(first_id + (choose_feed_node_index(site_index, scenario.sites.size(), node_count) + distance) %
+                                        node_count);
     }
   };
   append_group(scenario.logic_voters + 1, scenario.logic_learners);
@@ -69,6 +72,13 @@ std::string create_cluster_name(const Scenario& scenario, std::span<const Host> 
 }
 
 }  // namespace
+
+std::size_t choose_feed_node_index(std::size_t edge_index, std::size_t edge_count, std::size_t node_count) {
+  constexpr std::size_t run_length_max = 4;
+  constexpr std::size_t runs_per_node_min = 24;
+  return edge_index / std::clamp<std::size_t>(edge_count / node_count / runs_per_node_min, 1, run_length_max) %
+         node_count;
+}
 
 ClusterConfig create_scenario_cluster(const Scenario& scenario, std::span<const Host> hosts, const Placement& placement,
                                       const ClusterDirectories& directories, std::size_t core_count) {

@@ -12,7 +12,7 @@
 #include "runner/host_result.h"
 #include "runner/interruption.h"
 #include "runner/local_cluster.h"
-#include "runner/logic_benchmark/synthetic_edges.h"
+#include "runner/logic_benchmark/benchmark_report.h"
 #include "runner/scenario_cluster.h"
 
 namespace twinrender {
@@ -28,9 +28,9 @@ constexpr Duration poll_interval = 100ms;
 constexpr Duration startup_timeout = 120s;
 constexpr Duration status_timeout = 10s;
 constexpr double warmup_s = 3;
-/// The logic tier keeps up if it applies this share of the inputs, and 99% of the updates arrive in this time.
-constexpr double applied_share_min = 0.99;
-constexpr Duration arrival_time_max = 20ms;
+/// Separate hosts follow the wall clock: they allow this long for the joins, and for the others to end.
+constexpr double join_s = 7;
+constexpr double linger_s = 2;
 
 CitySize scale_city(const LogicBenchmarkSettings& settings) {
   const auto scale_count = [&](std::size_t count) {
@@ -42,37 +42,44 @@ CitySize scale_city(const LogicBenchmarkSettings& settings) {
     throw InputError(fmt::format("--edges={} exceeds the {} sites of this load", settings.edge_count, size.site_count));
   }
   size.edge_count = settings.edge_count != 0 ? settings.edge_count : size.site_count;
+  size.players_per_server = settings.players_per_server;
   return size;
 }
 
-ClusterConfig create_cluster_files(const LogicBenchmarkSettings& settings, const fs::path& directory) {
-  const Scenario scenario{.logic_voters = settings.voter_count, .logic_learners = settings.learner_count};
-  const Placement placement{.logic_hosts = std::vector<std::size_t>(settings.voter_count + settings.learner_count)};
-  ClusterConfig config = create_scenario_cluster(scenario, std::array{create_loopback_host()}, placement,
-                                                 {directory / "keys", directory / "data"}, 1);
-  generate_keys(config.keys_directory);
+/// site_hosts has one element for each host of edges.
+Placement place_nodes(const LogicBenchmarkSettings& settings) {
+  Placement placement{.logic_hosts = std::vector<std::size_t>(settings.voter_count + settings.learner_count)};
+  if (settings.hosts.empty()) {
+    placement.site_hosts = {0};
+    return placement;
+  }
+  std::vector<std::size_t> logic_hosts;
+  for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
+    (settings.hosts[index].role == HostRole::logic ? logic_hosts : placement.site_hosts).push_back(index);
+  }
+  if (logic_hosts.empty() || placement.site_hosts.empty()) {
+    throw InputError("--hosts needs a host with the role logic, and one with another role");
+  }
+  for (std::size_t index = 0; index < placement.logic_hosts.size(); ++index) {
+    placement.logic_hosts[index] = logic_hosts[index % logic_hosts.size()];
+  }
+  return placement;
+}
+
+ClusterConfig create_cluster_files(const LogicBenchmarkSettings& settings, const Placement& placement,
+                                   const fs::path& directory) {
+  const Scenario scenario{.seed = static_cast<std::uint64_t>(settings.start_unix_s),
+                          .logic_voters = settings.voter_count,
+                          .logic_learners = settings.learner_count};
+  const bool is_local = settings.hosts.empty();
+  ClusterConfig config = create_scenario_cluster(
+      scenario, is_local ? std::vector{create_loopback_host()} : settings.hosts, placement,
+      {is_local ? directory / "keys" : fs::absolute(settings.keys_directory), directory / "data"}, 1);
+  if (is_local) {
+    generate_keys(config.keys_directory);
+  }
   write_cluster_config(config, directory / "cluster.toml");
   return config;
-}
-
-double to_milliseconds(Duration duration) {
-  return round_decimal(1000 * to_seconds(duration), 2);
-}
-
-Duration get_percentile(const Histogram& histogram, double percent) {
-  return benchmark_time_unit * std::llround(histogram.get_percentile(percent).value_or(0));
-}
-
-ReportJson format_percentiles(Duration p50, Duration p99, Duration p999, Duration max) {
-  return {{"p50", to_milliseconds(p50)},
-          {"p99", to_milliseconds(p99)},
-          {"p99.9", to_milliseconds(p999)},
-          {"max", to_milliseconds(max)}};
-}
-
-ReportJson format_percentiles(const Histogram& histogram) {
-  return format_percentiles(get_percentile(histogram, 50), get_percentile(histogram, 99),
-                            get_percentile(histogram, 99.9), get_percentile(histogram, 100));
 }
 
 class LogicBenchmark {
@@ -82,38 +89,28 @@ class LogicBenchmark {
         size_(scale_city(settings)),
         profile_(game.get_profile()),
         city_(game, size_, false),
-        config_(create_cluster_files(settings, directory)),
+        placement_(place_nodes(settings)),
+        config_(create_cluster_files(settings, placement_, directory)),
         cluster_(settings.program, config_, directory / "cluster.toml", directory) {}
 
   ReportJson measure_cluster() {
-    for (std::size_t index = 0; index < config_.logic_nodes.size(); ++index) {
+    for (const std::size_t index : select_share(placement_.logic_hosts, settings_.host_index)) {
       cluster_.start_logic_node(index, true);
     }
     wait_until("the logic nodes are ready", [&] { return cluster_.find_unready_node() == nullptr; });
     const absl::Cleanup stop_drivers = [&] { stop_source_.request_stop(); };
     start_drivers();
-    wait_until("all edges have subscribed", [&] {
-      std::size_t edge_count = 0;
-      for (const LogicStatus& node : take_sample().nodes) {
-        edge_count += node.statistics.subscribed_edge_count;
-      }
-      return edge_count == size_.edge_count;
-    });
-    phase_ = BenchmarkPhase::join;
-    wait_until("all players have joined",
-               [&] { return take_sample().get_newest().statistics.session_count == size_.player_count; });
-    initial_term_ = take_sample().get_newest().consensus.term;
+    settings_.hosts.empty() ? join_when_ready() : join_on_schedule();
+    // The warm-up is the first burst of inputs, so its elections count.
+    const Sample initial = take_sample();
     run_phase(BenchmarkPhase::warm_up, warmup_s);
     const Sample first = take_sample();
     run_phase(BenchmarkPhase::measure, settings_.duration_s);
     phase_ = BenchmarkPhase::finish;
     const Sample last = take_sample();
+    run_phase(BenchmarkPhase::finish, settings_.hosts.empty() ? 0 : linger_s);
     stop_source_.request_stop();
-    DriverStatistics driver;
-    for (std::future<DriverStatistics>& result : driver_results_) {
-      driver.merge(result.get());
-    }
-    return create_report(first, last, driver);
+    return create_result(initial, first, last);
   }
 
  private:
@@ -121,11 +118,30 @@ class LogicBenchmark {
     TimePoint time;
     double driver_cpu_seconds = 0;
     std::vector<LogicStatus> nodes;
-
-    [[nodiscard]] const LogicStatus& get_newest() const {
-      return *std::ranges::max_element(nodes, {}, [](const LogicStatus& node) { return node.statistics.applied_tick; });
-    }
   };
+
+  void join_when_ready() {
+    wait_until("all edges have subscribed", [&] {
+      std::size_t edge_count = 0;
+      for (const LogicStatus& node : take_sample().nodes) {
+        edge_count += node.statistics.subscribed_edge_count;
+      }
+      return edge_count == city_.get_edge_count();
+    });
+    phase_ = BenchmarkPhase::join;
+    wait_until("all players have joined",
+               [&] { return take_sample().nodes.front().statistics.session_count == size_.player_count; });
+  }
+
+  void join_on_schedule() {
+    const std::chrono::sys_seconds start_time(std::chrono::seconds{settings_.start_unix_s});
+    const double delay_s = to_seconds(start_time - std::chrono::system_clock::now());
+    if (delay_s < 0) {
+      throw InputError(fmt::format("--start-unix-s {} passed before this host was ready", settings_.start_unix_s));
+    }
+    run_phase(BenchmarkPhase::subscribe, delay_s);
+    run_phase(BenchmarkPhase::join, join_s);
+  }
 
   /// An overloaded node may miss a request, so each is repeated for up to status_timeout.
   Sample take_sample() {
@@ -165,79 +181,75 @@ class LogicBenchmark {
     }
   }
 
-  /// The learners feed the edges, or else the followers, or else the only node.
-  void start_drivers() {
-    const std::string_view feed_role = settings_.learner_count > 0 ? "learner" : "follower";
-    std::vector<NodeId> feed_node_ids;
-    for (const LogicStatus& node : take_sample().nodes) {
-      if (node.role == feed_role || config_.logic_nodes.size() == 1) {
-        feed_node_ids.push_back(node.id);
+  /// The learners feed the edges. Without any, the voters do, except for a leader on this host that has followers.
+  std::vector<NodeId> list_feed_nodes() {
+    std::vector<NodeId> ids;
+    for (const LogicConfig& node : config_.logic_nodes) {
+      if (node.is_voter == (settings_.learner_count == 0)) {
+        ids.push_back(node.id);
       }
     }
-    check_invariant(!feed_node_ids.empty(), "no ready node has role={}", feed_role);
+    for (const LogicStatus& node : take_sample().nodes) {
+      if (node.role == "leader" && ids.size() > 1) {
+        std::erase(ids, node.id);
+      }
+    }
+    return ids;
+  }
+
+  void start_drivers() {
+    const std::vector<std::size_t>& hosts = placement_.site_hosts;
+    std::vector<std::uint64_t> edge_indexes;
+    for (std::uint64_t index = 0; index < city_.get_edge_count(); ++index) {
+      if (hosts[index % hosts.size()] == settings_.host_index) {
+        edge_indexes.push_back(index);
+      }
+    }
     const std::size_t default_thread_count =
-        (size_.edge_count - 1) / edges_per_thread + 1 + (size_.player_count - 1) / players_per_thread;
+        ((city_.get_edge_count() - 1) / edges_per_thread + (size_.player_count - 1) / players_per_thread) /
+            hosts.size() +
+        1;
     const std::size_t thread_count =
-        std::min(settings_.thread_count != 0 ? settings_.thread_count : default_thread_count, size_.edge_count);
+        std::min(settings_.thread_count != 0 ? settings_.thread_count : default_thread_count, edge_indexes.size());
+    const std::vector<NodeId> node_ids = list_feed_nodes();
     for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
       driver_results_.push_back(std::async(std::launch::async, [=, this] {
         SyntheticEdges edges(config_, profile_, city_, phase_);
-        for (std::uint64_t index = thread_index; index < size_.edge_count; index += thread_count) {
-          edges.add_edge(index, config_.get_logic_node(feed_node_ids[index % feed_node_ids.size()]));
+        for (std::size_t index = thread_index; index < edge_indexes.size(); index += thread_count) {
+          const std::size_t node_index =
+              choose_feed_node_index(edge_indexes[index], city_.get_edge_count(), node_ids.size());
+          edges.add_edge(edge_indexes[index], config_.get_logic_node(node_ids[node_index]));
         }
         return edges.drive_edges(stop_source_.get_token());
       }));
     }
   }
 
-  [[nodiscard]] ReportJson create_report(const Sample& first, const Sample& last,
-                                         const DriverStatistics& driver) const {
-    const auto compute_rate = [&](auto amount, int digit_count = 0) {
-      return round_decimal(static_cast<double>(amount) / to_seconds(last.time - first.time), digit_count);
-    };
+  ReportJson create_result(const Sample& initial, const Sample& first, const Sample& last) {
+    const double duration_s = to_seconds(last.time - first.time);
     ReportJson nodes = ReportJson::array();
-    CommitLatency commit;
     for (std::size_t index = 0; index < last.nodes.size(); ++index) {
-      const LogicStatus& before = first.nodes[index];
-      const LogicStatus& after = last.nodes[index];
-      commit = after.commit_latency.sample_count > commit.sample_count ? after.commit_latency : commit;
-      nodes.push_back(
-          {{"role", after.role},
-           {"cpu_cores", compute_rate(after.cpu_seconds - before.cpu_seconds, 3)},
-           {"edges", after.statistics.subscribed_edge_count},
-           {"feed_bytes_per_s", compute_rate(after.statistics.feed_byte_count - before.statistics.feed_byte_count)},
-           {"peer_bytes_per_s", compute_rate(after.statistics.peer_byte_count - before.statistics.peer_byte_count)},
-           {"dropped_commands", after.statistics.dropped_command_count}});
+      nodes.push_back(format_node_result(first.nodes[index], last.nodes[index], duration_s));
+      nodes.back()["elections"] = last.nodes[index].consensus.term - initial.nodes[index].consensus.term;
     }
-    const double offered_rate = compute_rate(driver.commands.input_count);
-    const double applied_rate = compute_rate(last.get_newest().statistics.applied_input_count -
-                                             first.get_newest().statistics.applied_input_count);
-    return {{"edge_kind", "synthetic"},
-            {"load", settings_.load},
-            {"duration_s", settings_.duration_s},
-            {"sessions", size_.player_count},
-            {"crowd_sessions", size_.crowd_player_count},
-            {"edges", size_.edge_count},
-            {"offered_handovers_per_s", compute_rate(driver.commands.handover_count)},
-            {"offered_inputs_per_s", offered_rate},
-            {"applied_inputs_per_s", applied_rate},
-            {"deferred_share", round_decimal(driver.deferred_share_sum / std::max<double>(driver.update_count, 1), 3)},
-            {"entry_size_limit", last.get_newest().statistics.entry_size_limit},
-            {"commit_latency_ms", format_percentiles(commit.p50, commit.p99, commit.p999, commit.max)},
-            {"seal_to_arrival_ms", format_percentiles(driver.seal_to_arrival)},
-            {"feed_bytes_per_s", compute_rate(driver.feed_byte_count)},
-            {"updates_per_edge_per_s", compute_rate(driver.update_count / size_.edge_count, 1)},
-            {"repeated_feed_snapshots", driver.snapshot_count},
-            {"lost_connections", driver.lost_connection_count},
-            {"elections", last.get_newest().consensus.term - initial_term_},
-            {"has_logic_tier_kept_up", driver.update_count > 0 && applied_rate >= applied_share_min * offered_rate &&
-                                           get_percentile(driver.seal_to_arrival, 99) <= arrival_time_max},
-            {"has_driver_kept_up", offered_rate > 0 && get_percentile(driver.send_delay, 99) <= tick_period},
-            {"driver",
-             {{"threads", driver_results_.size()},
-              {"cpu_cores", compute_rate(last.driver_cpu_seconds - first.driver_cpu_seconds, 3)},
-              {"send_delay_ms", format_percentiles(driver.send_delay)}}},
+    DriverStatistics statistics;
+    for (std::future<DriverStatistics>& result : driver_results_) {
+      statistics.merge(result.get());
+    }
+    ReportJson driver = format_driver_result(statistics, duration_s);
+    driver["threads"] = driver_results_.size();
+    driver["cpu_cores"] = (last.driver_cpu_seconds - first.driver_cpu_seconds) / duration_s;
+    return {{"run",
+             {{"edge_kind", "synthetic"},
+              {"load", settings_.load},
+              {"duration_s", settings_.duration_s},
+              {"hosts", std::max<std::size_t>(settings_.hosts.size(), 1)},
+              {"cluster_name", config_.name},
+              {"crowd_sessions", size_.crowd_player_count},
+              {"edges", city_.get_edge_count()}}},
+            {"host_index", settings_.host_index},
             {"nodes", nodes},
+            {"driver", driver},
             {"hardware", describe_hardware()}};
   }
 
@@ -246,11 +258,10 @@ class LogicBenchmark {
   CitySize size_;
   GameProfile profile_;
   SyntheticCity city_;
+  Placement placement_;
   ClusterConfig config_;
   LocalCluster cluster_;
   std::atomic<BenchmarkPhase> phase_ = BenchmarkPhase::subscribe;
-  /// Before the warm-up, which is the first burst of inputs.
-  std::uint64_t initial_term_ = 0;
   std::stop_source stop_source_;
   /// Last, since their destructors wait for threads that use the members above.
   std::vector<std::future<DriverStatistics>> driver_results_;

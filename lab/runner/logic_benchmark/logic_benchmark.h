@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "history/report_format.h"
+#include "runner/host_list.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -15,14 +16,23 @@ struct LogicBenchmarkSettings {
   std::size_t learner_count = 0;
   /// 0 for one per site.
   std::size_t edge_count = 0;
+  /// See CitySize.
+  std::size_t players_per_server = 0;
   /// 0 for enough threads for the edges and the load.
   std::size_t thread_count = 0;
   std::filesystem::path program;
   /// The nodes' data and logs go to a temporary directory in it.
   std::filesystem::path parent_directory;
+
+  /// Empty for a run on loopback. Otherwise the logic hosts run the nodes, and all others the edges.
+  std::vector<Host> hosts;
+  std::size_t host_index = 0;
+  std::filesystem::path keys_directory;
+  /// When the players start to join.
+  std::int64_t start_unix_s = 0;
 };
 
-/// Starts logic processes on loopback, drives them with synthetic edges and returns the measurements.
+/// Runs this host's logic processes and synthetic edges. Returns its result for create_benchmark_report().
 [[nodiscard]] ReportJson run_logic_benchmark(const LogicBenchmarkSettings& settings, const Game& game);
 
 }  // namespace twinrender

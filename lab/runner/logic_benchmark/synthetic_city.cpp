@@ -18,6 +18,7 @@ constexpr std::int32_t tram_speed_max_cm_per_s = 800;
 constexpr std::int32_t walking_speed_max_cm_per_s = 150;
 constexpr std::int32_t crowd_speed_max_cm_per_s = 20;
 constexpr std::uint64_t crowd_taps_per_second = 8;
+constexpr double position_noise_cm = 500;
 /// As in an edge's InputForwarder.
 constexpr TickCount retry_tick_count = 5;
 constexpr int retry_count_max = 3;
@@ -28,13 +29,11 @@ SyntheticCity::SyntheticCity(const Game& game, const CitySize& size, bool is_los
     : game_(game),
       is_lossless_(is_lossless),
       sites_per_row_(static_cast<std::int32_t>(std::ceil(std::sqrt(size.site_count)))),
-      extent_cm_(sites_per_row_ * site_spacing_cm / 2),
-      progress_(size.player_count) {
+      extent_cm_(sites_per_row_ * site_spacing_cm / 2) {
   SeededRandom random(1);
   const auto draw_offset = [&](std::int32_t range) {
     return static_cast<std::int32_t>(random.draw_uniform(-range, range));
   };
-  std::vector<Player> players;
   Player player;
   for (std::size_t index = 0; index < size.player_count; ++index) {
     const bool is_on_tram = index < size.player_count / 5;
@@ -51,20 +50,20 @@ SyntheticCity::SyntheticCity(const Game& game, const CitySize& size, bool is_los
       player.site_index = find_site(player.position);
     }
     player.session_id = random() & ~game_entity_bit;
-    player.progress_index = progress_indexes_[player.session_id] = index;
-    players.push_back(player);
+    player.player_index = player_indexes_[player.session_id] = index;
+    initial_players_.push_back(player);
   }
   const std::size_t site_count = sites_per_row_ * sites_per_row_;
   for (std::size_t site_index = 0; site_index < site_count; ++site_index) {
-    const double player_count = std::ranges::count(players, site_index, &Player::site_index);
+    const double player_count = std::ranges::count(initial_players_, site_index, &Player::site_index);
     first_edge_indexes_.push_back(size.players_per_server == 0
                                       ? (site_index + 1) * size.edge_count / site_count
                                       : first_edge_indexes_.back() +
                                             std::max(1L, std::lround(player_count / size.players_per_server)));
   }
-  players_by_edge_.resize(first_edge_indexes_.back());
-  for (const Player& other : players) {
-    players_by_edge_[get_edge(other)].push_back(other);
+  edges_.resize(first_edge_indexes_.back());
+  for (const Player& other : initial_players_) {
+    handle_session(edges_[get_edge(other)], {other.session_id, {1}});
   }
 }
 
@@ -83,7 +82,7 @@ BootId SyntheticCity::get_edge(const Player& player) const {
 }
 
 void SyntheticCity::append_joins(std::uint64_t edge_index, Tick tick, Bytes& records) const {
-  for (const Player& player : players_by_edge_[edge_index]) {
+  for (const Player& player : edges_[edge_index].players) {
     if ((tick + player.session_id.get_value()) % join_tick_count == 0) {
       WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, 0, get_edge(player),
                                                 game_.encode_move(player.position, player.velocity)}));
@@ -95,15 +94,24 @@ CommandCounts SyntheticCity::append_commands(std::uint64_t edge_index, Tick tick
                                              DeferredShare deferred_share) {
   SeededRandom random(tick, edge_index);
   CommandCounts counts;
-  for (Player& player : players_by_edge_[edge_index]) {
+  std::vector<Player> leaving_players;
+  for (Player& player : edges_[edge_index].players) {
     const auto add_input = [&](bool is_move) {
+      // The last inputs from the previous edge may commit after the handover.
+      player.sequence = std::max(player.sequence, player.fed_sequence);
       if (player.sequence - player.committed_sequence < pending_input_count_max) {
         player.move_flags[++player.sequence % pending_input_count_max] = is_move;
       }
       ++counts.input_count;
     };
-    if (tick % move_interval == player.move_phase) {
-      counts.handover_count += advance_player(player, records) ? 1 : 0;
+    const bool is_move_due = tick % move_interval == player.move_phase;
+    if (is_move_due && advance_player(player, edge_index, tick, records)) {
+      leaving_players.push_back(player);
+    }
+    if (player.is_leaving) {
+      continue;
+    }
+    if (is_move_due) {
       add_input(true);
     }
     if (random() % ticks_per_second < (player.is_in_crowd ? crowd_taps_per_second : 1)) {
@@ -113,12 +121,48 @@ CommandCounts SyntheticCity::append_commands(std::uint64_t edge_index, Tick tick
       forward_inputs(player, tick, random, records);
     }
   }
+  counts.handover_count = leaving_players.size();
+  for (const Player& player : is_lossless_ ? std::span(leaving_players) : std::span<Player>{}) {
+    handle_session(edges_[edge_index], {player.session_id});
+    handle_session(edges_[get_edge(player)], {player.session_id, {player.epoch}, {player.sequence}});
+  }
   return counts;
 }
 
+void SyntheticCity::handle_update(std::uint64_t edge_index, const FeedUpdate& update) {
+  Edge& edge = edges_[edge_index];
+  std::ignore = visit_records<FeedInput>(update.inputs, [&](const FeedInput& input, ByteView) {
+    if (const auto entry = edge.indexes.find(input.session_id); entry != edge.indexes.end()) {
+      ++edge.players[entry->second].fed_sequence;
+    }
+  });
+  for (const SessionSnapshot& session : update.sessions) {
+    handle_session(edge, session);
+  }
+}
+
+void SyntheticCity::handle_session(Edge& edge, const SessionSnapshot& session) const {
+  const Player& initial_player = initial_players_[player_indexes_.at(session.session_id)];
+  const auto [entry, is_new] = edge.indexes.try_emplace(session.session_id, edge.players.size());
+  Player& player = is_new ? edge.players.emplace_back(initial_player) : edge.players[entry->second];
+  if (session.epochs.empty()) {
+    player = edge.players.back();
+    edge.indexes.at(player.session_id) = entry->second;
+    edge.players.pop_back();
+    edge.indexes.erase(entry);
+    return;
+  }
+  if (is_new || (player.is_leaving && session.epochs.back() >= player.epoch)) {
+    player = initial_player;
+    player.epoch = session.epochs.back();
+    player.has_source_instance = player.epoch > 1;
+    player.sequence = player.committed_sequence = session.inputs.input_sequence;
+  }
+  player.fed_sequence = session.inputs.input_sequence;
+}
+
 void SyntheticCity::forward_inputs(Player& player, Tick tick, SeededRandom& random, Bytes& records) const {
-  const InputSequence committed_sequence =
-      std::max(player.committed_sequence, progress_[player.progress_index].sequence.load());
+  const InputSequence committed_sequence = std::max(player.committed_sequence, player.fed_sequence);
   if (committed_sequence != player.committed_sequence || player.forwarded_sequence <= committed_sequence) {
     player.committed_sequence = committed_sequence;
     player.forwarded_sequence = std::max(player.forwarded_sequence, committed_sequence);
@@ -131,7 +175,9 @@ void SyntheticCity::forward_inputs(Player& player, Tick tick, SeededRandom& rand
   }
   while (player.forwarded_sequence < std::min(player.sequence, committed_sequence + inputs_per_update_max)) {
     const InputSequence sequence = ++player.forwarded_sequence;
-    const auto add_noise = [&](std::int32_t cm) { return cm + static_cast<std::int32_t>(random.draw_normal(500)); };
+    const auto add_noise = [&](std::int32_t cm) {
+      return cm + static_cast<std::int32_t>(random.draw_normal(position_noise_cm));
+    };
     Bytes payload = player.move_flags[sequence % pending_input_count_max]
                         ? game_.encode_move({add_noise(player.position.east_cm), add_noise(player.position.north_cm)},
                                             player.velocity)
@@ -142,32 +188,33 @@ void SyntheticCity::forward_inputs(Player& player, Tick tick, SeededRandom& rand
 }
 
 /// A handover's source instance lasts until the first move after the attach has committed.
-bool SyntheticCity::advance_player(Player& player, Bytes& records) const {
+bool SyntheticCity::advance_player(Player& player, std::uint64_t edge_index, Tick tick, Bytes& records) const {
+  // A player reverses at the city's bounds.
   const auto advance_coordinate = [&](std::int32_t& coordinate_cm, std::int16_t& velocity) {
-    if (std::abs(coordinate_cm + velocity / moves_per_second) > extent_cm_) {
-      velocity = static_cast<std::int16_t>(-velocity);
-    }
-    coordinate_cm += velocity / moves_per_second;
+    const std::int64_t period_cm = std::int64_t{4} * extent_cm_;
+    const std::int64_t distance_cm = velocity * static_cast<std::int64_t>(tick) / std::int64_t{ticks_per_second};
+    const std::int64_t phase_cm = ((coordinate_cm + extent_cm_ + distance_cm) % period_cm + period_cm) % period_cm;
+    coordinate_cm = static_cast<std::int32_t>(std::min(phase_cm, period_cm - phase_cm) - extent_cm_);
+    velocity = static_cast<std::int16_t>(2 * phase_cm < period_cm ? velocity : -velocity);
   };
+  player.position = initial_players_[player.player_index].position;
+  player.velocity = initial_players_[player.player_index].velocity;
   advance_coordinate(player.position.east_cm, player.velocity.east_cm_per_s);
   advance_coordinate(player.position.north_cm, player.velocity.north_cm_per_s);
-  const auto append_attach = [&] {
-    WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, player.epoch - 1, get_edge(player)}));
-  };
-  if (player.has_source_instance) {
-    if (!is_lossless_ && progress_[player.progress_index].epoch < player.epoch) {
-      append_attach();
-      return false;
-    }
-    WireWriter{records}(Command(DetachCommand{player.session_id, player.epoch - 1}));
-  }
+  const bool was_leaving = player.is_leaving;
   const std::uint32_t site_index = find_site(player.position);
-  player.has_source_instance = std::exchange(player.site_index, site_index) != site_index;
-  if (player.has_source_instance) {
+  if (std::exchange(player.has_source_instance, false)) {
+    WireWriter{records}(Command(DetachCommand{player.session_id, player.epoch - 1}));
+    player.site_index = site_index;
+  } else if (!was_leaving &&
+             (std::exchange(player.site_index, site_index) != site_index || get_edge(player) != edge_index)) {
+    player.is_leaving = true;
     ++player.epoch;
-    append_attach();
   }
-  return player.has_source_instance;
+  if (player.is_leaving) {
+    WireWriter{records}(Command(AttachCommand{player.session_id, player.epoch, player.epoch - 1, get_edge(player)}));
+  }
+  return player.is_leaving && !was_leaving;
 }
 
 }  // namespace twinrender

@@ -2,11 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <bitset>
 
-#include "protocol/commands.h"
-#include "protocol/input_deferral.h"
+#include "protocol/feed_messages.h"
 #include "protocol/seeded_random.h"
 #include "twinrender/game.h"
 
@@ -32,21 +30,17 @@ struct CommandCounts {
   }
 };
 
-/// What the feed has shown of a session. Any edge's thread may write it.
-struct CommittedProgress {
-  std::atomic<InputSequence> sequence;
-  std::atomic<StreamEpoch> epoch;
-};
-
 /// Generates the commands of a city whose sites lie on a square lattice. An edge's BootId is its index.
 ///
 /// Every player sends 2 moves and 1 tap per second. A fifth ride trams in groups of 40 that share one position; the
 /// rest walk. Players hand over to the nearest site as they move, about once in 150 s. A crowd stands within 150 m of
 /// the city's center, taps 8 times per second and is spread over the 4 sites around it.
 ///
-/// A player's commands always come from the edge at which it joined. Like a client and its edge, it holds a bounded
-/// number of inputs, defers them on request, and repeats them until its CommittedProgress shows them.
-/// Calls for different edges may run concurrently.
+/// Reported positions have an error of 5 m along each axis.
+///
+/// Like a client and its edge, a player holds a bounded number of inputs, defers them on request, and repeats them
+/// until the feed shows them. It passes to another edge through the feed alone, so calls for different edges may run
+/// concurrently, or on different hosts.
 class SyntheticCity {
  public:
   /// Any this many consecutive ticks of append_joins() cover all players.
@@ -55,14 +49,12 @@ class SyntheticCity {
   /// If is_lossless, every command counts as committed at once.
   SyntheticCity(const Game& game, const CitySize& size, bool is_lossless = true);
 
-  /// Both append Command records. A repeated join has no effect.
+  /// Both append Command records. A repeated join has no effect. Players start to move at tick 0 of append_commands().
   void append_joins(std::uint64_t edge_index, Tick tick, Bytes& records) const;
   CommandCounts append_commands(std::uint64_t edge_index, Tick tick, Bytes& records, DeferredShare deferred_share = 0);
-  [[nodiscard]] CommittedProgress& get_progress(SessionId session_id) {
-    return progress_[progress_indexes_.at(session_id)];
-  }
+  void handle_update(std::uint64_t edge_index, const FeedUpdate& update);
 
-  [[nodiscard]] std::size_t get_edge_count() const { return players_by_edge_.size(); }
+  [[nodiscard]] std::size_t get_edge_count() const { return edges_.size(); }
   [[nodiscard]] BootId get_central_edge() const { return get_edge({.site_index = find_site({})}); }
 
  private:
@@ -72,23 +64,32 @@ class SyntheticCity {
     WorldVelocity velocity;
     bool is_in_crowd = false;
     bool has_source_instance = false;
+    /// The player has requested an instance of epoch on its next edge.
+    bool is_leaving = false;
     std::uint8_t move_phase = 0;
     std::uint32_t site_index = 0;
     StreamEpoch epoch = 1;
-    std::uint32_t progress_index = 0;
+    std::uint32_t player_index = 0;
     InputSequence sequence = 0;
     InputSequence forwarded_sequence = 0;
     InputSequence committed_sequence = 0;
+    InputSequence fed_sequence = 0;  ///< What the feed has shown.
     Tick progress_tick = 0;
     std::uint8_t retry_count = 0;
     /// Which pending inputs are moves, by sequence modulo its size. A repeated move has the current position.
     std::bitset<pending_input_count_max> move_flags;
   };
 
+  struct Edge {
+    std::vector<Player> players;
+    absl::flat_hash_map<SessionId, std::size_t> indexes;
+  };
+
+  void handle_session(Edge& edge, const SessionSnapshot& session) const;
   [[nodiscard]] std::uint32_t find_site(WorldPosition position) const;
   [[nodiscard]] BootId get_edge(const Player& player) const;
   /// Returns true if the player starts a handover.
-  bool advance_player(Player& player, Bytes& records) const;
+  bool advance_player(Player& player, std::uint64_t edge_index, Tick tick, Bytes& records) const;
   void forward_inputs(Player& player, Tick tick, SeededRandom& random, Bytes& records) const;
 
   const Game& game_;
@@ -97,9 +98,9 @@ class SyntheticCity {
   std::int32_t extent_cm_;
   /// The index of each site's first edge, and lastly the number of edges.
   std::vector<std::size_t> first_edge_indexes_{0};
-  std::vector<std::vector<Player>> players_by_edge_;
-  std::vector<CommittedProgress> progress_;
-  absl::flat_hash_map<SessionId, std::uint32_t> progress_indexes_;
+  std::vector<Player> initial_players_;
+  absl::flat_hash_map<SessionId, std::uint32_t> player_indexes_;
+  std::vector<Edge> edges_;
 };
 
 }  // namespace twinrender

@@ -13,14 +13,6 @@ constexpr TickCount ping_interval = ticks_per_second / 4;
 /// The earliest that a real edge sends its batch before a seal.
 constexpr Duration command_lead_time = 7ms;
 
-/// Two edges may write at once during a handover.
-template <typename Value>
-void raise_value(std::atomic<Value>& value, Value minimum) {
-  Value current = value.load(std::memory_order_relaxed);
-  while (current < minimum && !value.compare_exchange_weak(current, minimum, std::memory_order_relaxed)) {
-  }
-}
-
 }  // namespace
 
 void DriverStatistics::merge(const DriverStatistics& other) {
@@ -56,8 +48,10 @@ void SyntheticEdges::add_edge(std::uint64_t edge_index, const LogicConfig& feed_
 
 DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) {
   TimePoint send_time = Clock::now();
+  TickCount startup_tick_count = 0;
   for (Tick tick = 0; !stop_token.stop_requested(); ++tick) {
     const BenchmarkPhase phase = phase_;
+    startup_tick_count += phase < BenchmarkPhase::warm_up ? 1 : 0;
     // A delay during the startup does not carry over into the measurement.
     send_time =
         (phase < BenchmarkPhase::warm_up ? std::max(send_time, Clock::now() - tick_period) : send_time) + tick_period;
@@ -68,7 +62,7 @@ DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) 
     }
     local_node_.io_context.run_until(send_time);
     for (Edge& edge : edges_) {
-      send_request(edge, tick, phase);
+      send_request(edge, phase < BenchmarkPhase::warm_up ? tick : tick - startup_tick_count, phase);
       if (phase == BenchmarkPhase::measure) {
         statistics_.send_delay.add((Clock::now() - send_time) / benchmark_time_unit);
       }
@@ -106,8 +100,8 @@ void SyntheticEdges::handle_message(Edge& edge, ByteView message) {
     throw std::runtime_error(fmt::format("edge_index={} received a malformed message", edge.index));
   }
   if (const auto* pong = std::get_if<FeedPong>(&*response)) {
-    // The least delay on loopback is below the histogram's resolution.
-    clock_.add_reading(now, pong->clock, 0s);
+    round_trip_min_ = std::min(round_trip_min_, now.time_since_epoch() - pong->ping_time);
+    clock_.add_reading(now, pong->clock, round_trip_min_ / 2);
     return;
   }
   const auto& update = std::get<FeedUpdate>(*response);
@@ -120,28 +114,7 @@ void SyntheticEdges::handle_message(Edge& edge, ByteView message) {
     statistics_.snapshot_count += update.is_snapshot ? 1 : 0;
     statistics_.seal_to_arrival.add((now - clock_.get_seal_time(update.tick)) / benchmark_time_unit);
   }
-  record_progress(edge, update);
-}
-
-void SyntheticEdges::record_progress(Edge& edge, const FeedUpdate& update) {
-  if (update.is_snapshot) {
-    edge.sessions.clear();
-  }
-  std::ignore = visit_records<FeedInput>(update.inputs, [&](const FeedInput& input, ByteView) {
-    if (const auto session = edge.sessions.find(input.session_id); session != edge.sessions.end()) {
-      raise_value(session->second.progress->sequence, ++session->second.sequence);
-    }
-  });
-  for (const SessionSnapshot& snapshot : update.sessions) {
-    if (snapshot.epochs.empty()) {
-      edge.sessions.erase(snapshot.session_id);
-      continue;
-    }
-    CommittedProgress& progress = city_.get_progress(snapshot.session_id);
-    edge.sessions[snapshot.session_id] = {snapshot.inputs.input_sequence, &progress};
-    raise_value(progress.sequence, snapshot.inputs.input_sequence);
-    raise_value(progress.epoch, snapshot.epochs.back());
-  }
+  city_.handle_update(edge.index, update);
 }
 
 }  // namespace twinrender

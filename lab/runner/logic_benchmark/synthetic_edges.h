@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <stop_token>
 
 #include "daemon/cluster_config.h"
@@ -43,22 +44,15 @@ class SyntheticEdges {
   DriverStatistics drive_edges(const std::stop_token& stop_token);
 
  private:
-  struct SessionRecord {
-    InputSequence sequence = 0;
-    CommittedProgress* progress = nullptr;
-  };
-
   struct Edge {
     std::uint64_t index = 0;
     std::shared_ptr<Dialer> dialer;
     std::uint64_t received_update_count = 0;
     DeferredShare deferred_share = 0;
-    absl::flat_hash_map<SessionId, SessionRecord> sessions;
   };
 
   void send_request(Edge& edge, Tick tick, BenchmarkPhase phase);
   void handle_message(Edge& edge, ByteView message);
-  void record_progress(Edge& edge, const FeedUpdate& update);
 
   std::int32_t view_range_cm_;
   SyntheticCity& city_;
@@ -66,6 +60,7 @@ class SyntheticEdges {
   LocalNode local_node_;
   std::deque<Edge> edges_;
   TickClock clock_;
+  Duration round_trip_min_ = Duration::max();
   DriverStatistics statistics_;
 };
 
