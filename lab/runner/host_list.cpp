@@ -5,6 +5,7 @@
 #include <random>
 
 #include "history/csv_fields.h"
+#include "protocol/errors.h"
 
 namespace twinrender {
 namespace {

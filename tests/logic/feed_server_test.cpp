@@ -12,6 +12,7 @@ class FeedServerTest : public testing::Test, public LogicScript, public MessageS
   FeedServerTest() { apply_commands({make_join(1, 10)}); }
 
   void send_message(ConnectionId connection_id, Bytes message) override {
+    last_connection_id = connection_id;
     messages[connection_id].push_back(std::move(message));
   }
 
@@ -32,6 +33,7 @@ class FeedServerTest : public testing::Test, public LogicScript, public MessageS
   TickClock clock;
   FeedServer server{state, clock, *this};
   std::map<ConnectionId, std::vector<Bytes>> messages;
+  ConnectionId last_connection_id = 0;
 };
 
 TEST_F(FeedServerTest, answers_nothing_until_enabled) {
@@ -81,6 +83,26 @@ TEST_F(FeedServerTest, newest_subscription_of_an_edge_wins) {
   send_ticks(5);
   EXPECT_EQ(messages[1].size(), 1U);
   EXPECT_EQ(messages[2].size(), 6U);
+}
+
+TEST_F(FeedServerTest, largest_update_leaves_last) {
+  server.set_enabled({}, true);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1)));
+  ASSERT_TRUE(server.handle_request({}, 2, make_request(11, 1)));
+  server.send_tick({}, apply_commands({make_tap(1, 1)}));
+  EXPECT_EQ(last_connection_id, 1U);
+}
+
+TEST_F(FeedServerTest, simultaneous_subscriptions_are_spread_over_ticks) {
+  server.set_enabled({}, true);
+  for (ConnectionId id = 0; id < 3 * snapshots_per_tick_max; ++id) {
+    ASSERT_TRUE(server.handle_request({}, id, make_request(id, 1)));
+  }
+  for (int tick_count = 1; tick_count <= 3; ++tick_count) {
+    EXPECT_EQ(server.get_statistics().snapshot_count, tick_count * snapshots_per_tick_max);
+    server.send_tick(TimePoint(tick_count * tick_period), apply_commands({}));
+  }
+  EXPECT_EQ(messages[0].size(), 4U);
 }
 
 TEST_F(FeedServerTest, rejects_inconsistent_requests) {

@@ -77,12 +77,19 @@ void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
     suspend_subscriptions();
   }
   builder_.add_tick(events);
-  for (auto& [connection_id, connection] : connections_) {
+  // The smallest updates leave first, so that no edge waits for one that sees more.
+  std::vector<std::pair<ConnectionId, Bytes>> updates;
+  for (const auto& [connection_id, connection] : connections_) {
     if (connection.is_streaming) {
-      send_update(now, connection_id, connection);
-    } else {
-      try_start_stream(now, connection_id, connection);
+      updates.emplace_back(connection_id, take_update(now, connection));
     }
+  }
+  std::ranges::stable_sort(updates, {}, [](const auto& update) { return update.second.size(); });
+  for (auto& [connection_id, message] : updates) {
+    send_update(connection_id, std::move(message));
+  }
+  for (auto& [connection_id, connection] : connections_) {
+    try_start_stream(now, connection_id, connection);
   }
 }
 
@@ -103,12 +110,17 @@ void FeedServer::suspend_subscriptions() {
 }
 
 void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection) {
-  if (is_enabled_ && state_.get_tick() != 0 && connection.subscription_id != 0 && !connection.is_superseded &&
-      !connection.is_streaming && connection.unacknowledged_sizes.empty()) {
+  if (!is_enabled_ || state_.get_tick() == 0 || connection.subscription_id == 0 || connection.is_superseded ||
+      connection.is_streaming || !connection.unacknowledged_sizes.empty()) {
+    return;
+  }
+  constexpr Duration snapshot_interval = tick_period / static_cast<int>(snapshots_per_tick_max);
+  if (snapshot_allowance_.get_balance(now) >= snapshot_interval) {
+    snapshot_allowance_.spend(now, snapshot_interval);
     connection.is_streaming = true;
     builder_.add_edge(connection.boot_id);
     ++statistics_.snapshot_count;
-    send_update(now, connection_id, connection);
+    send_update(connection_id, take_update(now, connection));
   }
 }
 
@@ -118,8 +130,12 @@ void FeedServer::stop_stream(Connection& connection) {
   }
 }
 
-void FeedServer::send_update(TimePoint now, ConnectionId connection_id, Connection& connection) {
-  Bytes message = builder_.take_update(connection.boot_id, connection.subscription_id, clock_.read(now));
+Bytes FeedServer::take_update(TimePoint now, const Connection& connection) {
+  return builder_.take_update(connection.boot_id, connection.subscription_id, clock_.read(now));
+}
+
+void FeedServer::send_update(ConnectionId connection_id, Bytes message) {
+  Connection& connection = connections_.at(connection_id);
   ++connection.sent_update_count;
   connection.unacknowledged_sizes.push_back(message.size());
   connection.unacknowledged_byte_count += message.size();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "logic/feed/update_builder.h"
+#include "protocol/burst_allowance.h"
 #include "protocol/environment.h"
 
 namespace twinrender {
@@ -11,6 +12,8 @@ namespace twinrender {
 /// snapshot. Older ticks than these are beyond the prediction bound anyway.
 inline constexpr std::size_t unacknowledged_update_count_max = prediction_tick_count_max;
 inline constexpr std::size_t unacknowledged_byte_count_max = 16U << 20U;
+/// Further subscriptions wait, so that another node's failure does not delay the edges of this one.
+inline constexpr std::size_t snapshots_per_tick_max = 6;
 
 struct FeedServerStatistics {
   std::size_t subscribed_edge_count = 0;
@@ -58,7 +61,8 @@ class FeedServer {
   void change_subscription(Connection& connection, SubscriptionId subscription_id);
   void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
   void stop_stream(Connection& connection);
-  void send_update(TimePoint now, ConnectionId connection_id, Connection& connection);
+  [[nodiscard]] Bytes take_update(TimePoint now, const Connection& connection);
+  void send_update(ConnectionId connection_id, Bytes message);
 
   const LogicState& state_;
   const TickClock& clock_;
@@ -69,6 +73,7 @@ class FeedServer {
   ClusterId cluster_id_ = 0;
   std::vector<Member> members_;
   bool is_enabled_ = false;
+  BurstAllowance snapshot_allowance_{tick_period};
   FeedServerStatistics statistics_;
 };
 
