@@ -38,8 +38,7 @@ void FeedNetwork::set_target(ConnectionId connection_id, const std::optional<Fee
             log_.log_event("feed_node_connected", {{"node_id", connection.get_peer_node_id()}});
             receiver_->handle_connect(Clock::now(), connection_id);
           },
-      .handle_message =
-          [this, connection_id](ByteView message) { receiver_->handle_message(Clock::now(), connection_id, message); },
+      .handle_message = [this, connection_id](ByteView message) { handle_message(connection_id, message); },
       .handle_close = [this, connection_id](Connection&) { receiver_->handle_disconnect(Clock::now(), connection_id); },
       .handle_failure =
           [this, node = *target](const std::string& reason) {
@@ -48,6 +47,15 @@ void FeedNetwork::set_target(ConnectionId connection_id, const std::optional<Fee
           }};
   slot.dialer = std::make_shared<Dialer>(local_node_, target->id, target->address, std::move(callbacks));
   slot.dialer->start();
+}
+
+void FeedNetwork::handle_message(ConnectionId connection_id, ByteView message) {
+  receiver_->handle_message(Clock::now(), connection_id, message);
+  const std::uint64_t failover_count = receiver_->get_statistics().failover_count;
+  if (std::exchange(logged_failover_count_, failover_count) != failover_count) {
+    log_.log_event("feed_node_changed", {{"node_id", slots_[connection_id].target->id},
+                                         {"cause", get_name(receiver_->get_last_change_reason())}});
+  }
 }
 
 void FeedNetwork::send_message(ConnectionId connection_id, Bytes message) {

@@ -28,12 +28,14 @@ class FeedNetwork final : public MessageSender {
     std::shared_ptr<Dialer> dialer;  ///< Null without a target.
   };
 
+  void handle_message(ConnectionId connection_id, ByteView message);
   void set_target(ConnectionId connection_id, const std::optional<FeedNode>& target);
 
   LocalNode& local_node_;
   EventLog& log_;
   FeedClient* receiver_ = nullptr;
   std::vector<Slot> slots_;
+  std::uint64_t logged_failover_count_ = 0;
 };
 
 }  // namespace twinrender

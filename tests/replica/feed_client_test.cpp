@@ -87,6 +87,7 @@ TEST_F(FeedClientTest, fails_over_when_the_node_disconnects) {
 TEST_F(FeedClientTest, fails_over_when_the_node_pauses) {
   nodes[0]->is_paused = true;
   expect_failover_within(110ms);
+  EXPECT_EQ(client.get_last_change_reason(), FeedChangeReason::late);
   EXPECT_EQ(skip_count, 1U) << "the snapshot must not declare the skipped ticks empty";
 }
 
@@ -119,6 +120,48 @@ TEST_F(FeedClientTest, abandons_a_candidate_that_delivers_nothing) {
   ASSERT_NE(find_candidate(), nodes.end());
   (*find_candidate())->downlink.is_blocked = true;
   expect_failover_within(700ms);
+}
+
+TEST_F(FeedClientTest, stays_through_stalls_of_the_node_and_of_the_network) {
+  for (Duration stall = 20ms; stall <= 200ms; stall += 7ms) {
+    nodes[0]->is_paused = true;
+    run_for(stall);
+    nodes[0]->is_paused = false;
+    run_for(500ms);
+    EXPECT_LE(take_longest_gap(), 110ms) << "a standby must bridge a long stall";
+  }
+  const std::uint64_t snapshot_count = count_snapshots();
+  for (Duration stall = 20ms; stall <= 200ms; stall += 3ms) {
+    for (const bool is_blocked : {true, false}) {
+      for (const auto& node : nodes) {
+        node->uplink.is_blocked = node->downlink.is_blocked = is_blocked;
+      }
+      run_for(is_blocked ? stall : 300ms);
+    }
+  }
+  EXPECT_EQ(count_snapshots(), snapshot_count);
+  EXPECT_EQ(client.get_statistics().failover_count, initial.failover_count);
+  EXPECT_EQ(
+      nodes[1]->logic->get_statistics().subscribed_edge_count + nodes[2]->logic->get_statistics().subscribed_edge_count,
+      0U);
+}
+
+TEST_F(FeedClientTest, resumes_on_the_preferred_node_after_a_restart_of_all_nodes) {
+  for (std::size_t index = 0; index < node_count; ++index) {
+    kill_node(index);
+  }
+  run_for(10s);
+  const Tick last_tick = version->get_tick();
+  for (std::size_t index = 0; index < node_count; ++index) {
+    start_node(index);
+  }
+  for (int index = 0; index < 5000 && nodes[0]->logic->get_statistics().applied_tick <= last_tick + 30; ++index) {
+    run_for(1ms);
+  }
+  run_for(75ms);
+  EXPECT_GT(version->get_tick(), last_tick + 30);
+  EXPECT_EQ(client.get_active_connection(), 0U);
+  EXPECT_EQ(client.get_last_change_reason(), FeedChangeReason::disconnected);
 }
 
 TEST_F(FeedClientTest, stays_through_a_failover_of_the_leader) {

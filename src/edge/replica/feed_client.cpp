@@ -3,33 +3,6 @@
 #include "world/state_hash.h"
 
 namespace twinrender {
-namespace {
-
-constexpr Duration standby_ping_interval = 250ms;
-constexpr Duration failover_ping_interval = 15ms;
-/// After this long without a healthy feed the cause is an outage, and pings slow down to outage_ping_interval.
-constexpr Duration failover_duration_max = 1s;
-constexpr Duration outage_ping_interval = 100ms;
-
-/// The backoff doubles with each candidate, so a throttled link does not carry one snapshot after another.
-constexpr Duration candidate_backoff_min = 200ms;
-constexpr Duration candidate_backoff_max = 8s;
-constexpr Duration candidate_timeout_min = 500ms;
-/// The backoff ends when the feed has been healthy for this long. It is also its limit while the active node is silent.
-constexpr Duration backoff_reset_duration = 1s;
-/// A running node answers several failover pings within this time.
-constexpr Duration stopped_node_silence = 100ms;
-
-/// The edge returns to its preferred node when that has been healthy for one to two times this, by its boot id.
-constexpr Duration return_delay_min = 5s;
-/// A pong is as old as the ping interval, so a healthy standby's applied tick trails by up to this many ticks.
-constexpr TickCount standby_lag_max = count_ticks(standby_ping_interval) + 5;
-
-constexpr std::size_t command_queue_size_max = 1U << 20U;
-/// Commands leave at the last poll that gives the feed node this long to forward them to the leader before a seal.
-constexpr Duration command_forwarding_time = 3ms;
-
-}  // namespace
 
 FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& profile, MessageSender& sender)
     : settings_(settings),
@@ -38,7 +11,9 @@ FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& pr
       empty_world_(profile, settings.should_corrupt_hidden_state),
       connections_(settings.feed_node_count + (settings.feed_node_ids.empty() ? 0 : spare_feed_node_count)),
       cluster_choice_(settings.feed_node_count),
-      spare_nodes_(settings.feed_node_ids, settings.boot_id) {
+      spare_nodes_(settings.feed_node_ids, settings.boot_id),
+      selector_(connections_, timing_, settings.preferred_feed_index, extend_hash(0, settings.boot_id) >> 1U),
+      commands_(settings.poll_interval) {
   check_invariant(settings.preferred_feed_index < settings.feed_node_count,
                   "preferred_feed_index={} must be below feed_node_count={}", settings.preferred_feed_index,
                   settings.feed_node_count);
@@ -47,19 +22,12 @@ FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& pr
 void FeedClient::handle_connect(TimePoint now, ConnectionId connection_id) {
   handle_disconnect(now, connection_id);
   connections_.at(connection_id).emplace(now);
-  if (cluster_choice_.get_cluster_id() && !active_id_ && !candidate_id_ &&
-      connection_id == settings_.preferred_feed_index) {
-    start_candidate(now, connection_id);
-  }
   send_requests(now);
 }
 
 void FeedClient::handle_disconnect(TimePoint /*now*/, ConnectionId connection_id) {
   if (connections_.at(connection_id)) {
-    if (active_id_ == connection_id || candidate_id_ == connection_id) {
-      candidate_backoff_ = {};
-    }
-    end_subscription(connection_id);
+    selector_.handle_failure(connection_id, FeedChangeReason::disconnected);
     connections_[connection_id].reset();
   }
 }
@@ -81,7 +49,7 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
       reader(subscription_id);
       // An update of an ended subscription must not end its successor.
       if (!reader.is_valid() || subscription_id == connection->get_subscription_id()) {
-        end_subscription(connection_id);
+        selector_.handle_failure(connection_id, FeedChangeReason::malformed_update);
       }
     }
   } else if (const auto* update = std::get_if<FeedUpdate>(&*response)) {
@@ -92,13 +60,8 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
 }
 
 void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong) {
-  const bool was_chosen = cluster_choice_.get_cluster_id().has_value();
   if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id)) {
     return;
-  }
-  const ConnectionId preferred_id = settings_.preferred_feed_index;
-  if (!was_chosen && connections_[preferred_id] && !cluster_choice_.list_foreign_nodes().contains(preferred_id)) {
-    start_candidate(now, preferred_id);
   }
   if (connections_[connection_id]->handle_pong(now, pong)) {
     timing_.update_clock(now, connections_, published_tick_);
@@ -111,16 +74,16 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
   connections_[connection_id]->count_update();
   if (!connections_[connection_id]->handle_update(now, update, empty_world_)) {
     ++statistics_.malformed_message_count;
-    end_subscription(connection_id);
+    selector_.handle_failure(connection_id, FeedChangeReason::malformed_update);
     return;
   }
   timing_.update_clock(now, connections_, published_tick_);
   if (update.is_snapshot) {
     ++statistics_.snapshot_count;
-  } else if (active_id_ == connection_id) {
+  } else if (selector_.get_active_id() == connection_id) {
     timing_.record_arrival(now, update.tick);
   }
-  if (active_id_ == connection_id || candidate_id_ == connection_id) {
+  if (connections_[connection_id]->get_subscription_id() != 0) {
     if (!update.members.empty()) {
       pending_members_[connection_id] = update.members;
     }
@@ -138,182 +101,66 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
   }
   output_.corrected_tick = std::max(output_.corrected_tick, update.corrected_tick);
   output_.rejections.insert(output_.rejections.end(), update.rejections.begin(), update.rejections.end());
+  selector_.handle_update(now, connection_id);
   publish_states(now);
 }
 
+/// Both subscriptions build equal versions, so either may supply a tick. The candidate skips none while the active node
+/// is on time.
 void FeedClient::publish_states(TimePoint now) {
-  if (should_promote_candidate(now)) {
-    statistics_.failover_count += published_tick_ != 0 ? 1 : 0;
-    if (active_id_) {
-      end_subscription(*active_id_);
-    }
-    active_id_ = std::exchange(candidate_id_, std::nullopt);
-  }
-  if (!active_id_) {
-    return;
-  }
-  std::deque<FeedState>& states = connections_[*active_id_]->get_pending_states();
-  for (FeedState& state : states) {
-    if (state.version->get_tick() <= published_tick_) {
+  for (const std::optional<ConnectionId>& id : selector_.get_subscribed_ids()) {
+    if (!id) {
       continue;
     }
-    published_tick_ = state.version->get_tick();
-    output_.versions.push_back(std::move(state.version));
-    if (state.sites != published_sites_ && (!published_sites_ || *state.sites != *published_sites_)) {
-      output_.sites = state.sites;
+    const bool may_skip = id == selector_.get_active_id() || selector_.is_active_late(now);
+    for (std::deque<FeedState>& states = connections_[*id]->get_pending_states();
+         !states.empty() && (may_skip || states.front().version->get_previous_tick() <= published_tick_);
+         states.pop_front()) {
+      publish_state(std::move(states.front()));
     }
-    published_sites_ = std::move(state.sites);
   }
-  states.clear();
 }
 
-bool FeedClient::should_promote_candidate(TimePoint now) {
-  if (!candidate_id_ || connections_[*candidate_id_]->get_pending_states().empty()) {
-    return false;
+void FeedClient::publish_state(FeedState state) {
+  if (state.version->get_tick() <= published_tick_) {
+    return;
   }
-  FeedConnection& candidate = *connections_[*candidate_id_];
-  const Tick newest_tick = candidate.get_pending_states().back().version->get_tick();
-  if (is_active_late(now)) {
-    return !active_id_ || newest_tick > published_tick_;
+  published_tick_ = state.version->get_tick();
+  output_.versions.push_back(std::move(state.version));
+  if (state.sites != published_sites_ && (!published_sites_ || *state.sites != *published_sites_)) {
+    output_.sites = state.sites;
   }
-  const bool is_contiguous = candidate.get_pending_states().front().version->get_previous_tick() <= published_tick_;
-  return is_contiguous && !timing_.is_late(now, newest_tick, candidate.get_path_delay());
-}
-
-bool FeedClient::is_active_late(TimePoint now) const {
-  return !active_id_ || timing_.is_late(now, published_tick_, connections_[*active_id_]->get_path_delay());
-}
-
-bool FeedClient::is_active_healthy(TimePoint now) const {
-  return !is_active_late(now) && connections_[*active_id_]->is_responsive(now);
+  published_sites_ = std::move(state.sites);
 }
 
 void FeedClient::submit_command(const Command& command) {
-  if (commands_.size() < command_queue_size_max) {
-    WireWriter{commands_}(command);
-  } else {
-    ++statistics_.dropped_command_count;
-  }
+  statistics_.dropped_command_count += commands_.try_add_command(command) ? 0 : 1;
+}
+
+FeedStatistics FeedClient::get_statistics() const {
+  FeedStatistics statistics = statistics_;
+  statistics.failover_count = selector_.get_change_count();
+  return statistics;
 }
 
 void FeedClient::poll(TimePoint now) {
-  (is_active_healthy(now) ? healthy_time_ : unhealthy_time_) = now;
-  for (const ConnectionId id : spare_nodes_.update_targets(now, connections_, std::array{active_id_, candidate_id_})) {
+  for (const ConnectionId id : spare_nodes_.update_targets(now, connections_, selector_.get_subscribed_ids())) {
     handle_disconnect(now, id);
   }
-  update_candidate(now);
+  selector_.poll(now);
   publish_states(now);
   send_requests(now);
 }
 
-void FeedClient::update_candidate(TimePoint now) {
-  const bool is_return_due = should_return_to_preferred(now);
-  if (!candidate_id_ && now - unhealthy_time_ >= backoff_reset_duration) {
-    candidate_backoff_ = {};
-  }
-  // A throttled link delivers ever later. A node that was healthy until its last message has stopped instead.
-  if (const TimePoint receive_time = active_id_ ? connections_[*active_id_]->get_receive_time() : never;
-      !candidate_id_ && receive_time <= healthy_time_ && now - receive_time >= stopped_node_silence) {
-    candidate_backoff_ = {};
-  }
-  const bool is_silent = !active_id_ || now - connections_[*active_id_]->get_receive_time() >= backoff_reset_duration;
-  const Duration backoff = is_silent ? std::min(candidate_backoff_, backoff_reset_duration) : candidate_backoff_;
-  if (now - candidate_start_time_ < (candidate_id_ ? std::max(backoff, candidate_timeout_min) : backoff)) {
-    return;
-  }
-  if (candidate_id_) {
-    // A snapshot on a slow link may take longer, so only a candidate that has an alternative times out.
-    if (!active_id_ && !find_most_advanced(now, candidate_id_)) {
-      return;
-    }
-    end_subscription(*candidate_id_);
-  }
-  if (is_return_due) {
-    preferred_unhealthy_time_ = now;
-    start_candidate(now, settings_.preferred_feed_index);
-  } else if (const std::optional<ConnectionId> replacement_id = choose_replacement(now)) {
-    start_candidate(now, *replacement_id);
-  }
-}
-
-std::optional<ConnectionId> FeedClient::choose_replacement(TimePoint now) const {
-  if (is_active_healthy(now)) {
-    return std::nullopt;
-  }
-  const std::optional<ConnectionId> best_id = find_most_advanced(now, active_id_);
-  if (!best_id || !active_id_) {
-    return best_id;
-  }
-  // When commits resume after a stall of the whole tier, one pong may overtake the active node's update. Two do not.
-  const bool is_ahead = connections_[*best_id]->get_earlier_applied_tick() > published_tick_;
-  return is_ahead || !is_active_late(now) ? best_id : std::nullopt;
-}
-
-bool FeedClient::should_return_to_preferred(TimePoint now) {
-  const std::optional<FeedConnection>& preferred = connections_[settings_.preferred_feed_index];
-  if (active_id_ == settings_.preferred_feed_index || !is_active_healthy(now) || !preferred ||
-      !preferred->is_responsive(now) || preferred->get_applied_tick() + standby_lag_max < published_tick_) {
-    preferred_unhealthy_time_ = now;
-  }
-  const Duration stagger(extend_hash(0, settings_.boot_id) % return_delay_min.count());
-  return now - preferred_unhealthy_time_ >= return_delay_min + stagger;
-}
-
-void FeedClient::start_candidate(TimePoint now, ConnectionId connection_id) {
-  candidate_id_ = connection_id;
-  candidate_start_time_ = now;
-  candidate_backoff_ = std::clamp(2 * candidate_backoff_, candidate_backoff_min, candidate_backoff_max);
-  connections_[connection_id]->set_subscription(++last_subscription_id_);
-}
-
-void FeedClient::end_subscription(ConnectionId connection_id) {
-  connections_[connection_id]->set_subscription(0);
-  for (std::optional<ConnectionId>* role : {&active_id_, &candidate_id_}) {
-    if (*role == connection_id) {
-      role->reset();
-    }
-  }
-}
-
-/// Returns a responsive node that is at most a few ticks behind the most advanced one. The search starts at the
-/// preferred node and continues from an index that depends on the boot id, which spreads a failed node's edges.
-std::optional<ConnectionId> FeedClient::find_most_advanced(TimePoint now,
-                                                           std::optional<ConnectionId> excluded_id) const {
-  constexpr TickCount lead_min = 3;
-  const std::size_t offset = extend_hash(0, settings_.boot_id) % settings_.feed_node_count;
-  std::optional<ConnectionId> best_id;
-  for (std::size_t step = 0; step <= connections_.size(); ++step) {
-    const ConnectionId id = step == 0 ? settings_.preferred_feed_index : (offset + step) % connections_.size();
-    if (id == excluded_id || !connections_[id] || !connections_[id]->is_responsive(now)) {
-      continue;
-    }
-    if (!best_id || connections_[id]->get_applied_tick() >= connections_[*best_id]->get_applied_tick() + lead_min) {
-      best_id = id;
-    }
-  }
-  return best_id;
-}
-
-/// Returns true once per tick, since a command that reaches the leader earlier only waits there for the seal.
-bool FeedClient::advance_command_tick(TimePoint now) {
-  const TimePoint horizon =
-      now + connections_[*active_id_]->get_path_delay() + command_forwarding_time + settings_.poll_interval;
-  const Tick tick = count_ticks(get_clock().read(horizon).tick_time);
-  return std::exchange(command_tick_, tick) != tick;
-}
-
 void FeedClient::send_requests(TimePoint now) {
-  const bool is_healthy = is_active_healthy(now);
-  const bool are_commands_due = !is_healthy || get_clock().get_epoch() == 0 || advance_command_tick(now);
-  const Duration unhealthy_ping_interval =
-      now - healthy_time_ < failover_duration_max ? failover_ping_interval : outage_ping_interval;
-  std::optional<ConnectionId> command_target_id = is_healthy ? std::nullopt : find_most_advanced(now, std::nullopt);
-  if (!command_target_id) {
-    command_target_id = active_id_ ? active_id_ : candidate_id_;
-  }
+  const std::optional<ConnectionId> command_target_id = selector_.choose_command_target(now);
+  const bool are_commands_due =
+      !selector_.is_active_healthy(now) || get_clock().get_epoch() == 0 ||
+      commands_.advance_tick(now, get_clock(), connections_[*command_target_id]->get_path_delay());
+  const Bytes batch = are_commands_due ? commands_.take_batch() : Bytes{};
+  const Duration ping_interval = selector_.get_ping_interval(now);
   for (ConnectionId id = 0; id < connections_.size(); ++id) {
-    const ByteView commands = are_commands_due && command_target_id == id ? ByteView(commands_) : ByteView{};
-    const Duration ping_interval = is_healthy ? standby_ping_interval : unhealthy_ping_interval;
+    const ByteView commands = command_target_id == id ? ByteView(batch) : ByteView{};
     if (auto request =
             connections_[id] ? connections_[id]->take_request(now, ping_interval, !commands.empty()) : std::nullopt) {
       request->view_range_cm = view_range_cm_;
@@ -324,9 +171,6 @@ void FeedClient::send_requests(TimePoint now) {
       request->seen_clock_epoch = get_clock().get_epoch();
       sender_.send_message(id, encode_message(*request));
     }
-  }
-  if (are_commands_due) {
-    commands_.clear();
   }
 }
 

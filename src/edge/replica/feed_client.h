@@ -3,7 +3,8 @@
 #include <utility>
 
 #include "edge/replica/cluster_choice.h"
-#include "edge/replica/feed_timing.h"
+#include "edge/replica/command_batcher.h"
+#include "edge/replica/feed_node_selector.h"
 #include "edge/replica/spare_feed_nodes.h"
 #include "protocol/environment.h"
 
@@ -45,9 +46,6 @@ struct FeedStatistics {
 
 /// An edge's side of the feed, without I/O. It subscribes on one feed node, keeps the others on standby, maintains the
 /// world replica and estimates the tick clock.
-///
-/// To change nodes it subscribes on a candidate and keeps the active subscription until the candidate has delivered.
-/// Both build equal versions, so either may supply a tick.
 class FeedClient {
  public:
   FeedClient(const FeedClientSettings& settings, const GameProfile& profile, MessageSender& sender);
@@ -65,9 +63,11 @@ class FeedClient {
   [[nodiscard]] const TickClock& get_clock() const { return timing_.get_clock(); }
   /// Returns the typical time from the sealing of a tick to its arrival here. Stalls and failovers barely move it.
   [[nodiscard]] Duration get_typical_delay() const { return timing_.get_typical_delay(); }
-  [[nodiscard]] FeedStatistics get_statistics() const { return statistics_; }
+  [[nodiscard]] FeedStatistics get_statistics() const;
   /// Returns the connection that supplies the ticks, if any.
-  [[nodiscard]] std::optional<ConnectionId> get_active_connection() const { return active_id_; }
+  [[nodiscard]] std::optional<ConnectionId> get_active_connection() const { return selector_.get_active_id(); }
+  /// Of the last change that FeedStatistics::failover_count counts.
+  [[nodiscard]] FeedChangeReason get_last_change_reason() const { return selector_.get_last_change_reason(); }
   /// Element i is the target of connection feed_node_count + i. It changes only in poll(), which then treats that
   /// connection as closed: the host must close it before it delivers another event, and dial the new target.
   [[nodiscard]] const SpareFeedTargets& get_spare_targets() const { return spare_nodes_.get_targets(); }
@@ -77,17 +77,7 @@ class FeedClient {
   void handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong);
   void handle_update(TimePoint now, ConnectionId connection_id, const FeedUpdate& update);
   void publish_states(TimePoint now);
-  [[nodiscard]] bool should_promote_candidate(TimePoint now);
-  [[nodiscard]] bool is_active_late(TimePoint now) const;
-  [[nodiscard]] bool is_active_healthy(TimePoint now) const;
-  void update_candidate(TimePoint now);
-  [[nodiscard]] std::optional<ConnectionId> choose_replacement(TimePoint now) const;
-  [[nodiscard]] bool should_return_to_preferred(TimePoint now);
-  void start_candidate(TimePoint now, ConnectionId connection_id);
-  void end_subscription(ConnectionId connection_id);
-  [[nodiscard]] std::optional<ConnectionId> find_most_advanced(TimePoint now,
-                                                               std::optional<ConnectionId> excluded_id) const;
-  [[nodiscard]] bool advance_command_tick(TimePoint now);
+  void publish_state(FeedState state);
   void send_requests(TimePoint now);
 
   FeedClientSettings settings_;
@@ -101,22 +91,11 @@ class FeedClient {
   SpareFeedNodes spare_nodes_;
   /// The membership that each node has sent, until its updates reach published_tick_.
   std::map<ConnectionId, std::vector<FeedNode>> pending_members_;
-
-  std::optional<ConnectionId> active_id_;
-  std::optional<ConnectionId> candidate_id_;
-  SubscriptionId last_subscription_id_ = 0;
-  TimePoint candidate_start_time_ = distant_past;
-  /// The least time between the starts of two candidates.
-  Duration candidate_backoff_{};
-  TimePoint healthy_time_ = distant_past;
-  TimePoint unhealthy_time_ = distant_past;
-  TimePoint preferred_unhealthy_time_ = distant_past;
+  FeedNodeSelector selector_;
+  CommandBatcher commands_;
 
   Tick published_tick_ = 0;
   std::shared_ptr<const SiteList> published_sites_;
-  Bytes commands_;
-  /// The tick at whose seal the last batch of commands was aimed.
-  Tick command_tick_ = 0;
   FeedOutput output_;
   FeedStatistics statistics_;
 };

@@ -30,7 +30,8 @@ bool FeedConnection::handle_pong(TimePoint now, const FeedPong& pong) {
   round_trip_.add_sample(now, now - ping_time);
   unanswered_ping_time_ = ping_time == ping_time_ ? never : ping_time;
   ++pong_count_;
-  earlier_applied_tick_ = applied_tick_;
+  first_pong_time_ = std::min(first_pong_time_, now);
+  earlier_answer_ = std::exchange(last_answer_, {ping_time, pong.applied_tick});
   record_response(now, pong.clock, pong.applied_tick);
   return true;
 }

@@ -15,6 +15,11 @@ struct FeedState {
 /// An edge's state of one open connection to a feed node: its liveness, its clock and its subscription.
 class FeedConnection {
  public:
+  struct Answer {
+    TimePoint ping_time = distant_past;
+    Tick applied_tick = 0;
+  };
+
   explicit FeedConnection(TimePoint now) : receive_time_(now) {}
 
   /// Requests a snapshot. A subscription_id of 0 ends the subscription.
@@ -32,8 +37,11 @@ class FeedConnection {
   /// The subscription's states that the caller has not removed yet, oldest first.
   [[nodiscard]] std::deque<FeedState>& get_pending_states() { return pending_states_; }
   [[nodiscard]] Tick get_applied_tick() const { return applied_tick_; }
-  /// Returns the applied tick that the node had reported before its last pong.
-  [[nodiscard]] Tick get_earlier_applied_tick() const { return earlier_applied_tick_; }
+  /// Returns the subscription's newest tick, or 0.
+  [[nodiscard]] Tick get_delivered_tick() const { return state_.version ? state_.version->get_tick() : Tick{}; }
+  /// Returns the pong before the last.
+  [[nodiscard]] const Answer& get_earlier_answer() const { return earlier_answer_; }
+  [[nodiscard]] TimePoint get_first_pong_time() const { return first_pong_time_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   /// Returns when the node last reported a higher applied tick.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
@@ -65,7 +73,9 @@ class FeedConnection {
   /// The path delay is applied on reading, so that an early, inflated round trip leaves no trace.
   TickClock clock_;
   Tick applied_tick_ = 0;
-  Tick earlier_applied_tick_ = 0;
+  TimePoint first_pong_time_ = never;
+  Answer last_answer_;
+  Answer earlier_answer_;
 };
 
 }  // namespace twinrender

@@ -1,0 +1,190 @@
+#include "edge/replica/feed_node_selector.h"
+
+#include <utility>
+
+namespace twinrender {
+namespace {
+
+constexpr Duration standby_ping_interval = 250ms;
+constexpr Duration failover_ping_interval = 15ms;
+/// After this long without a healthy feed the cause is an outage, and pings slow down to outage_ping_interval.
+constexpr Duration failover_duration_max = 1s;
+constexpr Duration outage_ping_interval = 50ms;
+
+/// An active node that recovers within this time stays active.
+constexpr Duration stall_duration_max = 250ms;
+/// After a start of the edge or of the logic tier, the preferred node gets this much longer to answer than another.
+constexpr Duration preferred_answer_timeout = 150ms;
+
+/// Candidates start at least this many snapshot durations apart, so that snapshots do not fill a throttled link.
+constexpr int backoff_factor = 8;
+constexpr Duration backoff_min = 100ms;
+constexpr Duration backoff_max = 8s;
+/// A link that has been silent for this long carries nothing that a snapshot could delay.
+constexpr Duration idle_link_silence = 1s;
+constexpr Duration candidate_timeout_min = 500ms;
+
+/// The edge returns to its preferred node when that has been healthy for one to two times this.
+constexpr Duration return_delay_min = 5s;
+/// A pong is as old as the ping interval, so a healthy standby's applied tick trails by up to this many ticks.
+constexpr TickCount standby_lag_max = count_ticks(standby_ping_interval) + 5;
+
+}  // namespace
+
+std::string_view get_name(FeedChangeReason reason) {
+  constexpr std::array names{"disconnected", "malformed_update", "late", "unresponsive", "preferred_recovered"};
+  return names.at(static_cast<std::size_t>(reason));
+}
+
+bool FeedNodeSelector::is_late(TimePoint now, ConnectionId id) const {
+  return timing_.is_late(now, connections_[id]->get_delivered_tick(), connections_[id]->get_path_delay());
+}
+
+bool FeedNodeSelector::is_healthy(TimePoint now, ConnectionId id) const {
+  return !is_late(now, id) && connections_[id]->is_responsive(now);
+}
+
+/// Returns a responsive node that is at most a few ticks behind the most advanced one. The search starts at the
+/// preferred node and continues from search_offset_.
+std::optional<ConnectionId> FeedNodeSelector::find_most_advanced(TimePoint now, const auto& is_eligible) const {
+  constexpr TickCount lead_min = 3;
+  std::optional<ConnectionId> best_id;
+  for (std::size_t step = 0; step <= connections_.size(); ++step) {
+    const ConnectionId id = step == 0 ? preferred_id_ : (search_offset_ + step) % connections_.size();
+    if (!connections_[id] || !connections_[id]->is_responsive(now) || !is_eligible(id)) {
+      continue;
+    }
+    if (!best_id || connections_[id]->get_applied_tick() >= connections_[*best_id]->get_applied_tick() + lead_min) {
+      best_id = id;
+    }
+  }
+  return best_id;
+}
+
+void FeedNodeSelector::poll(TimePoint now) {
+  if (is_active_healthy(now)) {
+    unhealthy_start_time_ = never;
+    snapshot_duration_ = {};
+    if (pending_reason_ != FeedChangeReason::preferred_recovered || is_attempt_due(now)) {
+      end_subscription(candidate_id_);
+    }
+  } else {
+    unhealthy_start_time_ = std::min(unhealthy_start_time_, now);
+  }
+  const bool is_return_due = should_return_to_preferred(now);
+  if (!is_attempt_due(now)) {
+    return;
+  }
+  if (is_return_due) {
+    preferred_unhealthy_time_ = now;
+    pending_reason_ = FeedChangeReason::preferred_recovered;
+    start_candidate(now, preferred_id_);
+  } else if (const std::optional<ConnectionId> replacement_id = choose_replacement(now)) {
+    if (active_id_) {
+      pending_reason_ = is_active_late(now) ? FeedChangeReason::late : FeedChangeReason::unresponsive;
+    }
+    start_candidate(now, *replacement_id);
+  }
+}
+
+/// Returns true if the candidate has timed out, or else if the backoff has ended.
+bool FeedNodeSelector::is_attempt_due(TimePoint now) const {
+  const Duration elapsed = now - candidate_start_time_;
+  if (candidate_id_) {
+    return elapsed >= std::clamp(2 * snapshot_duration_, candidate_timeout_min, backoff_max);
+  }
+  const bool is_idle = !active_id_ || now - connections_[*active_id_]->get_receive_time() >= idle_link_silence;
+  return elapsed >= (is_idle ? backoff_min : std::clamp(backoff_factor * snapshot_duration_, backoff_min, backoff_max));
+}
+
+bool FeedNodeSelector::should_return_to_preferred(TimePoint now) {
+  const std::optional<FeedConnection>& preferred = connections_[preferred_id_];
+  if (active_id_ == preferred_id_ || !is_active_healthy(now) || !preferred || !preferred->is_responsive(now) ||
+      preferred->get_applied_tick() + standby_lag_max < connections_[*active_id_]->get_delivered_tick()) {
+    preferred_unhealthy_time_ = now;
+  }
+  return now - preferred_unhealthy_time_ >= return_delay_min + Duration(search_offset_ % return_delay_min.count());
+}
+
+std::optional<ConnectionId> FeedNodeSelector::choose_replacement(TimePoint now) const {
+  return find_most_advanced(now, [&](ConnectionId id) {
+    const FeedConnection& standby = *connections_[id];
+    if (id == active_id_ || id == candidate_id_) {
+      return false;
+    }
+    if (!active_id_) {
+      return id == preferred_id_ || now - standby.get_first_pong_time() >= preferred_answer_timeout;
+    }
+    // After a stall of this edge or of the whole tier, one pong may overtake the active node's messages. Two do not.
+    const FeedConnection::Answer& answer = standby.get_earlier_answer();
+    return answer.ping_time >= unhealthy_start_time_ &&
+           (answer.applied_tick > connections_[*active_id_]->get_delivered_tick() || !is_active_late(now));
+  });
+}
+
+void FeedNodeSelector::start_candidate(TimePoint now, ConnectionId id) {
+  if (candidate_id_ && !has_candidate_delivered_) {
+    snapshot_duration_ = std::clamp(2 * snapshot_duration_, candidate_timeout_min, backoff_max);
+  }
+  end_subscription(candidate_id_);
+  candidate_id_ = id;
+  candidate_start_time_ = now;
+  has_candidate_delivered_ = false;
+  connections_[id]->set_subscription(++last_subscription_id_);
+}
+
+void FeedNodeSelector::end_subscription(std::optional<ConnectionId>& id) {
+  if (id) {
+    connections_[*std::exchange(id, std::nullopt)]->set_subscription(0);
+  }
+}
+
+void FeedNodeSelector::handle_update(TimePoint now, ConnectionId connection_id) {
+  if (candidate_id_ != connection_id || connections_[connection_id]->get_delivered_tick() == 0) {
+    return;
+  }
+  if (!std::exchange(has_candidate_delivered_, true)) {
+    snapshot_duration_ = now - candidate_start_time_;
+  }
+  if (should_promote_candidate(now)) {
+    ++promotion_count_;
+    last_change_reason_ = pending_reason_;
+    end_subscription(active_id_);
+    std::swap(active_id_, candidate_id_);
+  }
+}
+
+bool FeedNodeSelector::should_promote_candidate(TimePoint now) const {
+  if (!active_id_) {
+    return true;
+  }
+  const bool is_change_due =
+      pending_reason_ == FeedChangeReason::preferred_recovered || unhealthy_start_time_ <= now - stall_duration_max;
+  return is_change_due && (!is_late(now, *candidate_id_) || connections_[*candidate_id_]->get_delivered_tick() >
+                                                                connections_[*active_id_]->get_delivered_tick());
+}
+
+void FeedNodeSelector::handle_failure(ConnectionId connection_id, FeedChangeReason reason) {
+  if (active_id_ == connection_id) {
+    pending_reason_ = reason;
+    end_subscription(active_id_);
+  } else if (candidate_id_ == connection_id) {
+    end_subscription(candidate_id_);
+  }
+}
+
+Duration FeedNodeSelector::get_ping_interval(TimePoint now) const {
+  if (unhealthy_start_time_ == never) {
+    return standby_ping_interval;
+  }
+  return now - unhealthy_start_time_ < failover_duration_max ? failover_ping_interval : outage_ping_interval;
+}
+
+std::optional<ConnectionId> FeedNodeSelector::choose_command_target(TimePoint now) const {
+  const std::optional<ConnectionId> subscribed_id = active_id_ ? active_id_ : candidate_id_;
+  const std::optional<ConnectionId> best_id =
+      is_active_healthy(now) ? active_id_ : find_most_advanced(now, [](ConnectionId) { return true; });
+  return best_id ? best_id : subscribed_id;
+}
+
+}  // namespace twinrender
