@@ -9,7 +9,7 @@
 namespace twinrender {
 
 struct LogicBenchmarkSettings {
-  /// A multiple of 40,000 sessions at 300 sites, with 250 handovers per second and a crowd of 5,000.
+  /// A multiple of 40,000 sessions at 300 sites, with 400 handovers per second and a crowd of 5,000.
   double load = 1;
   double duration_s = 30;
   std::size_t voter_count = 5;

@@ -14,7 +14,7 @@ constexpr std::size_t tram_player_count = 40;
 constexpr std::int32_t moves_per_second = 2;
 constexpr TickCount move_interval = ticks_per_second / moves_per_second;
 /// Along each axis.
-constexpr std::int32_t tram_speed_max_cm_per_s = 800;
+constexpr std::int32_t tram_speed_max_cm_per_s = 1400;
 constexpr std::int32_t walking_speed_max_cm_per_s = 150;
 constexpr std::int32_t crowd_speed_max_cm_per_s = 20;
 constexpr std::uint64_t crowd_taps_per_second = 8;

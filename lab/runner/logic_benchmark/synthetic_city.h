@@ -33,7 +33,7 @@ struct CommandCounts {
 /// Generates the commands of a city whose sites lie on a square lattice. An edge's BootId is its index.
 ///
 /// Every player sends 2 moves and 1 tap per second. A fifth ride trams in groups of 40 that share one position; the
-/// rest walk. Players hand over to the nearest site as they move, about once in 150 s. A crowd stands within 150 m of
+/// rest walk. Players hand over to the nearest site as they move, about once in 100 s. A crowd stands within 150 m of
 /// the city's center, taps 8 times per second and is spread over the 4 sites around it.
 ///
 /// Reported positions have an error of 5 m along each axis.
