@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/commands.h"
 #include "protocol/input_deferral.h"
@@ -92,22 +93,27 @@ struct FeedInput {
   static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.unconfirmed_count, self.payload); }
 };
 
+/// A cell's column and row are near 0, so each is encoded as a Varint of its zigzag code.
+template <typename Key>
+void visit_cell_key(Key& key, auto& visit) {
+  const auto encode_index = [](std::uint32_t index) { return Varint{index << 1U ^ (0 - (index >> 31U))}; };
+  Varint column = encode_index(key >> 32U);
+  Varint row = encode_index(key);
+  visit(column, row);
+  if constexpr (!std::is_const_v<Key>) {
+    const auto decode_index = [](std::uint32_t code) { return std::uint64_t{code >> 1U ^ (0 - (code & 1U))}; };
+    key = decode_index(column.value) << 32U | decode_index(row.value);
+  }
+}
+
 /// The changes of one cell. A cell that the edge does not hold counts as empty.
 struct CellChange {
   std::uint64_t cell_key = 0;
   ByteView edits;  ///< See world/cell_edits.h.
 
-  /// The column and the row of cell_key are near 0, so each is encoded as a Varint of its zigzag code.
-  template <typename Self>
-  static void visit_fields(Self& self, auto& visit) {
-    const auto encode = [](std::uint32_t index) { return Varint{index << 1U ^ (0 - (index >> 31U))}; };
-    Varint column = encode(self.cell_key >> 32U);
-    Varint row = encode(self.cell_key);
-    visit(column, row, self.edits);
-    if constexpr (!std::is_const_v<Self>) {
-      const auto decode = [](std::uint32_t code) { return std::uint64_t{code >> 1U ^ (0 - (code & 1U))}; };
-      self.cell_key = decode(column.value) << 32U | decode(row.value);
-    }
+  static void visit_fields(auto& self, auto& visit) {
+    visit_cell_key(self.cell_key, visit);
+    visit(self.edits);
   }
 };
 
@@ -121,9 +127,22 @@ struct SessionSnapshot {
   IncarnationNumber incarnation_number = 0;
   IncarnationStart incarnation_start;
 
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.session_id, self.epochs, self.inputs, self.avatar_cell_key, self.incarnation_id, self.incarnation_number,
-          self.incarnation_start);
+  /// A lagging edge's sessions have many unconfirmed ticks, so each is encoded as the distance from its predecessor.
+  template <typename Self>
+  static void visit_fields(Self& self, auto& visit) {
+    absl::InlinedVector<Varint, 4> tick_distances;
+    for (Tick previous_tick = 0; const Tick tick : self.inputs.unconfirmed_ticks) {
+      tick_distances.push_back({tick - std::exchange(previous_tick, tick)});
+    }
+    visit(self.session_id, self.epochs, Compact(self.inputs.input_sequence), self.inputs.input_digest, tick_distances,
+          self.incarnation_id, Compact(self.incarnation_number), self.incarnation_start);
+    visit_cell_key(self.avatar_cell_key, visit);
+    if constexpr (!std::is_const_v<Self>) {
+      self.inputs.unconfirmed_ticks.clear();
+      for (Tick tick = 0; const Varint distance : tick_distances) {
+        self.inputs.unconfirmed_ticks.push_back(tick += distance.value);
+      }
+    }
   }
 };
 

@@ -9,6 +9,8 @@ constexpr Duration acknowledgement_interval = 50ms;
 /// A new connection measures its round trip with this many pings in quick succession.
 constexpr std::uint64_t initial_pong_count = 6;
 constexpr Duration initial_ping_interval = 10ms;
+/// While a pong may be queued behind updates, more pings would only lengthen that queue.
+constexpr Duration queued_ping_interval = 500ms;
 /// Beyond the round trip.
 constexpr Duration pong_timeout = 60ms;
 constexpr std::size_t pending_state_count_max = prediction_tick_count_max;
@@ -73,6 +75,9 @@ void FeedConnection::record_response(TimePoint now, const TickClockReading& cloc
 
 std::optional<FeedRequest> FeedConnection::take_request(TimePoint now, Duration ping_interval, bool has_commands) {
   const bool is_measuring = pong_count_ < initial_pong_count && unanswered_ping_time_ == never;
+  if (state_.version && unanswered_ping_time_ != never) {
+    ping_interval = std::max(ping_interval, queued_ping_interval);
+  }
   const bool is_ping_due = now - ping_time_ >= (is_measuring ? initial_ping_interval : ping_interval);
   const bool is_acknowledgement_due =
       acknowledged_update_count_ != received_update_count_ && now - request_time_ >= acknowledgement_interval;

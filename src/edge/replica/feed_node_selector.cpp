@@ -20,8 +20,6 @@ constexpr Duration preferred_answer_timeout = 150ms;
 constexpr int backoff_factor = 8;
 constexpr Duration backoff_min = 100ms;
 constexpr Duration backoff_max = 8s;
-/// A link that has been silent for this long carries nothing that a snapshot could delay.
-constexpr Duration idle_link_silence = 1s;
 constexpr Duration candidate_timeout_min = 500ms;
 
 /// The edge returns to its preferred node when that has been healthy for one to two times this.
@@ -87,14 +85,18 @@ void FeedNodeSelector::poll(TimePoint now) {
   }
 }
 
+Duration FeedNodeSelector::get_candidate_timeout() const {
+  return std::clamp(2 * snapshot_duration_, candidate_timeout_min, backoff_max);
+}
+
 /// Returns true if the candidate has timed out, or else if the backoff has ended.
 bool FeedNodeSelector::is_attempt_due(TimePoint now) const {
   const Duration elapsed = now - candidate_start_time_;
   if (candidate_id_) {
-    return elapsed >= std::clamp(2 * snapshot_duration_, candidate_timeout_min, backoff_max);
+    return elapsed >= get_candidate_timeout();
   }
-  const bool is_idle = !active_id_ || now - connections_[*active_id_]->get_receive_time() >= idle_link_silence;
-  return elapsed >= (is_idle ? backoff_min : std::clamp(backoff_factor * snapshot_duration_, backoff_min, backoff_max));
+  return elapsed >=
+         (active_id_ ? std::clamp(backoff_factor * snapshot_duration_, backoff_min, backoff_max) : backoff_min);
 }
 
 bool FeedNodeSelector::should_return_to_preferred(TimePoint now) {
@@ -124,7 +126,7 @@ std::optional<ConnectionId> FeedNodeSelector::choose_replacement(TimePoint now) 
 
 void FeedNodeSelector::start_candidate(TimePoint now, ConnectionId id) {
   if (candidate_id_ && !has_candidate_delivered_) {
-    snapshot_duration_ = std::clamp(2 * snapshot_duration_, candidate_timeout_min, backoff_max);
+    snapshot_duration_ = get_candidate_timeout();
   }
   end_subscription(candidate_id_);
   candidate_id_ = id;

@@ -40,6 +40,7 @@ class FeedNodeSelector {
  private:
   [[nodiscard]] bool is_late(TimePoint now, ConnectionId id) const;
   [[nodiscard]] bool is_healthy(TimePoint now, ConnectionId id) const;
+  [[nodiscard]] Duration get_candidate_timeout() const;
   [[nodiscard]] bool is_attempt_due(TimePoint now) const;
   [[nodiscard]] bool should_return_to_preferred(TimePoint now);
   [[nodiscard]] bool should_promote_candidate(TimePoint now) const;
