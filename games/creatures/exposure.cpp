@@ -25,6 +25,10 @@ int sum_probe(const Camera& camera) {
   const Panorama& panorama = get_panorama();
   int sum = 0;
   for (int row = row_step / 4; row < frame_height; row += row_step) {
+    if (camera.top + row >= horizon_row) {
+      sum += probe_column_count * panorama.tile_lumas[camera.top + row][0];
+      continue;
+    }
     for (int column = column_step / 2; column < frame_width; column += column_step) {
       sum += panorama.luma[camera.top + row][camera.left + column];
     }

@@ -71,7 +71,6 @@ void fill_ground_row(Panorama& panorama, int row) {
   const int distance = ground_scale * ground_units_per_m / (depth + 1);
   for (int column = 0; column < Panorama::width; ++column) {
     panorama.ground_east[row][column] = distance * compute_sine(column * angle_per_pixel) / unit_length / 100;
-    panorama.ground_north[row][column] = distance * compute_cosine(column * angle_per_pixel) / unit_length / 100;
   }
 }
 

@@ -13,18 +13,19 @@ using ShuffleTable = std::array<std::uint8_t, 16>;
 inline constexpr int ground_units_per_m = 8;
 
 /// The backdrop in every direction, shared by all renderers. Each row repeats its start, so a frame never wraps.
-struct Panorama {
+struct alignas(64) Panorama {
   static constexpr int width = columns_per_turn + frame_width;
   template <int Divisor>
   using Plane = std::array<std::array<std::uint8_t, width / Divisor>, panorama_height / Divisor>;
 
-  Plane<1> luma;  ///< Without the ground texture.
+  /// Without the ground texture. Below the horizon every row is constant, so readers use only its start.
+  Plane<1> luma;
   Plane<2> u;
   Plane<2> v;
-  /// Below the horizon, the offset from the camera to the ground at each pixel, in ground units.
+  /// Below the horizon, how far east of the camera the ground at each pixel lies, in ground units. A quarter turn
+  /// further right, it is how far north.
   Plane<1> ground_east;
-  Plane<1> ground_north;
-  /// Below the horizon, the luma of each tile type. Its contrast fades with distance.
+  /// Below the horizon, the luma of each tile type. Its contrast fades with distance, and type 0 has the plain luma.
   std::array<ShuffleTable, panorama_height> tile_lumas;
   /// The type of a tile is east_tile_codes[east / 16] ^ north_tile_codes[north / 16].
   static constexpr ShuffleTable east_tile_codes{0, 0, 5, 5, 10, 10, 3, 3, 12, 12, 6, 6, 9, 9, 15, 15};

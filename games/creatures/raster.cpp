@@ -30,6 +30,7 @@ HWY_INLINE ByteVector look_up(const ShuffleTable& table, ByteVector indices) {
 void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame) {
   const Panorama& panorama = get_panorama();
   const int left = camera.left;
+  const int north_left = (left + columns_per_turn / 4) % columns_per_turn;
   const int top = camera.top;
   const ByteVector eye_east = hn::Set(bytes, std::int64_t{eye.east_cm} * ground_units_per_m / 100);
   const ByteVector eye_north = hn::Set(bytes, std::int64_t{eye.north_cm} * ground_units_per_m / 100);
@@ -40,15 +41,16 @@ void draw_backdrop(const Camera& camera, WorldPosition eye, std::uint8_t* frame)
   for (; row < top + frame_height; ++row, frame += frame_width) {
     for (int column = 0; column < frame_width; column += hn::Lanes(bytes)) {
       const ByteVector east = hn::Add(hn::LoadU(bytes, &panorama.ground_east[row][left + column]), eye_east);
-      const ByteVector north = hn::Add(hn::LoadU(bytes, &panorama.ground_north[row][left + column]), eye_north);
+      const ByteVector north = hn::Add(hn::LoadU(bytes, &panorama.ground_east[row][north_left + column]), eye_north);
       const ByteVector tile_types = hn::Xor(look_up(Panorama::east_tile_codes, hn::ShiftRight<4>(east)),
                                             look_up(Panorama::north_tile_codes, hn::ShiftRight<4>(north)));
       hn::StoreU(look_up(panorama.tile_lumas[row], tile_types), bytes, frame + column);
     }
   }
   for (row = top / 2; row < (top + frame_height) / 2; ++row, frame += frame_width / 2) {
-    copy_row(&panorama.u[row][left / 2], frame_width / 2, frame);
-    copy_row(&panorama.v[row][left / 2], frame_width / 2, frame + chroma_size);
+    const int chroma_left = row < horizon_row / 2 ? left / 2 : 0;
+    copy_row(&panorama.u[row][chroma_left], frame_width / 2, frame);
+    copy_row(&panorama.v[row][chroma_left], frame_width / 2, frame + chroma_size);
   }
 }
 
@@ -157,19 +159,37 @@ struct ToneMap {
 };
 #endif
 
-void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame) {
+void resolve_luma(HistoryShift shift, ToneCurve curve, LumaHistory& history, std::uint8_t* frame) {
+  constexpr int vector_count = frame_width / hn::MaxLanes(bytes);
   const ToneMap tone_map{curve};
+  std::uint8_t* const samples = &history.padded_samples[frame_width];
+  const int right = std::clamp(shift.right, -frame_width, frame_width);
   std::array<std::uint8_t, frame_width> limits{};
-  std::fill(limits.begin() + valid_begin, limits.begin() + valid_end, history_difference_max);
-  for (std::size_t index = 0; index < luma_size; index += hn::Lanes(bytes)) {
-    const ByteVector limit = hn::LoadU(bytes, &limits[index % frame_width]);
-    const ByteVector previous = hn::LoadU(bytes, history + index);
-    const ByteVector current = hn::LoadU(bytes, frame + index);
-    const ByteVector excess = look_up(retained_differences, hn::Min(hn::SaturatedSub(previous, current), limit));
-    const ByteVector deficit = look_up(retained_differences, hn::Min(hn::SaturatedSub(current, previous), limit));
-    const ByteVector blended = hn::Sub(hn::Add(current, excess), deficit);
-    hn::StoreU(blended, bytes, history + index);
-    hn::StoreU(tone_map.apply(blended), bytes, frame + index);
+  std::fill(limits.begin() + std::max(-right, 0), limits.end() - std::max(right, 0), history_difference_max);
+  // In this order, each row of the history is read before it is replaced, and no load overlaps a recent store.
+  const bool is_upward = shift.down * frame_width + right < 0;
+  const int row_step = is_upward ? -1 : 1;
+  for (int count = 0, row = is_upward ? frame_height - 1 : 0; count < frame_height; ++count, row += row_step) {
+    const int offset = row * frame_width;
+    const int source_row = row + shift.down;
+    const std::uint8_t* source =
+        source_row >= 0 && source_row < frame_height ? samples + source_row * frame_width + right : frame + offset;
+    std::array<ByteVector, vector_count> previous;
+    for (int index = 0; index < vector_count; ++index) {
+      previous[index] = hn::LoadU(bytes, source + index * hn::Lanes(bytes));
+    }
+    for (int index = 0; index < vector_count; ++index) {
+      const int column = index * hn::Lanes(bytes);
+      const ByteVector limit = hn::LoadU(bytes, &limits[column]);
+      const ByteVector current = hn::LoadU(bytes, frame + offset + column);
+      const ByteVector excess =
+          look_up(retained_differences, hn::Min(hn::SaturatedSub(previous[index], current), limit));
+      const ByteVector deficit =
+          look_up(retained_differences, hn::Min(hn::SaturatedSub(current, previous[index]), limit));
+      const ByteVector blended = hn::Sub(hn::Add(current, excess), deficit);
+      hn::Store(blended, bytes, samples + offset + column);
+      hn::StoreU(tone_map.apply(blended), bytes, frame + offset + column);
+    }
   }
 }
 
@@ -205,8 +225,8 @@ void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {
   HWY_DYNAMIC_DISPATCH(draw_sprites)(sprites, frame);
 }
 
-void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame) {
-  HWY_DYNAMIC_DISPATCH(resolve_luma)(valid_begin, valid_end, curve, history, frame);
+void resolve_luma(HistoryShift shift, ToneCurve curve, LumaHistory& history, std::uint8_t* frame) {
+  HWY_DYNAMIC_DISPATCH(resolve_luma)(shift, curve, history, frame);
 }
 
 void map_luma(ToneCurve curve, MutableByteView luma) {

@@ -26,9 +26,19 @@ inline constexpr int tone_unit = 1 << 14;
 /// behind moving sprites, and the time that two renderers need to converge.
 inline constexpr int history_difference_max = 15;
 
+/// One luma plane between two rows of padding.
+struct alignas(64) LumaHistory {
+  std::array<std::uint8_t, luma_size + 2 * frame_width> padded_samples{};
+};
+
+/// The history of pixel (x, y) is at (x + right, y + down). Outside the plane there is none.
+struct HistoryShift {
+  int right = 0;
+  int down = 0;
+};
+
 /// Blends the luma of frame into history, which retains 75%, and replaces it with the tone-mapped history.
-/// Columns outside [valid_begin, valid_end) have no history.
-void resolve_luma(int valid_begin, int valid_end, ToneCurve curve, std::uint8_t* history, std::uint8_t* frame);
+void resolve_luma(HistoryShift shift, ToneCurve curve, LumaHistory& history, std::uint8_t* frame);
 
 /// Maps tones without history. luma.size() is a multiple of frame_width.
 void map_luma(ToneCurve curve, MutableByteView luma);

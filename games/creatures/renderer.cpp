@@ -1,8 +1,5 @@
 #include "creatures/renderer.h"
 
-#include <cstdlib>
-#include <cstring>
-
 #include "creatures/exposure.h"
 #include "creatures/overlay.h"
 #include "creatures/particles.h"
@@ -61,19 +58,9 @@ class SceneRenderer final : public Renderer {
 
   /// Reprojects the history to camera and resolves frame against it. Pixels that enter the view have no history.
   void blend_history(const Camera& camera, std::uint8_t* frame) {
-    const int right = wrap_columns(camera.left - history_camera_.left);
-    const int down = camera.top - history_camera_.top;
-    const int offset = down * frame_width + right;
-    if (!has_history_ || std::abs(right) >= frame_width || std::abs(down) >= frame_height) {
-      std::memcpy(history_.data(), frame, luma_size);
-    } else if (offset != 0) {
-      std::memmove(history_.data() + std::max(-offset, 0), history_.data() + std::max(offset, 0),
-                   luma_size - std::abs(offset));
-      const int new_rows_start = down > 0 ? luma_size - down * frame_width : 0;
-      std::memcpy(history_.data() + new_rows_start, frame + new_rows_start, std::abs(down) * frame_width);
-    }
-    resolve_luma(std::clamp(-right, 0, frame_width), std::clamp(frame_width - right, 0, frame_width),
-                 exposure_.get_tone_curve(), history_.data(), frame);
+    const HistoryShift shift{wrap_columns(camera.left - history_camera_.left),
+                             has_history_ ? camera.top - history_camera_.top : frame_height};
+    resolve_luma(shift, exposure_.get_tone_curve(), history_, frame);
     history_camera_ = camera;
     has_history_ = true;
   }
@@ -86,7 +73,7 @@ class SceneRenderer final : public Renderer {
   Particles particles_;
   Camera history_camera_;
   bool has_history_ = false;
-  alignas(cache_line_size) std::array<std::uint8_t, luma_size> history_{};
+  LumaHistory history_;
 };
 
 }  // namespace
