@@ -16,6 +16,16 @@ template <typename Element>
   }
 }
 
+/// Prefetches LineCount cache lines of bytes and removes them. A loop spreads a long span over its iterations this way,
+/// whereas one burst would stall until most of it has arrived.
+template <std::size_t LineCount>
+[[gnu::always_inline]] inline void prefetch_front(std::span<const std::uint8_t>& bytes) {
+  if (bytes.size() >= LineCount * cache_line_size) {
+    prefetch_span(bytes.first(LineCount * cache_line_size));
+    bytes = bytes.subspan(LineCount * cache_line_size);
+  }
+}
+
 [[gnu::always_inline]] inline void prefetch_object(const auto& object) {
   prefetch_span(std::span(reinterpret_cast<const std::byte*>(&object), sizeof object));
 }

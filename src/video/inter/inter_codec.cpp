@@ -13,6 +13,13 @@ struct ReferenceFrame {
   AlignedBytes samples;  ///< Allocated on first use.
 };
 
+[[gnu::always_inline]] inline void prefetch_frames(const ReferenceFrame* reference, const ReferenceFrame& retained) {
+  if (reference != nullptr && reference != &retained) {
+    prefetch_span(ByteView(reference->samples));
+  }
+  prefetch_span(ByteView(retained.samples));
+}
+
 class ReferenceSlots {
  public:
   /// Returns null for a tick of 0, and for one that is in no slot.
@@ -21,9 +28,15 @@ class ReferenceSlots {
     return tick == 0 || frame == slots_.end() ? nullptr : frame;
   }
 
-  [[nodiscard]] ReferenceFrame& allocate_slot(std::size_t index, const PictureCoder& coder) {
-    slots_.at(index).samples.resize(coder.get_reference_size());
-    return slots_[index];
+  /// Returns the slot of link's frame. No later frame references the one in slot 0, so that one moves there and is
+  /// overwritten in the cache.
+  [[nodiscard]] ReferenceFrame& allocate_slot(const FrameLink& link, const PictureCoder& coder) {
+    ReferenceFrame& slot = slots_.at(link.slot_index);
+    if (link.slot_index != 0 && link.reference_tick == slots_[0].tick) {
+      std::swap(slot, slots_[0]);
+    }
+    slot.samples.resize(coder.get_reference_size());
+    return slot;
   }
 
  private:
@@ -36,20 +49,15 @@ class InterEncoder final : public StreamEncoder {
 
   void prefetch() const override {
     prefetch_object(*this);
-    prefetch_span(previous_samples_);
+    coder_.set_next_reference(previous_samples_);
   }
 
   EncodedFrame encode(const EncoderInput& input, MutableByteView encoded) override {
     const FrameLink link = selector_.select_link(input.tick, input.control);
+    ReferenceFrame& retained = slots_.allocate_slot(link, coder_);
     const ReferenceFrame* reference = slots_.find_frame(link.reference_tick);
-    ReferenceFrame& retained = slots_.allocate_slot(link.slot_index, coder_);
-    // The processor drops part of an earlier burst of prefetches, and the searches read out of order.
-    if (reference != nullptr) {
-      prefetch_span(ByteView(reference->samples));
-    }
-    if (reference != &retained) {
-      prefetch_span(ByteView(retained.samples));
-    }
+    // The first stream of a batch has not been prefetched, and the searches read out of order.
+    prefetch_frames(reference, retained);
     const std::size_t size =
         coder_.encode(input.frame, input.pose, reference != nullptr ? reference->samples.data() : nullptr,
                       reference != nullptr ? reference->pose : input.pose, retained.samples.data(), encoded);
@@ -73,11 +81,13 @@ class InterDecoder final : public StreamDecoder {
   explicit InterDecoder(PictureCoder& coder) : coder_(coder) {}
 
   bool decode(const FrameLink& link, ByteView encoded, MutableByteView frame) override {
-    const ReferenceFrame* reference = slots_.find_frame(link.reference_tick);
-    if ((link.reference_tick != 0 && reference == nullptr) || link.slot_index >= reference_slot_count) {
+    if ((link.reference_tick != 0 && slots_.find_frame(link.reference_tick) == nullptr) ||
+        link.slot_index >= reference_slot_count) {
       return false;
     }
-    ReferenceFrame& retained = slots_.allocate_slot(link.slot_index, coder_);
+    ReferenceFrame& retained = slots_.allocate_slot(link, coder_);
+    const ReferenceFrame* reference = slots_.find_frame(link.reference_tick);
+    prefetch_frames(reference, retained);
     if (!coder_.decode(encoded, reference != nullptr ? reference->samples.data() : nullptr, retained.samples.data(),
                        frame)) {
       return false;

@@ -4,8 +4,17 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <utility>
+
+#include "protocol/prefetch.h"
 
 namespace twinrender {
+namespace {
+
+/// About as many cache lines arrive during one pass over a small plane.
+constexpr std::size_t prefetch_step_line_count = 24;
+
+}  // namespace
 
 static_assert(std::endian::native == std::endian::little, "Shifts are serialized as they lie in memory");
 
@@ -13,7 +22,7 @@ PictureCoder::PictureCoder(const FrameFormat& format)
     : residual_coder_(format.get_frame_size(),
                       sizeof(Shifts) + tone_table_size + (format.get_frame_size() + 63) / vector_size_max),
       prediction_(format.get_frame_size() + vector_size_max),
-      empty_reference_(prediction_.size()) {
+      empty_reference_(prediction_.size() + vector_size_max) {
   const PlaneSize size{static_cast<int>(format.width), static_cast<int>(format.height)};
   const std::size_t luma_size = format.get_luma_size();
   planes_.push_back({size});
@@ -52,29 +61,37 @@ void PictureCoder::map_tones() {
   }
 }
 
-PlaneBuffers PictureCoder::get_buffers(const Plane& plane, const std::uint8_t* reference, std::uint8_t* retained) {
+PlaneBuffers PictureCoder::get_buffers(const Plane& plane, const std::uint8_t* reference, std::size_t value_count) {
   return {plane.size,
           reference + plane.frame_offset,
-          retained + plane.frame_offset,
           prediction_.data(),
-          residual_coder_.get_residuals() + plane.residual_offset,
+          residual_coder_.get_masks() + plane.residual_offset / 8,
+          residual_coder_.get_values() + value_count,
           get_tone_table() + tone_table_size + plane.residual_offset / vector_size_max};
 }
 
 std::size_t PictureCoder::encode(ByteView frame, const ViewPose& pose, const std::uint8_t* reference,
                                  const ViewPose& reference_pose, std::uint8_t* retained, MutableByteView encoded) {
-  const Shifts shifts = reference != nullptr ? find_shifts(frame, pose, reference, reference_pose) : Shifts{};
-  reference = reference != nullptr ? reference : empty_reference_.data();
+  const bool is_keyframe = reference == nullptr;
+  reference = (is_keyframe ? empty_reference_.data() : reference) + vector_size_max;
+  const Shifts shifts = is_keyframe ? Shifts{} : find_shifts(frame, pose, reference, reference_pose);
+  std::size_t value_count = 0;
+  residual_coder_.clear();
   std::memcpy(residual_coder_.get_side_information(), &shifts, sizeof shifts);
   for (const Plane& plane : planes_) {
+    prefetch_front<prefetch_step_line_count>(prefetched_);
     shift_reference(plane, reference, shifts);
     if (plane.frame_offset == 0) {
+      prefetch_front<prefetch_step_line_count>(prefetched_);
       estimate_tone_table(frame.first(plane.size.get_sample_count()), prediction_.data(), get_tone_table());
       map_tones();
     }
-    compute_inter_residuals(get_buffers(plane, reference, retained), &frame[plane.frame_offset]);
+    value_count +=
+        compute_inter_residuals(get_buffers(plane, reference, value_count), &frame[plane.frame_offset], prefetched_);
   }
-  return residual_coder_.write(encoded);
+  std::memcpy(retained + vector_size_max, frame.data(), get_frame_size());
+  prefetch_span(std::exchange(prefetched_, {}));
+  return residual_coder_.write(value_count, encoded);
 }
 
 bool PictureCoder::decode(ByteView encoded, const std::uint8_t* reference, std::uint8_t* retained,
@@ -82,7 +99,8 @@ bool PictureCoder::decode(ByteView encoded, const std::uint8_t* reference, std::
   if (!residual_coder_.read(encoded)) {
     return false;
   }
-  reference = reference != nullptr ? reference : empty_reference_.data();
+  reference = (reference != nullptr ? reference : empty_reference_.data()) + vector_size_max;
+  std::size_t value_count = 0;
   std::array<std::uint8_t, sizeof(Shifts)> shift_bytes{};
   std::copy_n(residual_coder_.get_side_information(), shift_bytes.size(), shift_bytes.begin());
   for (const Plane& plane : planes_) {
@@ -90,8 +108,9 @@ bool PictureCoder::decode(ByteView encoded, const std::uint8_t* reference, std::
     if (plane.frame_offset == 0) {
       map_tones();
     }
-    restore_inter_samples(get_buffers(plane, reference, retained), &frame[plane.frame_offset]);
+    value_count += restore_inter_samples(get_buffers(plane, reference, value_count), &frame[plane.frame_offset]);
   }
+  std::memcpy(retained + vector_size_max, frame.data(), get_frame_size());
   return true;
 }
 

@@ -11,8 +11,10 @@ class PictureCoder {
   explicit PictureCoder(const FrameFormat& format);
 
   [[nodiscard]] std::size_t get_encoded_size_max() const { return residual_coder_.get_encoded_size_max(); }
-  /// The size of the buffers reference and retained, which is a frame and padding.
-  [[nodiscard]] std::size_t get_reference_size() const { return prediction_.size(); }
+  /// The size of the buffers reference and retained, which is a frame with padding on both sides.
+  [[nodiscard]] std::size_t get_reference_size() const { return empty_reference_.size(); }
+  /// The next call of encode() prefetches reference, for the one after it.
+  void set_next_reference(ByteView reference) { prefetched_ = reference; }
 
   /// reference is null for a keyframe. retained receives a copy of frame, and may equal reference.
   std::size_t encode(ByteView frame, const ViewPose& pose, const std::uint8_t* reference,
@@ -38,7 +40,8 @@ class PictureCoder {
                                    const ViewPose& reference_pose) const;
   void shift_reference(const Plane& plane, const std::uint8_t* reference, const Shifts& shifts);
   void map_tones();
-  [[nodiscard]] PlaneBuffers get_buffers(const Plane& plane, const std::uint8_t* reference, std::uint8_t* retained);
+  [[nodiscard]] PlaneBuffers get_buffers(const Plane& plane, const std::uint8_t* reference, std::size_t value_count);
+  [[nodiscard]] std::size_t get_frame_size() const { return prediction_.size() - vector_size_max; }
   [[nodiscard]] std::uint8_t* get_tone_table() { return residual_coder_.get_side_information() + sizeof(Shifts); }
 
   std::vector<Plane> planes_;  ///< Luma is first and chroma is last.
@@ -46,6 +49,7 @@ class PictureCoder {
   ResidualCoder residual_coder_;
   AlignedBytes prediction_;       ///< Of one plane at a time.
   AlignedBytes empty_reference_;  ///< Zeros, for keyframes.
+  ByteView prefetched_;           ///< It is never dereferenced, so it may have been freed.
 };
 
 }  // namespace twinrender

@@ -3,15 +3,19 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
+#include <cstring>
 #include <limits>
+
+#include "protocol/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "video/inter/prediction.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "imaging/tile_vectors-inl.h"
+#include "imaging/sparse_blocks-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace twinrender::HWY_NAMESPACE {
@@ -21,6 +25,8 @@ constexpr hn::Repartition<std::uint64_t, decltype(bytes)> groups;
 /// The searches read this many probes of vector_size_max samples, whatever the size of the plane.
 constexpr std::size_t shift_probe_count = 24;
 constexpr std::size_t tone_probe_count = 48;
+/// Passes over this many samples find them in the first-level cache.
+constexpr std::size_t chunk_size = 12288;
 
 /// Returns the distance between probes. It is an odd number of vectors, so that probes fall into different columns.
 std::size_t get_probe_stride(std::size_t sample_count, std::size_t probe_count) {
@@ -63,20 +69,34 @@ Shift find_shift(PlaneSize size, const std::uint8_t* samples, const std::uint8_t
 
 void shift_plane(PlaneSize size, const std::uint8_t* reference, Shift shift, std::uint8_t* prediction) {
   const int lane_count = hn::Lanes(bytes);
-  const int right = std::clamp<int>(shift.right, 1 - size.width, size.width - 1);
-  const int begin = std::max(0, -right);
-  const int end = size.width - std::max(0, right);
-  // Each store may run into the next part, which is written later.
-  for (int row = 0; row < size.height; ++row, prediction += size.width) {
-    const std::uint8_t* source = reference + std::clamp(row + shift.down, 0, size.height - 1) * size.width;
-    for (int column = 0; column < begin; column += lane_count) {
-      hn::StoreU(hn::Set(bytes, source[0]), bytes, prediction + column);
-    }
-    for (int column = begin; column < end; column += lane_count) {
-      hn::StoreU(hn::LoadU(bytes, source + (column + right)), bytes, prediction + column);
-    }
-    for (int column = end; column < size.width; column += lane_count) {
-      hn::StoreU(hn::Set(bytes, source[size.width - 1]), bytes, prediction + column);
+  const std::ptrdiff_t width = size.width;
+  const std::ptrdiff_t sample_count = size.get_sample_count();
+  const std::ptrdiff_t band_size = hwy::RoundUpTo(chunk_size, width);
+  // A row's last store may run into the next row, so the columns are written from right to left.
+  for (std::ptrdiff_t band_offset = 0; band_offset < sample_count; band_offset += band_size) {
+    const std::ptrdiff_t end_offset = std::min(band_offset + band_size, sample_count);
+    for (int column = (size.width - 1) / lane_count * lane_count; column >= 0; column -= lane_count) {
+      const int source_column = std::clamp(column + shift.right, -lane_count, size.width);
+      const int edge_column = shift.right < 0 ? 0 : size.width - 1;
+      const auto is_inside = hn::AndNot(hn::FirstN(bytes, std::max(-source_column, 0)),
+                                        hn::FirstN(bytes, std::min(size.width - source_column, lane_count)));
+      const auto load_row = [&](std::ptrdiff_t offset) HWY_ATTR {
+        return hn::IfThenElse(is_inside, hn::LoadU(bytes, reference + offset + source_column),
+                              hn::Set(bytes, reference[offset + edge_column]));
+      };
+      const std::ptrdiff_t source_distance = shift.down * width;
+      std::ptrdiff_t offset = band_offset;
+      for (; offset < std::min(end_offset, -source_distance); offset += width) {
+        hn::StoreU(load_row(0), bytes, prediction + offset + column);
+      }
+      HWY_UNROLL(4)
+      for (const std::ptrdiff_t end = std::min(end_offset, sample_count - source_distance); offset < end;
+           offset += width) {
+        hn::StoreU(load_row(offset + source_distance), bytes, prediction + offset + column);
+      }
+      for (; offset < end_offset; offset += width) {
+        hn::StoreU(load_row(sample_count - width), bytes, prediction + offset + column);
+      }
     }
   }
 }
@@ -185,21 +205,16 @@ HWY_INLINE void try_mode(Tag tag, hn::Vec<Tag> residuals, hn::Vec<Tag>& best_res
   best_costs = hn::BitCast(group_tag, hn::Min(hn::BitCast(tag, costs), hn::BitCast(tag, best_costs)));
 }
 
-/// Packs the low two bits of every other byte of costs. count is padded with zeros to a whole vector.
-HWY_INLINE void pack_modes(const std::uint8_t* costs, std::size_t count, std::uint8_t* modes) {
-  const hn::Rebind<std::uint8_t, decltype(groups)> mode_tag;
-  for (std::size_t index = 0; index < count; index += hn::Lanes(bytes)) {
-    auto bits = hn::And(hn::BitCast(groups, hn::Load(bytes, costs + index)), hn::Set(groups, 0x0003'0003'0003'0003));
-    bits = hn::Or(bits, hn::ShiftRight<14>(bits));
-    bits = hn::Or(bits, hn::ShiftRight<28>(bits));
-    hn::StoreU(hn::TruncateTo(mode_tag, bits), mode_tag, modes + index / 8);
-  }
+/// Returns the low two bits of every other one of 8 costs.
+HWY_INLINE std::uint8_t pack_modes(std::uint64_t costs) {
+  return (costs & 0x0003'0003'0003'0003) * 0x0001'0004'0010'0040 >> 48U;
 }
 
 /// Writes the cheapest residuals of the vector at index, and their costs.
 template <typename Tag>
 HWY_INLINE void select_modes(Tag tag, const PlaneBuffers& buffers, const VerticalPrediction& above,
-                             const std::uint8_t* samples, std::size_t index, std::uint8_t* group_costs) {
+                             const std::uint8_t* samples, std::size_t index, std::uint8_t* best_residuals,
+                             std::uint8_t* group_costs) {
   const hn::Rebind<std::uint8_t, hn::Repartition<std::uint64_t, Tag>> cost_tag;
   const auto current = hn::LoadU(tag, samples + index);
   const auto predicted = hn::LoadU(tag, buffers.prediction + index);
@@ -210,41 +225,57 @@ HWY_INLINE void select_modes(Tag tag, const PlaneBuffers& buffers, const Vertica
   try_mode<Mode::unshifted>(tag, hn::Sub(current, hn::LoadU(tag, buffers.reference + index)), residuals, costs);
   try_mode<Mode::vertical>(tag, hn::Sub(vertical, hn::Sub(predicted, above.load(tag, buffers.prediction, index))),
                            residuals, costs);
-  hn::StoreU(residuals, tag, buffers.residuals + index);
+  hn::StoreU(residuals, tag, best_residuals);
   hn::StoreU(hn::TruncateTo(cost_tag, costs), cost_tag, group_costs);
 }
 
-void compute_inter_residuals(const PlaneBuffers& plane, const std::uint8_t* samples) {
-  constexpr std::size_t chunk_size = 16384;
-  const PlaneBuffers buffers = plane;  // Stores of samples cannot alias a local copy.
-  const VerticalPrediction above(buffers.size.width);
-  const std::size_t sample_count = buffers.size.get_sample_count();
-  alignas(vector_size_max) std::array<std::uint8_t, chunk_size / 8 + vector_size_max> costs;
-  std::array<std::uint16_t, chunk_size / 16> inexact_offsets;
-  for (std::size_t start = 0; start < sample_count; start += chunk_size) {
-    const std::size_t size = std::min(chunk_size, sample_count - start);
-    std::fill_n(costs.begin(), size / 8 + vector_size_max, 0);
-    // Most vectors are predicted exactly. Listing the others avoids a branch that would be mispredicted.
-    std::size_t inexact_count = 0;
-    std::size_t offset = 0;
-    for (; offset + hn::Lanes(bytes) <= size; offset += hn::Lanes(bytes)) {
-      const std::size_t index = start + offset;
-      const auto is_exact = hn::Eq(hn::LoadU(bytes, samples + index), hn::LoadU(bytes, buffers.prediction + index));
-      hn::StoreU(hn::Zero(bytes), bytes, buffers.residuals + index);
-      inexact_offsets[inexact_count] = offset;
-      inexact_count += hn::AllTrue(bytes, is_exact) ? 0 : 1;
+/// Calls code_block(index, size) in order for the blocks for which is_inexact(index), and for a partial last block.
+/// Most blocks are predicted exactly. Listing the others first avoids a branch that would be mispredicted.
+template <typename Test, typename Code>
+HWY_INLINE void visit_inexact_blocks(std::size_t sample_count, const Test& is_inexact, const Code& code_block) {
+  const std::size_t whole_count = sample_count / vector_size_max * vector_size_max;
+  for (std::size_t start = 0; start < whole_count; start += chunk_size) {
+    std::array<std::uint32_t, chunk_size / vector_size_max> indexes;
+    std::size_t index_count = 0;
+    for (std::size_t index = start; index < std::min(start + chunk_size, whole_count); index += vector_size_max) {
+      indexes[index_count] = index;
+      index_count += is_inexact(index) ? 1 : 0;
     }
-    for (const std::size_t inexact_offset : std::span(inexact_offsets).first(inexact_count)) {
-      select_modes(bytes, buffers, above, samples, start + inexact_offset, &costs[inexact_offset / 8]);
+    for (const std::size_t index : std::span(indexes).first(index_count)) {
+      code_block(index, std::integral_constant<std::size_t, vector_size_max>());
     }
-    for (; offset < size; offset += hn::Lanes(tile)) {
-      select_modes(tile, buffers, above, samples, start + offset, &costs[offset / 8]);
-    }
-    visit_vectors(size, [=](auto tag, std::size_t index) HWY_ATTR {
-      hn::StoreU(hn::LoadU(tag, samples + start + index), tag, buffers.retained + start + index);
-    });
-    pack_modes(costs.data(), size / 8, buffers.modes + start / vector_size_max);
   }
+  if (whole_count < sample_count) {
+    code_block(whole_count, sample_count - whole_count);
+  }
+}
+
+std::size_t compute_inter_residuals(const PlaneBuffers& plane, const std::uint8_t* samples, ByteView& prefetched) {
+  // Stores of samples cannot alias local copies.
+  const PlaneBuffers buffers = plane;
+  ByteView remaining = prefetched;
+  const VerticalPrediction above(buffers.size.width);
+  std::size_t value_count = 0;
+  const auto is_inexact = [&](std::size_t index) HWY_ATTR {
+    auto differences = hn::Zero(bytes);
+    for (std::size_t lane = 0; lane < vector_size_max; lane += hn::Lanes(bytes)) {
+      differences = hn::Or(differences, hn::Xor(hn::LoadU(bytes, samples + index + lane),
+                                                hn::LoadU(bytes, buffers.prediction + index + lane)));
+    }
+    return !hn::AllFalse(bytes, hn::Ne(differences, hn::Zero(bytes)));
+  };
+  visit_inexact_blocks(buffers.size.get_sample_count(), is_inexact, [&](std::size_t index, auto size) HWY_ATTR {
+    prefetch_front<2>(remaining);
+    alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> residuals{};
+    std::array<std::uint8_t, vector_size_max / 8> costs{};
+    visit_vectors(size, [&](auto tag, std::size_t lane) HWY_ATTR {
+      select_modes(tag, buffers, above, samples, index + lane, &residuals[lane], &costs[lane / 8]);
+    });
+    value_count += pack_block(residuals.data(), buffers.masks + index / 8, buffers.values + value_count);
+    buffers.modes[index / vector_size_max] = pack_modes(std::bit_cast<std::uint64_t>(costs));
+  });
+  prefetched = remaining;
+  return value_count;
 }
 
 /// For each of vector_size_max samples, the low bit of its tile's mode within their mode byte.
@@ -256,25 +287,41 @@ constexpr auto low_mode_bits = [] {
   return bits;
 }();
 
-void restore_inter_samples(const PlaneBuffers& buffers, std::uint8_t* samples) {
-  visit_vectors(buffers.size.get_sample_count(),
-                [=, above = VerticalPrediction(buffers.size.width)](auto tag, std::size_t index) HWY_ATTR {
-                  const auto modes = hn::Set(tag, buffers.modes[index / vector_size_max]);
-                  const auto low_bits = hn::LoadU(tag, &low_mode_bits[index % vector_size_max]);
-                  const auto is_odd = hn::TestBit(modes, low_bits);
-                  const auto residuals = hn::LoadU(tag, buffers.residuals + index);
-                  const auto shifted = hn::Add(residuals, hn::LoadU(tag, buffers.prediction + index));
-                  const auto spatial = sum_tile_prefixes(tag, residuals);
-                  const auto unshifted = hn::Add(residuals, hn::LoadU(tag, buffers.reference + index));
-                  const auto vertical = hn::Sub(shifted, above.load(tag, buffers.prediction, index));
-                  const auto partial = hn::IfThenElse(hn::TestBit(modes, hn::Add(low_bits, low_bits)),
-                                                      hn::IfThenElse(is_odd, vertical, unshifted),
-                                                      hn::IfThenElse(is_odd, spatial, shifted));
-                  // Both odd modes add the sample above.
-                  const auto current = hn::Add(partial, hn::IfThenElseZero(is_odd, above.load(tag, samples, index)));
-                  hn::StoreU(current, tag, samples + index);
-                  hn::StoreU(current, tag, buffers.retained + index);
-                });
+template <typename Tag>
+HWY_INLINE void restore_vector(Tag tag, const PlaneBuffers& buffers, const VerticalPrediction& above,
+                               hn::Vec<Tag> residuals, std::size_t index, std::uint8_t* samples) {
+  const auto modes = hn::Set(tag, buffers.modes[index / vector_size_max]);
+  const auto low_bits = hn::LoadU(tag, &low_mode_bits[index % vector_size_max]);
+  const auto is_odd = hn::TestBit(modes, low_bits);
+  const auto shifted = hn::Add(residuals, hn::LoadU(tag, buffers.prediction + index));
+  const auto spatial = sum_tile_prefixes(tag, residuals);
+  const auto unshifted = hn::Add(residuals, hn::LoadU(tag, buffers.reference + index));
+  const auto vertical = hn::Sub(shifted, above.load(tag, buffers.prediction, index));
+  const auto partial =
+      hn::IfThenElse(hn::TestBit(modes, hn::Add(low_bits, low_bits)), hn::IfThenElse(is_odd, vertical, unshifted),
+                     hn::IfThenElse(is_odd, spatial, shifted));
+  // Both odd modes add the sample above.
+  hn::StoreU(hn::Add(partial, hn::IfThenElseZero(is_odd, above.load(tag, samples, index))), tag, samples + index);
+}
+
+std::size_t restore_inter_samples(const PlaneBuffers& plane, std::uint8_t* samples) {
+  const PlaneBuffers buffers = plane;
+  const VerticalPrediction above(buffers.size.width);
+  std::size_t value_count = 0;
+  std::memcpy(samples, buffers.prediction, buffers.size.get_sample_count());
+  const auto is_inexact = [&](std::size_t index) {
+    std::uint64_t masks = 0;
+    std::memcpy(&masks, buffers.masks + index / 8, sizeof masks);
+    return (masks | buffers.modes[index / vector_size_max]) != 0;
+  };
+  visit_inexact_blocks(buffers.size.get_sample_count(), is_inexact, [&](std::size_t index, auto size) HWY_ATTR {
+    alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> residuals;
+    value_count += unpack_block(buffers.masks + index / 8, buffers.values + value_count, residuals.data());
+    visit_vectors(size, [&](auto tag, std::size_t lane) HWY_ATTR {
+      restore_vector(tag, buffers, above, hn::Load(tag, &residuals[lane]), index + lane, samples);
+    });
+  });
+  return value_count;
 }
 
 }  // namespace
@@ -307,12 +354,12 @@ void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction
   HWY_DYNAMIC_DISPATCH(apply_tone_table)(tone_table, prediction);
 }
 
-void compute_inter_residuals(const PlaneBuffers& buffers, const std::uint8_t* samples) {
-  HWY_DYNAMIC_DISPATCH(compute_inter_residuals)(buffers, samples);
+std::size_t compute_inter_residuals(const PlaneBuffers& buffers, const std::uint8_t* samples, ByteView& prefetched) {
+  return HWY_DYNAMIC_DISPATCH(compute_inter_residuals)(buffers, samples, prefetched);
 }
 
-void restore_inter_samples(const PlaneBuffers& buffers, std::uint8_t* samples) {
-  HWY_DYNAMIC_DISPATCH(restore_inter_samples)(buffers, samples);
+std::size_t restore_inter_samples(const PlaneBuffers& buffers, std::uint8_t* samples) {
+  return HWY_DYNAMIC_DISPATCH(restore_inter_samples)(buffers, samples);
 }
 
 }  // namespace twinrender

@@ -24,7 +24,7 @@ inline constexpr std::size_t tone_table_size = 256;
 /// Returns the shift, among those that round (right, down) up or down, under which reference best matches samples.
 [[nodiscard]] Shift find_shift(PlaneSize size, const std::uint8_t* samples, const std::uint8_t* reference, float right,
                                float down);
-/// Accesses up to vector_size_max bytes past the end of both planes.
+/// Accesses up to vector_size_max bytes past the end of both planes, and as many before reference.
 void shift_plane(PlaneSize size, const std::uint8_t* reference, Shift shift, std::uint8_t* prediction);
 
 /// Sets each level of tone_table to a typical change from prediction to samples in flat areas of that level.
@@ -35,14 +35,16 @@ void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction
 struct PlaneBuffers {
   PlaneSize size;
   const std::uint8_t* reference;
-  std::uint8_t* retained;  ///< Receives the samples. It may equal reference.
   const std::uint8_t* prediction;
-  std::uint8_t* residuals;
+  std::uint8_t* masks;  ///< The residuals, as pack_nonzero() writes them.
+  std::uint8_t* values;
   std::uint8_t* modes;  ///< Two bits per tile of 16 samples, least significant first.
 };
 
-/// Chooses for each tile the mode that leaves the fewest nonzero residuals. Writes up to 8 bytes past the modes.
-void compute_inter_residuals(const PlaneBuffers& buffers, const std::uint8_t* samples);
-void restore_inter_samples(const PlaneBuffers& buffers, std::uint8_t* samples);
+/// Chooses for each tile the mode that leaves the fewest nonzero residuals, and returns their number. The masks and
+/// modes must be zero. Meanwhile it consumes prefetched with prefetch_front().
+std::size_t compute_inter_residuals(const PlaneBuffers& buffers, const std::uint8_t* samples, ByteView& prefetched);
+/// Returns the number of values that it consumed.
+std::size_t restore_inter_samples(const PlaneBuffers& buffers, std::uint8_t* samples);
 
 }  // namespace twinrender

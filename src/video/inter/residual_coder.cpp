@@ -80,11 +80,9 @@ HWY_EXPORT(restore_values);
 HWY_EXPORT(count_set_bits);
 
 ResidualCoder::ResidualCoder(std::size_t residual_count, std::size_t side_size)
-    : residual_count_(residual_count),
-      residuals_(hwy::RoundUpTo(residual_count, 8 * vector_size_max)),
-      leaf_size_(residuals_.size() / 8 + side_size),
-      root_size_(leaf_size_ + 8),
-      values_(residuals_.size() + 2 * vector_size_max),
+    : mask_size_(hwy::RoundUpTo(residual_count, 8 * vector_size_max) / 8),
+      root_size_(mask_size_ + side_size + 8),
+      values_(8 * mask_size_ + 2 * vector_size_max),
       escapes_(values_.size()),
       escape_masks_(values_.size() / 8) {
   levels_.emplace_back(hwy::RoundUpTo(root_size_, vector_size_max));
@@ -96,7 +94,7 @@ ResidualCoder::ResidualCoder(std::size_t residual_count, std::size_t side_size)
 }
 
 std::size_t ResidualCoder::get_encoded_size_max() const {
-  std::size_t size = residuals_.size() * 3 / 2 + vector_size_max;
+  std::size_t size = 8 * mask_size_ * 3 / 2 + vector_size_max;
   for (const AlignedBytes& level : levels_) {
     size += level.size();
   }
@@ -116,11 +114,11 @@ std::size_t ResidualCoder::write_level(std::size_t index, std::uint8_t* scratch,
   return size + count;
 }
 
-std::size_t ResidualCoder::write(MutableByteView encoded) {
-  // read() may have left anything in the padding.
-  std::fill(residuals_.begin() + residual_count_, residuals_.end(), 0);
-  std::fill(levels_[0].begin() + leaf_size_, levels_[0].end(), 0);
-  const std::size_t value_count = pack_nonzero(residuals_, levels_[0].data(), values_.data());
+void ResidualCoder::clear() {
+  std::memset(levels_[0].data(), 0, levels_[0].size());
+}
+
+std::size_t ResidualCoder::write(std::size_t value_count, MutableByteView encoded) {
   std::size_t size = write_level(0, packed_.data(), encoded);
 
   const std::size_t padded_count = hwy::RoundUpTo(value_count, vector_size_max);
@@ -144,10 +142,9 @@ bool ResidualCoder::read(ByteView encoded) {
   for (std::size_t index = levels_.size() - 1; index > 0; --index) {
     size += unpack_nonzero(levels_[index].data(), &packed_[size], levels_[index - 1]);
   }
-  const std::size_t value_count = HWY_DYNAMIC_DISPATCH(count_set_bits)({levels_[0].data(), residuals_.size() / 8});
+  const std::size_t value_count = HWY_DYNAMIC_DISPATCH(count_set_bits)({levels_[0].data(), mask_size_});
   size += HWY_DYNAMIC_DISPATCH(restore_values)(&packed_[size], value_count, escape_masks_.data(), escapes_.data(),
                                                values_.data());
-  unpack_nonzero(levels_[0].data(), values_.data(), residuals_);
   return size == encoded.size();
 }
 

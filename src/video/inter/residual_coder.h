@@ -14,11 +14,14 @@ class ResidualCoder {
   ResidualCoder(std::size_t residual_count, std::size_t side_size);
 
   [[nodiscard]] std::size_t get_encoded_size_max() const;
-  [[nodiscard]] std::uint8_t* get_residuals() { return residuals_.data(); }
-  /// Is followed by 8 bytes that may be overwritten.
-  [[nodiscard]] std::uint8_t* get_side_information() { return levels_[0].data() + residuals_.size() / 8; }
+  /// The residuals, as pack_nonzero() writes them.
+  [[nodiscard]] std::uint8_t* get_masks() { return levels_[0].data(); }
+  [[nodiscard]] std::uint8_t* get_values() { return values_.data(); }
+  [[nodiscard]] std::uint8_t* get_side_information() { return levels_[0].data() + mask_size_; }
 
-  std::size_t write(MutableByteView encoded);
+  /// Sets the masks and the side information to zero.
+  void clear();
+  std::size_t write(std::size_t value_count, MutableByteView encoded);
   /// Returns false unless encoded describes exactly the residuals and the side information.
   [[nodiscard]] bool read(ByteView encoded);
 
@@ -26,9 +29,7 @@ class ResidualCoder {
   /// Writes the levels from the root down to index, and returns their size.
   std::size_t write_level(std::size_t index, std::uint8_t* scratch, MutableByteView encoded);
 
-  std::size_t residual_count_;
-  AlignedBytes residuals_;
-  std::size_t leaf_size_;
+  std::size_t mask_size_;
   std::size_t root_size_;
   /// Level 0 is the residuals' masks and the side information. Each further level is the mask of the one before.
   std::vector<AlignedBytes> levels_;
