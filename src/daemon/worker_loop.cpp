@@ -12,7 +12,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 /// A rendered frame waits for at most this many others before it is sent.
-constexpr std::size_t batch_frame_count_max = 8;
+constexpr std::size_t batch_frame_count_max = 64;
 /// Slow frames make the batches smaller, so that one takes about this long at most.
 constexpr Duration batch_duration_max = 1ms;
 /// A busy worker reads its socket and the feed again after it has rendered for this long. Reading does not count, or an
@@ -69,8 +69,9 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
     const Duration batch_duration = Clock::now() - now;
     now += batch_duration;
     if (frame_count > 0) {
+      const std::size_t fitting_count = frame_count * batch_duration_max / (batch_duration + 1ns);
       batch_frame_count_ =
-          batch_duration > batch_duration_max ? 1 : std::min(batch_frame_count_ + 1, batch_frame_count_max);
+          std::clamp<std::size_t>(fitting_count, 1, std::min(2 * batch_frame_count_, batch_frame_count_max));
     }
   } while (is_batch_full && now - render_start_time < render_duration_max);
   node.record_busy_time(worker_index_, now - start_time);
