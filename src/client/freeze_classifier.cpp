@@ -5,7 +5,7 @@
 namespace twinrender {
 
 bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* source, std::optional<Tick> frame_tick) {
-  displayed_tick_ = frame_tick.value_or(displayed_tick_);
+  const Tick previous_tick = std::exchange(displayed_tick_, frame_tick.value_or(displayed_tick_));
   if (displayed_tick_ == 0) {
     return false;
   }
@@ -23,10 +23,14 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
       examine_source(*source, due_tick);
     }
   }
-  // A stalled edge reports its lateness only with the frame that ends the freeze.
+  // A stalled edge reports its delay only with the frames that end the freeze.
   if (is_frozen_ && source != nullptr) {
-    const StreamStatus& status = source->get_status();
-    evidence_.is_edge_late |= status.is_edge_late || status.frame_rate_max < ticks_per_second;
+    evidence_.is_edge_late |= source->get_status().frame_rate_max < ticks_per_second;
+    for (Tick tick = std::max(previous_tick, subtract_saturated(due_tick, prediction_tick_count_max));
+         tick < due_tick;) {
+      const std::optional<FrameArrival> arrival = source->find_arrival(++tick);
+      evidence_.is_edge_late |= arrival && arrival->edge_delay > tick_period / 2;
+    }
   }
   return frame_tick && std::exchange(is_frozen_, false);
 }

@@ -42,6 +42,11 @@ TEST_F(FreezeCauses, a_loss_behind_the_emulated_link_is_the_network) {
   EXPECT_THAT(list_causes(drop_datagrams), ElementsAre("network"));
 }
 
+TEST_F(FreezeCauses, a_stalled_worker_is_the_edge) {
+  EXPECT_THAT(list_causes([](SimulatedCluster& cluster) { cluster.get_site("s1").stall(100ms); }),
+              ElementsAre("edge_late"));
+}
+
 TEST_F(FreezeCauses, a_stalled_logic_tier_is_the_feed) {
   const auto stall_logic_nodes = [](SimulatedCluster& cluster) {
     for (const auto& node : cluster.get_logic_nodes()) {
