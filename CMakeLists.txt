@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(twinrender VERSION 0.1.0 LANGUAGES C CXX)
+project(twinrender VERSION 0.2.0 LANGUAGES C CXX)
 
 option(TWINRENDER_BUILD_TESTS "Build the tests and benchmarks" ON)
 set(TWINRENDER_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")

@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "formats/layout_writer.h"
+#include "logic/backup/backup_file.h"
+#include "logic/consensus/peer_messages.h"
+#include "logic/consensus/storage_format.h"
+#include "logic/peer_envelope.h"
+#include "protocol/datagram.h"
+#include "protocol/handshake_messages.h"
+#include "protocol/stream_messages.h"
+#include "runtime/tls/connection.h"
+#include "support/logic_script.h"
+#include "world/state_hash.h"
+
+namespace twinrender {
+namespace {
+
+struct Format {
+  std::string name;
+  std::string version;
+  std::string layout;
+};
+
+/// A snapshot has private and raw records, which only its size reveals.
+Format describe_snapshot() {
+  LogicScript script;
+  script.apply_commands({RegisterSiteCommand{.site = {.id = "a"}, .boot_id = 10}, make_join(1, 10), make_join(2, 10)});
+  script.apply_commands({make_tap(1, 1), CloseCommand{2, 1}, ReportStallsCommand{.boot_id = 10, .request_tick = 1}});
+  const Bytes snapshot = script.state.save_snapshot();
+  return {"logic_snapshot", std::to_string(decode_message<std::uint32_t>(snapshot).value()),
+          describe_layout<Session, RestoreBuffer, SiteDescriptor>() + std::to_string(snapshot.size())};
+}
+
+std::vector<Format> list_formats() {
+  constexpr std::size_t backup_version_offset = 4;
+  constexpr std::size_t record_version_offset = 12;
+  std::vector<Format> formats{
+      {"client_protocol", std::to_string(client_protocol_version),
+       describe_layout<DatagramHeader, SessionToken, HandshakeRequest, HandshakeReply, UplinkMessage, DownlinkMessage,
+                       FrameHeader>()},
+      {"feed_protocol", std::to_string(feed_protocol_version),
+       describe_layout<FeedRequest, FeedResponse, Command, FeedInput, CellChange>() + std::to_string(sizeof(Entity))},
+      // Logic nodes also exchange entries and snapshots.
+      {"connection_protocol", std::to_string(connection_protocol_version),
+       describe_layout<PeerEnvelope, PeerMessage, Command>() + std::to_string(tick_entry_version) +
+           describe_snapshot().version},
+      {"storage_records", std::to_string(encode_log_record(1, SegmentHeader{}).at(record_version_offset)),
+       describe_layout<LogRecord, SnapshotView, IdentityFile>()},
+      {"intact_disk_record", std::to_string(intact_disk_record_version),
+       describe_layout<RecordFreshness>() + std::to_string(sizeof(DiskState))},
+      {"log_entry", std::to_string(tick_entry_version), describe_layout<TickEntry, Command>()},
+      describe_snapshot(),
+      {"backup", std::to_string(encode_backup({}).at(backup_version_offset)), describe_layout<Backup>()}};
+  Format program{"program", PROGRAM_VERSION};
+  for (const Format& format : formats) {
+    program.layout += format.version + " ";
+  }
+  formats.push_back(program);
+  return formats;
+}
+
+TEST(FormatVersions, change_with_the_layout) {
+  std::ifstream file(VERSIONS_PATH);
+  const std::string versions(std::istreambuf_iterator<char>(file), {});
+  for (const Format& format : list_formats()) {
+    const std::string prefix = fmt::format("\n{} {} ", format.name, format.version);
+    const std::string row =
+        fmt::format("{}{:016x}\n", prefix, hash_bytes(Bytes(format.layout.begin(), format.layout.end())));
+    EXPECT_TRUE(versions.find(row) != std::string::npos && versions.find(prefix) == versions.rfind(prefix))
+        << VERSIONS_PATH " must have this row, and no other for its version:" << row;
+  }
+}
+
+TEST(FormatVersions, layout_differs_for_any_nested_change) {
+  using Layout = std::vector<std::optional<std::variant<LogPosition, bool>>>;
+  using OtherField = std::vector<std::optional<std::variant<TermRecord, bool>>>;
+  using OtherOrder = std::vector<std::optional<std::variant<bool, LogPosition>>>;
+  EXPECT_NE(describe_layout<Layout>(), describe_layout<OtherField>());
+  EXPECT_NE(describe_layout<Layout>(), describe_layout<OtherOrder>());
+}
+
+}  // namespace
+}  // namespace twinrender
