@@ -34,6 +34,10 @@ class NodeClock {
 
   /// Has no effect on the monotonic clock.
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
+  /// Has no effect on the wall clock.
+  void step_monotonic_clock(Duration step) { offset_ += step; }
+  /// Returns the wall clock minus the monotonic clock, up to a constant and without the drift, which NTP removes.
+  [[nodiscard]] Duration get_wall_clock_offset() const { return wall_clock_error_ - offset_; }
 
  private:
   static Duration scale(Duration duration, double factor) {

@@ -45,6 +45,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
                     &RandomFaults::fail_renderers,
                     &RandomFaults::reset_connections,
                     &RandomFaults::step_wall_clock,
+                    &RandomFaults::disturb_logic_clock,
                     &RandomFaults::disturb_player,
                     &RandomFaults::disturb_player,
                     &RandomFaults::replay_datagrams,
@@ -67,6 +68,10 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
   for (std::size_t count = 3 + random_() % (random_fault_count_max - 2); count > 0; --count) {
     const auto kind = draw_element(kinds);
     cluster_.schedule_at(draw_time(0s, last_start_time), [this, kind] { (this->*kind)(); });
+  }
+  // Only this fault exposes a skipped rejoin gate, since independent ones rarely coincide in that way.
+  if (random_.draw_bernoulli(0.5)) {
+    cluster_.schedule_at(draw_time(1s, last_start_time - 2s), [this] { roll_back_voter_beside_lagging_minority(); });
   }
 }
 

@@ -36,6 +36,8 @@ class RandomFaults {
   void fail_renderers();
   void reset_connections();
   void step_wall_clock();
+  void disturb_logic_clock();
+  void roll_back_voter_beside_lagging_minority();
   void disturb_player();
   void replay_datagrams();
   void restart_player();

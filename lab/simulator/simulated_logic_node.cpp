@@ -21,6 +21,7 @@ SimulatedLogicNode::SimulatedLogicNode(SimulationContext& context, NodeClock clo
       peer_links_(context, *this),
       installed_game_(&context.game) {
   settings_.consensus.intact_disk_record = &disk_record_;
+  settings_.consensus.read_wall_clock_offset = [this] { return get_clock().get_wall_clock_offset(); };
   set_disk_stalled(false);
 }
 
@@ -79,6 +80,43 @@ void SimulatedLogicNode::replace_disk(SimulatedDisk::Files files, DiskContents c
   disk_contents_ = contents;
 }
 
+void SimulatedLogicNode::restore_record(const SimulatedIntactDiskRecord& record) {
+  get_context().trace.count_event("stale records");
+  get_context().trace.log("{} has a stale record", get_name());
+  disk_record_ = record;
+}
+
+void SimulatedLogicNode::restore_clocks(const MachineImage& image) {
+  get_clock() = image.clock;
+  rewind_monotonic_clock(image.time);
+}
+
+void SimulatedLogicNode::rewind_monotonic_clock(TimePoint time) {
+  get_context().trace.count_event("clocks lost time");
+  get_context().trace.log("{} has lost_time_ms={}", get_name(), (read_clock() - time) / 1ms);
+  get_clock().step_monotonic_clock(time - read_clock());
+  has_unnoticed_lost_time_ = is_running();
+  disk_contents_ = disk_contents_ == DiskContents::intact ? DiskContents::unproven : disk_contents_;
+}
+
+void SimulatedLogicNode::step_wall_clock(Duration step) {
+  get_context().trace.log("{} has a wall clock step_ms={}", get_name(), step / 1ms);
+  SimulatedServer::step_wall_clock(step);
+  has_wall_clock_stepped_ = true;
+  if (!is_running()) {
+    check_recorded_wall_clock();
+  }
+}
+
+/// A step invalidates the record, unless the process has run until a majority of the voters refuted lost time.
+void SimulatedLogicNode::check_recorded_wall_clock() {
+  const std::optional<RecordContents> record = disk_record_.load_contents({});
+  if (std::exchange(has_wall_clock_stepped_, false) && disk_contents_ == DiskContents::intact &&
+      (!record || record->freshness.clock_offsets.wall_clock_offset != get_clock().get_wall_clock_offset())) {
+    disk_contents_ = DiskContents::unproven;
+  }
+}
+
 void SimulatedLogicNode::corrupt_disk() {
   crash();
   disk_.corrupt_random_bit();
@@ -111,6 +149,8 @@ void SimulatedLogicNode::handle_crash() {
   disk_.cut_power();
   connections_.clear();
   observed_status_ = {};
+  has_unnoticed_lost_time_ = false;
+  check_recorded_wall_clock();
 }
 
 void SimulatedLogicNode::handle_timer() {
@@ -129,6 +169,7 @@ void SimulatedLogicNode::finish_event() {
   if (!node_) {
     return;
   }
+  ++event_count_;
   set_timer(std::min(node_->get_deadline(), disk_.get_deadline()));
   const ConsensusStatus status = get_status();
   const ConsensusStatus previous = std::exchange(observed_status_, status);
@@ -136,7 +177,8 @@ void SimulatedLogicNode::finish_event() {
     get_context().trace.log("{}: term={} is_ready_leader={} is_caught_up={} applied_index={}", get_name(), status.term,
                             status.is_ready_leader, status.is_caught_up, status.applied_index);
   }
-  if (status.is_caught_up) {
+  has_unnoticed_lost_time_ = has_unnoticed_lost_time_ && status.is_caught_up;
+  if (status.is_caught_up && !has_unnoticed_lost_time_) {
     check_invariant(disk_contents_ != DiskContents::foreign, "{} serves on the data of another cluster", get_name());
     disk_contents_ = DiskContents::intact;
   }

@@ -24,6 +24,14 @@ enum class DiskContents : std::uint8_t {
   foreign,  ///< The data of another cluster.
 };
 
+/// What a memory snapshot of a logic node's machine holds, apart from the process.
+struct MachineImage {
+  SimulatedDisk::Files files;
+  SimulatedIntactDiskRecord record;
+  NodeClock clock;
+  TimePoint time;
+};
+
 /// Hosts a LogicNode. crash() ends only the process. An error with which the node stops is a crash if a fault of the
 /// disk explains it, and propagates otherwise.
 class SimulatedLogicNode final : public SimulatedServer, private PeerSender, private MessageSender {
@@ -53,6 +61,14 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   /// These crash the process first, and leave the IntactDiskRecord as it is.
   void replace_disk(SimulatedDisk::Files files, DiskContents contents = DiskContents::unproven);
   void corrupt_disk();
+  [[nodiscard]] MachineImage save_machine() { return {disk_.get_files(), disk_record_, get_clock(), read_clock()}; }
+  /// These two require a stopped process. The wall clock does not return to the image's time.
+  void restore_record(const SimulatedIntactDiskRecord& record);
+  void restore_clocks(const MachineImage& image);
+  /// The process must not have read a later time.
+  void rewind_monotonic_clock(TimePoint time);
+  void step_wall_clock(Duration step) override;
+  [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
   [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
   /// Returns whether the node found a log at its last start.
   [[nodiscard]] bool has_stored_log() const { return has_stored_log_; }
@@ -94,6 +110,7 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   void send_to_peer(const Member& peer, Bytes message) override;
   void send_message(ConnectionId connection_id, Bytes message) override;
   void check_divergence(const ConsensusStatus& status, const ConsensusStatus& previous);
+  void check_recorded_wall_clock();
   void crash_on_expected_error(const auto& action);
 
   LogicSettings settings_;
@@ -103,6 +120,10 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   SimulatedIntactDiskRecord disk_record_;
   DiskContents disk_contents_ = DiskContents::unproven;
   bool has_stored_log_ = false;
+  /// These two describe the time since the process started.
+  bool has_wall_clock_stepped_ = false;
+  bool has_unnoticed_lost_time_ = false;
+  std::uint64_t event_count_ = 0;
   bool is_disk_stalled_ = false;
   bool is_disk_blocked_ = false;
   bool is_disk_full_ = false;

@@ -35,7 +35,7 @@ class SimulatedProcess {
   [[nodiscard]] std::uint64_t get_crash_count() const { return crash_count_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] TimePoint read_clock() const { return clock_.read(context_.scheduler.get_time()); }
-  void step_wall_clock(Duration step) { clock_.step_wall_clock(step); }
+  virtual void step_wall_clock(Duration step) { clock_.step_wall_clock(step); }
 
   /// Runs action in the process now, or when it resumes.
   template <typename Action>
@@ -58,6 +58,7 @@ class SimulatedProcess {
 
   void set_timer(TimePoint deadline);
   [[nodiscard]] std::int64_t read_wall_clock_s() const { return clock_.read_unix_s(context_.scheduler.get_time()); }
+  [[nodiscard]] NodeClock& get_clock() { return clock_; }
   [[nodiscard]] SimulationContext& get_context() const { return context_; }
 
  private:

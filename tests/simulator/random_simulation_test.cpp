@@ -47,7 +47,7 @@ TEST(RandomSimulation, reaches_every_rare_event) {
                                        "diverged replicas halted", "duplicate edges",      "foreign disks refused",
                                        "leader disks blocked",     "rules rolled out",     "session_replaced",
                                        "session_rolled_back",      "slow snapshot chunks", "voters replaced",
-                                       "commands abandoned",       "undecided disputes",   "states corrected"};
+                                       "commands abandoned",       "undecided disputes",   "states corrected", "stale records", "clocks lost time"};
   for (std::uint64_t seed = 1; seed <= 100 && !missing_events.empty(); ++seed) {
     for (const auto& [name, count] : run_random_simulation({.seed = seed}).event_counts) {
       missing_events.erase(name);
