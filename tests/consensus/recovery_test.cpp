@@ -199,6 +199,20 @@ TEST(SoleVoter, survives_power_losses_without_diverging_from_its_learner) {
   }
 }
 
+TEST(SoleVoter, disk_and_configuration_from_before_the_growth_do_not_fork_the_log) {
+  TestCluster cluster({.voter_count = 1});
+  cluster.run_for(1s);
+  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
+  for (const NodeId id : {2, 3}) {
+    cluster.start_node(id);
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, true), 2s));
+  }
+  cluster.stop_node(1);
+  ASSERT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
+  cluster.restart_with_files(1, old_files);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+}
+
 TEST(SoleVoter, refuses_to_start_with_a_corrupt_log) {
   TestCluster cluster({.voter_count = 1});
   cluster.run_for(1s);

@@ -79,6 +79,9 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
       reply != nullptr && gate_ && (message.cluster_id != 0 || gate_->has_found_log())) {
     gate_->handle_reply(sender_id, message.term, *reply);
   }
+  if (gate_ && std::holds_alternative<AppendRequest>(message.body)) {
+    gate_->handle_contact(sender_id);
+  }
   if (const auto* reply = std::get_if<CopyReply>(&message.body); reply != nullptr && copier_) {
     copier_->handle_reply(now, message.term, *reply);
   }

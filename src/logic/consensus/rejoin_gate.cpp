@@ -80,6 +80,12 @@ void RejoinGate::record_leader_reply(Term term, const PositionReply& reply) {
   has_new_commit_ = has_new_commit_ || (term == leader_start_.term && reply.commit_index > leader_start_.index);
 }
 
+void RejoinGate::handle_contact(NodeId sender_id) {
+  if (!replies_.contains(sender_id)) {
+    context_.channel.send_message(sender_id, PositionRequest{first_nonce_ + round_, context_.known_generations});
+  }
+}
+
 void RejoinGate::handle_timeout(TimePoint now) {
   if (now >= next_request_time_) {
     next_request_time_ = now + request_interval;
@@ -96,9 +102,10 @@ void RejoinGate::send_requests() {
 std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   const auto& [holder_id, best] = get_best_reply();
   const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
-  if (awaits_optional_replies && is_sole_voter(best.members, context_.settings.node_id) &&
-      replies_.size() < context_.settings.seed_members.size()) {
-    // The disk may date from before the other seed members became voters.
+  const bool awaits_seeds = awaits_optional_replies && replies_.size() < context_.settings.seed_members.size();
+  const bool awaits_contact = has_found_log() && !context_.is_disk_intact() && now < start_time_ + contact_timeout;
+  if ((awaits_seeds || awaits_contact) && is_sole_voter(best.members, context_.settings.node_id)) {
+    // The disk may date from before other nodes became voters.
     return std::nullopt;
   }
   Result result{term_, best.last_position, holder_id, get_passage(awaits_optional_replies)};

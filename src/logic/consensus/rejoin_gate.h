@@ -39,11 +39,15 @@ class RejoinGate {
   static constexpr Duration request_interval = 50ms;
   /// The wait for replies that help but are not required.
   static constexpr Duration optional_reply_timeout = 2 * request_interval;
+  /// A running leader reconnects to each member and sends it a message within this time.
+  static constexpr Duration contact_timeout = 500ms;
 
   RejoinGate(TimePoint now, ConsensusContext& context);
 
   /// Throws InputError if this node should bootstrap and the sender, also empty, has other seed members.
   void handle_reply(NodeId sender_id, Term term, const PositionReply& reply);
+  /// Asks a sender that has not replied, since it may belong to a later membership than this log knows.
+  void handle_contact(NodeId sender_id);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const { return next_request_time_; }
 
