@@ -26,3 +26,19 @@ It counts as dead instead: beside one old disk, counting it would lose entries t
 
 A first version also sent gate requests to a seed's configured address if the log had another. The transport has one
 dialer per node id and would have redialed with every request, so that was removed.
+
+## Logs without an id
+
+**Problem.** The migration recorded every voter's fingerprint without comparing the logs. One voter on a trial cluster's
+longer log replaced both correct ones, and 96 applied inputs became 0.
+
+| Option | Result |
+| --- | --- |
+| Compare terms and indexes | Rejected: two clusters elect the same terms, and compacted logs often share no index. |
+| Compare the entries in common | Rejected: idle ticks of two clusters are equal byte for byte. |
+| **Replay both logs to their last common position and compare state hashes** | Chosen. It costs one replay for each peer, once. |
+| On a conflict, migrate the majority | Rejected: a longer foreign log beside two correct ones looks the same as a correct log beside an old disk and a lagging voter. The majority would then lose commits. |
+| **On a conflict, all voters exit** | Chosen. The upgrade needs a full stop anyway, and the earlier release can still open every directory. |
+
+A shorter log without a common position, whose terms fit, cannot be told from a lagging voter's. It is replaced whole and
+contributes nothing. Refusing it would stop ordinary upgrades, since voters take their snapshots at different times.

@@ -15,3 +15,58 @@ The file is named by cluster and node, not by directory, so a run on a moved dir
 The options were compared by reasoning, and only the chosen ones were built. In `IntactDisk` tests, two of three voters
 restart with 10 to 30 ms syncs in flight and commit within 1 s in 200 of 200 seeds. A record that confirms any disk
 violates safety in 4 of 30 random seeds with three voters and 3 of 30 with five.
+
+## Stale records
+
+**Problem.** A record confirmed an old disk whenever both were old: after a run under another user or on another machine,
+or after a virtual machine returned to a memory snapshot. With real processes, such a voter and a lagging one elected a
+leader without 10 s of committed ticks.
+
+| Option | Result |
+| --- | --- |
+| Remove the record | Rejected: a process restart beside a dead voter would stop the city again. |
+| One record for all users, or the directory's inode in it | Rejected: neither sees a run on another machine. |
+| Peers confirm only a random id that they heard from its node | Safe, but a voter that was down at that time cannot confirm, so five voters could stop with an intact majority. |
+| A log entry for each new record | Rejected: it cannot commit when the cluster needs that voter. |
+| A new id at every start | Rejected: a kill during the announcement would invalidate an intact record. |
+| **Ordered generations, which a majority of the other voters learns** | Chosen. Any later majority that includes the node includes one of them. |
+
+- Peers keep the generations in their own records, and a rebooted peer learns them again in its gate. A reply counts only
+  if its sender's generation is the latest known, so an acknowledgement from before a known reboot does not.
+- All voters can forget at once, and numbers could then fall. A number therefore starts at the log's index, and a record
+  must equal the latest generation, not merely reach it.
+- Wrong guess: that peers suffice. If all voters once ran as another user, their stale records confirm each other, although
+  only one disk is old. The data directory now names its record, so a current disk refuses a stale one.
+- Voters exchange the table every second, since a partition followed by a removal could leave too few who know it.
+
+A memory snapshot restores the generation too, and usually the running process, so only clocks reveal it.
+
+| Option | Result |
+| --- | --- |
+| Check the wall clock at the start only | Misses a process that the snapshot restores. |
+| Take the full gate at every wall clock step | Stops the city beside a dead voter. |
+| **Suspect a step, and let the voters' monotonic clocks refute it** | Chosen. A step costs one round trip and no election: new entries apply within 4 ticks in 30 of 30 seeds. |
+| **Also suspect a voter's clock that jumps ahead** | Added, since NTP corrects the wall clock only later. Each peer message gains 8 bytes. |
+
+A suspended machine whose monotonic clock stops looks the same as a reverted one, and takes the full gate. By reasoning, a
+reverted leader whose wall clock is not corrected can append entries under its old term until it hears a voter or steps
+down. They do not commit, and a replica that keeps one in place of the original halts if its state hash differs.
+
+| Removed alone | Tests that fail |
+| --- | --- |
+| The comparison with the peers' generations | 2 of 3 `StaleRecord` |
+| The directory's generation | The third |
+| The clock checks | 4 of 4 `MemorySnapshot` |
+
+A start without a record costs one more round trip and one sync: a simulated reboot of all nodes went from 204 to 226 ms
+at the median.
+
+## Exposing a skipped gate
+
+Independent faults exposed a planted record that confirms any disk in 3 of 320 simulator seeds. Half of the seeds now draw a
+compound fault: a minority lags, one voter rolls back, and the rest are cut off. Failed seeds of 320:
+
+| Planted bug | 3 voters | 5 voters |
+| --- | --- | --- |
+| `old_disk_skips_gate` | 69 | 51 |
+| `no_rejoin_gate` | 108 | 110 |

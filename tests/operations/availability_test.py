@@ -1,7 +1,9 @@
 """A running majority of the voters keeps the players served."""
 
+import os
 import shutil
 import unittest
+from pathlib import Path
 
 from cluster_fixture import wait_until
 from process_fixture import ProcessFixture
@@ -30,6 +32,45 @@ class AvailabilityTest(ProcessFixture):
         self.start_node(2)
         self.wait_until_ready(1, 2)
         self.wait_for_service(players)
+
+    def test_a_wall_clock_step_beside_a_dead_voter_stops_nothing(self) -> None:
+        step_path = self.directory / "clock-step"
+        self.start_cluster(TEST_CLOCK_STEP_PATH=str(step_path))
+        players = self.start_players()
+        self.kill_processes(3)
+        self.wait_for_service(players)
+        step_path.touch()
+        self.wait_for_service(players)
+        self.kill_processes(1)
+        self.start_node(1, TEST_CLOCK_STEP_PATH=str(step_path))
+        self.wait_for_service(players)
+        # A step between two processes may be a return to a memory snapshot.
+        self.kill_processes(1)
+        self.start_node(1)
+        self.expect_wait_for_voter_3()
+
+    def test_a_stale_record_does_not_confirm_an_old_disk(self) -> None:
+        self.start_cluster()
+        cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
+        record_path = Path(f"/dev/shm/twinrender-{os.geteuid()}/{cluster_id:016x}-1")
+        self.kill_processes(1)
+        old_directory = shutil.copytree(self.get_data_directory(1), self.directory / "old")
+        old_record = record_path.read_bytes()
+        record_path.unlink()  # As for another user or machine.
+        self.start_node(1)
+        self.wait_until_ready(1)
+        self.kill_processes(1, 3)
+        shutil.rmtree(self.get_data_directory(1))
+        shutil.move(old_directory, self.get_data_directory(1))
+        record_path.write_bytes(old_record)
+        self.start_node(1)
+        self.expect_wait_for_voter_3()
+
+    def expect_wait_for_voter_3(self) -> None:
+        wait_until(lambda: "waits for voter 3." in self.wait_for_condition(1, "awaiting_voters"))
+        self.assertFalse(self.is_ready(1))
+        self.start_node(3)
+        self.wait_until_ready(1, 2, 3)
 
     def test_a_voter_with_an_empty_disk_names_the_awaited_voter(self) -> None:
         self.start_cluster()

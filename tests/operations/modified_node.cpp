@@ -2,6 +2,7 @@
 //   TEST_RULES=undeclared   A tap scores 10 more points, under the same rules version.
 //   TEST_RULES=declared     The same change as rules version 2.
 //   TEST_SYNC_BLOCK_PATH    fdatasync blocks while this file exists.
+//   TEST_CLOCK_STEP_PATH    The wall clock is a minute ahead while this file exists.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -104,6 +105,15 @@ extern "C" int fdatasync(int descriptor) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+// Takes precedence over the C++ library's function.
+std::chrono::system_clock::time_point std::chrono::system_clock::now() noexcept {
+  static const std::string step_path = twinrender::get_variable("TEST_CLOCK_STEP_PATH");
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME, &time);
+  const minutes step(!step_path.empty() && access(step_path.c_str(), F_OK) == 0 ? 1 : 0);
+  return time_point(seconds(time.tv_sec) + nanoseconds(time.tv_nsec) + step);
 }
 
 int main(int argc, char** argv) {

@@ -43,11 +43,12 @@ INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBugs, testing::ValuesIn(planted_bug_
                          [](const auto& test) { return std::string(test.param.first); });
 
 TEST(RandomSimulation, reaches_every_rare_event) {
-  std::set<std::string> missing_events{"backups restored",         "client restarts",      "cold copies restored",
-                                       "diverged replicas halted", "duplicate edges",      "foreign disks refused",
-                                       "leader disks blocked",     "rules rolled out",     "session_replaced",
-                                       "session_rolled_back",      "slow snapshot chunks", "voters replaced",
-                                       "commands abandoned",       "undecided disputes",   "states corrected", "stale records", "clocks lost time"};
+  std::set<std::string> missing_events{
+      "backups restored",   "client restarts",       "cold copies restored", "diverged replicas halted",
+      "duplicate edges",    "foreign disks refused", "leader disks blocked", "rules rolled out",
+      "session_replaced",   "session_rolled_back",   "slow snapshot chunks", "voters replaced",
+      "commands abandoned", "undecided disputes",    "states corrected",     "stale records",
+      "clocks lost time"};
   for (std::uint64_t seed = 1; seed <= 100 && !missing_events.empty(); ++seed) {
     for (const auto& [name, count] : run_random_simulation({.seed = seed}).event_counts) {
       missing_events.erase(name);

@@ -1,0 +1,29 @@
+# Review of the documented limits of storage, consensus and upgrades
+
+**Problem.** Two ways to lose data had stood in the manual as limits. A limit that describes a wrong result, lost data or a leak is
+a fault, unless it needs more simultaneous failures than the cluster tolerates. Each was reread by that rule.
+
+| Documented limit | Verdict |
+| --- | --- |
+| A record does not see its node run on another machine or as another user | Fault, [fixed](intact-disk-record.md#stale-records) |
+| Foreign data goes unnoticed if all voters have format version 1 | Fault, [fixed](cluster-identity.md#logs-without-an-id), for a foreign learner too |
+| An intact single voter waits only 100 ms for the configured voters | Fault with a stale record, fixed: it needs a majority of them |
+| A single voter's directory waits only 100 ms for the configured learners | Fault, fixed. One machine restored from before the cluster grew, configuration included, led alone and forked the log. Without a record it now waits 500 ms and asks any leader that contacts it. A fork also needs a partition or a cluster without a leader, or a memory snapshot from that time. |
+| Foreign data goes unnoticed if the other voters are empty | Three bad disks of three |
+| More than one of three disks, or two of five, are old, empty or corrupt | Beyond the tolerance by definition |
+| A single voter cannot detect an old disk or a corrupt last record; `--bootstrap` on its empty disk founds a new cluster | A single voter tolerates no failure |
+| A late learner, or a log whose identity is corrupt everywhere, is replaced by a copy | No loss: the voters hold the log |
+| One dead voter and one rebooted stop commits; a voter that is gone must be started empty | Costs time only, and `status` names the voter |
+| A new voter among an even number counts only after its promotion commits | Costs time only |
+| Every reachable majority includes a stalled disk; a round trip near 100 ms; a leader that stalls | Costs time only |
+| A majority of the voters diverge from each other | They halt. Costs time only. |
+| The upgrade needs a full stop, and the earlier release cannot open the data afterwards | A refusal, with an upgrade step that copies the directories |
+| New: a memory snapshot whose monotonic clock is advanced too | No process can observe it |
+| New: two stale records of five confirm each other beside a third voter that was down throughout | Four failures at once. The three hold exactly the state of three killed processes. |
+
+## Format versions
+
+A field had been appended to a peer message under an unchanged version, and two incompatible builds both reported 0.1.0.
+Golden encodings of sample messages miss every alternative that the sample omits, and a hash of the source changes with each
+comment. `formats_test` therefore hashes a description of the encoded types, and pins it for each version. It does not see a
+changed meaning, or two swapped fields of one type. The fixtures of earlier releases cover those for stored data.
