@@ -75,3 +75,7 @@ majority, so it did not answer voter 5's rejoin gate. An empty node now answers 
 
 `no_epoch_check` and its seam in the product are removed. `invariant_checker_test.cpp` shows that the check for a revived
 instance fails. Of 200 seeds on 3 voters, 28 abandon a command and 24 reach an undecided dispute.
+
+The first version of these oracles failed 6 of 2,800 runs. Five took the independent removal of a learner for the effect of an
+abandoned command. In the sixth, a partial partition kept the third voter from a diverged leader. That dispute is undecided,
+and so an outage, although the two healthy voters could exchange messages. Passing leadership on would shorten it; not built.

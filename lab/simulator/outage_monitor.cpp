@@ -64,7 +64,7 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
         reaches_all_voters = false;
       }
     }
-    if (!node.can_write() || node.is_diverged() || node.is_disputed() ||
+    if (!node.can_write() || node.is_diverged() || is_excluded_from_dispute(node) ||
         (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
       partners[index] = 0;
     }
@@ -79,6 +79,15 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
     }
   }
   return false;
+}
+
+bool OutageMonitor::is_excluded_from_dispute(const SimulatedLogicNode& node) const {
+  const auto is_unreachable_leader = [&](const auto& other) {
+    return other->get_status().is_ready_leader &&
+           !context_.network.can_exchange(node.get_endpoint(), other->get_endpoint());
+  };
+  return node.is_disputed() || (std::ranges::any_of(logic_nodes_, &SimulatedLogicNode::is_disputed) &&
+                                std::ranges::any_of(logic_nodes_, is_unreachable_leader));
 }
 
 bool OutageMonitor::has_failed(const SimulatedEdge& edge) const {

@@ -70,8 +70,12 @@ Step create_absence_step(SimulatedCluster& cluster, Duration duration) {
     }
     if (SimulatedLogicNode* leader = cluster.get_time() >= service_time + 2s ? find_current_leader(cluster) : nullptr) {
       const ReplicaStatus status = leader->get_node().get_replica_status();
-      const OperatorEffects effects{leader->get_node().get_consensus().get_members(), status.restore_count,
-                                    status.replaced_world_tick};
+      OperatorEffects effects{leader->get_node().get_consensus().get_members(), status.restore_count,
+                              status.replaced_world_tick};
+      // RandomFaults removes and adds the scenario's learners independently of any procedure.
+      std::erase_if(effects.members, [&scenario = cluster.get_scenario()](const Member& member) {
+        return member.id > scenario.logic_voters && member.id <= scenario.logic_voters + scenario.logic_learners;
+      });
       check_invariant(std::exchange(expected, effects).value_or(effects) == effects,
                       "an abandoned command has taken effect more than 2 s after its last request");
     }
