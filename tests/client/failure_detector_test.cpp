@@ -28,7 +28,7 @@ class FailureDetectorTest : public testing::Test {
     deliver_status();
     source.state_tick = static_cast<Tick>(count_ticks(now.time_since_epoch() - lag));
   }
-  void record_current_witness() { detector.record_witness(now, get_current_tick()); }
+  void record_current_witness() { detector.record_witness(now, get_current_tick(), get_current_tick()); }
 
   TimePoint now{100s};
   FailureDetector detector;
@@ -49,6 +49,11 @@ TEST_F(FailureDetectorTest, silence_fails_one_timeout_and_round_trip_after_a_wit
   EXPECT_EQ(assess_health(), SourceHealth::silent);
 }
 
+TEST_F(FailureDetectorTest, a_stall_of_200_ms_between_two_frames_fails_no_source) {
+  EXPECT_EQ(run_until_failure(200ms + tick_period, [&] { record_current_witness(); }), std::nullopt);
+  EXPECT_NE(run_until_failure(tick_period, [&] { record_current_witness(); }), std::nullopt);
+}
+
 TEST_F(FailureDetectorTest, a_datagram_of_the_source_discards_the_witness) {
   ASSERT_EQ(run_until_failure(80ms, [&] { record_current_witness(); }), std::nullopt);
   deliver_state({});
@@ -60,7 +65,7 @@ TEST_F(FailureDetectorTest, a_long_silence_that_ended_extends_the_timeout_for_a_
   ASSERT_EQ(run_until_failure(100ms, [&] { deliver_state({}); }), std::nullopt);
   EXPECT_EQ(run_until_failure(300ms, [&] { record_current_witness(); }), std::nullopt);
   ASSERT_EQ(run_until_failure(5s, [&] { deliver_state({}); }), std::nullopt);
-  EXPECT_LE(run_until_failure(1s, [&] { record_current_witness(); }).value(), 100ms);
+  EXPECT_LE(run_until_failure(1s, [&] { record_current_witness(); }).value(), FailureDetector::failure_silence_min);
 }
 
 TEST_F(FailureDetectorTest, a_queue_extends_the_timeout_by_its_delay) {
@@ -89,7 +94,7 @@ TEST_F(FailureDetectorTest, a_stalled_feed_fails_before_its_prediction_ends) {
 TEST_F(FailureDetectorTest, a_logic_outage_allows_the_source_a_late_reconnect) {
   const auto deliver_stale_states = [&] {
     deliver_status();
-    detector.record_witness(now, source.state_tick);
+    detector.record_witness(now, source.state_tick, get_current_tick());
   };
   ASSERT_EQ(run_until_failure(3s, deliver_stale_states), std::nullopt);
   record_current_witness();
@@ -108,6 +113,19 @@ TEST_F(FailureDetectorTest, a_slow_feed_fails_only_if_it_trails_far_behind_the_w
   EXPECT_EQ(run_with_lag(slow_feed_delay + 10ms), std::nullopt);
   EXPECT_EQ(assess_health(), SourceHealth::healthy);
   EXPECT_NE(run_with_lag(250ms), std::nullopt);
+}
+
+TEST_F(FailureDetectorTest, a_shared_lag_fails_the_source_only_after_a_second_without_frames) {
+  const auto run_with_lag = [&](Duration lag) {
+    source.feed_delay = lag;
+    return run_until_failure(5s, [&] {
+      deliver_state(lag);
+      record_current_witness();
+      detector.record_witness(now, source.state_tick, get_current_tick());
+    });
+  };
+  EXPECT_EQ(run_with_lag(450ms), std::nullopt);
+  EXPECT_EQ(run_with_lag(600ms), 1s - 1ms);
 }
 
 }  // namespace

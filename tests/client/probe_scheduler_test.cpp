@@ -55,12 +55,21 @@ TEST_F(ProbeSchedulerTest, retransmits_only_after_the_expected_round_trip) {
   EXPECT_THAT(count_probes(1ms, 2, 1), ElementsAre(1, 0));
 }
 
-TEST_F(ProbeSchedulerTest, an_outage_costs_one_probe_per_tick_shared_by_rank) {
-  const std::vector<int> counts = count_probes(10s, 4, 4);
-  EXPECT_NEAR(std::reduce(counts.begin(), counts.end()), 4 + ProbeScheduler::token_count_max + count_ticks(10s), 2);
+TEST_F(ProbeSchedulerTest, an_outage_costs_at_most_one_probe_per_tick_and_then_five_per_site_and_second) {
+  const std::vector<int> counts = count_probes(500ms, 4, 4);
+  EXPECT_NEAR(std::reduce(counts.begin(), counts.end()), 4 + ProbeScheduler::token_count_max + count_ticks(500ms), 2);
   EXPECT_TRUE(std::ranges::is_sorted(counts, std::greater{}));
-  EXPECT_GT(counts.front(), 2 * counts.back());
-  EXPECT_GT(counts.back(), 50);
+  count_probes(2s, 4, 4);
+  EXPECT_THAT(count_probes(10s, 4, 4), testing::Each(50));
+}
+
+TEST_F(ProbeSchedulerTest, retransmits_nothing_until_the_queue_that_a_reply_met_has_drained) {
+  count_probes(100ms, 2, 2);
+  send_reply(2, now - 100ms);
+  now += 200ms;
+  send_reply(2, now - 250ms);
+  EXPECT_THAT(count_probes(150ms, 1, 1), ElementsAre(0));
+  EXPECT_THAT(count_probes(1ms, 1, 1), ElementsAre(1));
 }
 
 TEST_F(ProbeSchedulerTest, measures_a_slow_round_trip_again) {

@@ -23,6 +23,7 @@ struct Idle {
 /// Waits for the status of a handover's destination, and gives up at the deadline.
 struct Probing {
   TimePoint deadline;
+  Departure departure{};
   DestinationProbe probe;
 };
 

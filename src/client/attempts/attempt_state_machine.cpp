@@ -22,14 +22,16 @@ constexpr Duration lossy_twin_timeout = 1s;
 /// The window of an attempt's freeze, before its request and after its switch. See docs/definitions.md.
 constexpr Duration freeze_window_lead = 500ms;
 constexpr Duration settling_time = 1s;
+/// A player who has left the cell this long ago without a proposal stands near the boundary.
+constexpr Duration expectation_timeout = 5s;
 
 bool has_renderer_failed(const Stream& stream) {
   const std::optional<StreamEnd>& end = stream.get_end();
   return end && end->reason == AttemptReason::renderer_failed;
 }
 
-Departure get_departure(const Stream& source) {
-  if (source.get_status().should_leave || source.has_slow_feed()) {
+Departure get_departure(const Stream& source, bool is_lag_shared) {
+  if (source.get_status().should_leave || (source.has_slow_feed() && !is_lag_shared)) {
     return Departure::forced;
   }
   return source.get_status().should_evacuate ? Departure::evacuation : Departure::none;
@@ -54,7 +56,7 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
     candidate = probing->probe.handle_reply(now, reply);
   }
   if (candidate != nullptr) {
-    record_probe_result(now, reply.status, candidate->round_trip);
+    record_probe_result(now, *candidate);
     context_.stalls.set_site_stalls(candidate->site.id, reply.status.stalls);
   }
   if (std::holds_alternative<Requesting>(state_) && attempt_->destination.tag == reply.prefix.tag) {
@@ -67,11 +69,15 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
   advance_state(now);
 }
 
-void AttemptStateMachine::record_probe_result(TimePoint now, const SiteStatus& status, Duration round_trip) {
+void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& server) {
+  const SiteStatus& status = *server.status;
   if (source_) {
-    detector_.record_witness(now, status.state_tick);
+    // The source's own server shows that the link works, but its state is not that of another feed.
+    detector_.record_witness(now, server.site.id != source_->get_site().id ? status.state_tick : Tick{},
+                             context_.timeline.get_current_tick(now));
   }
-  if (const std::optional<Duration> path_delay = context_.clock_filter.get_path_delay(now, status.clock, round_trip)) {
+  if (const std::optional<Duration> path_delay =
+          context_.clock_filter.get_path_delay(now, status.clock, server.round_trip)) {
     context_.timeline.add_clock_reading(now, status.clock, *path_delay);
   }
 }
@@ -87,7 +93,7 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     return false;
   }
   if (!had_renderer_failed && has_renderer_failed(*stream)) {
-    renderer_backoff_.record_failure(now);
+    replacement_backoff_.record_failure(now);
     context_.selector.add_penalty(now, stream->get_site().id, failure_penalty);
   }
   const std::optional<StreamEnd> end = stream->get_end();
@@ -95,7 +101,7 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     return true;
   }
   if (stream != source_.get()) {
-    detector_.record_witness(now, stream->get_status().state_tick);
+    detector_.record_witness(now, stream->get_status().state_tick, context_.timeline.get_current_tick(now));
   }
   return true;
 }
@@ -117,7 +123,7 @@ void AttemptStateMachine::advance_state(TimePoint now) {
   update_search(now);
   // A new state may be able to advance at once. The loop ends, since no new attempt fails at once.
   for (std::size_t index = std::variant_npos; std::exchange(index, state_.index()) != state_.index();) {
-    std::visit([&](auto& state) { advance(now, state); }, state_);
+    std::visit([&](auto& state) { advance_from(now, state); }, state_);
   }
 }
 
@@ -150,7 +156,8 @@ void AttemptStateMachine::assess_source(TimePoint now) {
        .feed_delay = status.feed_delay,
        .round_trip = source_->get_round_trip(),
        .queueing_delay = context_.rate.get_excess_delay(),
-       .has_ended = source_->get_end().has_value()},
+       .has_ended = source_->get_end().has_value(),
+       .clock_epoch = context_.timeline.get_clock_epoch()},
       std::max(get_sealing_tick(status.clock), context_.timeline.get_current_tick(send_time_min)));
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
     context_.timeline.record_required_delay(now, context_.playout.get_required_delay(get_state_transit_time()));
@@ -172,8 +179,8 @@ void AttemptStateMachine::update_search(TimePoint now) {
   search_->send_probes(now);
 }
 
-void AttemptStateMachine::advance(TimePoint now, Idle& state) {
-  if (search_ && has_source_failed() && renderer_backoff_.has_ended(now)) {
+void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
+  if (search_ && has_source_failed() && replacement_backoff_.has_ended(now)) {
     start_replacement(now);
     return;
   }
@@ -181,45 +188,59 @@ void AttemptStateMachine::advance(TimePoint now, Idle& state) {
     return;
   }
   state.deadline = settling_ ? std::min(now + selection_interval, settling_->deadline) : now + selection_interval;
-  const Departure departure = get_departure(*source_);
-  const bool may_leave = departure == Departure::forced || context_.rate.can_carry_twin();
-  std::optional<SiteDescriptor> site =
-      may_leave && !settling_ ? context_.selector.propose_handover(now, departure) : std::nullopt;
-  is_handover_expected_ = may_leave && (site || context_.selector.is_leaving_cell(now));
-  if (site) {
-    state_ = Probing{now + step_timeout, DestinationProbe(now, context_.selector, site->position,
-                                                          context_.settings.credentials.token.session_id,
-                                                          source_->get_round_trip(), context_.last_handshake_tag)};
+  const Departure departure = get_departure(*source_, detector_.is_lag_shared(now));
+  if (const std::optional<SiteDescriptor> site = select_destination_site(now, departure)) {
+    state_ =
+        Probing{now + step_timeout, departure,
+                DestinationProbe(now, context_.selector, site->position, context_.settings.credentials.token.session_id,
+                                 source_->get_round_trip(), context_.last_handshake_tag)};
   }
 }
 
-void AttemptStateMachine::advance(TimePoint now, Probing& state) {
+std::optional<SiteDescriptor> AttemptStateMachine::select_destination_site(TimePoint now, Departure departure) {
+  const bool may_leave = !is_display_paused(now) && (departure == Departure::forced || context_.rate.can_carry_twin());
+  std::optional<SiteDescriptor> site =
+      may_leave && !settling_ ? context_.selector.propose_handover(now, departure) : std::nullopt;
+  const bool is_leaving_cell = site || context_.selector.is_leaving_cell(now);
+  if (!is_leaving_cell) {
+    expectation_start_time_ = now + selection_interval;
+  } else if (site && now - expectation_start_time_ >= expectation_timeout) {
+    expectation_start_time_ = now;
+  }
+  is_handover_expected_ = may_leave && is_leaving_cell && now - expectation_start_time_ < expectation_timeout;
+  return departure != Departure::none || now - expectation_start_time_ >= freeze_window_lead ? site : std::nullopt;
+}
+
+void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
   if (!state.probe.is_complete(now) && now < state.deadline) {
     state.probe.send_probes(now, [&](const Candidate& server) { send_handshake(now, context_, server, {}); });
+  } else if (get_departure(*source_, detector_.is_lag_shared(now)) < state.departure) {
+    state_ = Idle{now + selection_interval};
   } else if (const Candidate* destination = state.probe.choose_destination(now, context_.selector)) {
     start_attempt(now, AttemptKind::handover, *destination);
   } else {
-    state_ = Idle{now + selection_interval};
+    // When all nearby servers are slow, their players must not add many probes to their load.
+    state_ = Idle{now + (state.departure == Departure::evacuation ? status_lifetime : selection_interval)};
   }
 }
 
-void AttemptStateMachine::advance(TimePoint now, Requesting& state) {
+void AttemptStateMachine::advance_from(TimePoint now, Requesting& state) {
   state.deadline = attempt_->start_time + get_response_timeout();
   if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::no_reply);
-  } else if (now >= state.retransmission_time) {
-    state.retransmission_time = now + retransmission_interval;
+  } else if (now >= std::max(state.retransmission_time, search_ ? search_->get_queue_end_time() : distant_past)) {
+    state.retransmission_time = now + get_retransmission_interval(now - attempt_->start_time);
     send_attach_request(now);
   }
 }
 
-void AttemptStateMachine::advance(TimePoint now, Resuming& state) {
+void AttemptStateMachine::advance_from(TimePoint now, Resuming& state) {
   if (now >= state.deadline) {
     start_attempt(now, AttemptKind::join, state.destination);
   }
 }
 
-void AttemptStateMachine::advance(TimePoint now, Matching& state) {
+void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
   if (const std::optional<AttemptReason> reason = find_twin_failure(now)) {
     fail_attempt(now, *reason);
   } else if (is_replacing_source()) {
@@ -234,10 +255,10 @@ void AttemptStateMachine::advance(TimePoint now, Matching& state) {
   }
 }
 
-void AttemptStateMachine::advance(TimePoint now, Replacing& state) {
+void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
   if (const std::optional<AttemptReason> reason = find_twin_failure(now)) {
     fail_attempt(now, *reason);
-  } else if (!is_replacing_source()) {
+  } else if (!is_replacing_source() || (is_display_paused(now) && attempt_->twin->get_first_frame())) {
     enter_twin_state(now);
   } else if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::twin_late);
@@ -246,11 +267,15 @@ void AttemptStateMachine::advance(TimePoint now, Replacing& state) {
 
 void AttemptStateMachine::start_replacement(TimePoint now) {
   const AttemptKind kind = search_->get_kind();
-  const std::uint32_t demand_count =
-      source_ && !source_->get_end() ? std::max(1U, source_->get_status().site_instance_count) : 1;
-  const bool is_lagging = health_ == SourceHealth::lagging;
-  if (const Candidate* candidate =
-          search_->choose_site(now, demand_count, is_lagging ? detector_.get_required_state_tick() : 0)) {
+  SearchCriteria criteria;
+  if (source_ && !source_->get_end()) {
+    criteria.demand_count = std::max(1U, source_->get_status().site_instance_count);
+  }
+  if (health_ == SourceHealth::lagging) {
+    criteria.state_tick_min = detector_.get_required_state_tick();
+    criteria.is_lag_shared = detector_.is_lag_shared(now);
+  }
+  if (const Candidate* candidate = search_->choose_site(now, criteria)) {
     if (kind == AttemptKind::join) {
       const std::optional<std::vector<const Candidate*>> nearest = search_->list_nearest_candidates(now);
       if (!nearest) {
@@ -364,7 +389,13 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
   if (attempt_->comparison.gate.get_divergent_tick()) {
     return AttemptReason::state_mismatch;
   }
-  if (now - twin.get_activity_time() > get_response_timeout()) {
+  const Tick state_tick = twin.get_status().state_tick;
+  if (health_ == SourceHealth::lagging && state_tick != 0 && state_tick < detector_.get_required_state_tick()) {
+    return AttemptReason::twin_late;
+  }
+  // An instance may send nothing until the first requested tick is due.
+  if (now - twin.get_activity_time() >
+      std::max(get_response_timeout(), context_.playout.get_plan().pose_lead + silence_timeout)) {
     return AttemptReason::twin_silent;
   }
   return std::nullopt;
@@ -380,6 +411,10 @@ bool AttemptStateMachine::is_twin_lossy() const {
 
 bool AttemptStateMachine::is_near_handover() const {
   return source_ && (is_handover_expected_ || attempt_ || (settling_ && settling_->summary.kind != AttemptKind::join));
+}
+
+bool AttemptStateMachine::is_display_paused(TimePoint now) const {
+  return now - refresh_time_ > step_timeout;
 }
 
 Duration AttemptStateMachine::get_state_transit_time() const {
@@ -411,7 +446,12 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
     attempt->twin->send_repeatedly(StreamRelease{});
   }
   publish_summary(attempt->start_time, summary);
-  record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
+  if (!attempt->twin || !is_display_paused(now)) {
+    record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
+  }
+  if (health_ == SourceHealth::lagging && reason == AttemptReason::twin_late) {
+    replacement_backoff_.record_failure(now);
+  }
   if (search_ && refusal_delay && summary.kind != AttemptKind::handover) {
     search_->record_refusal(now, summary.destination_site_id, {reason, *refusal_delay});
   }

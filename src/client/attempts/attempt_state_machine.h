@@ -3,7 +3,7 @@
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
-#include "client/attempts/renderer_backoff.h"
+#include "client/attempts/replacement_backoff.h"
 #include "client/client.h"
 #include "client/sites/site_search.h"
 
@@ -27,6 +27,8 @@ class AttemptStateMachine {
 
   /// Makes the twin the source, with its first frame displayed at display_time. Requires a twin.
   void switch_to_twin(TimePoint now, TimePoint display_time, bool has_passed_gate);
+  /// Call it whenever the application asks for a frame. No attempt can complete without such calls.
+  void record_refresh(TimePoint now) { refresh_time_ = now; }
   /// Records that the displayed image has been frozen for freeze.
   void record_freeze(TimePoint now, Duration freeze);
   /// Records the flicker of the latest switch so far.
@@ -37,6 +39,10 @@ class AttemptStateMachine {
   [[nodiscard]] Stream* get_twin() const { return attempt_ ? attempt_->twin.get() : nullptr; }
   [[nodiscard]] TwinComparison* get_comparison() const { return attempt_ ? &attempt_->comparison : nullptr; }
   [[nodiscard]] std::array<Stream*, 2> get_streams() const { return {get_source(), get_twin()}; }
+  /// Omits a source that has failed by silence, whose measurements no longer change.
+  [[nodiscard]] std::array<Stream*, 2> get_live_streams() const {
+    return {health_ != SourceHealth::silent ? get_source() : nullptr, get_twin()};
+  }
 
   [[nodiscard]] bool is_closed() const { return std::holds_alternative<attempt_state::Closed>(state_); }
   /// True if an attempt runs whose first frame is displayed without the similarity gate.
@@ -61,16 +67,19 @@ class AttemptStateMachine {
   /// Keeps a search running exactly while the source is not healthy.
   void update_search(TimePoint now);
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
-  void record_probe_result(TimePoint now, const SiteStatus& status, Duration round_trip);
+  [[nodiscard]] bool is_display_paused(TimePoint now) const;
+  void record_probe_result(TimePoint now, const Candidate& server);
+  /// Returns the destination once a handover is due, and has been expected since the start of its freeze window.
+  [[nodiscard]] std::optional<SiteDescriptor> select_destination_site(TimePoint now, Departure departure);
 
   // Each of these may replace state_, which ends the lifetime of its argument.
-  void advance(TimePoint now, attempt_state::Idle& state);
-  void advance(TimePoint now, attempt_state::Probing& state);
-  void advance(TimePoint now, attempt_state::Requesting& state);
-  void advance(TimePoint now, attempt_state::Resuming& state);
-  void advance(TimePoint now, attempt_state::Matching& state);
-  void advance(TimePoint now, attempt_state::Replacing& state);
-  void advance(TimePoint /*now*/, attempt_state::Closed& /*state*/) {}
+  void advance_from(TimePoint now, attempt_state::Idle& state);
+  void advance_from(TimePoint now, attempt_state::Probing& state);
+  void advance_from(TimePoint now, attempt_state::Requesting& state);
+  void advance_from(TimePoint now, attempt_state::Resuming& state);
+  void advance_from(TimePoint now, attempt_state::Matching& state);
+  void advance_from(TimePoint now, attempt_state::Replacing& state);
+  void advance_from(TimePoint /*now*/, attempt_state::Closed& /*state*/) {}
 
   void start_replacement(TimePoint now);
   void start_attempt(TimePoint now, AttemptKind kind, Candidate destination);
@@ -105,7 +114,7 @@ class AttemptStateMachine {
   std::unique_ptr<SettlingSwitch> settling_;
   std::unique_ptr<SiteSearch> search_;
   FailureDetector detector_;
-  RendererBackoff renderer_backoff_;
+  ReplacementBackoff replacement_backoff_;
   SourceHealth health_ = SourceHealth::silent;
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;
@@ -114,6 +123,8 @@ class AttemptStateMachine {
   std::vector<std::pair<TimePoint, Duration>> recent_freezes_;
   bool is_near_boundary_ = false;
   bool is_handover_expected_ = false;
+  TimePoint expectation_start_time_ = distant_past;
+  TimePoint refresh_time_ = distant_past;
 };
 
 }  // namespace twinrender

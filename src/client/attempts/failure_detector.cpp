@@ -11,6 +11,9 @@ namespace {
 constexpr TickCount lead_tick_count_min = 10;
 /// Bounds the spread of the times at which edges reconnect after a logic outage.
 constexpr Duration reconnect_spread_max = 1s;
+/// How long the evidence of a shared lag holds. After a restart of the logic tier, it leaves as much again for the
+/// election and a recovery within the limit of 5 s.
+constexpr Duration shared_lag_duration = 2500ms;
 /// A source that has returned from a longer silence than this is on a link that stalls, and its next silence may be
 /// twice as much longer.
 constexpr Duration ordinary_silence_max = 100ms;
@@ -18,16 +21,24 @@ constexpr Duration timeout_extension_max = 600ms;
 
 }  // namespace
 
-void FailureDetector::record_witness(TimePoint now, Tick state_tick) {
+void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick current_tick) {
   if (!witness_time_ && now >= silence_suspicion_time_) {
     witness_time_ = now;
   }
   witness_state_tick_ = std::max(witness_state_tick_, state_tick);
+  const auto get_age = [&](Tick tick) { return current_tick - std::min(tick, current_tick); };
+  if (is_source_behind_ && state_tick != 0 && 2 * get_age(state_tick) >= get_age(source_state_tick_)) {
+    shared_lag_end_time_ = now + shared_lag_duration;
+  }
 }
 
 SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& source, Tick current_tick) {
   if (source.has_ended) {
     return SourceHealth::silent;
+  }
+  if (const std::uint64_t previous = std::exchange(clock_epoch_, source.clock_epoch);
+      previous != 0 && previous != clock_epoch_) {
+    restart_end_time_ = now + shared_lag_duration;
   }
   const SourceHealth health = assess_silence(now, source);
   return health == SourceHealth::healthy ? assess_lag(now, source, current_tick) : health;
@@ -51,7 +62,9 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
   const Duration extension =
       std::clamp(std::max(2 * (silences_.get_value() - ordinary_silence_max), source.queueing_delay), Duration{},
                  timeout_extension_max);
-  deadline_ = witness_time_ ? *witness_time_ + silence_timeout + source.round_trip + extension : never;
+  deadline_ = witness_time_ ? std::max(*witness_time_ + silence_timeout + source.round_trip + extension,
+                                       source.activity_time + failure_silence_min)
+                            : never;
   return now >= deadline_ ? SourceHealth::silent : SourceHealth::suspect;
 }
 
@@ -60,23 +73,36 @@ SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& sour
   if (std::exchange(source_state_tick_, source.state_tick) != source.state_tick || !is_stale) {
     progress_time_ = now;
   }
-  const bool is_behind = is_stale || source.feed_delay > slow_feed_delay;
-  if (!is_behind || (lead_ && source.state_tick >= lead_->witness_state_tick)) {
+  if (source.state_tick + prediction_tick_count_max >= current_tick) {
+    rendering_time_ = now;
+  }
+  is_source_behind_ = is_stale || source.feed_delay > slow_feed_delay;
+  if (!is_source_behind_ || (lead_ && source.state_tick >= lead_->witness_state_tick)) {
     lead_.reset();
   }
   const Tick required_state_tick = source.state_tick + lead_tick_count_min;
-  if (is_behind && !lead_ && witness_state_tick_ >= required_state_tick) {
+  if (is_source_behind_ && !lead_ && witness_state_tick_ >= required_state_tick) {
     // A healthy source gets the witness's state one feed delay later, plus a reconnect that grows with the outage.
     const Duration timeout = silence_timeout + source.round_trip +
                              std::clamp(source.feed_delay, Duration{}, slow_feed_delay) +
                              std::min(now - progress_time_, reconnect_spread_max);
     lead_ = {witness_state_tick_, required_state_tick, now + timeout};
   }
-  if (lead_ && now >= lead_->deadline) {
+  const TimePoint failure_time = lead_ ? std::max(lead_->deadline, get_lag_tolerance_end_time(now)) : never;
+  if (now >= failure_time) {
     return SourceHealth::lagging;
   }
-  deadline_ = std::min(deadline_, lead_ ? lead_->deadline : never);
+  deadline_ = std::min(deadline_, failure_time);
   return is_stale ? SourceHealth::suspect : SourceHealth::healthy;
+}
+
+TimePoint FailureDetector::get_lag_tolerance_end_time(TimePoint now) const {
+  if (!is_lag_shared(now)) {
+    return distant_past;
+  }
+  // A feed that has stopped, as in a district's partition, is left sooner than one that is only slow.
+  return std::max(restart_end_time_,
+                  std::min(progress_time_ + reconnect_spread_max / 2, rendering_time_ + reconnect_spread_max));
 }
 
 }  // namespace twinrender

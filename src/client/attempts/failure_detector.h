@@ -24,14 +24,21 @@ struct SourceSample {
   /// The delay of the latest datagram above the path's least.
   Duration queueing_delay{};
   bool has_ended = false;
+  /// The newest that the client has seen. It changes when the logic tier restarts.
+  std::uint64_t clock_epoch = 0;
 };
 
 /// Declares the source failed once a witness has been ahead of it for one timeout. A witness is a twin or a probed
-/// site, so an outage of the radio or the logic tier, which stops all of them, fails no source.
-/// See journal/client-structure.md.
+/// site, so an outage of the radio or the logic tier, which stops all of them, fails no source. A lag
+/// that other servers share is tolerated until the picture has stopped, since moving its players would spread it.
+/// See journal/thrashing.md.
 class FailureDetector {
  public:
-  void record_witness(TimePoint now, Tick state_tick);
+  /// Outlasts a 200 ms stall of a virtual machine, and leaves time to recover within 400 ms.
+  static constexpr Duration failure_silence_min = 230ms;
+
+  /// state_tick is 0 if unknown. current_tick is the tick that the leader is sealing.
+  void record_witness(TimePoint now, Tick state_tick, Tick current_tick);
   /// current_tick is the tick that the leader was sealing when the source sent source.state_tick, so a slow path does
   /// not make a state look stale.
   SourceHealth assess_health(TimePoint now, const SourceSample& source, Tick current_tick);
@@ -40,6 +47,10 @@ class FailureDetector {
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   /// Returns the state tick that the replacement of a lagging source must have reached, or 0.
   [[nodiscard]] Tick get_required_state_tick() const { return lead_ ? lead_->required_state_tick : 0; }
+  /// True if another server has recently lagged with the source, or the logic tier has just restarted.
+  [[nodiscard]] bool is_lag_shared(TimePoint now) const {
+    return now < std::max(shared_lag_end_time_, restart_end_time_);
+  }
 
  private:
   /// A witness's state that the source has not reached.
@@ -51,6 +62,8 @@ class FailureDetector {
 
   SourceHealth assess_silence(TimePoint now, const SourceSample& source);
   SourceHealth assess_lag(TimePoint now, const SourceSample& source, Tick current_tick);
+  /// Returns the time before which a lag fails no source, whatever a witness's lead.
+  [[nodiscard]] TimePoint get_lag_tolerance_end_time(TimePoint now) const;
 
   TimePoint deadline_ = never;
   TimePoint activity_time_ = distant_past;
@@ -62,7 +75,12 @@ class FailureDetector {
   Tick witness_state_tick_ = 0;
   std::optional<Lead> lead_;
   Tick source_state_tick_ = 0;
-  TimePoint progress_time_;  ///< When the source's state last advanced or was current.
+  TimePoint progress_time_;   ///< When the source's state last advanced or was current.
+  TimePoint rendering_time_;  ///< When the source's state was last new enough for a frame.
+  bool is_source_behind_ = false;
+  std::uint64_t clock_epoch_ = 0;
+  TimePoint shared_lag_end_time_ = distant_past;
+  TimePoint restart_end_time_ = distant_past;
 };
 
 }  // namespace twinrender

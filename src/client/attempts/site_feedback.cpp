@@ -44,6 +44,9 @@ void record_completed_attempt(TimePoint now, SiteSelector& selector, const Strea
     selector.get_limiter().record_failure(now);
   } else if (source_health == SourceHealth::silent) {
     selector.add_penalty(now, source->get_site().id, failure_penalty);
+  } else if (source->get_status().should_evacuate) {
+    // A server that is slow only under load looks healthy once it is empty, so each evacuation doubles the absence.
+    selector.add_penalty(now, source->get_site().id, lossy_path_penalty);
   }
 }
 

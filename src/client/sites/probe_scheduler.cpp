@@ -18,14 +18,14 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
   std::vector<std::pair<Duration, Entry*>> overdue_entries;
   for (std::size_t rank = 0; rank < std::min(site_count, entries_.size()); ++rank) {
     Entry& entry = entries_[rank];
-    if (entry.candidate.has_fresh_status(now)) {
+    if (now - entry.candidate.status_time < refresh_interval_) {
       continue;
     }
     if (!entry.first_probe_time) {
       entry.first_probe_time = now;
       entry.retransmission_time = now + expected_round_trip_ + retransmission_interval;
       send(entry.candidate);
-    } else if (now >= entry.retransmission_time) {
+    } else if (now >= std::max(entry.retransmission_time, queue_end_time_)) {
       const Duration wait_time = now - entry.retransmission_time + retransmission_interval;
       overdue_entries.emplace_back(wait_time / (rank + 1), &entry);
     }
@@ -35,7 +35,7 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
     if (!try_take_token(now)) {
       break;
     }
-    entry->retransmission_time = now + retransmission_interval;
+    entry->retransmission_time = now + get_retransmission_interval(now - *entry->first_probe_time);
     send(entry->candidate);
   }
 }
@@ -58,16 +58,22 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
   }
   if (now - std::exchange(reply_time_, now) >= status_lifetime) {
     link_return_time_ = now;
+    for (Entry& other : entries_) {
+      other.retransmission_time =
+          std::min(other.retransmission_time, now + expected_round_trip_ + retransmission_interval);
+    }
   }
   Candidate& candidate = entry->candidate;
   const Duration round_trip = now - probe_time;
+  entry->round_trip_min = std::min(entry->round_trip_min, round_trip);
+  queue_end_time_ = now + std::min(round_trip - entry->round_trip_min, status_lifetime);
   // A slow reply may have waited at a paused site, so the round trip is measured again.
   if (!candidate.status && round_trip > expected_round_trip_ + silence_timeout &&
       probe_time < entry->slow_reply_time.value_or(never)) {
     entry->slow_reply_time = entry->slow_reply_time.value_or(now);
     return nullptr;
   }
-  candidate.round_trip = candidate.status ? std::min(candidate.round_trip, round_trip) : round_trip;
+  candidate.round_trip = entry->round_trip_min;
   candidate.status = reply.status;
   candidate.status_time = now;
   entry->answered_probe_time = probe_time;

@@ -9,11 +9,17 @@ namespace twinrender {
 
 /// An older status no longer tells whether a site is alive, and is probed for again.
 inline constexpr Duration status_lifetime = 400ms;
-/// The interval between the transmissions of an unanswered probe or attach request, after the first round trip.
+/// The least interval between the transmissions of an unanswered probe or attach request, after the first round trip.
 inline constexpr Duration retransmission_interval = 10ms;
 /// The silence after which a source is suspect, or a probed server counts as down while others reply. It outlasts two
 /// lost frames and their jitter.
 inline constexpr Duration silence_timeout = 45ms;
+
+/// Returns the time until the next transmission of a request that has been unanswered for wait_time. It grows
+/// exponentially, but slowly enough to get through 60% of loss in each direction within about a second.
+[[nodiscard]] constexpr Duration get_retransmission_interval(Duration wait_time) {
+  return std::clamp(wait_time / 8, retransmission_interval, status_lifetime / 2);
+}
 
 /// A server and the result of its probes.
 struct Candidate {
@@ -35,7 +41,9 @@ class ProbeScheduler {
   /// The number of retransmissions in a burst. The bucket gains one token per tick.
   static constexpr int token_count_max = 16;
 
-  explicit ProbeScheduler(Duration expected_round_trip) : expected_round_trip_(expected_round_trip) {}
+  /// A status is probed for again after refresh_interval, which is at most status_lifetime.
+  explicit ProbeScheduler(Duration expected_round_trip, Duration refresh_interval = status_lifetime)
+      : expected_round_trip_(expected_round_trip), refresh_interval_(refresh_interval) {}
 
   /// sites is ordered best first. A site keeps its probe results, and a new one takes the tag after last_tag.
   void set_sites(SiteList sites, std::uint32_t& last_tag);
@@ -48,6 +56,9 @@ class ProbeScheduler {
 
   [[nodiscard]] std::size_t get_site_count() const { return entries_.size(); }
   [[nodiscard]] const Candidate& get_candidate(std::size_t rank) const { return entries_[rank].candidate; }
+  /// Returns when the queue that the latest reply met will have drained. A retransmission before then would only
+  /// lengthen it.
+  [[nodiscard]] TimePoint get_queue_end_time() const { return queue_end_time_; }
   /// True if the site has no fresh status, and has had less than timeout to reply while the link worked.
   [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank, Duration timeout) const;
 
@@ -61,14 +72,17 @@ class ProbeScheduler {
     std::optional<TimePoint> slow_reply_time;
     /// The send time of the newest probe that has been answered.
     TimePoint answered_probe_time = distant_past;
+    Duration round_trip_min = Duration::max();  ///< Of all replies, the ignored ones too.
   };
 
   [[nodiscard]] bool try_take_token(TimePoint now);
 
   Duration expected_round_trip_;
+  Duration refresh_interval_;
   std::vector<Entry> entries_;
   /// The bucket holds one token for each tick since then, up to token_count_max.
   TimePoint bucket_empty_time_ = distant_past;
+  TimePoint queue_end_time_ = distant_past;
   TimePoint reply_time_ = distant_past;
   /// Of the first reply after status_lifetime without any.
   TimePoint link_return_time_ = distant_past;

@@ -24,7 +24,11 @@ SiteSearch::SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind
     : environment_(std::move(environment)),
       kind_(kind),
       start_time_(now),
-      scheduler_(expected_round_trip),
+      // The jitter spreads the probes of a crowd that joins at one instant and is refused.
+      scheduler_(expected_round_trip,
+                 status_lifetime - (kind == AttemptKind::join
+                                        ? Duration(environment_.random.draw<std::uint32_t>()) % (status_lifetime / 4)
+                                        : Duration{})),
       scope_size_(scope_size_min),
       distant_probe_time_(now + distant_probe_interval) {}
 
@@ -63,6 +67,12 @@ void SiteSearch::send_probes(TimePoint now) {
   } else if (now >= distant_probe_time_) {
     distant_probe_time_ = now + distant_probe_interval;
     send_distant_probe(now);
+  }
+  // When a district fails, the wider scope is probed while the source is still only suspect.
+  const auto is_silent = [&](const SiteSample& sample) { return is_site_silent(now, sample); };
+  if (std::ranges::count_if(samples_, is_silent) >= std::max<std::ptrdiff_t>(std::ssize(samples_) - 1, 1) &&
+      can_widen_scope(now)) {
+    widen_scope(now);
   }
 }
 
@@ -118,6 +128,13 @@ bool SiteSearch::is_any_reply_pending(TimePoint now, std::size_t end_rank) const
                              [&](std::size_t rank) { return is_reply_pending(now, rank); });
 }
 
+bool SiteSearch::is_site_silent(TimePoint now, const SiteSample& sample) const {
+  return std::ranges::none_of(
+      std::views::iota(sample.first_rank, sample.first_rank + sample.sample_size), [&](std::size_t rank) {
+        return scheduler_.get_candidate(rank).has_fresh_status(now) || is_reply_pending(now, rank);
+      });
+}
+
 bool SiteSearch::has_current_site(TimePoint now) const {
   return std::ranges::any_of(std::views::iota(std::size_t{0}, scheduler_.get_site_count()), [&](std::size_t rank) {
     const Candidate& candidate = scheduler_.get_candidate(rank);
@@ -126,12 +143,18 @@ bool SiteSearch::has_current_site(TimePoint now) const {
   });
 }
 
-SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sample, Tick state_tick_min) const {
+SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sample,
+                                            const SearchCriteria& criteria) const {
   absl::InlinedVector<const Candidate*, scope_size_min> servers;
   std::uint64_t spare_count = 0;
   for (std::size_t index = 0; index < sample.sample_size; ++index) {
     const Candidate& server = scheduler_.get_candidate(sample.first_rank + index);
-    const std::uint32_t count = get_spare_count(now, server, state_tick_min);
+    if (criteria.is_lag_shared &&
+        ((server.status && server.status->handover_unavailability == AttemptReason::feed_lagging) ||
+         environment_.selector.has_unavailable_server(now, server.site.position))) {
+      return {};
+    }
+    const std::uint32_t count = get_spare_count(now, server, criteria.state_tick_min);
     if (count > 0 && environment_.selector.get_penalty_end_time(server.site.id) <= now) {
       servers.push_back(&server);
       spare_count += count;
@@ -144,11 +167,11 @@ SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sam
           spare_count * sample.server_count / sample.sample_size};
 }
 
-bool SiteSearch::has_healthy_neighbor(TimePoint now, const Candidate& server, Tick state_tick_min) const {
+bool SiteSearch::has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const {
   const SiteSelector& selector = environment_.selector;
   const double distance_max_m = selector.get_site_distance_m(server.site.position) + slow_server_penalty_m;
   return std::ranges::any_of(samples_, [&](const SiteSample& sample) {
-    const Candidate* other = get_offer(now, sample, state_tick_min).server;
+    const Candidate* other = get_offer(now, sample, criteria).server;
     return other != nullptr && !other->status->is_slow &&
            selector.get_site_distance_m(other->site.position) < distance_max_m;
   });
@@ -171,27 +194,33 @@ const Candidate* SiteSearch::find_least_penalized(TimePoint now, Tick state_tick
   return least_penalized;
 }
 
-const Candidate* SiteSearch::choose_site(TimePoint now, std::uint32_t demand_count, Tick state_tick_min) {
-  demand_count = std::max(demand_count, demand_count_min_);
+const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& criteria) {
+  const std::uint32_t demand_count = std::max(criteria.demand_count, demand_count_min_);
+  std::uint64_t silent_server_count = 0;
+  for (const SiteSample& sample : samples_) {
+    silent_server_count += kind_ == AttemptKind::recovery && is_site_silent(now, sample) ? sample.server_count : 0;
+  }
+  const std::uint64_t total_demand_count = demand_count * std::max<std::uint64_t>(silent_server_count, 1);
   absl::InlinedVector<SiteOffer, scope_size_min> offers;
   std::uint64_t spare_count = 0;
-  for (auto sample = samples_.begin(); sample != samples_.end() && spare_count < demand_count; ++sample) {
-    SiteOffer offer = get_offer(now, *sample, state_tick_min);
+  for (auto sample = samples_.begin(); sample != samples_.end() && spare_count < total_demand_count; ++sample) {
+    SiteOffer offer = get_offer(now, *sample, criteria);
     const bool is_slow = offer.server != nullptr && offer.server->status->is_slow;
     if (is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size)) {
       return nullptr;
     }
-    if (offer.server != nullptr && !(is_slow && has_healthy_neighbor(now, *offer.server, state_tick_min))) {
-      offer.spare_count = std::min(offer.spare_count, demand_count - spare_count);
+    if (offer.server != nullptr && !(is_slow && has_healthy_neighbor(now, *offer.server, criteria))) {
+      offer.spare_count = std::min(offer.spare_count, total_demand_count - spare_count);
       spare_count += offer.spare_count;
       offers.push_back(offer);
     }
   }
-  if (spare_count < demand_count && try_widen_scope(now)) {
+  if (spare_count < demand_count && can_widen_scope(now)) {
+    widen_scope(now);
     return nullptr;
   }
   if (spare_count == 0) {
-    const Candidate* least_penalized = find_least_penalized(now, state_tick_min);
+    const Candidate* least_penalized = find_least_penalized(now, criteria.state_tick_min);
     if (least_penalized == nullptr) {
       claim_overflow(now);
     }
@@ -217,16 +246,16 @@ std::optional<std::vector<const Candidate*>> SiteSearch::list_nearest_candidates
   return candidates;
 }
 
-bool SiteSearch::try_widen_scope(TimePoint now) {
+bool SiteSearch::can_widen_scope(TimePoint now) const {
   // Without a current site, the radio or the logic tier is out, and more distant sites are no better.
-  if (scope_size_ >= scope_size_max || get_scope().size() >= environment_.selector.get_server_count() ||
-      !has_current_site(now)) {
-    return false;
-  }
+  return scope_size_ < scope_size_max && get_scope().size() < environment_.selector.get_server_count() &&
+         has_current_site(now);
+}
+
+void SiteSearch::widen_scope(TimePoint now) {
   scope_size_ *= scope_size_min;
   rank_sites(now);
   send_probes(now);
-  return true;
 }
 
 void SiteSearch::claim_overflow(TimePoint now) {

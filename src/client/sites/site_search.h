@@ -22,6 +22,15 @@ struct SearchEnvironment {
   std::function<Tick(TimePoint)> get_current_tick;
 };
 
+struct SearchCriteria {
+  /// The players of the failed source, who all search at the same time.
+  std::uint32_t demand_count = 1;
+  Tick state_tick_min = 0;
+  /// Makes a site with a lagging or penalized server the last choice. A sibling that is current only because it serves
+  /// nobody would lag with the same view.
+  bool is_lag_shared = false;
+};
+
 /// Finds the server for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
 /// A scope of n sites has up to n / k servers of the k-th site, which represent their siblings.
 class SiteSearch {
@@ -37,15 +46,17 @@ class SiteSearch {
   /// Excludes the site until its refusal may have ceased to hold.
   void record_refusal(TimePoint now, const std::string& site_id, const Refusal& refusal);
 
-  /// Returns the site to ask now, or null. demand_count players are looking for a site at the same time: each picks a
-  /// site in proportion to its spare capacity, so that they spread in one round without coordination.
-  [[nodiscard]] const Candidate* choose_site(TimePoint now, std::uint32_t demand_count, Tick state_tick_min);
+  /// Returns the server to ask now, or null. Each player picks a site in proportion to its spare capacity, so that all
+  /// spread in one round without coordination. Every server of a silent site is assumed to add the same demand.
+  [[nodiscard]] const Candidate* choose_site(TimePoint now, const SearchCriteria& criteria);
   /// Returns those of the nearest few sites that have answered, or nothing while another one still may.
   [[nodiscard]] std::optional<std::vector<const Candidate*>> list_nearest_candidates(TimePoint now) const;
   /// Returns the best site's reason if sites answer and none admits the player.
   [[nodiscard]] std::optional<AttemptReason> find_refusal(TimePoint now) const;
   /// Returns the claim that a handshake with candidate carries.
   [[nodiscard]] std::optional<OverflowClaim> get_overflow_claim(const Candidate& candidate) const;
+  /// See ProbeScheduler.
+  [[nodiscard]] TimePoint get_queue_end_time() const { return scheduler_.get_queue_end_time(); }
   [[nodiscard]] AttemptKind get_kind() const { return kind_; }
 
  private:
@@ -68,14 +79,15 @@ class SiteSearch {
   };
 
   void rank_sites(TimePoint now);
-  [[nodiscard]] SiteOffer get_offer(TimePoint now, const SiteSample& sample, Tick state_tick_min) const;
+  [[nodiscard]] SiteOffer get_offer(TimePoint now, const SiteSample& sample, const SearchCriteria& criteria) const;
   /// True if a site in the scope offers a server that is not slow and less than slow_server_penalty_m farther away.
-  [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, Tick state_tick_min) const;
+  [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const;
   [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, Tick state_tick_min) const;
   /// Probes one site beyond the scope, to tell a district's failure from an outage of the radio or the logic tier.
   void send_distant_probe(TimePoint now);
   void send_probe(TimePoint now, const Candidate& candidate);
-  [[nodiscard]] bool try_widen_scope(TimePoint now);
+  [[nodiscard]] bool can_widen_scope(TimePoint now) const;
+  void widen_scope(TimePoint now);
   void claim_overflow(TimePoint now);
 
   /// Returns the ranks in scope.
@@ -84,6 +96,8 @@ class SiteSearch {
   [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, const Candidate& candidate, Tick state_tick_min) const;
   [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank) const;
   [[nodiscard]] bool is_any_reply_pending(TimePoint now, std::size_t end_rank) const;
+  /// True if all probed servers of the site have timed out.
+  [[nodiscard]] bool is_site_silent(TimePoint now, const SiteSample& sample) const;
   /// True if a fresh status shows a working feed.
   [[nodiscard]] bool has_current_site(TimePoint now) const;
 

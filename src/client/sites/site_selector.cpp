@@ -118,7 +118,6 @@ void SiteSelector::record_switch(TimePoint now, const std::string& server_id) {
     }
   }
   if (ServerRecord* record = touch_record(server_id)) {
-    record->penalty = {};
     record->penalty_end_time = record->refusal_end_time = record->slow_end_time = distant_past;
   }
 }

@@ -83,6 +83,9 @@ class SiteSelector {
   [[nodiscard]] SiteList rank_servers(TimePoint now, GeoPosition site_position, SessionId session_id) const;
   /// False for the serving server, and for one that has refused or has a penalty.
   [[nodiscard]] bool can_be_destination(TimePoint now, const std::string& server_id) const;
+  [[nodiscard]] bool has_unavailable_server(TimePoint now, GeoPosition site_position) const {
+    return history_.summarize_site(now, site_position).unavailable_server_count > 0;
+  }
   /// True if a whole sample of the site's server_count servers is slow or unavailable.
   [[nodiscard]] bool is_site_slow(TimePoint now, GeoPosition site_position, std::size_t server_count) const;
   /// Requires has_position().

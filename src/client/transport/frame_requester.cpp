@@ -86,7 +86,7 @@ PlayoutConditions FrameRequester::get_conditions(TimePoint now) const {
                                           context_.rate.get_transmission_time(context_.playout.get_plan().parity_count),
                                           context_.rate.get_queueing_time(context_.playout.get_plan().parity_count),
                                           context_.rate.is_congested()}};
-  for (const Stream* stream : attempts_.get_streams()) {
+  for (const Stream* stream : attempts_.get_live_streams()) {
     if (stream != nullptr) {
       conditions.round_trip = std::max(conditions.round_trip, stream->get_round_trip());
       conditions.is_edge_late = conditions.is_edge_late || stream->get_status().is_edge_late;

@@ -6,8 +6,9 @@
 
 namespace twinrender {
 
-/// Spaces the replacements of instances whose renderers have thrown, since the same scene may throw on every edge.
-class RendererBackoff {
+/// Spaces replacements after a failure that may recur on every edge: a renderer that throws for the same scene, or a
+/// feed that cannot carry the same view.
+class ReplacementBackoff {
  public:
   void record_failure(TimePoint now) {
     delay_ = now < end_time_ + reset_interval ? std::clamp(2 * delay_, delay_min, delay_max) : Duration{};
