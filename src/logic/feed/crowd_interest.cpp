@@ -1,5 +1,7 @@
 #include "logic/feed/crowd_interest.h"
 
+#include <numeric>
+
 namespace twinrender {
 
 /// offset is that of the avatar from the cell's lower bound.
@@ -37,8 +39,12 @@ std::size_t CrowdInterest::count_enclosed_entities(SquaredDistance distance) con
   std::uint32_t count = 0;
   visit_views(distance, TilePoint::farthest, [&](const CrowdedView& view, const auto& columns, const auto& rows) {
     for (std::size_t row = 0; row < tiles_per_side; ++row) {
-      for (std::size_t column = 0; column < tiles_per_side; ++column) {
-        count += (*view.tile_counts)[row * tiles_per_side + column] * (rows[row] + columns[column] <= distance ? 1 : 0);
+      const SquaredDistance column_distance_max = distance - rows[row];
+      if (column_distance_max >= 0) {
+        count += std::transform_reduce(columns.begin(), columns.end(), &(*view.tile_counts)[row * tiles_per_side], 0U,
+                                       std::plus{}, [=](SquaredDistance column, std::uint32_t tile_count) {
+                                         return tile_count & (column <= column_distance_max ? ~0U : 0U);
+                                       });
       }
     }
   });

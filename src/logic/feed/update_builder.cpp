@@ -1,10 +1,15 @@
 #include "logic/feed/update_builder.h"
 
+#include <absl/numeric/int128.h>
+
+#include <ranges>
+
 namespace twinrender {
 namespace {
 
 /// Covers the fields of an ordinary update other than its cell changes and inputs.
 constexpr std::size_t update_overhead_size = 512;
+constexpr std::ptrdiff_t prefetched_change_count = 16;
 /// An edge gets a whole cell unless that has more than this many times the entities that one session sees.
 constexpr std::size_t crowded_cell_factor = 2;
 /// A tile stays for one to two times this many entries after its last use, so that noisy positions do not resend it.
@@ -110,19 +115,26 @@ void UpdateBuilder::add_entity_changes(const EntityStore& entities) {
                        [&](const EntityChange& change) { return cells_.contains(change.cell_key); });
   std::ranges::sort(visible_changes_, {},
                     [](const EntityChange& change) { return absl::MakeUint128(change.cell_key, change.id); });
-  std::vector<EntityId> changed_ids(visible_changes_.size());
-  std::ranges::transform(visible_changes_, changed_ids.begin(), &EntityChange::id);
-  entities.prefetch_entities(changed_ids);
-  for (const EntityChange& change : visible_changes_) {
-    cells_.at(change.cell_key).prefetch_rows();
-  }
   patches_.clear();
+  auto prefetched_end = visible_changes_.begin();
   for (auto begin = visible_changes_.begin(); begin != visible_changes_.end();) {
     const auto end = std::find_if(begin, visible_changes_.end(),
                                   [&](const EntityChange& change) { return change.cell_key != begin->cell_key; });
+    if (end > prefetched_end) {
+      const std::span batch(prefetched_end, end + std::min(prefetched_change_count, visible_changes_.end() - end));
+      prefetch_changes(batch);
+      prefetched_end += std::ssize(batch);
+    }
     cells_.at(begin->cell_key).add_changes({begin, end}, patches_);
     changed_cells_.push_back(begin->cell_key);
     begin = end;
+  }
+}
+
+void UpdateBuilder::prefetch_changes(std::span<const EntityChange> changes) const {
+  state_.get_entities().prefetch_entities(std::views::transform(changes, &EntityChange::id));
+  for (const EntityChange& change : changes) {
+    cells_.at(change.cell_key).prefetch_rows();
   }
 }
 

@@ -47,6 +47,7 @@ class UpdateBuilder {
 
   [[nodiscard]] Edge* find_edge(BootId boot_id);
   void add_entity_changes(const EntityStore& entities);
+  void prefetch_changes(std::span<const EntityChange> changes) const;
   void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id);
   void move_avatar(Edge& edge, SessionId session_id, std::optional<CellKey> cell_key);
   void acquire_neighborhood(Edge& edge, CellKey center);
