@@ -1,22 +1,24 @@
 #include "edge/replica/world_version.h"
 
-#include <absl/numeric/int128.h>
-
 #include "world/cell_edits.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
 namespace {
 
-/// Each frame hashes all its entities, so this takes 4 independent multiplications (the NH hash) where hash_entity()
-/// takes 16 dependent ones.
-std::uint64_t hash_visible_entity(const Entity& entity) {
-  const auto words = std::bit_cast<std::array<std::uint64_t, 8>>(entity);
-  absl::uint128 sum = 0;
-  for (std::size_t index = 0; index < words.size(); index += 2) {
-    sum += absl::uint128(words[index] + extend_hash(0, index)) * (words[index + 1] + extend_hash(0, index + 1));
+/// Hashes the sum of each word over the entities. Unlike a sum of their hashes, it misses values that two entities have
+/// exchanged, but it takes a tenth of the time, and every frame needs it.
+std::uint64_t hash_view(const Entity& avatar, std::span<const Entity* const> entities) {
+  using Words = std::array<std::uint64_t, sizeof(Entity) / sizeof(std::uint64_t)>;
+  auto sums = std::bit_cast<Words>(avatar);
+  for (const Entity* entity : entities) {
+    for (std::size_t index = 0; index < sums.size(); ++index) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, reinterpret_cast<const std::uint8_t*>(entity) + index * sizeof word, sizeof word);
+      sums[index] += word;
+    }
   }
-  return extend_hash(absl::Uint128High64(sum), absl::Uint128Low64(sum));
+  return hash_entity(std::bit_cast<Entity>(sums));
 }
 
 }  // namespace
@@ -128,11 +130,7 @@ std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session,
     }
   });
   cache.distance_hint = query.select(cache.distance_hint, entities);
-  std::uint64_t entity_hash = hash_visible_entity(avatar);
-  for (const Entity* entity : entities) {
-    entity_hash += hash_visible_entity(*entity);
-  }
-  return extend_hash(extend_hash(extend_hash(entity_hash, avatar.id), session.input_sequence), session.input_digest);
+  return extend_hash(extend_hash(hash_view(avatar, entities), session.input_sequence), session.input_digest);
 }
 
 }  // namespace twinrender
