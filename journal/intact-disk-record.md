@@ -48,9 +48,18 @@ A memory snapshot restores the generation too, and usually the running process, 
 | **Suspect a step, and let the voters' monotonic clocks refute it** | Chosen. A step costs one round trip and no election: new entries apply within 4 ticks in 30 of 30 seeds. |
 | **Also suspect a voter's clock that jumps ahead** | Added, since NTP corrects the wall clock only later. Each peer message gains 8 bytes. |
 
-A suspended machine whose monotonic clock stops looks the same as a reverted one, and takes the full gate. By reasoning, a
-reverted leader whose wall clock is not corrected can append entries under its old term until it hears a voter or steps
-down. They do not commit, and a replica that keeps one in place of the original halts if its state hash differs.
+A suspended machine whose monotonic clock stops looks the same as a reverted one, and takes the full gate.
+
+Wrong guess: that a reverted leader is harmless until it hears a voter. A review reproduced that it appends other entries at
+positions that it had used, and keeps them through the gate. Each of three paths has a `RevertedLeader` test that failed:
+
+| Path | Fix |
+| --- | --- |
+| The copy skips entries whose position matches | It compares their data too. |
+| The reverted log is the longest | A node that leaves Raft for lost time removes what it appended after the last voter's message. |
+| A follower that was cut off accepts the entries | It holds a silent leader's outdated requests until that leader has answered its clock. Dropping them made the leader resend a paused follower's backlog. |
+
+Still open by reasoning: the reverted leader restarts before it hears a voter, and its log is the longest.
 
 | Removed alone | Tests that fail |
 | --- | --- |

@@ -73,7 +73,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     for (const ByteView entry : entries) {
       std::ignore = replica.apply_entry(entry);
     }
-    return replica.get_state().get_hash();
+    const LogicState& state = replica.get_state();
+    return extend_hash(extend_hash(state.get_hash(), state.get_tick().get_value()),
+                       hash_bytes(encode_message(state.get_sites())));
   }
 
   [[nodiscard]] LoadLimits get_applied_limits() const {

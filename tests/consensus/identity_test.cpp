@@ -135,6 +135,30 @@ TEST(ClusterIdentity, empty_disk_does_not_adopt_a_foreign_minority) {
   EXPECT_TRUE(cluster.wait_for_progress({2, 3, 4, 5}, 3s));
 }
 
+TEST(ClusterIdentity, directory_from_before_a_cold_restore_is_refused_and_harms_nobody) {
+  for (const bool is_cold_start : {false, true}) {
+    // With equal seeds, the two clusters are equal until one restarts.
+    TestCluster cluster({.keeps_records = true});
+    TestCluster abandoned({.keeps_records = true});
+    cluster.run_for(2s);
+    abandoned.run_for(1s);
+    abandoned.restart_all_nodes();
+    abandoned.run_for(5s);
+    cluster.network.blocked_links = {{3, 1}};
+    cluster.get_node(1).record.reboot_machine();
+    cluster.restart_with_foreign_files(1, abandoned.get_node(1).disk.get_files());
+    if (is_cold_start) {
+      cluster.restart_all_nodes();
+      cluster.pause_node(3, 100ms);
+    }
+    cluster.run_for(1s);
+    cluster.network = {};
+    cluster.run_for(1s);
+    EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr("restore of a cold copy"));
+    EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
+  }
+}
+
 TEST(NodeIdentity, another_nodes_directory_is_refused) {
   TestCluster cluster({});
   cluster.run_for(1s);

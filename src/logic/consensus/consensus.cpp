@@ -6,6 +6,7 @@
 #include "logic/consensus/entry_applier.h"
 #include "logic/consensus/generation_table.h"
 #include "logic/consensus/membership.h"
+#include "logic/consensus/outdated_append_queue.h"
 #include "logic/consensus/raft_participant.h"
 #include "logic/consensus/recovery.h"
 #include "protocol/errors.h"
@@ -126,18 +127,41 @@ class Consensus::Implementation {
       reply.request_time = message.send_time;
       context.channel.send_message(sender_id, std::move(reply));
     } else if (const auto* copy_request = std::get_if<CopyRequest>(&message.body)) {
-      context.channel.send_message(sender_id, context.copy_server.serve_request(now, sender_id, *copy_request));
+      if (!participant || is_in_raft()) {
+        context.channel.send_message(sender_id, context.copy_server.serve_request(now, sender_id, *copy_request));
+      }
     } else if (is_in_raft()) {
-      participant.value().handle_message(now, sender_id, message);
+      handle_raft_message(now, sender_id, message);
     } else if (!participant && !applier.is_halted()) {
       recovery.handle_message(now, sender_id, message);
     }
+  }
+
+  void handle_raft_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
+    RaftParticipant& raft = participant.value();
+    if (raft.get_leader_id() != 0) {
+      outdated_appends_ = {};
+    } else if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
+      for (const Bytes& encoding : outdated_appends_.take_messages(sender_id, *reply)) {
+        PeerMessage held = decode_peer_message(encoding).value();
+        raft.handle_message(now, sender_id, held);
+      }
+    } else if (std::holds_alternative<AppendRequest>(message.body)) {
+      const bool is_held = outdated_appends_.has_messages_from(sender_id);
+      if (is_held || context.lost_time_detector.is_outdated(now, sender_id, message)) {
+        gossip_time_ = is_held ? std::min(gossip_time_, now + RejoinGate::request_interval) : now;
+        outdated_appends_.add_message(now, sender_id, message);
+        return;
+      }
+    }
+    raft.handle_message(now, sender_id, message);
   }
 
   void handle_timeout(TimePoint now) {
     if (is_in_raft()) {
       participant.value().handle_timeout(now);
     } else if (participant && now >= get_suspension_deadline()) {
+      participant->discard_unconfirmed_entries();
       participant.reset();
       recovery.restart_gate(now);
     } else if (!participant && !applier.is_halted()) {
@@ -259,6 +283,7 @@ class Consensus::Implementation {
   }
 
   bool is_applying_ = false;
+  OutdatedAppendQueue outdated_appends_;
   TimePoint gossip_time_ = distant_past;
 };
 

@@ -88,7 +88,9 @@ void LogCopier::store_entries(const EntryBatch& batch, LogIndex commit_index) {
   for (const EntryView& entry : batch.entries) {
     context_.store.advance_commit_index(std::min(commit_index, previous_index_));
     const LogIndex index = ++previous_index_;
-    if (!context_.log.has_position({entry.term, index})) {
+    // A leader that returned to a memory snapshot has appended other data at positions that it had used.
+    if (!context_.log.has_position({entry.term, index}) ||
+        !std::ranges::equal(context_.log.get_entry(index).data, entry.data)) {
       context_.store.put_entry(index, entry);
     }
   }

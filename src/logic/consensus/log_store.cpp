@@ -175,9 +175,20 @@ void LogStore::advance_term(Term term) {
 
 void LogStore::put_entry(LogIndex index, const EntryView& entry) {
   log_.put_entry(index, entry);
+  write_last_entry();
+}
+
+void LogStore::truncate_log(LogIndex index) {
+  log_.rewind_to(index);
+  write_last_entry();
+}
+
+void LogStore::write_last_entry() {
+  const LogIndex index = log_.get_last_index();
   std::erase_if(pending_entries_, [&](const PendingEntry& pending) { return pending.index >= index; });
   durable_index_ = std::min(durable_index_, index - 1);
-  const EntryRecord record{log_.get_position(index - 1), log_.get_commit_index(), entry};
+  const EntryRecord record{log_.get_position(index - 1), std::min(log_.get_commit_index(), index - 1),
+                           log_.get_entry(index)};
   pending_entries_.push_back({append_record(record), index});
   segments_.back().index_max = std::max(segments_.back().index_max, index);
 }

@@ -51,6 +51,8 @@ class LogStore {
   void advance_commit_index(LogIndex index) { log_.advance_commit_index(index); }
   /// Removes the entries from index on, and appends entry there.
   void put_entry(LogIndex index, const EntryView& entry);
+  /// Removes the entries after index, which is above the base index and not below the commit index.
+  void truncate_log(LogIndex index);
   /// snapshot describes encoded_snapshot. See MemoryLog::compact_to() for trailing_count.
   void put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapshot, std::size_t trailing_count);
   /// Throws DiskError if completion has an error.
@@ -79,6 +81,7 @@ class LogStore {
   /// Returns the file's contents if it is damaged.
   std::optional<Bytes> load_segment(SegmentNumber number);
   void load_entry(const EntryRecord& record);
+  void write_last_entry();
   void start_segment(LogIndex last_index);
   std::uint64_t append_record(const LogRecord& record);
   std::uint64_t write_record(const LogRecord& record);

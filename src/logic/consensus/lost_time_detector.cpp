@@ -37,6 +37,11 @@ bool LostTimeDetector::has_peer_clock_jumped(TimePoint now, NodeId sender_id, co
          message.send_time - now.time_since_epoch() >= known->offset_max + get_drift_max(now, *known) + tolerance;
 }
 
+bool LostTimeDetector::is_outdated(TimePoint now, NodeId sender_id, const PeerMessage& message) const {
+  const auto known = std::ranges::find(offsets_.peers, sender_id, &PeerClockOffset::node_id);
+  return known != offsets_.peers.end() && message.send_time - now.time_since_epoch() <= known->offset_min - tolerance;
+}
+
 void LostTimeDetector::start_suspicion(TimePoint now, Nonce nonce, NodeId jumped_peer_id) {
   suspicion_ = Suspicion{suspicion_ ? suspicion_->start_time : now, nonce, jumped_peer_id};
 }

@@ -23,6 +23,8 @@ class LostTimeDetector {
   /// These two return true if the reading is a reason for start_suspicion().
   [[nodiscard]] bool update_wall_clock(Duration wall_clock_offset);
   [[nodiscard]] bool has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const;
+  /// Returns true if message is delayed, or if its sender has rebooted or lost time since its last reply.
+  [[nodiscard]] bool is_outdated(TimePoint now, NodeId sender_id, const PeerMessage& message) const;
   /// Only replies to a PositionRequest with nonce can refute the suspicion. jumped_peer_id is 0 for the wall clock.
   void start_suspicion(TimePoint now, Nonce nonce, NodeId jumped_peer_id);
   /// Measures the offset of a voter's clock. send_time is that of the message with reply.

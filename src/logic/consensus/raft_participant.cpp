@@ -28,7 +28,8 @@ RaftParticipant::RaftParticipant(TimePoint now, ConsensusContext& context, bool 
       can_vote_(can_vote),
       nonce_(context.random()),
       core_(now, context.settings.node_id, context.store),
-      term_(context.store.get_term()) {
+      term_(context.store.get_term()),
+      confirmed_index_(context.log.get_last_index()) {
   election_timer_.restart(now, get_succession_rank(0));
 }
 
@@ -62,6 +63,16 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
                  },
                  [&](TransferRequest& request) { core_.receive_message(now, sender_id, term, request); }, [](auto&) {}},
       message.body);
+  if (!std::holds_alternative<AppendReply>(message.body) || has_voter(context_.log.get_latest_members(), sender_id)) {
+    confirmed_index_ = context_.log.get_last_index();
+  }
+}
+
+void RaftParticipant::discard_unconfirmed_entries() {
+  const LogIndex index = std::max(confirmed_index_, context_.log.get_commit_index());
+  if (index < context_.log.get_last_index() && index > context_.log.get_base_index()) {
+    context_.store.truncate_log(index);
+  }
 }
 
 void RaftParticipant::handle_append_request(TimePoint now, NodeId sender_id, Term term, AppendRequest& request) {

@@ -22,6 +22,9 @@ class RaftParticipant {
   [[nodiscard]] TimePoint get_deadline() const;
   /// Reacts to the previous calls and to the store's progress, and sends the resulting messages.
   void flush_outputs(TimePoint now);
+  /// Removes the uncommitted entries that this node appended as leader after the last voter's message. No commit can
+  /// depend on them, and after lost time their positions may be in use. The owner must then destroy this object.
+  void discard_unconfirmed_entries();
   void report_snapshot(TimePoint now) { core_.report_snapshot(now); }
 
   /// Returns nullptr unless this node leads.
@@ -58,6 +61,7 @@ class RaftParticipant {
   /// The highest committed position that a leader has announced. It may arrive before a relayed entry.
   LogPosition announced_position_;
   std::optional<CopySource> copy_source_;
+  LogIndex confirmed_index_;
 };
 
 }  // namespace twinrender

@@ -61,7 +61,8 @@ void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& 
   const bool is_new_start = previous == replies_.end() || previous->second.start_id != reply.start_id;
   term_ = std::max(term_, term);
   replies_[sender_id] = reply;
-  if (reply.is_leader) {
+  // A leader that lacks this node's committed entries is deposed, or check_committed_position() will refuse this log.
+  if (reply.is_leader && !lacks_committed_entries(reply)) {
     record_leader_reply(term, reply);
   }
   if (get_best_reply().second.last_position.index == 0 && can_bootstrap()) {
@@ -100,7 +101,8 @@ void RejoinGate::send_requests() {
 }
 
 std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
-  const auto& [holder_id, best] = get_best_reply();
+  check_committed_position();
+  const auto& [holder_id, best] = get_best_reply(has_intact_majority());
   const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
   const bool awaits_seeds = awaits_optional_replies && replies_.size() < context_.settings.seed_members.size();
   const bool awaits_contact = has_found_log() && !context_.is_disk_intact() && now < start_time_ + contact_timeout;
@@ -124,6 +126,23 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
     result.generation = announced_generation_;
   }
   return result;
+}
+
+bool RejoinGate::lacks_committed_entries(const PositionReply& reply) const {
+  const LogPosition committed = context_.log.get_position(context_.log.get_commit_index());
+  return reply.last_position.term < committed.term || reply.last_position.index < committed.index;
+}
+
+void RejoinGate::check_committed_position() const {
+  const LogPosition committed = context_.log.get_position(context_.log.get_commit_index());
+  const auto lacks_entry = [&](NodeId id) { return has_intact_disk(id) && lacks_committed_entries(replies_.at(id)); };
+  if (has_voter_majority(context_.log.get_latest_members(), lacks_entry)) {
+    throw InputError(
+        fmt::format("the data directory of node {} has committed index={} in term={}, which a majority of the voters "
+                    "never had, so it "
+                    "dates from before the restore of a cold copy; move it away and start the node with an empty one",
+                    context_.settings.node_id, committed.index, committed.term));
+  }
 }
 
 bool RejoinGate::has_intact_disk(NodeId id) const {
@@ -217,8 +236,10 @@ std::vector<NodeId> RejoinGate::list_silent_voters() const {
   return ids;
 }
 
-const std::pair<const NodeId, PositionReply>& RejoinGate::get_best_reply() const {
-  return *std::ranges::max_element(replies_, {}, [](const auto& reply) { return reply.second.get_rank(); });
+const std::pair<const NodeId, PositionReply>& RejoinGate::get_best_reply(bool prefers_intact_disk) const {
+  return *std::ranges::max_element(replies_, {}, [&](const auto& reply) {
+    return std::pair(prefers_intact_disk && has_intact_disk(reply.first), reply.second.get_rank());
+  });
 }
 
 bool RejoinGate::can_bootstrap() const {

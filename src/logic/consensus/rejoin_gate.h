@@ -52,19 +52,22 @@ class RejoinGate {
   [[nodiscard]] TimePoint get_deadline() const { return next_request_time_; }
 
   /// A recovery position of 0 means that all voters are empty and that this node should bootstrap.
+  /// Throws InputError if this log has a committed entry that a majority with intact disks never had.
   [[nodiscard]] std::optional<Result> try_pass(TimePoint now);
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
  private:
   /// Returns the reply with the most up-to-date log, this node's own included.
-  [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply() const;
+  [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply(bool prefers_intact_disk = false) const;
   [[nodiscard]] GatePassage get_passage(bool awaits_optional_replies) const;
   [[nodiscard]] bool can_bootstrap() const;
   [[nodiscard]] Membership get_other_voters() const;
   [[nodiscard]] std::vector<NodeId> list_silent_voters() const;
   [[nodiscard]] bool has_intact_disk(NodeId id) const;
   [[nodiscard]] bool has_intact_majority() const;
+  [[nodiscard]] bool lacks_committed_entries(const PositionReply& reply) const;
+  void check_committed_position() const;
   void announce_generation(LogIndex recovery_index);
   [[nodiscard]] bool knows_generation(NodeId id) const;
   [[nodiscard]] bool is_generation_established() const;
