@@ -138,6 +138,11 @@ FaultEnd start_edge_fault(SimulatedCluster& cluster, SimulatedEdge& edge, const 
     edge.throttle_feed(fault.feed_kbit_per_s);
     return [&edge] { edge.throttle_feed(0); };
   }
+  if (fault.action == FaultAction::limit_cpu) {
+    SimulatedHost& host = edge.get_host();
+    host.set_cpu_quota(fault.cpu_percent / 100 * host.get_core_usage());
+    return [&host] { host.set_cpu_quota(SimulatedHost::unlimited); };
+  }
   if (fault.action != FaultAction::drain && fault.action != FaultAction::restart) {
     return start_server_fault(edge, fault.action);
   }

@@ -59,6 +59,7 @@ void SimulatedEdge::handle_start() {
   const std::vector<DatagramSender*> senders(settings_.worker_count, this);
   MessageSender& feed_sender = *this;
   node_ = std::make_unique<EdgeNode>(now, settings_, game_, senders, feed_sender, random_);
+  node_->set_host_sampler([this] { return host_.get_sample(get_context().scheduler.get_time()); });
   for (std::size_t index = 0; index < feed_links_.size(); ++index) {
     SimulatedLogicNode* target =
         index < settings_.feed_node_count ? logic_nodes_.at(settings_.feed_node_ids.at(index) - 1).get() : nullptr;
@@ -89,9 +90,14 @@ void SimulatedEdge::handle_timer() {
 void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   Worker& worker = workers_[worker_index];
   datagram_cost_sum_ = send_delay_ = {};
+  Duration probe_time{};
   if (now >= worker.poll_time) {
     worker.poll_time += ((now - worker.poll_time) / settings_.poll_interval + 1) * settings_.poll_interval;
     for (auto& [source, datagram] : worker.socket) {
+      const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+      if (header && header->type == DatagramType::handshake_request) {
+        host_.record_handshake_time(receive_cost + send_cost);
+      }
       node_->handle_datagram(worker_index, now, source, datagram);
     }
     datagram_cost_sum_ += receive_cost * std::ssize(worker.socket);
@@ -99,6 +105,8 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
     if (worker_index == 0) {
       node_->poll(now, read_wall_clock_s());
       follow_spare_targets();
+      probe_time = std::chrono::round<Duration>(node_->get_probe_load() * settings_.poll_interval);
+      host_.record_probe_time(probe_time);
     }
   }
   const auto get_wall_time = [&](Duration cpu_time) { return std::chrono::round<Duration>(cpu_time / cpu_share_); };
@@ -112,6 +120,11 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   const Duration busy_time =
       render_time * static_cast<std::int64_t>(std::min(frame_count, send_count_)) + get_wall_time(datagram_cost_sum_);
   node_->record_busy_time(worker_index, busy_time);
+  if (const Duration throttled_time = host_.use_cpu(get_context().scheduler.get_time(),
+                                                    probe_time + std::chrono::round<Duration>(busy_time * cpu_share_));
+      throttled_time > Duration{}) {
+    stall(throttled_time);
+  }
   worker.wake_time = frame_count == batch_size ? now + busy_time : std::max(now + busy_time, worker.poll_time);
 }
 
@@ -143,10 +156,15 @@ void SimulatedEdge::send_segments(const Address& destination, ByteView data, std
   for (std::size_t offset = 0; offset < data.size(); offset += segment_size) {
     const ByteView datagram = data.subspan(offset, std::min(segment_size, data.size() - offset));
     datagram_cost_sum_ += byte_cost * std::ssize(datagram);
-    if (send_delay_ == Duration{}) {
+    const std::optional<Duration> queueing_delay =
+        host_.enqueue_datagram(get_context().scheduler.get_time(), datagram.size());
+    if (!queueing_delay) {
+      continue;
+    }
+    if (const Duration delay = send_delay_ + *queueing_delay; delay == Duration{}) {
       datagram_handler_(destination, datagram);
     } else {
-      get_context().scheduler.schedule_after(send_delay_,
+      get_context().scheduler.schedule_after(delay,
                                              [this, destination, copy = Bytes(datagram.begin(), datagram.end())] {
                                                datagram_handler_(destination, copy);
                                              });

@@ -2,6 +2,7 @@
 
 #include "edge/edge_node.h"
 #include "simulator/feed_link.h"
+#include "simulator/simulated_host.h"
 #include "simulator/simulated_logic_node.h"
 #include "simulator/throwing_game.h"
 
@@ -36,6 +37,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   [[nodiscard]] bool has_throwing_call() const { return throwing_call_.has_value(); }
   /// Gives each worker cpu_share of a core, as beside a competing process. Requires cpu_share > 0.
   void set_cpu_share(double cpu_share) { cpu_share_ = cpu_share; }
+  [[nodiscard]] SimulatedHost& get_host() { return host_; }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return settings_.site; }
   /// Requires is_running().
@@ -72,6 +74,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   ThrowingGame game_;
   Duration frame_cost_;
   double cpu_share_ = 1;
+  SimulatedHost host_;
   /// Of the current run_worker() call.
   Duration datagram_cost_sum_{};
   std::size_t send_count_ = 0;

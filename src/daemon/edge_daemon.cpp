@@ -8,6 +8,7 @@
 #include "daemon/edge_start_check.h"
 #include "daemon/event_loop_call.h"
 #include "daemon/feed_network.h"
+#include "daemon/host_monitor.h"
 #include "daemon/host_requirements.h"
 #include "daemon/key_reload.h"
 #include "daemon/keys.h"
@@ -66,6 +67,7 @@ class EdgeDaemon {
         config_(config),
         settings_(make_settings(cluster, config)),
         recorder_(config.load_log_path),
+        host_monitor_(resolve_address(config.get_bind_address())),
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
         log_(json{{"site_id", settings_.site.id}}),
         hooks_(extension({cluster, &config, local_node_, log_})),
@@ -80,6 +82,7 @@ class EdgeDaemon {
   void run() {
     log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
     log_resource_warnings();
+    node_.set_host_sampler([this] { return host_monitor_.take_sample(workers_); });
     feed_network_.connect_to_feed_nodes(cluster_, config_, node_.get_feed());
     wait_for_signal();
     std::vector<std::jthread> threads;
@@ -128,6 +131,7 @@ class EdgeDaemon {
     EdgeReport report{get_unix_time<std::chrono::microseconds>(), node_.take_load_sample(now),
                       node_.get_statistics().is_ready, node_.take_reported_attempts(), node_.take_renderer_failures()};
     log_.post_task([this, report = std::move(report)] { recorder_.record_report(report, log_); });
+    log_.post_task([this] { host_monitor_.reload_core_count(); });
   }
 
   void wait_for_signal() {
@@ -224,8 +228,9 @@ class EdgeDaemon {
   const ClusterConfig& cluster_;
   const EdgeConfig& config_;
   EdgeSettings settings_;
-  // The tasks of log_ use the next two members until its destructor returns.
+  // The tasks of log_ use the next three members until its destructor returns.
   EdgeRecorder recorder_;
+  HostMonitor host_monitor_;
   LocalNode local_node_;
   EventLog log_;
   NodeHooks hooks_;

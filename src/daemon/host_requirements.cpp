@@ -1,5 +1,7 @@
 #include "daemon/host_requirements.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <ifaddrs.h>
 
@@ -41,6 +43,16 @@ std::set<std::string> list_interface_names(const Address& bind_address) {
   return names;
 }
 
+/// Returns the cores that the cgroup in directory allows, or infinity if it has no quota.
+double read_cpu_quota(const fs::path& directory) {
+  double quota_us = 0;
+  double period_us = 0;
+  const bool has_quota = std::ifstream(directory / "cpu.max") >> quota_us >> period_us ||
+                         (std::ifstream(directory / "cpu.cfs_quota_us") >> quota_us && quota_us > 0 &&
+                          std::ifstream(directory / "cpu.cfs_period_us") >> period_us);
+  return has_quota ? quota_us / period_us : std::numeric_limits<double>::infinity();
+}
+
 }  // namespace
 
 std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings, const HostResources& host) {
@@ -74,17 +86,16 @@ double measure_core_count(const fs::path& root) {
   auto core_count = static_cast<double>(count_available_cores());
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::")) {
+    // A line is "ID:CONTROLLERS:PATH". cgroup v2 lists no controllers.
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() < 3 || !(fields[1].empty() || absl::StrContains("," + fields[1] + ",", ",cpu,"))) {
       continue;
     }
     // The first component of the path is "/", which stands for the hierarchy's root.
-    fs::path directory = root / "sys/fs/cgroup";
-    for (const fs::path& component : fs::path(line.substr(3))) {
+    fs::path directory = root / "sys/fs/cgroup" / fields[1];
+    for (const fs::path& component : fs::path(fields[2])) {
       directory /= component.relative_path();
-      double quota_us = 0;
-      if (double period_us = 0; std::ifstream(directory / "cpu.max") >> quota_us >> period_us) {
-        core_count = std::min(core_count, quota_us / period_us);
-      }
+      core_count = std::min(core_count, read_cpu_quota(directory));
     }
   }
   return core_count;

@@ -23,7 +23,7 @@ struct ResourceWarning {
 [[nodiscard]] std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings,
                                                                   const HostResources& host);
 
-/// Returns the cores that this process's affinity and the quotas of its cgroup v2 hierarchy allow.
+/// Returns the cores that this process's affinity and the quotas of its cgroups, v1 or v2, allow.
 [[nodiscard]] double measure_core_count(const std::filesystem::path& root = "/");
 /// Returns the speed of the interface that has bind_address. For a wildcard, it returns the sum over all interfaces.
 [[nodiscard]] std::optional<double> find_link_mbit_per_s(const Address& bind_address,

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "edge/admission/health_monitor.h"
 #include "runtime/address_text.h"
 
 namespace twinrender {
@@ -122,6 +123,27 @@ std::string describe_lost_site(const EdgeStatus& status) {
              : "";
 }
 
+template <SlowCause cause>
+std::string describe_slowness(const EdgeStatus& status) {
+  // Indexed by SlowCause.
+  constexpr std::array<std::string_view, slow_cause_names.size()> descriptions{
+      "the send queue grows or overflows. Use a faster link, or lower max_sessions",
+      "a receive buffer overflows. Raise net.core.rmem_max, and check the edge's CPU time",
+      "frames start too late for their refresh. Check for a CPU quota, stolen time and shared cores",
+      "the process stalls often. Check for a CPU quota, stolen time and shared cores"};
+  constexpr auto index = static_cast<std::size_t>(cause);
+  return status.statistics.slow_cause == slow_cause_names[index]
+             ? fmt::format("players avoid and leave this edge, since {}", descriptions[index])
+             : "";
+}
+
+std::string describe_limited_frame_rates(const EdgeStatus& status) {
+  return status.statistics.limited_instance_count > 0
+             ? "sessions above the capacity cannot leave, so the newest ones have a lower frame rate. See "
+               "statistics.capacity_limit for the resource, and add capacity here or nearby"
+             : "";
+}
+
 template <typename Status>
 std::string describe_certificate_expiry(const Status& status) {
   const std::int64_t remaining_s = status.certificate_expiry_unix_s - std::time(nullptr);
@@ -149,6 +171,11 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
 
 constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"site_lost", true, describe_lost_site},
+    {"slow_egress", false, describe_slowness<SlowCause::egress>},
+    {"slow_receive_drops", false, describe_slowness<SlowCause::receive_drops>},
+    {"slow_late_frames", false, describe_slowness<SlowCause::late_frames>},
+    {"slow_stalls", false, describe_slowness<SlowCause::stalls>},
+    {"frame_rates_limited", false, describe_limited_frame_rates},
     {"foreign_feed_nodes", false, describe_foreign_feed_nodes},
     {"certificate_expiring", false, describe_certificate_expiry<EdgeStatus>},
 });

@@ -40,7 +40,15 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
       pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};
       poll(&descriptor, 1, idle_timeout_ms);
     } else {
-      std::this_thread::sleep_until(now + poll_interval - (now - origin) % poll_interval);
+      const Duration idle_time = poll_interval - (now - origin) % poll_interval;
+      if (poll_site && node.get_probe_load() > 0) {
+        const Duration probe_time =
+            std::min(idle_time, std::chrono::round<Duration>(node.get_probe_load() * poll_interval));
+        probe_time_ += probe_time;
+        while (Clock::now() < now + probe_time) {
+        }
+      }
+      std::this_thread::sleep_until(now + idle_time);
     }
   }
 }

@@ -27,7 +27,8 @@ class WorkerLoop final : public DatagramSender {
   /// Thread-safe.
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
-  /// Returns the total time spent on handshakes. Only the loop's thread may call it.
+  /// These two return totals. Only the loop's thread may call them.
+  [[nodiscard]] Duration get_probe_time() const { return probe_time_; }
   [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
  private:
@@ -48,6 +49,7 @@ class WorkerLoop final : public DatagramSender {
   bool has_backlog_ = false;
   TimePoint handshake_read_time_;
   Duration handshake_time_{};
+  Duration probe_time_{};
   /// Of the last datagram or frame.
   TimePoint activity_time_;
 };

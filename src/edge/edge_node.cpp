@@ -42,6 +42,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
 
 void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   handshake_server_.set_wall_clock(now_unix_s);
+  load_sampler_.record_poll(now);
   stalls_.record_poll(now);
   for (const Command& command : exchange_.commands.take_all()) {
     feed_.submit_command(command);
@@ -86,9 +87,9 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
 }
 
 void EdgeNode::run_maintenance(TimePoint now) {
-  site_admission_.regulate_load(now - std::exchange(maintenance_time_, now), workers_.measure_work(measured_work_));
+  site_admission_.regulate_load(load_sampler_.take_sample(now - std::exchange(maintenance_time_, now)));
   lag_monitor_.sample_lag(now);
-  table_.reconcile(now, view_);
+  table_.reconcile_instances(now, view_);
   if (const auto registration = registrar_.take_command(now, view_.get_state_tick())) {
     feed_.submit_command(*registration);
   }

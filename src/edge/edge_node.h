@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/admission/load_sampler.h"
 #include "edge/site_admission.h"
 #include "edge/stalls/stall_aggregator.h"
 
@@ -31,6 +32,10 @@ class EdgeNode {
   std::size_t poll_worker(std::size_t worker_index, TimePoint now, std::size_t frame_count_max);
   /// Reports time that the worker's thread spent outside its sleep. Admission derives the cost of a session from it.
   void record_busy_time(std::size_t worker_index, Duration busy_time);
+  /// poll() calls sampler every 50 ms. Without one, admission knows only the workers' busy time.
+  void set_host_sampler(HostSampler sampler) { load_sampler_.set_host_sampler(std::move(sampler)); }
+  /// Returns the share of each poll interval that worker 0 should spend in a busy loop, if it is idle. See CpuProbe.
+  [[nodiscard]] double get_probe_load() const { return site_admission_.get_probe_load(); }
 
   /// Refuses arrivals and asks sessions_per_s clients to leave by ordinary handovers.
   void start_drain(double sessions_per_s) { site_admission_.start_drain(sessions_per_s); }
@@ -73,7 +78,7 @@ class EdgeNode {
   HandshakeServer handshake_server_;
 
   TimePoint maintenance_time_;
-  WorkTotals measured_work_;
+  LoadSampler load_sampler_{workers_, settings_.poll_interval};
   TimePoint load_sample_time_;
   WorkTotals sampled_work_;
   double sampled_utilization_ = 0;

@@ -27,8 +27,8 @@ struct EdgeSettings {
   /// would cost more than its frame. 8 ms saves CPU at small sites, but takes 4 ms from every frame's margin against
   /// stalls and from resends. Use it where links are clean and cores are scarce. See journal/edge-speed.md.
   Duration poll_interval = default_edge_poll_interval;
-  /// Caps the projected busy share of the workers.
-  double utilization_max = 0.95;
+  /// Caps the projected share that sessions take of the workers, the CPU quota and the link.
+  double utilization_max = 0.9;
   /// false admits every request, to reproduce an arrival burst's overload. It gains nothing in production.
   /// See journal/admission.md.
   bool is_admission_enabled = true;

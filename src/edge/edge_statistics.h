@@ -17,6 +17,11 @@ struct EdgeStatistics {
   std::uint32_t incoming_overlap_count = 0;  ///< Handovers in progress to this site.
   std::uint32_t outgoing_overlap_count = 0;  ///< Handovers in progress from this site.
   std::uint32_t capacity = 0;                ///< The lower of max_sessions and what the measured cost allows.
+  std::string capacity_limit;                ///< See CapacityEstimate::limit_name.
+  std::uint32_t limited_instance_count = 0;  ///< Instances whose frame rate the edge has lowered.
+  std::string slow_cause;                    ///< One of slow_cause_names, or empty while the edge is healthy.
+  double slow_score = 0;                     ///< See HealthMonitor::get_score().
+  std::uint64_t slow_period_count = 0;
   std::uint64_t rendered_frame_count = 0;
   std::uint64_t predicted_frame_count = 0;
   std::uint64_t retransmitted_frame_count = 0;

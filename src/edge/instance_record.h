@@ -24,6 +24,8 @@ struct InstanceRecord {
   std::atomic<InstanceState> state = InstanceState::reserved;
   std::atomic<StreamRole> role = StreamRole::replacement;
   std::atomic<bool> should_leave = false;
+  std::atomic<bool> should_evacuate = false;
+  std::atomic<std::uint8_t> frame_rate_max = ticks_per_second;
   /// Set before the instance ends, if its client has closed the session.
   std::atomic<bool> should_close_session = false;
   /// Set before the instance ends, if its renderer or encoder has thrown.

@@ -14,6 +14,14 @@ constexpr Duration source_detach_interval = 2s;
 constexpr Duration close_retry_interval = 250ms;
 constexpr int close_repeat_count_max = 40;
 
+/// An unconditional store would invalidate the worker's cache line.
+template <typename Value>
+void store_if_changed(std::atomic<Value>& target, std::type_identity_t<Value> value) {
+  if (target != value) {
+    target = value;
+  }
+}
+
 }  // namespace
 
 const InstanceRecord* InstanceTable::find(SessionId session_id, StreamEpoch epoch) const {
@@ -61,9 +69,9 @@ void InstanceTable::handle_rejection(const AttachRejection& rejection) {
   }
 }
 
-void InstanceTable::reconcile(TimePoint now, const EdgeView& view) {
+void InstanceTable::reconcile_instances(TimePoint now, const EdgeView& view) {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    entry = reconcile_entry(now, view, entry->second) ? std::next(entry) : remove_entry(entry);
+    entry = reconcile_instance(now, view, entry->second) ? std::next(entry) : remove_entry(entry);
   }
   if (now >= next_orphan_check_time_ && !view.versions.empty()) {
     next_orphan_check_time_ = now + orphan_check_interval;
@@ -71,7 +79,7 @@ void InstanceTable::reconcile(TimePoint now, const EdgeView& view) {
   }
 }
 
-bool InstanceTable::reconcile_entry(TimePoint now, const EdgeView& view, Entry& entry) {
+bool InstanceTable::reconcile_instance(TimePoint now, const EdgeView& view, Entry& entry) {
   const AttachCommand& attach = entry.attach;
   InstanceRecord& record = *entry.record;
   const SessionView* session = view.find_session(attach.session_id);
@@ -174,10 +182,36 @@ void InstanceTable::set_departure_count(std::size_t count) {
   for (auto& [key, entry] : entries_) {
     const bool should_leave = count > 0 && entry.reservation && entry.record->is_displayed();
     count -= should_leave ? 1 : 0;
-    // An unconditional store would invalidate the worker's cache line.
-    if (entry.record->should_leave != should_leave) {
-      entry.record->should_leave = should_leave;
+    store_if_changed(entry.record->should_leave, should_leave);
+  }
+}
+
+void InstanceTable::request_evacuations(std::size_t count) {
+  for (auto entry = entries_.begin(); entry != entries_.end() && count > 0; ++entry) {
+    InstanceRecord& record = *entry->second.record;
+    count -= record.is_displayed() && !record.should_evacuate.exchange(true) ? 1 : 0;
+  }
+}
+
+void InstanceTable::cancel_evacuations() {
+  for (auto& [key, entry] : entries_) {
+    entry.record->should_evacuate = false;
+  }
+}
+
+void InstanceTable::limit_frame_rates(const FrameRateLimit& limit) {
+  std::vector<const Entry*> candidates;
+  for (const auto& [key, entry] : entries_) {
+    if (limit.instance_count > 0 && entry.reservation && entry.record->role != StreamRole::twin) {
+      candidates.push_back(&entry);
+    } else {
+      store_if_changed(entry.record->frame_rate_max, ticks_per_second);
     }
+  }
+  std::ranges::stable_sort(candidates, std::greater{}, &Entry::admission_time);
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    store_if_changed(candidates[index]->record->frame_rate_max,
+                     index < limit.instance_count ? limit.frame_rate : ticks_per_second);
   }
 }
 

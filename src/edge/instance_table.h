@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "edge/admission/frame_rate_limiter.h"
 #include "edge/admission/reservation.h"
 #include "edge/edge_view.h"
 #include "edge/instance_record.h"
@@ -42,12 +43,18 @@ class InstanceTable {
                        AttachCommand attach);
 
   void handle_rejection(const AttachRejection& rejection);
-  void reconcile(TimePoint now, const EdgeView& view);
+  void reconcile_instances(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
   /// Asks exactly count displayed instances to hand over, and withdraws the request from all others.
   void set_departure_count(std::size_t count);
+  /// Sets StreamStatus::should_evacuate for up to count more displayed instances.
+  void request_evacuations(std::size_t count);
+  void cancel_evacuations();
+  /// Applies limit to the most recently admitted instances, and restores the full rate of all others. It spares twins,
+  /// whose rate their sources would have to follow.
+  void limit_frame_rates(const FrameRateLimit& limit);
 
   [[nodiscard]] std::size_t get_size() const { return reservation_pool_.get_reservation_count(); }
   [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }
@@ -70,7 +77,7 @@ class InstanceTable {
   using Entries = absl::btree_map<Key, Entry>;
 
   /// Returns false if entry is to be removed.
-  bool reconcile_entry(TimePoint now, const EdgeView& view, Entry& entry);
+  bool reconcile_instance(TimePoint now, const EdgeView& view, Entry& entry);
   /// Returns false once the repeats are exhausted.
   bool repeat_close(TimePoint now, Entry& entry);
   void repeat_attach(TimePoint now, Entry& entry);

@@ -298,7 +298,9 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .has_pose_history = has_pose_history_,
                       .should_leave = record_->should_leave,
                       .bitrate_max_kbit_per_s = context_.bitrate_max_kbit_per_s,
-                      .is_edge_late = context_.is_late(now)};
+                      .is_edge_late = context_.is_late(now),
+                      .should_evacuate = record_->should_evacuate,
+                      .frame_rate_max = record_->frame_rate_max};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

@@ -8,6 +8,13 @@ constexpr Duration refusal_retry_delay = 2s;
 /// Each admission costs a renderer, two log records and a snapshot in the feed, so each session is rate limited.
 constexpr Duration session_admission_interval = 50ms;
 
+/// Adds amount to credit, then takes its integer part and returns that, up to count_max.
+std::size_t take_due_count(double& credit, double amount, std::size_t count_max) {
+  double count = 0;
+  credit = std::modf(credit + amount, &count);
+  return static_cast<std::size_t>(std::min(count, static_cast<double>(count_max)));
+}
+
 }  // namespace
 
 SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
@@ -21,7 +28,8 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
           .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
           .handover_unavailability = get_unavailability(now, AttemptKind::handover),
           .stalls = site_.view.stalls,
-          .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)}};
+          .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
+          .is_slow = health_.get_slow_cause().has_value()};
 }
 
 std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,
@@ -129,22 +137,38 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   return record.get();
 }
 
-void SiteAdmission::regulate_load(Duration interval, WorkTotals work) {
+void SiteAdmission::regulate_load(const LoadSample& sample) {
   InstanceTable& table = site_.table;
-  estimator_.record_work(interval, work);
-  policy_.set_capacity(estimator_.get_estimate());
+  health_.record_sample(sample);
+  evacuate_sessions();
+  estimator_.record_sample(sample);
+  CapacityEstimate capacity = estimator_.get_estimate();
+  frame_rate_limit_ =
+      frame_rate_limiter_.compute_limit(table.get_size(), capacity.overload_instance_count_max, health_.is_failing());
+  table.limit_frame_rates(frame_rate_limit_);
+  capacity.is_saturated |= frame_rate_limit_.instance_count > 0;
+  policy_.set_capacity(capacity);
   const std::size_t excess_count = policy_.get_excess_count();
   if (excess_count > 0) {
     table.drop_newest_twin();
   }
-  if (!drain_rate_) {
+  if (drain_rate_) {
+    table.request_departures(
+        take_due_count(departure_credit_, *drain_rate_ * to_seconds(sample.interval), table.get_size()));
+  } else {
     table.set_departure_count(excess_count);
-    return;
   }
-  departure_credit_ += *drain_rate_ * to_seconds(interval);
-  const double count = std::floor(departure_credit_);
-  table.request_departures(static_cast<std::size_t>(std::min<double>(count, table.get_size())));
-  departure_credit_ -= count;
+}
+
+void SiteAdmission::evacuate_sessions() {
+  InstanceTable& table = site_.table;
+  if (health_.get_slow_cause()) {
+    slow_instance_count_ = std::max(slow_instance_count_, table.get_size());
+    const double count = health_.get_evacuation_share() * static_cast<double>(slow_instance_count_);
+    table.request_evacuations(take_due_count(evacuation_credit_, count, table.get_size()));
+  } else if (std::exchange(slow_instance_count_, 0) > 0) {
+    table.cancel_evacuations();
+  }
 }
 
 std::uint8_t SiteAdmission::get_pressure() const {
@@ -155,6 +179,13 @@ void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
   statistics.is_draining = drain_rate_.has_value();
   statistics.are_migrations_paused = are_migrations_paused_;
   statistics.capacity = policy_.get_limit(AdmissionPriority::recovery);
+  statistics.capacity_limit = estimator_.get_estimate().limit_name;
+  statistics.limited_instance_count = static_cast<std::uint32_t>(frame_rate_limit_.instance_count);
+  if (const std::optional<SlowCause> cause = health_.get_slow_cause()) {
+    statistics.slow_cause = slow_cause_names[static_cast<std::size_t>(*cause)];
+  }
+  statistics.slow_score = health_.get_score();
+  statistics.slow_period_count = health_.get_slow_period_count();
   statistics.admitted_count = admitted_count_;
   statistics.refused_count = refused_count_;
 }

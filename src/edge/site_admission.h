@@ -1,6 +1,8 @@
 #pragma once
 
 #include "edge/admission/admission_policy.h"
+#include "edge/admission/frame_rate_limiter.h"
+#include "edge/admission/health_monitor.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
 #include "edge/instance_table.h"
@@ -8,7 +10,7 @@
 
 namespace twinrender {
 
-/// Validates attach requests, starts the instances that AdmissionPolicy admits, and drains or sheds sessions.
+/// Validates attach requests, starts the instances that AdmissionPolicy admits, and asks sessions to leave.
 /// See journal/admission.md.
 class SiteAdmission final : public AdmissionHandler {
  public:
@@ -35,8 +37,9 @@ class SiteAdmission final : public AdmissionHandler {
   std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
                                                  const Address& address, AttachRequest request) override;
 
-  /// Measures the capacity from the work of interval, and sheds what exceeds it: twins first, then served sessions.
-  void regulate_load(Duration interval, WorkTotals work);
+  /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions, whose
+  /// frame rates it lowers meanwhile if frames are late.
+  void regulate_load(const LoadSample& sample);
   void start_drain(double sessions_per_s) { drain_rate_ = sessions_per_s; }
   void cancel_drain() { drain_rate_.reset(); }
   void set_migrations_paused(bool is_paused) { are_migrations_paused_ = is_paused; }
@@ -44,6 +47,7 @@ class SiteAdmission final : public AdmissionHandler {
   /// See StreamStatus::pressure.
   [[nodiscard]] std::uint8_t get_pressure() const;
   [[nodiscard]] bool is_headroom_claimed(TimePoint now) const { return policy_.is_headroom_claimed(now); }
+  [[nodiscard]] double get_probe_load() const { return estimator_.get_probe_load(); }
   void fill_statistics(EdgeStatistics& statistics) const;
   /// Returns the highest instance count since the last call.
   [[nodiscard]] std::size_t take_peak_instance_count() {
@@ -59,10 +63,17 @@ class SiteAdmission final : public AdmissionHandler {
   [[nodiscard]] std::optional<ResumeHint> find_resume_hint(SessionId session_id, const AttachRequest& request) const;
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,
                                        AttachRequest request, Reservation reservation);
+  void evacuate_sessions();
 
   Site site_;
   CapacityEstimator estimator_;
   AdmissionPolicy policy_;
+  HealthMonitor health_;
+  FrameRateLimiter frame_rate_limiter_;
+  FrameRateLimit frame_rate_limit_;
+  /// The highest instance count of the current slow period, and the number of evacuations that are due.
+  std::size_t slow_instance_count_ = 0;
+  double evacuation_credit_ = 0;
   std::optional<double> drain_rate_;
   double departure_credit_ = 0;
   bool are_migrations_paused_ = false;

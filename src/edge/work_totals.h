@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -10,6 +12,37 @@ struct WorkTotals {
   std::uint64_t frame_count = 0;
   /// Frames, plus the ticks that instances ran without rendering, as in their warm-up.
   std::uint64_t tick_count = 0;
+  /// Ticks that a worker's own delay has made too late for their refresh.
+  std::uint64_t missed_tick_count = 0;
+  std::uint64_t sent_byte_count = 0;
+};
+
+/// What only the host of an EdgeNode can measure.
+struct HostSample {
+  // Totals since the start, or during an interval.
+  Duration cpu_time{};  ///< Of the whole process.
+  Duration handshake_time{};
+  Duration probe_time{};  ///< See EdgeNode::get_probe_load(). It is no part of WorkTotals::busy_time.
+  std::uint64_t receive_drop_count = 0;
+  /// The part of WorkTotals::sent_byte_count that did not fit the kernel's queues.
+  std::uint64_t overflow_byte_count = 0;
+
+  // Current values.
+  std::uint64_t queued_byte_count = 0;
+  /// What the CPU affinity and quota allow.
+  double core_count = std::numeric_limits<double>::infinity();
+  /// The network interface's speed.
+  double link_bytes_per_s = std::numeric_limits<double>::infinity();
+};
+
+/// All measurements of one interval.
+struct LoadSample {
+  Duration interval{};
+  WorkTotals work;
+  HostSample host;
+  std::uint64_t previous_queued_byte_count = 0;
+  /// The longest time by which a poll of worker 0 was overdue.
+  Duration stall_time{};
 };
 
 }  // namespace twinrender

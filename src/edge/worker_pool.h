@@ -23,9 +23,11 @@ class WorkerPool {
   [[nodiscard]] WorkTotals measure_work(WorkTotals& baseline) const {
     const WorkTotals previous = std::exchange(
         baseline, {Duration(sum_counters(&WorkerCounters::busy_ns)), sum_counters(&WorkerCounters::rendered_frames),
-                   sum_counters(&WorkerCounters::run_ticks)});
+                   sum_counters(&WorkerCounters::run_ticks), sum_counters(&WorkerCounters::missed_ticks),
+                   sum_counters(&WorkerCounters::sent_bytes)});
     return {baseline.busy_time - previous.busy_time, baseline.frame_count - previous.frame_count,
-            baseline.tick_count - previous.tick_count};
+            baseline.tick_count - previous.tick_count, baseline.missed_tick_count - previous.missed_tick_count,
+            baseline.sent_byte_count - previous.sent_byte_count};
   }
 
  private:

@@ -49,6 +49,15 @@ TEST_F(HostMeasurement, the_lowest_quota_of_the_cgroup_and_its_ancestors_limits_
   EXPECT_EQ(measure_core_count(root.get_path()), 0.3);
 }
 
+TEST_F(HostMeasurement, a_cgroup_v1_quota_limits_the_cores) {
+  write_file("proc/self/cgroup", "3:cpuset:/\n2:cpu,cpuacct:/edge\n0::/\n");
+  write_file("sys/fs/cgroup/cpu,cpuacct/edge/cpu.cfs_period_us", "50000\n");
+  write_file("sys/fs/cgroup/cpu,cpuacct/edge/cpu.cfs_quota_us", "-1\n");
+  EXPECT_GE(measure_core_count(root.get_path()), 1);
+  write_file("sys/fs/cgroup/cpu,cpuacct/edge/cpu.cfs_quota_us", "15000\n");
+  EXPECT_EQ(measure_core_count(root.get_path()), 0.3);
+}
+
 TEST_F(HostMeasurement, the_link_speed_is_that_of_the_bound_interface) {
   write_file("sys/class/net/lo/speed", "-1\n");
   EXPECT_EQ(find_link_mbit_per_s(resolve_address("127.0.0.1:0"), root.get_path()), std::nullopt);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration sample_interval = 50ms;
 constexpr std::uint64_t ticks_per_sample = 3;
+constexpr std::uint64_t frame_size = 1000;
 
 class CapacityEstimation : public testing::Test {
  protected:
@@ -14,14 +15,18 @@ class CapacityEstimation : public testing::Test {
     const std::uint64_t frame_count = session_count * ticks_per_sample;
     const auto busy_time = std::chrono::duration_cast<Duration>(frame_cost * frame_count + sample_interval * idle_load);
     for (auto remaining_count = duration / sample_interval; remaining_count > 0; --remaining_count) {
-      estimator.record_work(sample_interval, {busy_time, frame_count, frame_count});
+      host.cpu_time = busy_time;
+      estimator.record_sample(
+          {sample_interval, {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size}, host});
     }
   }
 
   [[nodiscard]] std::uint32_t get_capacity() const { return estimator.get_estimate().instance_count_max; }
   [[nodiscard]] std::uint32_t get_peak_limit() const { return estimator.get_estimate().peak_cost_instance_count_max; }
 
-  CapacityEstimator estimator{EdgeSettings{.max_sessions = 5000}, GameProfile{}};
+  CapacityEstimator estimator{EdgeSettings{.max_sessions = 5000, .utilization_max = 0.95}, GameProfile{}};
+  HostSample host;
+  std::uint64_t missed_tick_count = 0;
 };
 
 TEST_F(CapacityEstimation, fills_utilization_max_at_the_measured_cost) {
@@ -51,7 +56,7 @@ TEST_F(CapacityEstimation, ignores_a_stall_of_two_samples) {
 
 TEST_F(CapacityEstimation, keeps_the_capacity_through_an_interval_without_frames) {
   record_load(1s, 100, 100us);
-  estimator.record_work(5s, {.busy_time = 100ms});
+  estimator.record_sample({5s, {.busy_time = 100ms}});
   EXPECT_EQ(get_capacity(), 158U);
 }
 
@@ -85,6 +90,43 @@ TEST_F(CapacityEstimation, neither_records_nor_enforces_a_peak_at_a_low_load) {
   record_load(1s, 100, 500us);
   record_load(1s, 100, 100us);
   EXPECT_EQ(get_peak_limit(), 158U / 2);
+}
+
+TEST_F(CapacityEstimation, fits_a_stated_cpu_quota_or_link_speed) {
+  host.core_count = 0.3;
+  record_load(1s, 20, 100us);
+  EXPECT_EQ(get_capacity(), 47U);
+  EXPECT_EQ(estimator.get_estimate().limit_name, "cpu");
+  host.link_bytes_per_s = 2e6;
+  record_load(1s, 20, 100us);
+  EXPECT_EQ(get_capacity(), 31U);
+  EXPECT_EQ(estimator.get_estimate().limit_name, "egress");
+}
+
+TEST_F(CapacityEstimation, does_not_charge_handshakes_to_the_sessions) {
+  host.handshake_time = sample_interval / 4;
+  record_load(1s, 100, 100us, 0.25);
+  EXPECT_EQ(get_capacity(), 158U);
+}
+
+TEST_F(CapacityEstimation, infers_an_unstated_cpu_limit_from_late_frames_and_later_exceeds_it) {
+  missed_tick_count = 30;
+  record_load(150ms, 50, 100us);
+  EXPECT_EQ(get_capacity(), 158U);
+  record_load(50ms, 50, 100us);
+  EXPECT_EQ(get_capacity(), 47U);
+  missed_tick_count = 0;
+  record_load(10s, 40, 100us);
+  EXPECT_EQ(get_capacity(), 47U);
+  record_load(80s, 40, 100us);
+  EXPECT_EQ(get_capacity(), 158U);
+}
+
+TEST_F(CapacityEstimation, infers_the_link_speed_from_the_bytes_that_the_kernel_accepts) {
+  host.overflow_byte_count = 50 * ticks_per_sample * frame_size;
+  record_load(200ms, 100, 100us);
+  EXPECT_EQ(get_capacity(), 47U);
+  EXPECT_EQ(estimator.get_estimate().limit_name, "egress");
 }
 
 }  // namespace

@@ -22,13 +22,13 @@ void advance_to(SimulatedCluster& cluster, Duration time) {
   cluster.advance_time(time - cluster.get_time());
 }
 
-/// Checks that s1 is at least 90% full after each burst, and again 5 s after residents have left.
+/// Checks that s1 serves at least 95% of full_count after each burst, and again 5 s after residents have left.
 void check_burst_is_absorbed(SimulatedCluster& cluster, double full_count) {
   advance_to(cluster, 5s);
   EXPECT_EQ(count_served_players(cluster, "s1"), resident_count);
   for (const Duration time : {11s, 23s, 29s}) {
     advance_to(cluster, time);
-    EXPECT_GE(count_served_players(cluster, "s1"), 0.9 * full_count) << "at " << time / 1s << " s";
+    EXPECT_GE(count_served_players(cluster, "s1"), 0.95 * full_count) << "at " << time / 1s << " s";
   }
   cluster.run_to_end();
   const Evaluation evaluation = cluster.evaluate_run();
@@ -51,7 +51,7 @@ TEST(ArrivalBurst, degrades_residents_without_admission) {
 
 TEST(ArrivalBurst, is_limited_by_measured_cost) {
   SimulatedCluster cluster(create_burst(true), get_tiny_game());
-  check_burst_is_absorbed(cluster, 1 / session_utilization);
+  check_burst_is_absorbed(cluster, EdgeSettings{}.utilization_max / session_utilization);
 }
 
 TEST(ArrivalBurst, is_limited_by_max_sessions) {
@@ -291,13 +291,17 @@ TEST(LoadedSite, keeps_headroom_for_recurring_peaks_and_fills_once_they_end) {
   RecordProperty("missed_counts", fmt::format("{} and {}", missed_counts.front(), missed_counts.back()));
   EXPECT_EQ(missed_counts.back(), missed_counts.front());
   advance_to(cluster, 84s);
-  EXPECT_GE(count_served_players(cluster, "s1") * session_utilization, 0.9);
+  EXPECT_GE(count_served_players(cluster, "s1") * session_utilization, 0.95 * EdgeSettings{}.utilization_max);
 }
 
 TEST(LoadedSite, loses_little_more_than_the_frames_of_a_stall) {
   Scenario scenario = create_loaded_site();
   add_players(scenario, 3, 0, 0);
-  SimulatedCluster cluster(scenario, get_tiny_game());
+  // A neighbour would take the players of a server that stalls this often.
+  scenario.sites.pop_back();
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.configure_edge = [](std::size_t, EdgeSettings& settings) {
+                             settings.utilization_max = 0.95;
+                           }});
   cluster.advance_time(3s);
   const std::uint64_t initial_missed_count = cluster.get_player_counters().missed_refresh_count;
   constexpr int stall_count = 10;

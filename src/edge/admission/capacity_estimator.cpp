@@ -1,80 +1,79 @@
 #include "edge/admission/capacity_estimator.h"
 
-#include <limits>
+#include <numeric>
+
+#include "edge/admission/health_monitor.h"
+#include "protocol/datagram.h"
 
 namespace twinrender {
 namespace {
 
-constexpr Duration peak_window = 20s;
-/// Below this share of the maximum load, wake-ups dominate the cost and an overload is remote. In that range, peaks of
-/// the cost are neither recorded nor enforced, and no further worker is used.
-constexpr double low_load_share = 0.5;
+double get_expected_frame_cost_s(const EdgeSettings& settings, const GameProfile& profile) {
+  return 1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost + settings.render_serial_cost);
+}
 
 }  // namespace
 
-double CapacityEstimator::MedianFilter::get_value() const {
-  auto sorted_samples = samples_;
-  std::ranges::sort(sorted_samples);
-  return sorted_samples[sorted_samples.size() / 2];
-}
-
 CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GameProfile& profile)
     : max_sessions_(settings.max_sessions),
-      load_max_(settings.utilization_max * static_cast<double>(settings.worker_count)),
+      worker_count_(static_cast<double>(settings.worker_count)),
+      utilization_max_(settings.utilization_max),
       is_enabled_(settings.is_admission_enabled),
-      expected_frame_cost_s_(
-          1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost + settings.render_serial_cost)),
-      frame_cost_s_(expected_frame_cost_s_),
-      peak_tick_cost_s_(peak_window) {
-  peak_tick_cost_s_.add_sample(measured_time_, 0);
+      worker_time_(get_expected_frame_cost_s(settings, profile), worker_count_, settings.utilization_max),
+      cpu_time_(get_expected_frame_cost_s(settings, profile), HostSample{}.core_count, settings.utilization_max),
+      egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max) {}
+
+void CapacityEstimator::record_sample(const LoadSample& sample) {
+  const HostSample& host = sample.host;
+  const WorkTotals& work = sample.work;
+  const std::optional<SlowCause> failure = find_delivery_failure(sample);
+  // Handshakes yield to frames, so a flood of requests must not make the site shed its sessions.
+  const auto exclude_handshakes = [&](Duration time) {
+    return to_seconds(std::max(time - host.handshake_time, Duration{}));
+  };
+  worker_time_.record_usage(sample.interval, work, {exclude_handshakes(work.busy_time), worker_count_});
+  cpu_time_.record_usage(
+      sample.interval, work,
+      {exclude_handshakes(host.cpu_time - host.probe_time), host.core_count, failure && failure != SlowCause::egress});
+  cpu_probe_.record_sample(sample, cpu_time_.get_load(), cpu_time_.get_measured_supply());
+  const std::uint64_t offered_byte_count = work.sent_byte_count + sample.previous_queued_byte_count;
+  const std::uint64_t delivered_byte_count =
+      offered_byte_count - std::min(offered_byte_count, host.overflow_byte_count + host.queued_byte_count);
+  egress_.record_usage(sample.interval, work,
+                       {static_cast<double>(work.sent_byte_count), host.link_bytes_per_s, failure == SlowCause::egress,
+                        static_cast<double>(delivered_byte_count)});
 }
 
-void CapacityEstimator::record_work(Duration interval, WorkTotals work) {
-  measured_time_ += interval;
-  const double busy_s = to_seconds(work.busy_time);
-  const double load = busy_s / to_seconds(interval);
-  load_.add_sample(load);
-  if (work.tick_count == 0) {
-    idle_interval_load_.add_sample(load);
-    idle_load_ = idle_interval_load_.get_value();
-  }
-  // Every load is an upper bound of the idle load, which corrects a value that was measured during the start-up.
-  idle_load_ = std::min(idle_load_, load_.get_value());
-  double loaded_tick_cost_s = 0;
-  if (work.frame_count > 0) {
-    const auto frame_count = static_cast<double>(work.frame_count);
-    // With few sessions the difference is mostly noise, hence the lower bound.
-    const double session_busy_s =
-        std::max(busy_s - idle_load_ * to_seconds(interval), std::min(busy_s, frame_count * expected_frame_cost_s_));
-    frame_cost_s_.add_sample(session_busy_s / frame_count);
-    // Dividing by tick_count keeps the warm-up of many twins from counting as a peak.
-    loaded_tick_cost_s = load < low_load_share * load_max_
-                             ? 0
-                             : session_busy_s / static_cast<double>(std::max(work.frame_count, work.tick_count));
-  }
-  loaded_tick_cost_s_.add_sample(loaded_tick_cost_s);
-  peak_tick_cost_s_.add_sample(measured_time_, loaded_tick_cost_s_.get_value());
-}
-
-std::uint32_t CapacityEstimator::get_instance_count_max(double frame_cost_s) const {
-  if (!is_enabled_) {
-    return std::numeric_limits<std::int32_t>::max();
-  }
-  if (frame_cost_s == 0) {
-    return max_sessions_;
-  }
-  const double cpu_instance_count = std::max(1.0, (load_max_ - idle_load_) / (frame_cost_s * ticks_per_second));
-  return static_cast<std::uint32_t>(std::min<double>(max_sessions_, cpu_instance_count));
+std::uint32_t CapacityEstimator::limit_instance_count(double instance_count) const {
+  return is_enabled_ ? static_cast<std::uint32_t>(std::min<double>(max_sessions_, instance_count))
+                     : std::numeric_limits<std::int32_t>::max();
 }
 
 CapacityEstimate CapacityEstimator::get_estimate() const {
-  const double cost_s = frame_cost_s_.get_value();
-  const double peak_cost_s = std::min(peak_tick_cost_s_.get_value(), cost_s / low_load_share);
-  const std::uint32_t instance_count_max = get_instance_count_max(cost_s);
-  return {.instance_count_max = instance_count_max,
-          .peak_cost_instance_count_max = get_instance_count_max(peak_cost_s),
-          .is_measured = instance_count_max<max_sessions_, .is_saturated = load_.get_minimum()> load_max_,
-          .low_load_instance_count = low_load_share / (cost_s * ticks_per_second)};
+  const std::uint32_t configured_count = limit_instance_count(max_sessions_);
+  CapacityEstimate estimate{
+      .instance_count_max = configured_count,
+      .peak_cost_instance_count_max = configured_count,
+      .low_load_instance_count = low_load_share / (worker_time_.get_frame_cost() * ticks_per_second),
+      .limit_name = "max_sessions"};
+  for (const auto& [name, resource] :
+       {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_}, std::pair{"egress", &egress_}}) {
+    if (const std::uint32_t count = limit_instance_count(resource->get_instance_count_max());
+        count < estimate.instance_count_max) {
+      estimate.instance_count_max = count;
+      estimate.is_measured = true;
+      estimate.limit_name = name;
+    }
+    estimate.peak_cost_instance_count_max = std::min(
+        estimate.peak_cost_instance_count_max, limit_instance_count(resource->get_peak_cost_instance_count_max()));
+    if (is_enabled_) {
+      estimate.overload_instance_count_max =
+          std::min(estimate.overload_instance_count_max,
+                   resource->get_instance_count_max() * std::midpoint(1.0, 1 / utilization_max_));
+    }
+    estimate.is_saturated |= resource->is_saturated();
+  }
+  return estimate;
 }
 
 }  // namespace twinrender

@@ -1,0 +1,101 @@
+#include "edge/admission/health_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/seeded_random.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration sample_interval = 50ms;
+
+LoadSample create_sample(Duration stall_time = {}, std::uint64_t missed_tick_count = 0) {
+  return {.interval = std::max(sample_interval, stall_time),
+          .work = {10ms, 210, 210, missed_tick_count, 210'000},
+          .stall_time = stall_time};
+}
+
+class ServerHealth : public testing::Test {
+ protected:
+  void record_sample(const LoadSample& sample) {
+    monitor.record_sample(sample);
+    evacuated_share += monitor.get_evacuation_share();
+  }
+
+  /// Records sample once per period, and healthy samples in between.
+  void record_periods(int period_count, Duration period, const LoadSample& sample) {
+    for (std::int64_t index = 0; index < period_count * period / sample_interval; ++index) {
+      record_sample(index % (period / sample_interval) == 0 ? sample : create_sample());
+    }
+  }
+
+  Duration wait_until_healthy() {
+    Duration time{};
+    for (; monitor.get_slow_cause() && time < 1h; time += sample_interval) {
+      record_sample(create_sample());
+    }
+    return time;
+  }
+
+  HealthMonitor monitor;
+  double evacuated_share = 0;
+};
+
+TEST_F(ServerHealth, tolerates_one_random_stall_of_10_to_30_ms_per_second_for_an_hour) {
+  SeededRandom random(1);
+  for (Duration time{}; time < 1h; time += sample_interval) {
+    record_sample(create_sample(from_seconds(random.draw_bernoulli(0.05) ? random.draw_uniform(0.01, 0.03) : 0)));
+  }
+  EXPECT_EQ(monitor.get_slow_period_count(), 0U);
+}
+
+TEST_F(ServerHealth, tolerates_rare_long_pauses) {
+  record_periods(20, 10s, create_sample(2s, 70));
+  EXPECT_EQ(monitor.get_slow_period_count(), 0U);
+}
+
+TEST_F(ServerHealth, evacuates_all_sessions_within_1_5_s_if_frames_are_late_every_100_ms) {
+  record_periods(15, 100ms, create_sample(25ms, 30));
+  EXPECT_EQ(monitor.get_slow_cause(), SlowCause::late_frames);
+  EXPECT_GE(evacuated_share, 1);
+}
+
+TEST_F(ServerHealth, evacuates_few_sessions_if_the_lateness_ends) {
+  record_periods(5, 1s, create_sample(35ms, 30));
+  EXPECT_TRUE(monitor.get_slow_cause());
+  wait_until_healthy();
+  EXPECT_LT(evacuated_share, 0.1);
+}
+
+TEST_F(ServerHealth, stays_slow_without_sessions_while_it_stalls) {
+  record_periods(3000, 100ms, {.interval = sample_interval, .stall_time = 25ms});
+  EXPECT_EQ(monitor.get_slow_cause(), SlowCause::stalls);
+  EXPECT_EQ(monitor.get_slow_period_count(), 1U);
+}
+
+TEST_F(ServerHealth, doubles_its_hold_time_with_each_relapse_until_it_has_been_healthy_for_long) {
+  const auto measure_hold_s = [&] {
+    record_periods(4, 100ms, create_sample(25ms, 30));
+    return to_seconds(wait_until_healthy());
+  };
+  for (const double expected_s : {12, 24, 48, 96, 192, 192}) {
+    EXPECT_NEAR(measure_hold_s(), expected_s + 2, 2);
+  }
+  record_periods(1, 200s, create_sample());
+  EXPECT_NEAR(measure_hold_s(), 14, 2);
+}
+
+TEST(DeliveryFailure, is_a_send_queue_only_if_it_exceeds_one_tick_and_grows) {
+  LoadSample sample = create_sample();
+  sample.host.queued_byte_count = 60'000;
+  EXPECT_EQ(find_delivery_failure(sample), std::nullopt);
+  sample.host.queued_byte_count = 80'000;
+  EXPECT_EQ(find_delivery_failure(sample), SlowCause::egress);
+  sample.previous_queued_byte_count = 90'000;
+  EXPECT_EQ(find_delivery_failure(sample), std::nullopt);
+  sample.host.receive_drop_count = 20;
+  EXPECT_EQ(find_delivery_failure(sample), SlowCause::receive_drops);
+}
+
+}  // namespace
+}  // namespace twinrender

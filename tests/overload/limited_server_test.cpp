@@ -1,0 +1,209 @@
+// Servers that lose CPU time or bandwidth.
+#include "overload_support.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration onset_time = 3s;
+constexpr Duration settled_time = onset_time + 3s;
+constexpr double missed_percent_max = 0.05;
+
+/// Counts the missed refreshes of each player from start_time on.
+class GapRecorder final : public HistorySink {
+ public:
+  struct Player {
+    std::optional<Duration> display_time;
+    std::int64_t refresh_count = 0;
+    std::int64_t missed_count = 0;
+    std::int64_t consecutive_missed_count_max = 0;
+  };
+
+  void record_frame(std::size_t player_index, const FrameRecord& frame) override {
+    Player& player = players[player_index];
+    const Duration time = frame.display_us * 1us;
+    if (const auto previous_time = std::exchange(player.display_time, time); previous_time && time >= start_time) {
+      const std::int64_t refresh_count = count_ticks(time - *previous_time + tick_period / 2);
+      player.refresh_count += refresh_count;
+      player.missed_count += refresh_count - 1;
+      player.consecutive_missed_count_max = std::max(player.consecutive_missed_count_max, refresh_count - 1);
+    }
+  }
+  void record_input(std::size_t /*player_index*/, InputSequence /*sequence*/, InputKind /*kind*/, ByteView /*payload*/,
+                    std::int64_t /*created_us*/) override {}
+  void record_acknowledgement(std::size_t /*player_index*/, InputSequence /*sequence*/, Tick /*tick*/,
+                              std::int64_t /*ack_us*/) override {}
+  void record_handover(std::size_t /*player_index*/, const HandoverRecord& /*handover*/) override {}
+  void record_join_refusal(std::size_t /*player_index*/, std::int64_t /*time_us*/) override {}
+  void record_leave(std::size_t /*player_index*/) override {}
+
+  Duration start_time = settled_time;
+  std::map<std::size_t, Player> players;
+};
+
+class LimitedServer : public testing::Test {
+ protected:
+  static constexpr std::size_t resident_count = 40;
+
+  /// The residents of s1 take utilization of its worker.
+  void create_scenario(std::size_t site_count, double utilization, double duration_s = 16) {
+    scenario = create_street(site_count, duration_s);
+    scenario.sites[0].render_extra_cost = static_cast<std::uint32_t>(
+        1e6 * utilization / (resident_count * ticks_per_second) - get_tiny_game().get_profile().expected_frame_cost_us);
+    add_players(scenario, resident_count, 0, 0);
+  }
+
+  void add_arrivals(int player_count, double spread_s) {
+    for (int index = 0; index < player_count; ++index) {
+      add_player(scenario, 0, 0).waypoints.front().time_s = to_seconds(onset_time) + spread_s * index / player_count;
+    }
+    gaps.start_time = onset_time;
+  }
+
+  /// Returns s1.
+  SimulatedEdge& run_until_onset(Duration time = onset_time) {
+    cluster.emplace(scenario, get_tiny_game(), ClusterOptions{.state_check_interval = 60, .history = &gaps});
+    cluster->advance_time(time);
+    return cluster->get_site("s1");
+  }
+
+  void stall_periodically(Duration stall_time, Duration period, Duration duration) {
+    for (auto count = duration / period; count > 0; --count) {
+      cluster->get_site("s1").stall(stall_time);
+      cluster->advance_time(period);
+    }
+  }
+
+  void finish_run() {
+    cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
+    statistics = cluster->get_site("s1").get_statistics();
+    EXPECT_EQ(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }), 0);
+    RecordProperty("handover_count", std::to_string(cluster->get_player_counters().completed_handover_count));
+    RecordProperty("instance_count", std::to_string(statistics.instance_count));
+  }
+
+  void check_residents_are_unaffected() {
+    finish_run();
+    double missed_percent = 0;
+    for (std::size_t index = 0; index < resident_count; ++index) {
+      const GapRecorder::Player& player = gaps.players.at(index);
+      missed_percent +=
+          100.0 * static_cast<double>(player.missed_count) / static_cast<double>(player.refresh_count) / resident_count;
+    }
+    RecordProperty("missed_percent", std::to_string(missed_percent));
+    EXPECT_LE(missed_percent, missed_percent_max);
+  }
+
+  /// The other players must get at least every tick_step-th frame.
+  void check_degradation(double unaffected_share_min, std::int64_t tick_step) {
+    finish_run();
+    int unaffected_count = 0;
+    for (const auto& [index, player] : gaps.players) {
+      unaffected_count += player.missed_count == 0 ? 1 : 0;
+      EXPECT_LT(player.consecutive_missed_count_max, tick_step) << "player_index=" << index;
+    }
+    RecordProperty("unaffected_count", unaffected_count);
+    EXPECT_GE(unaffected_count, unaffected_share_min * resident_count);
+    EXPECT_GT(statistics.limited_instance_count, 0U);
+    EXPECT_TRUE(have_promises_held(cluster->evaluate_run()));
+  }
+
+  Scenario scenario;
+  GapRecorder gaps;
+  std::optional<SimulatedCluster> cluster;
+  EdgeStatistics statistics;
+};
+
+TEST_F(LimitedServer, protects_its_residents_from_a_herd) {
+  create_scenario(1, 0.6, 10);
+  add_arrivals(300, 0);
+  run_until_onset();
+  check_residents_are_unaffected();
+  EXPECT_GE(statistics.instance_count, resident_count * 0.8 / 0.6);
+}
+
+TEST_F(LimitedServer, admits_only_what_its_cpu_quota_allows) {
+  create_scenario(1, 0.2, 10);
+  add_arrivals(100, 0);
+  run_until_onset(1s).get_host().set_cpu_quota(0.3, true);
+  check_residents_are_unaffected();
+  EXPECT_EQ(statistics.capacity_limit, "cpu");
+  EXPECT_GE(statistics.instance_count, resident_count * 0.8 * 0.3 / 0.2);
+}
+
+TEST_F(LimitedServer, hands_over_enough_players_within_3_s_of_a_cpu_limit) {
+  create_scenario(2, 0.2);
+  scenario.faults = {{.at_s = to_seconds(onset_time),
+                      .action = FaultAction::limit_cpu,
+                      .target = FaultTarget::edge_site,
+                      .cpu_percent = 75}};
+  run_until_onset();
+  check_residents_are_unaffected();
+  EXPECT_LE(statistics.instance_count, 0.75 * resident_count);
+}
+
+TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_cpu_limit) {
+  create_scenario(2, 0.2, 120);
+  run_until_onset().get_host().set_cpu_quota(0.15);
+  check_residents_are_unaffected();
+  EXPECT_LE(cluster->get_player_counters().completed_handover_count, 2 * resident_count);
+}
+
+TEST_F(LimitedServer, is_evacuated_while_it_stalls_and_returns_afterwards) {
+  create_scenario(2, 0.2, 45);
+  const SimulatedEdge& server = run_until_onset();
+  stall_periodically(60ms, 100ms, 6s);
+  EXPECT_NE(server.get_statistics().slow_cause, "");
+  EXPECT_EQ(count_served_players(*cluster, "s1"), 0U);
+  EXPECT_GT(count_attempts(*cluster, "source_slow"), 0U);
+  check_residents_are_unaffected();
+  EXPECT_EQ(statistics.slow_cause, "");
+  EXPECT_EQ(statistics.slow_period_count, 1U);
+  EXPECT_EQ(statistics.instance_count, resident_count);
+}
+
+TEST_F(LimitedServer, is_not_slow_if_the_slack_covers_its_occasional_stalls) {
+  create_scenario(2, 0.2, 24);
+  run_until_onset();
+  for (int round = 0; round < 6; ++round) {
+    for (const Duration stall_time : {10ms, 20ms, 30ms}) {
+      stall_periodically(stall_time, 1s, 1s);
+    }
+  }
+  finish_run();
+  EXPECT_EQ(statistics.slow_period_count, 0U);
+  EXPECT_EQ(cluster->get_player_counters().completed_handover_count, 0U);
+}
+
+TEST_F(LimitedServer, halves_the_frame_rate_of_the_fewest_players_on_a_shared_core) {
+  create_scenario(1, 1.33 * 0.5);
+  run_until_onset().set_cpu_share(0.5);
+  check_degradation(0.3, 2);
+}
+
+TEST_F(LimitedServer, halves_the_frame_rate_of_the_fewest_players_under_an_unstated_quota) {
+  create_scenario(1, 1.33 * 0.3);
+  run_until_onset().get_host().set_cpu_quota(0.3);
+  check_degradation(0.2, 2);
+}
+
+TEST_F(LimitedServer, keeps_a_picture_for_all_with_a_third_of_its_core) {
+  create_scenario(1, 0.8);
+  SimulatedEdge& server = run_until_onset();
+  const std::uint32_t capacity = server.get_statistics().capacity;
+  server.set_cpu_share(1.0 / 3);
+  check_degradation(0, 3);
+  EXPECT_NEAR(statistics.capacity, capacity / 3.0, 2);
+}
+
+TEST_F(LimitedServer, restores_the_frame_rates_when_its_core_returns) {
+  create_scenario(1, 0.66, 10);
+  SimulatedEdge& server = run_until_onset();
+  server.set_cpu_share(0.5);
+  cluster->advance_time(1500ms);
+  EXPECT_GT(server.get_statistics().limited_instance_count, 0U);
+  server.set_cpu_share(1);
+  check_residents_are_unaffected();
+}
+
+}  // namespace
+}  // namespace twinrender
