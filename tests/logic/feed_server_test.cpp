@@ -95,14 +95,15 @@ TEST_F(FeedServerTest, largest_update_leaves_last) {
 
 TEST_F(FeedServerTest, simultaneous_subscriptions_are_spread_over_ticks) {
   server.set_enabled({}, true);
-  for (ConnectionId id = 0; id < 3 * snapshots_per_tick_max; ++id) {
-    ASSERT_TRUE(server.handle_request({}, id, make_request(id, 1)));
+  constexpr std::size_t edge_count = 200;
+  for (ConnectionId id = 0; id < 3 * edge_count; ++id) {
+    ASSERT_TRUE(server.handle_request({}, id, make_request(id, id < 2 * edge_count ? 0 : 1)));
   }
-  for (int tick_count = 1; tick_count <= 3; ++tick_count) {
-    EXPECT_EQ(server.get_statistics().snapshot_count, tick_count * snapshots_per_tick_max);
+  for (int tick_count = 1; tick_count * tick_period <= 201ms; ++tick_count) {
+    EXPECT_LE(server.get_statistics().snapshot_count, tick_count * edge_count / 10);
     server.send_tick(TimePoint(tick_count * tick_period), apply_commands({}));
   }
-  EXPECT_EQ(messages[0].size(), 4U);
+  EXPECT_EQ(server.get_statistics().snapshot_count, edge_count);
 }
 
 TEST_F(FeedServerTest, rejects_inconsistent_requests) {

@@ -127,7 +127,7 @@ TEST_F(FeedClientTest, stays_through_stalls_of_the_node_and_of_the_network) {
     nodes[0]->is_paused = true;
     run_for(stall);
     nodes[0]->is_paused = false;
-    run_for(500ms);
+    run_for(1200ms);
     EXPECT_LE(take_longest_gap(), 110ms) << "a standby must bridge a long stall";
   }
   const std::uint64_t snapshot_count = count_snapshots();
@@ -144,6 +144,14 @@ TEST_F(FeedClientTest, stays_through_stalls_of_the_node_and_of_the_network) {
   EXPECT_EQ(
       nodes[1]->logic->get_statistics().subscribed_edge_count + nodes[2]->logic->get_statistics().subscribed_edge_count,
       0U);
+}
+
+TEST_F(FeedClientTest, leaves_a_node_that_stalls_repeatedly_with_one_snapshot) {
+  for (int index = 0; index < 20; ++index) {
+    nodes[0]->downlink.is_blocked = index % 2 == 0;
+    run_for(150ms);
+  }
+  expect_failover_within(110ms);
 }
 
 TEST_F(FeedClientTest, resumes_on_the_preferred_node_after_a_restart_of_all_nodes) {

@@ -13,6 +13,9 @@ constexpr Duration outage_ping_interval = 50ms;
 
 /// An active node that recovers within this time stays active.
 constexpr Duration stall_duration_max = 250ms;
+/// The candidate and the backoff end when the active node has been healthy for this long. If it stalls again sooner,
+/// the candidate replaces it.
+constexpr Duration recovery_duration = 1s;
 /// After a start of the edge or of the logic tier, the preferred node gets this much longer to answer than another.
 constexpr Duration preferred_answer_timeout = 150ms;
 
@@ -62,12 +65,15 @@ std::optional<ConnectionId> FeedNodeSelector::find_most_advanced(TimePoint now, 
 void FeedNodeSelector::poll(TimePoint now) {
   if (is_active_healthy(now)) {
     unhealthy_start_time_ = never;
-    snapshot_duration_ = {};
-    if (pending_reason_ != FeedChangeReason::preferred_recovered || is_attempt_due(now)) {
-      end_subscription(candidate_id_);
-    }
   } else {
     unhealthy_start_time_ = std::min(unhealthy_start_time_, now);
+    last_unhealthy_time_ = now;
+  }
+  if (now - last_unhealthy_time_ >= recovery_duration) {
+    snapshot_duration_ = {};
+    if (is_attempt_due(now)) {
+      end_subscription(candidate_id_);
+    }
   }
   const bool is_return_due = should_return_to_preferred(now);
   if (!is_attempt_due(now)) {
@@ -160,8 +166,9 @@ bool FeedNodeSelector::should_promote_candidate(TimePoint now) const {
   if (!active_id_) {
     return true;
   }
-  const bool is_change_due =
-      pending_reason_ == FeedChangeReason::preferred_recovered || unhealthy_start_time_ <= now - stall_duration_max;
+  const bool is_change_due = pending_reason_ == FeedChangeReason::preferred_recovered ||
+                             (unhealthy_start_time_ != never &&
+                              now - std::min(unhealthy_start_time_, candidate_start_time_) >= stall_duration_max);
   return is_change_due && (!is_late(now, *candidate_id_) || connections_[*candidate_id_]->get_delivered_tick() >
                                                                 connections_[*active_id_]->get_delivered_tick());
 }

@@ -11,7 +11,8 @@ enum class FeedChangeReason : std::uint8_t { disconnected, malformed_update, lat
 /// Decides on which connections an edge subscribes.
 ///
 /// While the active node is unhealthy, the edge also subscribes on a candidate, and either may supply a tick. The
-/// candidate replaces the active node only if that stays unhealthy for longer than a machine's ordinary stall.
+/// candidate replaces the active node only if that stays unhealthy for longer than a machine's ordinary stall, or
+/// stalls again.
 class FeedNodeSelector {
  public:
   FeedNodeSelector(std::span<std::optional<FeedConnection>> connections, const FeedTiming& timing,
@@ -60,10 +61,11 @@ class FeedNodeSelector {
   SubscriptionId last_subscription_id_ = 0;
   TimePoint candidate_start_time_ = distant_past;
   bool has_candidate_delivered_ = false;
-  /// How long the last candidate took to deliver or to time out. It is 0 once the active node is healthy.
+  /// How long the last candidate took to deliver or to time out. It is 0 once the active node has recovered.
   Duration snapshot_duration_{};
   /// The first poll of the active node's current unhealthy period.
   TimePoint unhealthy_start_time_ = never;
+  TimePoint last_unhealthy_time_ = distant_past;
   TimePoint preferred_unhealthy_time_ = distant_past;
   FeedChangeReason pending_reason_{};
   FeedChangeReason last_change_reason_{};

@@ -114,7 +114,7 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
       connection.is_streaming || !connection.unacknowledged_sizes.empty()) {
     return;
   }
-  constexpr Duration snapshot_interval = tick_period / static_cast<int>(snapshots_per_tick_max);
+  const Duration snapshot_interval = tick_period / static_cast<int>(get_snapshots_per_tick_max(connections_.size()));
   if (snapshot_allowance_.get_balance(now) >= snapshot_interval) {
     snapshot_allowance_.spend(now, snapshot_interval);
     connection.is_streaming = true;

@@ -12,8 +12,11 @@ namespace twinrender {
 /// snapshot. Older ticks than these are beyond the prediction bound anyway.
 inline constexpr std::size_t unacknowledged_update_count_max = prediction_tick_count_max;
 inline constexpr std::size_t unacknowledged_byte_count_max = 16U << 20U;
-/// Further subscriptions wait, so that another node's failure does not delay the edges of this one.
-inline constexpr std::size_t snapshots_per_tick_max = 6;
+/// Further subscriptions wait, so that another node's failure does not delay the edges of this one. The limit
+/// rises with the connections, a third of which subscribe, so that all edges resume within 200 ms of a restart.
+constexpr std::size_t get_snapshots_per_tick_max(std::size_t connection_count) {
+  return std::max<std::size_t>(6, connection_count / 32);
+}
 
 struct FeedServerStatistics {
   std::size_t subscribed_edge_count = 0;

@@ -41,7 +41,6 @@ class ViewedCell {
   /// Appends to each view what it lacks of its marked and retained tiles. Call it after each add_changes().
   void write_changes(ByteView patches);
 
-  [[nodiscard]] CellKey get_key() const { return key_; }
   [[nodiscard]] std::span<CellView> get_views() { return views_; }
   [[nodiscard]] std::size_t get_entity_count() const { return rows_.size() - departure_count_; }
   [[nodiscard]] TileCounts count_tile_entities() const;

@@ -1,0 +1,63 @@
+# A feed for a crowd
+
+## Problem
+
+In a city of 40,000 players, a crowd of 5,000 stood on 89 servers. Six learners then carried 295 to 849 Mbit/s each,
+against 160 without it, and 30 to 55% of the city's refreshes were missed for 3 s. The arithmetic agrees: the crowd makes
+50,000 changes per second, each was sent as a whole entity of 64 bytes, and the 5x5 cells of every server there hold
+nearly all of it. That is 26 Mbit/s per server, and the total grows with the square of the crowd.
+
+## Options
+
+`feed_benchmark`, one of 12 feed nodes, servers of 56 players, positions with 5 m of noise. Single runs, side by side on a
+loaded machine, where CPU times scatter by 30%. Rates are payload in Mbit/s.
+
+| | Node, crowd of 5,000 | Its server | Node, 100,000 players and 15,000 | Its server | Feed CPU per tick |
+| --- | --- | --- | --- | --- | --- |
+| Whole entities and cells | 250 | 26 | 1,777 | 77 | 0.8, 3.6 ms |
+| Changed bytes alone | 43 | 4.2 | 253 | 12 | 1.3, 2.8 ms |
+| Tiles alone, with entities of 64 bytes | 131 | | 616 | | 1.5, 3.6 ms |
+| **Both** | 27 | 2.0 | 112 | 4.3 | 1.7, 3.7 ms |
+
+Changed bytes suffice for 5,000, and only both keep 15,000 below 200 Mbit/s. The price is CPU time without a crowd: 1.0 ms
+instead of 0.4, because a node now keeps each viewed cell's order. Tiles gain less than a session's view suggests, since a
+server's sessions lie all over its site. The synthetic crowd has four sites; more sites would gain more. A crowd on one
+spot gains nothing from tiles.
+
+Giving a node runs of four consecutive servers instead of every twelfth took the larger city's feed from 6 to 8 ms to 3 to
+4 ms, in separate runs. Flat tables and prefetching took about 15% off.
+
+Not built:
+
+- **Exact interest per entity** needs a nearest-neighbour query per session and tick, 3 to 8 ms per node. Position noise
+  would also resend about a third of the entities at each move.
+- **A relay per site** adds a hop and a failure mode, and a crowd site's relay would send over 100 Mbit/s.
+- **Followers as feed nodes.** Each already relays 80 Mbit/s of log to three learners, and 206 in the larger city. There
+  the log, not the feed, is the limit: the leader sends 274 Mbit/s.
+
+## The state hash
+
+An edge no longer holds whole cells, so the hash covers the visible entities. Hashing each with four multiplications
+added 0.8 to 1.6 µs to a query, about 5% of a frame. Summing their words and hashing the sums added 0.3 µs without a crowd,
+and 1.1 µs with one in a noisier run. That includes loading entities which the renderer reads next.
+
+## Changes of the feed node
+
+Without faults, a city's edges changed their node 75 to 541 times per run. Those runs logged no cause, so these come
+from the code:
+
+- A node's stall of 70 ms moved all its edges, even if it resumed first, and each returned later.
+- After an edge's own stall, the ping in flight was overdue, while a standby without one counted as responsive.
+- At the start, an edge took another node if two answered before the preferred one had connected.
+
+A longer timeout would lengthen every real failover. Instead a standby supplies ticks at once, and replaces the node only
+after 250 ms. Such a stall still costs one snapshot per edge.
+A first version dropped the standby at the node's recovery, so a node that stalled repeatedly was never left.
+
+On real processes, with 24 edges and pauses of 80 to 100 ms of four learners, two voters and eight edges, changes fell
+from 51 to 0 and further snapshots from 51 to 24 (one run each, with that first version).
+
+Periodic snapshots were the wrong guess: with 40,000 sessions, only the last part took over 1.5 ms of CPU time, at 2 to 3 ms.
+
+The smaller feed exposed two costs that grow with the lag. On a link with half the needed rate, the largest lag was 3,350
+ms. It fell to 2,367 ms without failover pings behind queued updates, and to 1,383 ms with compact unconfirmed ticks.
