@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(twinrender VERSION 0.2.0 LANGUAGES C CXX)
 
+option(TWINRENDER_CLIENT_ONLY "Build and install only the client library, without the server's dependencies" OFF)
 option(TWINRENDER_BUILD_TESTS "Build the tests and benchmarks" ON)
 set(TWINRENDER_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
@@ -26,6 +27,14 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
+
+if(TWINRENDER_CLIENT_ONLY)
+  foreach(module protocol runtime imaging video client sdk)
+    add_subdirectory(src/${module})
+  endforeach()
+  include(cmake/install.cmake)
+  return()
+endif()
 
 twinrender_add_subdirectories(src)
 include(cmake/layering.cmake)

@@ -2,14 +2,18 @@
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-install(TARGETS twinrender COMPONENT program)
-install(FILES packaging/cluster.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT program)
-install(FILES packaging/twinrender-edge@.service packaging/twinrender-logic@.service
-  DESTINATION lib/systemd/system COMPONENT program)
-install(FILES packaging/common.conf DESTINATION lib/systemd/system/twinrender-.service.d COMPONENT program)
-install(FILES packaging/30-twinrender.conf DESTINATION lib/sysctl.d COMPONENT program)
+set(library_names client)
+if(NOT TWINRENDER_CLIENT_ONLY)
+  list(APPEND library_names server)
+  install(TARGETS twinrender COMPONENT program)
+  install(FILES packaging/cluster.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT program)
+  install(FILES packaging/twinrender-edge@.service packaging/twinrender-logic@.service
+    DESTINATION lib/systemd/system COMPONENT program)
+  install(FILES packaging/common.conf DESTINATION lib/systemd/system/twinrender-.service.d COMPONENT program)
+  install(FILES packaging/30-twinrender.conf DESTINATION lib/sysctl.d COMPONENT program)
+endif()
 
-foreach(name client server)
+foreach(name ${library_names})
   install(TARGETS twinrender_${name}_shared EXPORT twinrender
     LIBRARY COMPONENT ${name} NAMELINK_COMPONENT development
     INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})

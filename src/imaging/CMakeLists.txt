@@ -6,5 +6,7 @@ target_include_directories(twinrender_imaging PUBLIC
 target_link_libraries(twinrender_imaging PRIVATE PkgConfig::lz4 hwy::hwy)
 target_compile_definitions(twinrender_imaging PRIVATE ${TWINRENDER_HIGHWAY_DEFINITIONS})
 
-add_library(twinrender_pictures STATIC rgb_image.cpp)
-target_link_libraries(twinrender_pictures PUBLIC twinrender_imaging PRIVATE PNG::PNG)
+if(NOT TWINRENDER_CLIENT_ONLY)
+  add_library(twinrender_pictures STATIC rgb_image.cpp)
+  target_link_libraries(twinrender_pictures PUBLIC twinrender_imaging PRIVATE PNG::PNG)
+endif()

@@ -1,2 +1,3 @@
-twinrender_add_shared_library(client application_decoder.cpp c_api.cpp settings_conversion.cpp threaded_client.cpp)
-target_link_libraries(twinrender_client_shared PRIVATE twinrender_client twinrender_udp Threads::Threads)
+twinrender_add_shared_library(client application_decoder.cpp c_api.cpp linux_client_socket.cpp settings_conversion.cpp
+  threaded_client.cpp)
+target_link_libraries(twinrender_client_shared PRIVATE twinrender_client twinrender_system Threads::Threads)

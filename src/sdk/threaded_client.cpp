@@ -1,13 +1,10 @@
 #include "sdk/threaded_client.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <poll.h>
-#include <sys/eventfd.h>
-#include <unistd.h>
 
 #include <utility>
 
-#include "runtime/address_text.h"
+#include "protocol/datagram.h"
 
 namespace twinrender {
 namespace {
@@ -19,39 +16,11 @@ constexpr std::size_t receive_count_max = 64;
 /// Bounds the delay after a step of the application's clock.
 constexpr Duration sleep_time_max = 100ms;
 
-/// The socket is dual-stack whatever the first sites are, since the site list changes.
-std::unique_ptr<UdpSocket> open_socket(const Address& first_site) {
-  constexpr UdpOptions options{.is_offload_enabled = false};
-  try {
-    return std::make_unique<UdpSocket>(Address{}, options);
-  } catch (const std::system_error&) {
-    // The kernel may lack IPv6.
-    return std::make_unique<UdpSocket>(get_wildcard_address(first_site), options);
-  }
-}
-
 }  // namespace
-
-ThreadedClient::Wakeup::Wakeup() : descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  if (descriptor < 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot open an eventfd");
-  }
-}
-
-ThreadedClient::Wakeup::~Wakeup() {
-  close(descriptor);
-}
-
-void ThreadedClient::Wakeup::signal() const noexcept {
-  eventfd_write(descriptor, 1);
-}
 
 ThreadedClient::ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock,
                                bool has_video_thread)
-    : codec_(std::move(codec)),
-      clock_(std::move(clock)),
-      socket_(open_socket(settings.sites->front().address)),
-      client_(std::move(settings), *codec_, *this, random_) {
+    : codec_(std::move(codec)), clock_(std::move(clock)), client_(std::move(settings), *codec_, *this, random_) {
   client_.defer_video_work();
   if (has_video_thread) {
     video_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_video_thread(stop_token); });
@@ -61,7 +30,7 @@ ThreadedClient::ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCo
 
 ThreadedClient::~ThreadedClient() {
   network_thread_.request_stop();
-  wakeup_.signal();
+  socket_->interrupt_wait();
   network_thread_.join();
 }
 
@@ -98,7 +67,7 @@ void ThreadedClient::run_video_thread(const std::stop_token& stop_token) noexcep
       client_.run_video_work(run_unlocked);
       client_.record_video_work_time(read_clock() - start_time);
       if (!outbox_.empty()) {
-        wakeup_.signal();
+        socket_->interrupt_wait();
       }
     }
   } catch (...) {
@@ -118,27 +87,28 @@ Duration ThreadedClient::send_due_datagrams(bool should_close) {
     return deadline_ - now;
   });
   for (const QueuedDatagrams& queued : outbox) {
-    socket_->send_segments(queued.destination, queued.data, queued.segment_size);
+    for (ByteView data = queued.data; !data.empty();) {
+      const ByteView datagram = data.first(std::min(data.size(), queued.segment_size));
+      socket_->send_datagram(queued.destination, datagram);
+      data = data.subspan(datagram.size());
+    }
   }
-  socket_->flush();
   return timeout;
 }
 
 void ThreadedClient::receive_datagrams(Duration timeout) {
-  std::array<pollfd, 2> descriptors{{{socket_->get_descriptor(), POLLIN}, {wakeup_.descriptor, POLLIN}}};
-  const timespec timeout_specification{.tv_nsec = timeout.count()};
-  ppoll(descriptors.data(), descriptors.size(), &timeout_specification, nullptr);
-  if (eventfd_t count = 0; descriptors[1].revents != 0) {
-    eventfd_read(wakeup_.descriptor, &count);
+  socket_->wait_for_datagram(timeout);
+  std::array<std::uint8_t, datagram_size_max> buffer{};
+  for (std::size_t count = 0; count < receive_count_max; ++count) {
+    const std::optional<std::size_t> size = socket_->receive_datagram(buffer);
+    if (!size) {
+      return;
+    }
+    run_locked([&](Client& client, TimePoint now) {
+      client.handle_datagram(now, MutableByteView(buffer).first(*size));
+      return true;
+    });
   }
-  socket_->receive(
-      [&](const Address& /*source*/, MutableByteView datagram) {
-        run_locked([&](Client& client, TimePoint now) {
-          client.handle_datagram(now, datagram);
-          return true;
-        });
-      },
-      receive_count_max);
 }
 
 }  // namespace twinrender

@@ -6,7 +6,7 @@
 
 #include "client/client.h"
 #include "runtime/system_random.h"
-#include "runtime/udp_socket.h"
+#include "sdk/client_socket.h"
 
 namespace twinrender {
 
@@ -37,7 +37,7 @@ class ThreadedClient final : private DatagramSender {
       if (std::this_thread::get_id() != network_thread_id_ &&
           (!outbox_.empty() || client_.get_deadline() < deadline_)) {
         lock.unlock();
-        wakeup_.signal();
+        socket_->interrupt_wait();
       }
       return result;
     } catch (...) {
@@ -53,16 +53,6 @@ class ThreadedClient final : private DatagramSender {
     std::size_t segment_size = 0;
   };
 
-  /// An eventfd.
-  struct Wakeup {
-    Wakeup();
-    Wakeup(const Wakeup&) = delete;
-    ~Wakeup();
-    void signal() const noexcept;
-
-    int descriptor;
-  };
-
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   /// Never decreases, even if the clock does.
   TimePoint read_clock() { return now_ = std::max(now_, clock_()); }
@@ -75,8 +65,7 @@ class ThreadedClient final : private DatagramSender {
   std::unique_ptr<StreamCodec> codec_;
   Clock clock_;
   SystemRandom random_;
-  std::unique_ptr<UdpSocket> socket_;
-  Wakeup wakeup_;
+  std::unique_ptr<ClientSocket> socket_ = open_client_socket();
 
   /// Guards the members from here to network_thread_id_.
   std::mutex mutex_;

@@ -22,4 +22,6 @@ if(NOT TWINRENDER_SANITIZERS)
   add_test(NAME sdk.installed_desktop_client
     COMMAND xvfb-run --auto-servernum ${CMAKE_CURRENT_SOURCE_DIR}/desktop_client_test.sh ${PROJECT_BINARY_DIR})
   set_tests_properties(sdk.installed_package sdk.installed_desktop_client PROPERTIES TIMEOUT 900 PROCESSORS 2)
+  add_test(NAME sdk.aarch64_client COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/aarch64_client_test.sh $<TARGET_FILE:twinrender>)
+  set_tests_properties(sdk.aarch64_client PROPERTIES TIMEOUT 1800 PROCESSORS 4)
 endif()
