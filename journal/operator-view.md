@@ -32,3 +32,21 @@ new field in the replicated state, and an empty world has nothing to lose.
 The HTTP library reads a body before it calls the handler that checked the secret, and its size limit ignores chunked
 and compressed bodies. Raising that limit to a backup's size would have let anyone send 512 MiB. The secret is now
 checked before routing, and each endpoint counts its decoded bytes.
+
+## What players see
+
+The freeze tile counted only handovers, over the edges' lifetime, so it showed 100% while all players were frozen for 8 s.
+Clients now report each freeze when it ends. Reporting during a freeze was rejected, since the path that would carry the
+report is usually the one that failed. A freeze that does not end has a missing feed as its usual cause, and the edge knows
+that by itself, so it is a separate gauge. Players whose edge has died appear only once they have recovered.
+
+A lost majority is no node's condition: each survivor knows only that it has no leader. `status` and the dashboard derive it
+from all replies, and only if no edge has a feed, since an admin address can be unreachable while its node runs.
+
+A site has no name, so commands take any of its servers. `slow` is a condition and no state, because such a server still serves.
+
+## Certificates and wrong clocks
+
+`keys renew` with a clock 3 days ahead installed certificates that no node accepted yet. A refusal at the reload alone would
+leave those files for the next restart, and comparing clocks first fails when the nodes are unreachable. The start of validity
+protects nothing here, so it is now 1970. A reload still refuses a certificate that is not valid by the node's clock.

@@ -45,3 +45,11 @@ missed the guard on missed refreshes (0.063% and 0.070% against 0.05%), with the
 The machine does not run systemd, so the units were never started. `systemd-analyze verify` passes and
 `systemd-analyze security` rates them 1.8. Their commands ran by hand as the service user, and the 60 system calls that
 `strace` saw in an idle logic node and edge are all in `@system-service`.
+
+## The client alone, and aarch64
+
+The client linked the server's socket, with its batching, offload and BPF steering, for two datagrams per tick. It now has
+four functions of its own. Asio would be portable, but needs a timer and two more system calls for each precise wait.
+Highway's SVE vectors have no operators, so only NEON is compiled. The test unpacks Debian's arm64 packages instead of adding
+an architecture to the system, which would tie the versions of the host's libraries to them. It takes about 4 CPU-minutes to
+compile and 7 s to play.

@@ -66,7 +66,7 @@ groups:
 
       - alert: TwinrenderHandoversFreeze
         expr: >-
-          sum(rate(twinrender_edge_handover_freeze_seconds_bucket{le="0.015"}[5m]))
+          sum(rate(twinrender_edge_handover_freeze_seconds_bucket{le=~"0|0.0"}[5m]))
           / sum(rate(twinrender_edge_handover_freeze_seconds_count[5m])) < 0.99
           and sum(increase(twinrender_edge_handover_freeze_seconds_count[5m])) >= 100
         for: 5m
@@ -75,3 +75,31 @@ groups:
         annotations:
           summary: "More than 1% of the handovers miss a refresh"
           description: "Check the load, feed lag and socket drops of the edges."
+
+      - alert: TwinrenderRefreshesMissed
+        expr: >-
+          sum(rate(twinrender_edge_missed_refreshes_total[5m]))
+          > 0.005 * sum(rate(twinrender_edge_rendered_frames_total[5m]))
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Players miss more than 0.5% of their refreshes"
+          description: "The label cause of twinrender_edge_missed_refreshes_total says why."
+
+      - alert: TwinrenderSessionsFrozen
+        expr: sum(twinrender_edge_frozen_sessions) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} players have no picture, because their edges have no feed"
+          description: "`twinrender status` shows the logic tier and each edge's feed lag."
+
+      - alert: TwinrenderRenderersFail
+        expr: rate(twinrender_edge_renderer_failures_total[5m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "Renderers or encoders on {{ $labels.instance }} throw exceptions"
+          description: "The events renderer_failed in its log have the messages."

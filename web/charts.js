@@ -81,12 +81,32 @@ function drawTimeline(container, series, { durationS, timesS, bands = [], format
   plot.addYAxis(findMaximum(series.flatMap(({ values }) => values)), 1);
   plot.addXAxis(formatTime);
   plot.addBands(bands);
+  const times = timesS ?? series[0].values.map((_, index, values) => (index + 0.5) * durationS / values.length);
   for (const { color, values } of series.toReversed()) {
-    const getTime = (index) => timesS?.[index] ?? (index + 0.5) * durationS / values.length;
-    const points = values.map((value, index) => `${plot.scaleX(getTime(index))},${plot.scaleY(value)}`);
+    const points = values.map((value, index) => `${plot.scaleX(times[index])},${plot.scaleY(value)}`);
     plot.addShape("polyline", { class: `series ${color}`, points: points.join(" ") });
   }
   container.append(createLegend(series));
+  addReadout(container, plot, series, times, formatTime);
+}
+
+// The legend shows the values nearest to the pointer, whose position outlasts a redraw.
+function addReadout(container, plot, series, times, formatTime) {
+  const cursor = plot.svg.appendChild(createSvg("path", { class: "limit muted" }));
+  const drawReadout = (clientX) => {
+    container.readoutClientX = clientX;
+    const distances = times.map((time) => Math.abs(plot.scaleX(time) + plot.svg.getBoundingClientRect().x - clientX));
+    const index = distances.indexOf(-findMaximum(distances.map((distance) => -distance)));
+    cursor.setAttribute("d", index < 0 ? "" : `M${plot.scaleX(times[index])} ${plot.top}V${plot.bottom}`);
+    container.lastChild.replaceWith(createLegend(index < 0 ? series : [
+      { label: formatTime(Math.floor(times[index])), color: "" },
+      ...series.map(({ label, color, values }) => ({ label: `${label}: ${formatNumber(values[index])}`, color }))]));
+  };
+  container.onpointerdown = container.onpointermove = (event) => drawReadout(event.clientX);
+  container.onmouseleave = () => drawReadout(NaN);
+  if (Number.isFinite(container.readoutClientX)) {
+    drawReadout(container.readoutClientX);
+  }
 }
 
 // bins: [[milliseconds, count]] in ascending order. Values above limitMs get the failure color.

@@ -3,10 +3,19 @@
 const clusterPollIntervalMs = 1000;
 const playerPollIntervalMs = 33;
 const requestTimeoutMs = 5000;
-const historyDurationS = 100;
+const historyDurationS = 300;
+const currentDurationS = 10;
+const refreshesPerS = 60;
+const missedShareMax = 0.0005;
+const frozenHandoverShareMax = 0.01;
 const clickDistanceMax = 10;
 // In the order of the site table.
-const siteStateColors = { unreachable: "failure", "not ready": "warning", draining: "muted", ready: "success" };
+const siteStateColors = {
+  unreachable: "failure", "not ready": "failure", slow: "warning", draining: "muted", ready: "success",
+};
+const causeColors = {
+  network: "accent", edge_late: "failure", feed: "warning", reference_lost: "secondary", client_late: "muted",
+};
 const scoreLabels = {
   mean_luma_difference: ["Mean luma", "≤"],
   block_luma_difference_max: ["Block luma", "≤"],
@@ -16,7 +25,7 @@ const scoreLabels = {
 
 let cluster = null;
 let player = null;
-let knownPairTick = 0;
+let comparedPair = null;
 let projectOnMap = null;
 let mapPress = {};
 const playerMarker = createSvg("circle", { class: "player", r: 7 });
@@ -57,26 +66,71 @@ function getLoad(site) {
   return site.load ?? 0;
 }
 
+function listSamples(durationS) {
+  return cluster.history.filter(({ unix_s: time }) => time > cluster.unix_s - durationS);
+}
+
+// Returns what the players have seen in the last durationS.
+function summarizePlayers(durationS) {
+  const samples = listSamples(durationS);
+  const sumValues = (getValue) => computeSum(samples.map(getValue));
+  const sumCounts = (name) => {
+    const sums = {};
+    for (const [key, count] of samples.flatMap((sample) => Object.entries(sample[name]))) {
+      sums[key] = (sums[key] ?? 0) + count;
+    }
+    return { total: computeSum(Object.values(sums)), text: formatCounts(sums) };
+  };
+  const missed = sumCounts("missed_refresh_counts");
+  const refreshCount = refreshesPerS * sumValues((sample) => sample.session_count * sample.duration_s);
+  return {
+    missedShare: missed.total / Math.max(refreshCount, missed.total, 1), missedCauses: missed.text,
+    handoverCount: sumValues((sample) => sample.handover_count),
+    frozenHandoverCount: sumValues((sample) => sample.frozen_handover_count),
+    frozenSessionCountMax: findMaximum(samples.map((sample) => sample.frozen_session_count)),
+    recoveries: sumCounts("recovery_counts"),
+  };
+}
+
+// A tile shows the current figure, in the failure color while it is bad and in the warning color afterwards.
+function createPlayerTiles() {
+  const [current, recent] = [currentDurationS, historyDurationS].map(summarizePlayers);
+  const frozenSessionCount = cluster.history.at(-1).frozen_session_count;
+  const isFrozen = frozenSessionCount > 0 || Boolean(cluster.outage);
+  const createTile = (label, formatValue, isBad, causes = "") => ({
+    label: `${label}, ${currentDurationS} s`, value: cluster.outage ? "–" : formatValue(current),
+    note: `${historyDurationS / 60} min: ${formatValue(recent)}${causes && ` (${causes})`}`,
+    color: cluster.outage || isBad(current) ? "failure" : isBad(recent) ? "warning" : isFrozen ? "muted" : "success",
+  });
+  return [
+    { label: "Frozen without a feed, now", value: cluster.outage ? "all players" : formatNumber(frozenSessionCount),
+      note: `${historyDurationS / 60} min: up to ${formatNumber(recent.frozenSessionCountMax)} players`,
+      color: isFrozen ? "failure" : recent.frozenSessionCountMax > 0 ? "warning" : "success" },
+    createTile("Missed refreshes", ({ missedShare }) => formatNumber(100 * missedShare, "%", 3),
+      ({ missedShare }) => missedShare > missedShareMax, recent.missedCauses),
+    createTile("Frozen handovers",
+      (sums) => `${formatNumber(sums.frozenHandoverCount)} of ${formatNumber(sums.handoverCount)}`,
+      (sums) => sums.frozenHandoverCount > frozenHandoverShareMax * sums.handoverCount),
+    createTile("Recoveries", ({ recoveries }) => formatNumber(recoveries.total),
+      ({ recoveries }) => recoveries.total > 0, recent.recoveries.text),
+  ];
+}
+
 function drawClusterTiles() {
-  const { sites, logic_nodes: logicNodes, freeze_buckets: buckets, leader_id: leaderId } = cluster;
+  const { sites, logic_nodes: logicNodes, leader_id: leaderId } = cluster;
   const countSites = (state) => sites.filter((site) => site.state === state).length;
+  const slowCount = sites.filter((site) => site.is_slow).length;
   const readyNodeCount = logicNodes.filter((node) => node.is_ready).length;
-  const handoverCount = computeSum(buckets.map(({ count }) => count));
-  const frozenCount = computeSum(buckets.filter(isAboveFreezeLimit).map(({ count }) => count));
-  const latest = cluster.history.at(-1);
-  const recentRates = cluster.history.slice(-10).map((sample) => sample.handovers_per_s);
+  const rates = listSamples(currentDurationS).map((sample) => sample.handovers_per_s);
   drawTiles(getElement("tiles"), [
-    { label: "Sessions", value: formatNumber(latest.session_count),
+    ...createPlayerTiles(),
+    { label: "Sessions", value: formatNumber(cluster.history.at(-1).session_count),
       note: `${formatNumber(computeSum(sites.map((site) => site.twin_count ?? 0)))} twins` },
-    { label: "Handovers per second", value: formatNumber(computeSum(recentRates) / recentRates.length),
-      note: `${formatNumber(handoverCount)} in all` },
-    { label: `Freeze within ${freezeLimitMs} ms`,
-      value: formatNumber(Math.floor(1e4 * (1 - frozenCount / handoverCount)) / 100, "%", 2),
-      note: `${formatNumber(frozenCount)} above`,
-      color: handoverCount === 0 ? "" : frozenCount > handoverCount / 100 ? "failure" : "success" },
-    { label: "Sites ready", value: `${countSites("ready")} of ${sites.length}`,
-      note: `${countSites("unreachable")} unreachable, ${countSites("draining")} draining`,
-      color: siteStateColors[Object.keys(siteStateColors).find(countSites)] },
+    { label: "Handovers per second", value: formatNumber(computeSum(rates) / rates.length),
+      note: `${formatNumber(computeSum(cluster.freeze_buckets.map(({ count }) => count)))} in all` },
+    { label: "Servers ready", value: `${countSites("ready")} of ${sites.length}`,
+      note: `${countSites("unreachable")} unreachable, ${slowCount} slow, ${countSites("draining")} draining`,
+      color: siteStateColors[findWorstState(sites)] },
     { label: "Logic nodes ready", value: `${readyNodeCount} of ${logicNodes.length}`,
       note: leaderId ? `node ${leaderId} leads` : "no leader",
       color: !leaderId ? "failure" : readyNodeCount < logicNodes.length ? "warning" : "success" },
@@ -84,7 +138,7 @@ function drawClusterTiles() {
 }
 
 function isAboveFreezeLimit({ upper_bound_ms: bound }) {
-  return bound === null || bound > freezeLimitMs;
+  return bound === null || bound > 0;
 }
 
 function drawClusterCharts() {
@@ -92,7 +146,7 @@ function drawClusterCharts() {
     label: bucket.upper_bound_ms?.toLocaleString("en-US", { notation: "compact" }) ?? "∞",
     count: bucket.count, color: isAboveFreezeLimit(bucket) ? "failure" : "success",
   })));
-  const history = cluster.history.filter(({ unix_s: time }) => time > cluster.unix_s - historyDurationS);
+  const history = listSamples(historyDurationS);
   const options = {
     durationS: historyDurationS,
     timesS: history.map(({ unix_s: time }) => time - cluster.unix_s + historyDurationS),
@@ -102,34 +156,68 @@ function drawClusterCharts() {
     [{ label, color: "accent", values: history.map((sample) => sample[name]) }], options);
   drawSeries("handover-timeline", "handovers_per_s", "completed or cancelled");
   drawSeries("session-timeline", "session_count", "served by reachable sites");
+  drawTimeline(getElement("missed-timeline"), Object.entries(causeColors).map(([label, color]) => ({
+    label, color, values: history.map((sample) => sample.missed_refresh_counts[label] / sample.duration_s || 0),
+  })), options);
+}
+
+function listStates(site) {
+  return [site.state, ...site.is_slow ? ["slow"] : [], ...site.are_migrations_paused ? ["migrations paused"] : []];
+}
+
+function findWorstState(servers) {
+  const states = servers.flatMap(listStates);
+  return Object.keys(siteStateColors).find((state) => states.includes(state));
 }
 
 function createSiteRow(site) {
-  const state = createBadge(site.state, siteStateColors[site.state]);
-  return site.error ? [site.id, state, site.error] : [
-    site.id, site.are_migrations_paused ? [state, " ", createBadge("migrations paused", "warning")] : state,
+  const states = listStates(site).flatMap((state) => [createBadge(state, siteStateColors[state] ?? "warning"), " "])
+    .slice(0, -1);
+  return site.error ? [site.id, states, site.error] : [
+    site.id, states,
     formatNumber(100 * getLoad(site), "%", 0), `${site.instance_count} of ${site.capacity}`,
     formatNumber(100 * site.utilization, "%", 0), formatSecondsAsMs(site.feed_lag_s)];
 }
 
-// A filter is a whole id as a JSON string, or else a part of an id or the start of a state.
+function describeServers(servers) {
+  const counts = {};
+  servers.flatMap(listStates).forEach((state) => counts[state] = (counts[state] ?? 0) + 1);
+  return formatCounts(counts);
+}
+
+// A filter is an id as a JSON string, which selects all servers of its site, or else a part of an id or the start of a
+// word of a state.
+function createSiteMatcher(filter) {
+  const namedSite = cluster.sites.find((site) => filter === JSON.stringify(site.id));
+  const text = filter.toLowerCase();
+  const isStateMatch = (state) => state.startsWith(text) || (state !== "not ready" && state.includes(` ${text}`));
+  return (site) => namedSite ? getPositionKey(site) === getPositionKey(namedSite)
+    : site.id.toLowerCase().includes(text) || listStates(site).some(isStateMatch);
+}
+
 function drawSites() {
   const filter = getElement("site-filter").value.trim();
-  const isMatch = (site) => filter === JSON.stringify(site.id) || site.id.toLowerCase().includes(filter.toLowerCase()) ||
-    site.state.startsWith(filter.toLowerCase());
-  const getRank = (site) => Object.keys(siteStateColors).indexOf(site.state);
+  const isMatch = createSiteMatcher(filter);
+  const getRank = (site) => Object.keys(siteStateColors).indexOf(findWorstState([site]));
   const listedSites = cluster.sites.filter(isMatch)
     .sort((first, second) => getRank(first) - getRank(second) || getLoad(second) - getLoad(first));
-  drawTable(getElement("sites"), ["Site", "State", "Load", "Instances", "CPU", "Feed lag"],
-    listedSites.map(createSiteRow), "No site matches");
+  drawTable(getElement("sites"), ["Server", "State", "Load", "Instances", "CPU", "Feed lag"],
+    listedSites.map(createSiteRow), "No server matches");
 
-  projectOnMap = drawMap(getElement("map"), cluster.sites.map((site) => ({
-    ...site, instanceCount: site.instance_count ?? 0, load: getLoad(site), isUnreachable: Boolean(site.error),
-    color: site.state === "ready" ? undefined : site.error ? "failure" : "muted",
-    isSelected: filter ? isMatch(site) : Boolean(site.error), isHighlighted: Boolean(filter) && isMatch(site),
-    description: site.error ?? `${site.state}, ${site.instance_count} of ${site.capacity} instances`,
-  })), cluster.flows, [
-    { label: "not ready or draining", color: "muted" }, { label: "✕ unreachable", color: "failure" },
+  projectOnMap = drawMap(getElement("map"), groupByPosition(cluster.sites).map((servers) => {
+    const state = findWorstState(servers);
+    const instanceCount = computeSum(servers.map((server) => server.instance_count ?? 0));
+    return {
+      ...servers[0], servers, instanceCount, load: findMaximum(servers.map(getLoad)),
+      isUnreachable: servers.every((server) => server.error),
+      color: state === "ready" ? undefined : siteStateColors[state],
+      isSelected: filter ? servers.some(isMatch) : state !== "ready",
+      isHighlighted: Boolean(filter) && servers.some(isMatch),
+      description: `${describeServers(servers)}; ${instanceCount} instances`,
+    };
+  }), cluster.flows, [
+    { label: "a server drains", color: "muted" }, { label: "is slow", color: "warning" },
+    { label: "is not ready or unreachable (✕: all)", color: "failure" },
     ...player ? [{ label: "demo player", color: "secondary" }] : []]);
   drawPlayerMarker();
 }
@@ -175,13 +263,18 @@ function drawCluster() {
   getElement("update-time").textContent = `Updated ${new Date(1000 * cluster.unix_s).toLocaleTimeString("en-GB")}`;
   drawClusterTiles();
   drawConditions();
+  if (comparedPair) {
+    drawPair(comparedPair);
+  }
   drawSites();
   drawClusterCharts();
   drawTable(getElement("logic"), ["Node", "State", "Role", "Term", "Tick", "Edges", "Rules", "Commit p99"],
     cluster.logic_nodes.map(createLogicRow));
-  drawTable(getElement("attempts"),
-    ["Time", "Kind", "From", "To", "Outcome", "Reason", "Freeze", "Switch after", "SSIM", "Session"],
-    cluster.attempts.map(createAttemptRow), "None yet");
+  for (const name of ["incidents", "attempts"]) {
+    drawTable(getElement(name),
+      ["Time", "Kind", "From", "To", "Outcome", "Reason", "Freeze", "Switch after", "SSIM", "Session"],
+      cluster[name].map(createAttemptRow), "None yet");
+  }
 }
 
 function drawPlayerMarker() {
@@ -220,7 +313,7 @@ function describeTap(tap) {
 }
 
 async function pollPlayer() {
-  player = await sendRequest(`api/player?known_pair_tick=${knownPairTick}`);
+  player = await sendRequest(`api/player?known_pair_tick=${comparedPair?.tick ?? 0}`);
   getElement("player-phase").replaceChildren(
     createBadge(player.phase, player.error ? "failure" : player.phase === "playing" ? "success" : "accent"));
   getElement("displayed-frame").classList.toggle("stale", player.phase === "no frames");
@@ -228,7 +321,7 @@ async function pollPlayer() {
     showFrame("displayed", player.displayed_png, `Displayed: ${player.site_id}, tick ${formatNumber(player.tick)}`);
   }
   if (player.pair) {
-    knownPairTick = player.pair.tick;
+    comparedPair = player.pair;
     drawPair(player.pair);
   }
   getElement("tap-status").textContent = player.error ?? describeTap(player.tap);
@@ -238,7 +331,7 @@ async function pollPlayer() {
 async function pollCluster() {
   cluster = await sendRequest("api/cluster");
   getElement("content").classList.remove("stale");
-  showError(cluster.error);
+  showError(`${cluster.outage} ${cluster.error}`.trim());
   drawCluster();
 }
 

@@ -1,8 +1,6 @@
 // Builds the elements of both pages. Strings only ever become text nodes and attribute values, never markup.
 "use strict";
 
-const freezeLimitMs = 15;
-
 function getElement(id) {
   return document.getElementById(id);
 }
@@ -35,6 +33,12 @@ function findMaximum(values) {
 
 function formatNumber(value, unit = "", digitCount = 1) {
   return Number.isFinite(value) ? value.toLocaleString("en-US", { maximumFractionDigits: digitCount }) + unit : "–";
+}
+
+// Returns "feed 9, network 2", the largest count first.
+function formatCounts(counts) {
+  return Object.entries(counts).sort(([, first], [, second]) => second - first)
+    .map(([name, count]) => `${name} ${formatNumber(count)}`).join(", ");
 }
 
 function truncateText(text, characterCount) {

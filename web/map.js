@@ -14,6 +14,15 @@ function getLoadColor(load) {
   return loadLevels.find(({ limit }) => load < limit).color;
 }
 
+function getPositionKey({ latitude, longitude }) {
+  return `${latitude},${longitude}`;
+}
+
+// Returns the servers of each site.
+function groupByPosition(servers) {
+  return [...Map.groupBy(servers, getPositionKey).values()];
+}
+
 // Returns an equirectangular projection that fits every position into the map.
 function createProjection(positions, width) {
   const origin = positions[0];
@@ -48,17 +57,18 @@ function createFlow([x1, y1], [x2, y2], width, tooltip) {
 
 function createSiteMarker(site, [x, y], radius, hasLabel) {
   const arm = radius * 0.45;
+  const suffix = site.servers.length > 1 ? ` +${site.servers.length - 1}` : "";
   return createSvg("g", {
     class: `site ${site.color ?? getLoadColor(site.load)}${site.isHighlighted ? " highlighted" : ""}`,
     "data-id": site.id, transform: `translate(${x} ${y})`,
   },
-  createSvg("title", {}, `${site.id}: ${site.description}`),
+  createSvg("title", {}, `${site.id}${suffix}: ${site.description}`),
   createSvg("circle", { r: radius }),
   site.isUnreachable ? createSvg("path", { d: `M${-arm} ${-arm}L${arm} ${arm}M${-arm} ${arm}L${arm} ${-arm}` }) : [],
-  hasLabel ? createSvg("text", { y: radius + 13, "text-anchor": "middle" }, truncateText(site.id, 14)) : []);
+  hasLabel ? createSvg("text", { y: radius + 13, "text-anchor": "middle" }, truncateText(site.id, 14) + suffix) : []);
 }
 
-// sites: [{id, latitude, longitude, instanceCount, load, description, color, isUnreachable, isSelected,
+// sites: [{id, servers, latitude, longitude, instanceCount, load, description, color, isUnreachable, isSelected,
 // isHighlighted}], where color overrides that of the load. flows: [{source_site_id, destination_site_id, count}].
 // Returns the projection's function.
 function drawMap(container, sites, flows, extraLegend = []) {
@@ -68,11 +78,14 @@ function drawMap(container, sites, flows, extraLegend = []) {
   }
   const width = container.clientWidth;
   const { project, pixelsPerMeter } = createProjection(sites, width);
-  const points = new Map(sites.map((site) => [site.id, project(site)]));
+  const points = new Map(sites.flatMap((site) => site.servers.map(({ id }) => [id, project(site)])));
   const radiusMax = Math.max(3, Math.min(22, 0.3 * Math.min(width, mapHeight) / Math.sqrt(sites.length)));
-  const flowCountMax = findMaximum(flows.map(({ count }) => count));
-  const flowPaths = flows
-    .filter((flow) => points.has(flow.source_site_id) && points.has(flow.destination_site_id))
+  const getEndpoints = (flow) => [flow.source_site_id, flow.destination_site_id].map((id) => points.get(id));
+  const siteFlows = [...Map.groupBy(flows, (flow) => String(getEndpoints(flow))).values()]
+    .map((group) => ({ ...group[0], count: computeSum(group.map(({ count }) => count)) }));
+  const flowCountMax = findMaximum(siteFlows.map(({ count }) => count));
+  const flowPaths = siteFlows
+    .filter((flow) => getEndpoints(flow).every(Boolean))
     .map(({ source_site_id: source, destination_site_id: destination, count }) =>
       createFlow(points.get(source), points.get(destination), 1 + radiusMax / 6 * count / flowCountMax,
         `${source} → ${destination}: ${count}`));

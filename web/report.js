@@ -1,7 +1,14 @@
 // The report page. report is the content of report.json.
 
-const { report, sites, flows } = JSON.parse(getElement("data").textContent);
+const { report, sites, flows, link_events: linkEvents } = JSON.parse(getElement("data").textContent);
 const heatmapRowCountMax = 24;
+const freezeLimitMs = 15;
+const events = [
+  ...report.faults.map((fault) => ({
+    ...fault, start_s: fault.start_us / 1e6, end_s: (fault.end_us ?? Infinity) / 1e6, color: "failure",
+  })),
+  ...linkEvents.map((event) => ({ ...event, color: "secondary" })),
+].sort((first, second) => first.start_s - second.start_s);
 
 function getPeakLoad(site) {
   return Math.max(findMaximum(site.loads), 0);
@@ -18,12 +25,24 @@ function drawVerdict() {
   for (const [guards, conditions] of [[report.guards, "the reference link"],
     [report.real_conditions_guards, "real conditions"]]) {
     const missedCount = Object.values(guards).filter((guard) => !guard.has_passed).length;
-    if (missedCount > 0) {
+    // No guard applies to a run with faults.
+    if (missedCount > 0 && report.faults.length === 0) {
       banners.push(createBanner("warning",
         `${missedCount} of ${Object.keys(guards).length} guards for ${conditions} did not pass.`));
     }
   }
   getElement("verdict").replaceChildren(...banners);
+}
+
+function createGapTile() {
+  const gapsMs = report.timelines.gap_max_ms;
+  const gapMs = findMaximum(gapsMs);
+  const second = gapsMs.indexOf(gapMs);
+  const names = events
+    .filter((event) => event.start_s <= second + 1 + gapMs / 1000 && event.end_s >= second - gapMs / 1000)
+    .map((event) => event.action);
+  return { label: "Longest gap between frames", value: formatNumber(gapMs, " ms", 0),
+    note: [`at ${second} s`, ...new Set(names)].join("; ") };
 }
 
 function drawSummary() {
@@ -44,12 +63,17 @@ function drawSummary() {
     { label: "Overlap p99", value: formatMs("overlap_p99_ms"), note: `p50 ${formatMs("overlap_p50_ms")}` },
     { label: "Tap latency p99", value: formatMs("tap_latency_p99_ms"), note: `p50 ${formatMs("tap_latency_p50_ms")}` },
     { label: "Pose age p99", value: formatMs("pose_age_p99_ms"), note: `p50 ${formatMs("pose_age_p50_ms")}` },
-    { label: "Recoveries", value: formatNumber(report.recovery_count), note: `longest ${formatMs("recovery_max_ms")}` },
+    { label: "Recoveries", value: formatNumber(computeSum(Object.values(report.attempts.recovery?.completed ?? {}))),
+      note: `ungated switches. Edge faults made ${report.recovery_count} gaps, up to ${formatMs("recovery_max_ms")}` },
+    { label: "Missed refreshes", value: formatNumber(computeSum(Object.values(report.freezes.missed_refreshes))),
+      note: formatCounts(report.freezes.missed_refreshes) },
+    createGapTile(),
   ]);
 }
 
 function createGuardRow([name, { value, min, max, has_passed: hasPassed }]) {
-  const result = value === null ? ["not measured", "muted"] : hasPassed ? ["pass", "success"] : ["fail", "failure"];
+  const miss = report.faults.length > 0 ? ["does not apply", "muted"] : ["fail", "failure"];
+  const result = value === null ? ["not measured", "muted"] : hasPassed ? ["pass", "success"] : miss;
   return [name, createBadge(...result), formatNumber(value, "", 3), max === undefined ? `≥ ${min}` : `≤ ${max}`];
 }
 
@@ -62,11 +86,18 @@ function drawTables() {
     Object.entries(report.attempts).flatMap(([kind, outcomes]) =>
       Object.entries(outcomes).flatMap(([outcome, reasons]) =>
         Object.entries(reasons).map(([reason, count]) => [kind, outcome, reason, formatNumber(count)]))));
-  getElement("fault-card").hidden = report.faults.length === 0;
-  drawTable(getElement("faults"), ["Number", "Action", "Target", "Start", "End"], report.faults.map((fault, index) => [
-    index + 1, fault.action, fault.target, formatNumber(fault.start_us / 1e6, " s"),
-    formatNumber((fault.end_us ?? NaN) / 1e6, " s")]));
-  drawTable(getElement("sites"), ["Site", "Peak load", "Peak instances", "max_sessions"], busiestSites.map((site) => [
+  drawTable(getElement("freeze-figures"), ["Figure", "p99", "Population"], [
+    ["Headline", "freeze_p99_ms", "Completed handovers, without the gaps of edge faults and outages"],
+    ["With faults and outages", "freeze_with_faults_and_outages_p99_ms", "Completed handovers, with every gap"],
+    ["Nothing excluded", "freeze_nothing_excluded_p99_ms", "Also cancelled handovers and recoveries, with every gap"],
+  ].map(([label, name, population]) => [label, formatNumber(report[name], " ms"), population]));
+  drawTable(getElement("worst-freezes"), ["Freeze", "Cause", "Time", "Player", "From", "To"],
+    report.freezes.worst.map((freeze) => [formatNumber(freeze.freeze_ms, " ms"), freeze.cause,
+      formatNumber(freeze.start_s, " s"), freeze.player_id, freeze.source_site_id, freeze.destination_site_id]));
+  getElement("fault-card").hidden = events.length === 0;
+  drawTable(getElement("faults"), ["Number", "Action", "Target", "Start", "End"], events.map((event, index) => [
+    index + 1, event.action, event.target, formatNumber(event.start_s, " s"), formatNumber(event.end_s, " s")]));
+  drawTable(getElement("sites"), ["Server", "Peak load", "Peak instances", "max_sessions"], busiestSites.map((site) => [
     site.id, formatNumber(100 * getPeakLoad(site), "%", 0), formatNumber(site.peak_instance_count),
     formatNumber(site.max_sessions)]));
   drawTable(getElement("figures"), ["Figure", "Value"], Object.entries(report)
@@ -76,10 +107,8 @@ function drawTables() {
 
 function drawTimelines() {
   const { duration_s: durationS, warmup_s: warmupS } = report.scenario;
-  const bands = report.faults.map((fault, index) => ({
-    start: fault.start_us / 1e6, end: (fault.end_us ?? Infinity) / 1e6, color: "failure", label: index + 1,
-    tooltip: `${fault.action} ${fault.target}`,
-  }));
+  const bands = events.map(({ start_s: start, end_s: end, color, action, target }, index) =>
+    ({ start, end, color, label: index + 1, tooltip: `${action} ${target}` }));
   if (warmupS > 0) {
     bands.unshift({ start: 0, end: warmupS, color: "muted", label: "warm-up" });
   }
@@ -102,10 +131,11 @@ function drawCharts() {
   drawHistogram(getElement("tap-latency"), distributions.tap_latency_ms, guards.tap_latency_p99_ms.max);
   drawHistogram(getElement("pose-age"), distributions.pose_age_ms, guards.pose_age_p99_ms.max);
   drawTimelines();
-  drawMap(getElement("map"), sites.map((site) => ({
-    ...site, instanceCount: site.peak_instance_count, load: getPeakLoad(site),
-    description: `up to ${site.peak_instance_count} instances`,
-  })), flows);
+  drawMap(getElement("map"), groupByPosition(sites).map((servers) => {
+    const instanceCount = computeSum(servers.map((server) => server.peak_instance_count));
+    return { ...servers[0], servers, instanceCount, load: findMaximum(servers.map(getPeakLoad)),
+      description: `up to ${instanceCount} instances` };
+  }), flows);
   drawHeatmap(getElement("site-load"),
     busiestSites.slice(0, heatmapRowCountMax).map((site) => ({ label: site.id, values: site.loads })),
     report.scenario.duration_s);

@@ -1,6 +1,9 @@
 #include "runner/report_page.h"
 
+#include <fmt/format.h>
+
 #include "history/definitions.h"
+#include "scenario/link_keys.h"
 #include "web/page.h"
 
 namespace twinrender {
@@ -73,13 +76,49 @@ ReportJson describe_flows(const Scenario& scenario, const HistorySummary& summar
   return flows;
 }
 
+std::string describe_link_change(const LinkEvent& event) {
+  std::vector<std::string> changes;
+  for (const std::span<const LinkKey> keys : {std::span<const LinkKey>(link_keys), {further_link_keys}}) {
+    for (const auto& [member, value] : event.overrides) {
+      if (const auto key = std::ranges::find(keys, member, &LinkKey::member); key != keys.end()) {
+        const bool is_outage = member == &LinkParameters::loss_percent && value >= 100;
+        changes.push_back(is_outage ? "outage" : fmt::format("{}={}", key->name, value));
+      }
+    }
+  }
+  for (const auto& [is_set, name] : {std::pair{event.is_stall, "stall"},
+                                     {event.round_trip_trace || event.delivery_trace, "trace"},
+                                     {event.reported_position.has_value(), "reported position"}}) {
+    if (is_set) {
+      changes.emplace_back(name);
+    }
+  }
+  return fmt::format("link {}", fmt::join(changes, ", "));
+}
+
+ReportJson describe_link_events(const Scenario& scenario) {
+  const auto format_count = [](const std::optional<std::vector<std::size_t>>& indexes) {
+    return indexes ? std::to_string(indexes->size()) : "all";
+  };
+  ReportJson events = ReportJson::array();
+  for (const LinkEvent& event : scenario.link_events) {
+    events.push_back({{"action", describe_link_change(event)},
+                      {"target", fmt::format("{} players at {} servers", format_count(event.player_indexes),
+                                             format_count(event.site_indexes))},
+                      {"start_s", event.start_s},
+                      {"end_s", event.end_s}});
+  }
+  return events;
+}
+
 }  // namespace
 
 std::string build_report_page(const ReportJson& report, const Scenario& scenario, const HistorySummary& summary,
                               std::span<const SiteLoadRecord> site_loads) {
   return build_page("report", {{"report", report},
                                {"sites", describe_sites(scenario, site_loads)},
-                               {"flows", describe_flows(scenario, summary)}});
+                               {"flows", describe_flows(scenario, summary)},
+                               {"link_events", describe_link_events(scenario)}});
 }
 
 }  // namespace twinrender

@@ -12,48 +12,72 @@ namespace {
 
 constexpr Duration progress_interval = 250ms;
 
-void drain_site(const ClusterAdmin& admin, const EdgeConfig& edge, double sessions_per_s, Duration timeout) {
+/// Drains every edge of config. One that does not answer stops no other's drain, and fails the command at the end.
+void drain_edges(const ClusterConfig& config, const std::string& name, double sessions_per_s, Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  const std::string& site_id = edge.settings.site.id;
-  EdgeStatistics statistics =
-      admin.query_edge(edge, [&](const AdminClient& client) { client.start_drain(sessions_per_s); }).statistics;
+  const ClusterAdmin admin(config);
+  const EdgeReplies first_replies =
+      admin.query_edges([&](const AdminClient& client) { client.start_drain(sessions_per_s); });
   std::uint32_t printed_count = 0;
-  while (statistics.instance_count > 0) {
-    if (!statistics.is_draining) {
-      throw std::runtime_error(fmt::format("the drain of {} was cancelled", site_id));
+  for (EdgeReplies replies = first_replies;; replies = admin.query_edges()) {
+    std::uint32_t instance_count = 0;
+    std::uint32_t overlap_count = 0;
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      const std::optional<EdgeStatus>& status = replies[index].status;
+      if (!status || !first_replies[index].status) {
+        continue;
+      }
+      if (!status->statistics.is_draining) {
+        throw std::runtime_error(fmt::format("the drain of {} was cancelled", status->site.id));
+      }
+      instance_count += status->statistics.instance_count;
+      overlap_count += status->statistics.outgoing_overlap_count;
+    }
+    if (instance_count == 0) {
+      check_replies(first_replies);
+      check_replies(replies);
+      break;
     }
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw std::runtime_error(fmt::format("timeout: {} still has {} instances, and keeps draining until --cancel",
-                                           site_id, statistics.instance_count));
+      throw std::runtime_error(
+          fmt::format("timeout: {} still has {} instances, and keeps draining until --cancel", name, instance_count));
     }
-    if (std::exchange(printed_count, statistics.instance_count) != statistics.instance_count) {
-      fmt::print("{}: {} instances remain, {} handovers in progress\n", site_id, statistics.instance_count,
-                 statistics.outgoing_overlap_count);
+    if (std::exchange(printed_count, instance_count) != instance_count) {
+      fmt::print("{}: {} instances remain, {} handovers in progress\n", name, instance_count, overlap_count);
       std::fflush(stdout);
     }
     std::this_thread::sleep_for(progress_interval);
-    statistics = admin.query_edge(edge).statistics;
   }
-  fmt::print("{} is empty, and refuses arrivals until --cancel or a restart\n", site_id);
+  fmt::print("{} is empty, and refuses arrivals until --cancel or a restart\n", name);
 }
 
 void add_drain_command(CLI::App& app) {
-  CLI::App* drain = app.add_subcommand("drain", "Move a site's sessions away by ordinary handovers");
+  CLI::App* drain = app.add_subcommand("drain", "Move a server's or a site's sessions away by ordinary handovers");
   const CLI::Option* site = drain->add_option("site", "The site_id")->required();
-  CLI::Option* rate = drain->add_option("--rate", "Sessions per second; default: the site's drain_sessions_per_s")
+  const CLI::Option* all_servers =
+      drain->add_flag("--all-servers")->description("Include every server with the same coordinates");
+  CLI::Option* rate = drain->add_option("--rate", "Sessions per second and server; default: drain_sessions_per_s")
                           ->type_name("N")
                           ->check(CLI::Range(0.001, 1e6).description(""));
   const CLI::Option* cancel = drain->add_flag("--cancel")->description("End the drain")->excludes(rate);
   const CLI::Option* timeout = add_timeout_option(*drain, 300);
   set_config_callback(*drain, [=](const ClusterConfig& config) {
     const EdgeConfig& edge = config.get_edge(site->as<std::string>());
-    const ClusterAdmin admin(config);
+    const std::string& site_id = edge.settings.site.id;
+    ClusterConfig selection = config.select_site(site_id);
+    if (!all_servers->as<bool>()) {
+      selection.edges = {edge};
+    }
+    const std::string name = selection.edges.size() == 1
+                                 ? site_id
+                                 : fmt::format("the site of {} ({} servers)", site_id, selection.edges.size());
     install_interrupt_notice();
     if (cancel->as<bool>()) {
-      admin.query_edge(edge, &AdminClient::cancel_drain);
-      fmt::print("{} accepts arrivals\n", edge.settings.site.id);
+      check_replies(ClusterAdmin(selection).query_edges(&AdminClient::cancel_drain));
+      fmt::print("{} accepts arrivals\n", name);
     } else {
-      drain_site(admin, edge, rate->empty() ? edge.drain_sessions_per_s : rate->as<double>(), get_timeout(timeout));
+      drain_edges(selection, name, rate->empty() ? edge.drain_sessions_per_s : rate->as<double>(),
+                  get_timeout(timeout));
     }
   });
 }

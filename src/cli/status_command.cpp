@@ -80,6 +80,50 @@ void print_replies(const Row& header, const auto& nodes, const auto& replies) {
   print_table(rows);
 }
 
+/// The sums over the servers of one site.
+struct SiteTotals {
+  std::string first_server_id;
+  std::map<std::string_view, std::size_t> state_counts;
+  std::size_t slow_count = 0;
+  std::size_t instance_count = 0;
+  std::size_t capacity = 0;
+  double load_max = 0;
+
+  void add_server(const std::optional<EdgeStatus>& status) {
+    ++state_counts[status ? status->get_state_name() : "unreachable"];
+    if (status) {
+      slow_count += status->statistics.slow_cause.empty() ? 0 : 1;
+      instance_count += status->statistics.instance_count;
+      capacity += status->is_ready() ? status->statistics.capacity : 0;
+      load_max = std::max(load_max, status->get_load());
+    }
+  }
+};
+
+void print_sites(const ClusterConfig& config, const EdgeReplies& replies) {
+  std::vector<SiteTotals> sites;
+  std::map<std::pair<double, double>, std::size_t> site_indexes;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const SiteDescriptor& server = config.edges[index].settings.site;
+    const auto [entry, is_new] =
+        site_indexes.try_emplace({server.position.latitude, server.position.longitude}, sites.size());
+    if (is_new) {
+      sites.push_back({server.id});
+    }
+    sites[entry->second].add_server(replies[index].status);
+  }
+  std::vector<Row> rows{{"SITE OF", "INSTANCES", "READY CAPACITY", "HIGHEST LOAD", "SLOW", "SERVERS"}};
+  for (const SiteTotals& site : sites) {
+    std::string states;
+    for (const auto& [state, count] : site.state_counts) {
+      states += fmt::format("{}{} {}", states.empty() ? "" : ", ", count, state);
+    }
+    rows.push_back(make_row(site.first_server_id, site.instance_count, site.capacity, format_percent(site.load_max),
+                            site.slow_count, states));
+  }
+  print_table(rows);
+}
+
 /// The second column repeats the node's state, so that it means the same in every table.
 void append_condition_rows(std::string_view kind, const auto& replies, std::vector<Row>& rows) {
   for (const auto& [status, error] : replies) {
@@ -126,14 +170,16 @@ bool is_cluster_healthy(const LogicReplies& logic_nodes, const EdgeReplies& edge
 }
 
 /// Returns is_cluster_healthy().
-bool print_status(const ClusterConfig& config, bool is_json) {
+bool print_status(const ClusterConfig& config, bool is_json, bool is_by_site) {
   const ClusterAdmin admin(config);
   std::future<LogicReplies> pending = std::async(std::launch::async, [&] { return admin.query_logic_nodes(); });
   const EdgeReplies edges = admin.query_edges();
   const LogicReplies logic_nodes = pending.get();
+  const std::string outage = describe_outage(config, logic_nodes, edges);
   if (is_json) {
     fmt::print("{}\n", format_json({{"logic", convert_replies(config.logic_nodes, logic_nodes)},
-                                    {"edges", convert_replies(config.edges, edges)}}));
+                                    {"edges", convert_replies(config.edges, edges)},
+                                    {"outage", outage}}));
   } else {
     print_replies({"LOGIC", "STATE", "ROLE", "TERM", "TICK", "SESSIONS", "EDGES", "COMMIT P99"}, config.logic_nodes,
                   logic_nodes);
@@ -142,9 +188,18 @@ bool print_status(const ClusterConfig& config, bool is_json) {
                  format_cluster_id(leader->consensus.cluster_id));
     }
     fmt::print("\n");
-    print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS", "CPU"},
-                  config.edges, edges);
+    if (is_by_site) {
+      print_sites(config, edges);
+    } else {
+      print_replies({"SITE", "STATE", "INSTANCES", "TWINS", "CAPACITY", "LOAD", "FEED LAG", "MIGRATIONS", "CPU"},
+                    config.edges, edges);
+    }
     print_conditions(logic_nodes, edges);
+    if (!outage.empty()) {
+      // Scripts expect only tables on standard output.
+      std::fflush(stdout);
+      fmt::print(stderr, "\n{}\n", outage);
+    }
   }
   return is_cluster_healthy(logic_nodes, edges);
 }
@@ -153,9 +208,14 @@ bool print_status(const ClusterConfig& config, bool is_json) {
 
 void add_status_command(CLI::App& app, CommandContext& context) {
   CLI::App* status = app.add_subcommand("status", "Show every node. Exits with 1 if one is unreachable or not ready");
-  const CLI::Option* is_json = status->add_flag("--json")->description("Print every statistic as JSON");
-  set_config_callback(*status, [&context, is_json](const ClusterConfig& config) {
-    context.exit_status = print_status(config, is_json->as<bool>()) ? 0 : 1;
+  CLI::Option* is_json = status->add_flag("--json")->description("Print every statistic as JSON");
+  const CLI::Option* is_by_site =
+      status->add_flag("--by-site")->description("Sum the servers with equal coordinates")->excludes(is_json);
+  const CLI::Option* site =
+      status->add_option("--site", "Query only the edges with this one's coordinates")->type_name("ID");
+  set_config_callback(*status, [=, &context](const ClusterConfig& config) {
+    const ClusterConfig selection = site->empty() ? config : config.select_site(site->as<std::string>());
+    context.exit_status = print_status(selection, is_json->as<bool>(), is_by_site->as<bool>()) ? 0 : 1;
   });
 }
 

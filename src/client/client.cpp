@@ -169,8 +169,11 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
       implementation_->presenter.present_frame(now, display_time, pixels, !implementation_->is_video_work_deferred);
   implementation_->attempts.record_refresh(now);
   implementation_->outages.record_refresh(now, frame.has_value());
-  implementation_->freezes.record_refresh(display_time, implementation_->attempts.get_source(),
-                                          frame ? std::optional(frame->tick) : std::nullopt);
+  Stream* source = implementation_->attempts.get_source();
+  if (implementation_->freezes.record_refresh(display_time, source,
+                                              frame ? std::optional(frame->tick) : std::nullopt)) {
+    source->send_message(get_freeze());
+  }
   implementation_->finish_video_work();
   return frame;
 }

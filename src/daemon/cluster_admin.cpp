@@ -12,7 +12,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::size_t parallel_query_count_max = 64;
+constexpr std::size_t parallel_query_count_max = 128;
 constexpr Duration repeat_interval = 50ms;
 
 template <typename Status>
@@ -69,6 +69,30 @@ std::optional<LogicStatus> find_leader(const LogicReplies& replies) {
     }
   }
   return leader;
+}
+
+std::string describe_outage(const ClusterConfig& config, const LogicReplies& logic_replies,
+                            const EdgeReplies& edge_replies) {
+  const auto has_feed = [](const NodeReply<EdgeStatus>& reply) {
+    return reply.status && reply.status->statistics.is_ready;
+  };
+  if (find_leader(logic_replies) || std::ranges::any_of(edge_replies, has_feed)) {
+    return "";
+  }
+  std::vector<NodeId> silent_voter_ids;
+  for (std::size_t index = 0; index < logic_replies.size(); ++index) {
+    if (const LogicConfig& node = config.logic_nodes[index]; node.is_voter && !logic_replies[index].status) {
+      silent_voter_ids.push_back(node.id);
+    }
+  }
+  const std::size_t voter_count = std::ranges::count(config.logic_nodes, true, &LogicConfig::is_voter);
+  if (2 * silent_voter_ids.size() < voter_count) {
+    return "Play has stopped: no logic node leads. If this lasts, check their conditions and the network between them.";
+  }
+  return fmt::format(
+      "Play has stopped: the majority is lost, since only {} of {} voters answer. Start logic node {} on the "
+      "existing data, without --bootstrap. Play then resumes by itself.",
+      voter_count - silent_voter_ids.size(), voter_count, fmt::join(silent_voter_ids, ", "));
 }
 
 void check_replies(const EdgeReplies& replies) {

@@ -177,6 +177,13 @@ const EdgeConfig& ClusterConfig::get_edge(std::string_view site_id) const {
   return *edge;
 }
 
+ClusterConfig ClusterConfig::select_site(std::string_view site_id) const {
+  const GeoPosition position = get_edge(site_id).settings.site.position;
+  ClusterConfig selection = *this;
+  std::erase_if(selection.edges, [&](const EdgeConfig& edge) { return edge.settings.site.position != position; });
+  return selection;
+}
+
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   ClusterConfig config;
   TomlReader::read_file(path, [&](TomlReader& reader) { config = ConfigReader().read_config(reader); });

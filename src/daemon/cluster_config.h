@@ -64,6 +64,8 @@ struct ClusterConfig {
   /// Both throw InputError if there is no such node.
   [[nodiscard]] const LogicConfig& get_logic_node(NodeId id) const;
   [[nodiscard]] const EdgeConfig& get_edge(std::string_view site_id) const;
+  /// Returns a copy whose edges are those at the position of site_id. Throws like get_edge().
+  [[nodiscard]] ClusterConfig select_site(std::string_view site_id) const;
 };
 
 /// Resolves relative paths against the file's directory. Throws InputError with the file, line and cause.

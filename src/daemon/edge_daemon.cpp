@@ -19,6 +19,7 @@
 #include "protocol/errors.h"
 #include "runtime/system_random.h"
 #include "video/scaled_game.h"
+#include "video/stream_codecs.h"
 
 namespace twinrender {
 namespace {
@@ -66,6 +67,7 @@ class EdgeDaemon {
       : cluster_(cluster),
         config_(config),
         settings_(make_settings(cluster, config)),
+        is_codec_lossless_(create_game_codec(game, settings_.codec_name)->is_lossless()),
         recorder_(config.load_log_path),
         host_monitor_(resolve_address(config.get_bind_address())),
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
@@ -104,7 +106,8 @@ class EdgeDaemon {
     const UdpSocket& socket = workers_.front().get_socket();
     for (const auto& [resource, message] : list_resource_warnings(
              settings_,
-             {socket.get_buffer_size(), measure_core_count(), find_link_mbit_per_s(socket.get_local_address())})) {
+             {socket.get_buffer_size(), measure_core_count(), find_link_mbit_per_s(socket.get_local_address())},
+             is_codec_lossless_)) {
       log_.log_event("resource_warning", {{"resource", resource}, {"message", message}});
     }
   }
@@ -128,8 +131,12 @@ class EdgeDaemon {
 
   void send_report(TimePoint now) {
     report_time_ = now + report_interval;
-    EdgeReport report{get_unix_time<std::chrono::microseconds>(), node_.take_load_sample(now),
-                      node_.get_statistics().is_ready, node_.take_reported_attempts(), node_.take_renderer_failures()};
+    EdgeReport report{get_unix_time<std::chrono::microseconds>(),
+                      node_.take_load_sample(now),
+                      node_.get_statistics().is_ready,
+                      node_.take_reported_attempts(),
+                      node_.take_renderer_failures(),
+                      node_.take_reported_freezes()};
     log_.post_task([this, report = std::move(report)] { recorder_.record_report(report, log_); });
     log_.post_task([this] { host_monitor_.reload_core_count(); });
   }
@@ -228,6 +235,7 @@ class EdgeDaemon {
   const ClusterConfig& cluster_;
   const EdgeConfig& config_;
   EdgeSettings settings_;
+  bool is_codec_lossless_;
   // The tasks of log_ use the next three members until its destructor returns.
   EdgeRecorder recorder_;
   HostMonitor host_monitor_;

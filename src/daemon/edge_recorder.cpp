@@ -37,6 +37,9 @@ void EdgeRecorder::record_report(const EdgeReport& report, const EventLog& log) 
     metrics_.record_attempt(attempt.summary);
     log.write_event("attempt", attempt);
   }
+  for (const Freeze& freeze : report.freezes) {
+    metrics_.record_freeze(freeze);
+  }
   for (const RendererFailure& failure : report.renderer_failures) {
     log.write_event("renderer_failed", {{"session_id", failure.session_id.get_value()}, {"message", failure.message}});
   }
@@ -53,7 +56,7 @@ void EdgeRecorder::record_report(const EdgeReport& report, const EventLog& log) 
 void EdgeRecorder::complete_status(EdgeStatus& status) const {
   const std::scoped_lock lock(mutex_);
   status.utilization = utilization_;
-  status.handover_freeze_counts = metrics_.get_handover_freeze_counts();
+  metrics_.fill_counts(status);
   status.recent_attempts.assign(recent_attempts_.begin(), recent_attempts_.end());
 }
 

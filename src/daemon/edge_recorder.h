@@ -17,6 +17,7 @@ struct EdgeReport {
   bool is_ready = false;
   std::vector<ReportedAttempt> attempts;
   std::vector<RendererFailure> renderer_failures;
+  std::vector<Freeze> freezes;
 };
 
 /// Turns an edge's reports into log lines, metrics and the load log, away from the render threads.
@@ -27,7 +28,7 @@ class EdgeRecorder {
 
   /// Runs on the thread of log.
   void record_report(const EdgeReport& report, const EventLog& log);
-  /// Thread-safe. Sets utilization, recent_attempts and handover_freeze_counts.
+  /// Thread-safe. Sets utilization, and everything that clients have reported.
   void complete_status(EdgeStatus& status) const;
   [[nodiscard]] const EdgeMetrics& get_metrics() const { return metrics_; }
 

@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 constexpr std::size_t buffer_size_per_session = 2400;
 /// The reference profile's limit of 1,600 bytes per frame, and the headers of two datagrams. Larger frames need more.
 constexpr double mbit_per_s_per_session = 0.85;
+/// Adds headers and parity to a lossy codec's bitrate.
+constexpr double lossy_overhead_factor = 1.25;
 
 std::set<std::string> list_interface_names(const Address& bind_address) {
   ifaddrs* interfaces = nullptr;
@@ -55,7 +57,8 @@ double read_cpu_quota(const fs::path& directory) {
 
 }  // namespace
 
-std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings, const HostResources& host) {
+std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings, const HostResources& host,
+                                                    bool is_codec_lossless) {
   std::vector<ResourceWarning> warnings;
   if (const std::size_t size_min = buffer_size_per_session * settings.max_sessions / settings.worker_count;
       host.socket_buffer_size < size_min) {
@@ -71,7 +74,9 @@ std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings
                             "Add cores, or lower worker_count",
                             host.core_count, settings.worker_count)});
   }
-  if (const double mbit_per_s_min = mbit_per_s_per_session * settings.max_sessions;
+  const double session_mbit_per_s =
+      is_codec_lossless ? mbit_per_s_per_session : lossy_overhead_factor * settings.bitrate_kbit_per_s / 1000;
+  if (const double mbit_per_s_min = session_mbit_per_s * settings.max_sessions;
       host.link_mbit_per_s && *host.link_mbit_per_s < mbit_per_s_min) {
     warnings.push_back(
         {"bandwidth",

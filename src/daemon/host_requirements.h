@@ -21,7 +21,8 @@ struct ResourceWarning {
 };
 
 [[nodiscard]] std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings,
-                                                                  const HostResources& host);
+                                                                  const HostResources& host,
+                                                                  bool is_codec_lossless = true);
 
 /// Returns the cores that this process's affinity and the quotas of its cgroups, v1 or v2, allow.
 [[nodiscard]] double measure_core_count(const std::filesystem::path& root = "/");

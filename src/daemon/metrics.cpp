@@ -23,6 +23,28 @@ prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::
   return prometheus::BuildHistogram().Name(prefix + name).Help(help).Register(registry).Add({}, buckets);
 }
 
+prometheus::Family<prometheus::Counter>& add_counters(prometheus::Registry& registry, const std::string& name,
+                                                      const std::string& help) {
+  return prometheus::BuildCounter().Name(prefix + name).Help(help).Register(registry);
+}
+
+NamedCounts sum_by_label(const prometheus::Family<prometheus::Counter>& counters, const std::string& label_name,
+                         const prometheus::Labels& required_labels) {
+  NamedCounts sums;
+  for (const prometheus::MetricFamily& family : counters.Collect()) {
+    for (const prometheus::ClientMetric& metric : family.metric) {
+      prometheus::Labels labels;
+      for (const auto& [name, value] : metric.label) {
+        labels[name] = value;
+      }
+      if (std::ranges::includes(labels, required_labels)) {
+        sums[labels.at(label_name)] += static_cast<std::uint64_t>(metric.counter.value);
+      }
+    }
+  }
+  return sums;
+}
+
 Buckets get_freeze_buckets() {
   Buckets buckets;
   std::ranges::transform(freeze_bucket_bounds_ms, std::back_inserter(buckets),
@@ -112,10 +134,10 @@ std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
 }
 
 EdgeMetrics::EdgeMetrics()
-    : attempts_(prometheus::BuildCounter()
-                    .Name(prefix + std::string("edge_attempts_total"))
-                    .Help("Joins, handovers and recoveries that clients reported.")
-                    .Register(registry_)),
+    : attempts_(
+          add_counters(registry_, "edge_attempts_total", "Joins, handovers and recoveries that clients reported.")),
+      missed_refreshes_(add_counters(registry_, "edge_missed_refreshes_total",
+                                     "Refreshes without a new frame, which a client reports when its freeze ends.")),
       handover_freeze_(add_histogram(registry_, "edge_handover_freeze_seconds",
                                      "Client-reported freeze of completed and cancelled handovers.",
                                      get_freeze_buckets())),
@@ -125,7 +147,16 @@ EdgeMetrics::EdgeMetrics()
                               "Client-reported time from a handover request to the twin's first frame.",
                               get_phase_buckets())),
       overlap_(add_histogram(registry_, "edge_overlap_seconds",
-                             "Client-reported time from a handover request to the switch.", get_phase_buckets())) {}
+                             "Client-reported time from a handover request to the switch.", get_phase_buckets())) {
+  // Prometheus counts no increase for the first sample of a series.
+  for (const std::string_view cause : freeze_cause_names) {
+    missed_refreshes_.Add({{"cause", std::string(cause)}});
+  }
+}
+
+void EdgeMetrics::record_freeze(const Freeze& freeze) {
+  missed_refreshes_.Add({{"cause", std::string(get_name(freeze.cause))}}).Increment(freeze.missed_refresh_count);
+}
 
 void EdgeMetrics::record_attempt(const AttemptSummary& summary) {
   attempts_
@@ -151,12 +182,13 @@ void EdgeMetrics::record_attempt(const AttemptSummary& summary) {
   }
 }
 
-FreezeCounts EdgeMetrics::get_handover_freeze_counts() const {
-  FreezeCounts counts{};
+void EdgeMetrics::fill_counts(EdgeStatus& status) const {
+  FreezeCounts& counts = status.handover_freeze_counts;
   std::ranges::transform(handover_freeze_.Collect().histogram.bucket, counts.begin(),
                          &prometheus::ClientMetric::Bucket::cumulative_count);
   std::adjacent_difference(counts.begin(), counts.end(), counts.begin());
-  return counts;
+  status.missed_refresh_counts = sum_by_label(missed_refreshes_, "cause", {});
+  status.recovery_counts = sum_by_label(attempts_, "reason", {{"kind", "recovery"}, {"outcome", "completed"}});
 }
 
 std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
@@ -174,6 +206,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
        {"edge_slow_score", statistics.slow_score, "Recent late deliveries and stalls. The edge is slow from 3.5 on."},
        {"edge_slow_periods_total", statistics.slow_period_count, "Changes from healthy to slow."},
        {"edge_instances", statistics.instance_count, "Served sessions, twins and reservations."},
+       {"edge_frozen_sessions", status.count_frozen_sessions(), "Sessions without frames for lack of a feed."},
        {"edge_reservations", statistics.twin_count, "Admitted instances that no client displays yet."},
        {"edge_incoming_overlaps", statistics.incoming_overlap_count, "Handovers in progress to this site."},
        {"edge_outgoing_overlaps", statistics.outgoing_overlap_count, "Handovers in progress from this site."},

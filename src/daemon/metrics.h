@@ -26,12 +26,15 @@ class EdgeMetrics {
  public:
   EdgeMetrics();
   void record_attempt(const AttemptSummary& summary);
-  [[nodiscard]] FreezeCounts get_handover_freeze_counts() const;
+  void record_freeze(const Freeze& freeze);
+  /// Sets handover_freeze_counts, missed_refresh_counts and recovery_counts.
+  void fill_counts(EdgeStatus& status) const;
   [[nodiscard]] std::string format_metrics(const EdgeStatus& status) const;
 
  private:
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& attempts_;
+  prometheus::Family<prometheus::Counter>& missed_refreshes_;
   prometheus::Histogram& handover_freeze_;
   prometheus::Histogram& recovery_freeze_;
   prometheus::Histogram& twin_lag_;

@@ -10,6 +10,7 @@ namespace twinrender {
 namespace {
 
 constexpr std::chrono::days certificate_warning_period{60};
+constexpr TickCount restore_notice_tick_count = 600 * ticks_per_second;
 
 std::string describe_awaited_voters(const LogicStatus& status) {
   const std::vector<NodeId>& ids = status.diagnostics.awaited_voter_ids;
@@ -86,6 +87,14 @@ std::string describe_replaced_world(const LogicStatus& status) {
                          "a restore replaced the world at tick={}, and the replaced world is not saved yet. "
                          "Run `twinrender backup --replaced FILE`",
                          tick);
+}
+
+std::string describe_recent_restore(const LogicStatus& status) {
+  const Tick tick = status.replica.last_restore_tick;
+  return tick == 0 || status.statistics.applied_tick >= tick + restore_notice_tick_count
+             ? ""
+             : fmt::format("a restore at tick={} rolled back all play since its backup. This notice lasts 10 minutes",
+                           tick);
 }
 
 std::string describe_missing_rules(const LogicStatus& status) {
@@ -165,6 +174,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},
     {"replaced_world_unsaved", false, describe_replaced_world},
+    {"world_restored", false, describe_recent_restore},
     {"rules_rollout", false, describe_rules_rollout},
     {"certificate_expiring", false, describe_certificate_expiry<LogicStatus>},
 });

@@ -54,6 +54,7 @@ struct LogicStatus {
 /// The upper bounds of the freeze histograms. One more bucket holds the longer freezes.
 inline constexpr std::array<int, 10> freeze_bucket_bounds_ms{0, 15, 20, 35, 70, 150, 250, 500, 1000, 2000};
 using FreezeCounts = std::array<std::uint64_t, freeze_bucket_bounds_ms.size() + 1>;
+using NamedCounts = std::map<std::string, std::uint64_t>;
 
 struct EdgeStatus {
   SiteDescriptor site;
@@ -77,7 +78,14 @@ struct EdgeStatus {
   std::vector<ReportedAttempt> recent_attempts;
   /// The completed and cancelled handovers that clients have reported, by bucket.
   FreezeCounts handover_freeze_counts{};
+  NamedCounts missed_refresh_counts;  ///< By FreezeCause.
+  NamedCounts recovery_counts;        ///< The completed ones, by AttemptReason.
 
+  [[nodiscard]] std::uint32_t count_sessions() const { return statistics.instance_count - statistics.twin_count; }
+  /// Their clients report nothing until frames return.
+  [[nodiscard]] std::uint32_t count_frozen_sessions() const {
+    return statistics.feed_lag > get_tick_duration(prediction_tick_count_max) ? count_sessions() : 0;
+  }
   [[nodiscard]] bool is_ready() const { return statistics.is_ready && !statistics.is_draining; }
   /// The share in use of the instances or of the CPU, whichever is higher.
   [[nodiscard]] double get_load() const {

@@ -34,8 +34,9 @@ Enum parse_enum(const std::array<std::string_view, count>& names, const nlohmann
 }
 
 template <typename Value>
-constexpr bool holds_integers =
-    std::integral<Value> || requires { requires std::integral<typename Value::value_type>; };
+constexpr bool holds_integers = std::integral<Value> || requires {
+  requires std::integral<typename Value::value_type>;
+} || std::same_as<Value, NamedCounts>;
 
 /// A missing key leaves value unchanged. The library would convert any real number to an integer, which is undefined
 /// behavior outside the integer's range.
@@ -157,7 +158,8 @@ TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draini
 TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,
                        conditions, statistics, dropped_datagram_count, connected_feed_node_ids, token_key_ids,
-                       last_expiring_tokens, recent_attempts, handover_freeze_counts)
+                       last_expiring_tokens, recent_attempts, handover_freeze_counts, missed_refresh_counts,
+                       recovery_counts)
 
 std::string format_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -11,9 +11,10 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t history_sample_count_max = 100;
+constexpr std::size_t history_sample_count_max = 300;
 constexpr std::size_t stored_attempt_count_max = 10'000;
 constexpr std::size_t shown_attempt_count_max = 12;
+constexpr std::size_t incident_count_max = 50;
 constexpr double flow_window_s = 5;
 
 json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& reply) {
@@ -31,6 +32,7 @@ json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& repl
                  {"load", reply.status->get_load()},
                  {"utilization", reply.status->utilization},
                  {"feed_lag_s", statistics.feed_lag ? json(to_seconds(*statistics.feed_lag)) : json()},
+                 {"is_slow", !statistics.slow_cause.empty()},
                  {"are_migrations_paused", statistics.are_migrations_paused}});
   return result;
 }
@@ -60,6 +62,14 @@ json describe_logic_nodes(const ClusterConfig& config, const LogicReplies& repli
   return nodes;
 }
 
+void add_increases(const NamedCounts& counts, NamedCounts previous_counts, NamedCounts& sums) {
+  for (const auto& [name, count] : counts) {
+    if (count > previous_counts[name]) {
+      sums[name] += count - previous_counts[name];
+    }
+  }
+}
+
 auto get_attempt_key(const ReportedAttempt& attempt) {
   return std::tuple(attempt.session_id, attempt.summary.epoch, attempt.summary.outcome, attempt.summary.ended_after);
 }
@@ -69,75 +79,103 @@ auto get_attempt_key(const ReportedAttempt& attempt) {
 json ClusterView::update_view(double unix_s, const ClusterConfig& config, const LogicReplies& logic_replies,
                               const EdgeReplies& edge_replies) {
   record_replies(unix_s, edge_replies);
-  json history = json::array();
-  for (const HistorySample& sample : history_) {
-    history.push_back({{"unix_s", sample.unix_s},
-                       {"session_count", sample.session_count},
-                       {"handovers_per_s", sample.handovers_per_s}});
-  }
   const LogicStatus leader = find_leader(logic_replies).value_or(LogicStatus{});
   return {{"unix_s", unix_s},
           {"leader_id", leader.id},
+          {"outage", describe_outage(config, logic_replies, edge_replies)},
           {"logic_nodes", describe_logic_nodes(config, logic_replies)},
           {"sites", describe_sites(config, edge_replies, leader.sites)},
           {"freeze_buckets", describe_freeze_buckets()},
-          {"attempts", describe_attempts()},
+          {"attempts", describe_attempts(attempts_, shown_attempt_count_max)},
+          {"incidents", describe_attempts(incidents_, incident_count_max)},
           {"flows", describe_flows(unix_s)},
-          {"history", std::move(history)}};
+          {"history", describe_history()}};
 }
 
 void ClusterView::record_replies(double unix_s, const EdgeReplies& replies) {
   HistorySample sample{unix_s};
-  std::uint64_t handover_count = 0;
   for (const auto& [status, error] : replies) {
     if (status) {
       const auto [entry, is_first_reply] = last_statuses_.try_emplace(status->site.id);
       const EdgeStatus* previous = is_first_reply ? nullptr : &entry->second;
-      handover_count += add_freeze_counts(*status, previous);
+      add_counts(*status, previous, sample);
       add_attempts(unix_s, *status, previous);
       entry->second = *status;
-      sample.session_count += status->statistics.instance_count - status->statistics.twin_count;
+      sample.session_count += status->count_sessions();
+      sample.frozen_session_count += status->count_frozen_sessions();
     }
   }
   if (!history_.empty()) {
-    sample.handovers_per_s = static_cast<double>(handover_count) / (unix_s - history_.back().unix_s);
+    sample.duration_s = unix_s - history_.back().unix_s;
   }
   history_.push_back(sample);
   if (history_.size() > history_sample_count_max) {
     history_.pop_front();
   }
   attempts_.resize(std::min(attempts_.size(), stored_attempt_count_max));
+  incidents_.resize(std::min(incidents_.size(), incident_count_max));
 }
 
-std::uint64_t ClusterView::add_freeze_counts(const EdgeStatus& status, const EdgeStatus* previous) {
+void ClusterView::add_counts(const EdgeStatus& status, const EdgeStatus* previous, HistorySample& sample) {
   const FreezeCounts& counts = status.handover_freeze_counts;
   // Only a restart lowers a counter.
   const bool is_same_process = previous != nullptr && status.cpu_seconds >= previous->cpu_seconds &&
                                std::ranges::equal(counts, previous->handover_freeze_counts, std::greater_equal());
-  std::uint64_t added_count = 0;
+  const EdgeStatus initial_status;
+  const EdgeStatus& baseline = is_same_process ? *previous : initial_status;
+  // A first reply holds counts of any age, so they enter only the histogram.
+  HistorySample discarded_sample;
+  HistorySample& sums = previous != nullptr ? sample : discarded_sample;
   for (std::size_t index = 0; index < counts.size(); ++index) {
-    const std::uint64_t increase = counts[index] - (is_same_process ? previous->handover_freeze_counts[index] : 0);
+    const std::uint64_t increase = counts[index] - baseline.handover_freeze_counts[index];
     freeze_counts_[index] += increase;
-    added_count += increase;
+    sums.handover_count += increase;
+    sums.frozen_handover_count += index > 0 ? increase : 0;
   }
-  return previous != nullptr ? added_count : 0;
+  add_increases(status.missed_refresh_counts, baseline.missed_refresh_counts, sums.missed_refresh_counts);
+  add_increases(status.recovery_counts, baseline.recovery_counts, sums.recovery_counts);
 }
 
 void ClusterView::add_attempts(double unix_s, const EdgeStatus& status, const EdgeStatus* previous) {
   for (const ReportedAttempt& attempt : status.recent_attempts) {
-    if (attempt.summary.kind == AttemptKind::join) {
+    const AttemptSummary& summary = attempt.summary;
+    if (summary.kind == AttemptKind::join ||
+        (previous != nullptr &&
+         std::ranges::count(previous->recent_attempts, get_attempt_key(attempt), get_attempt_key) > 0)) {
       continue;
     }
+    std::optional report_unix_s = unix_s;
     if (previous == nullptr) {
-      const auto report_unix_s = attempt.unix_us == 0
-                                     ? std::nullopt
-                                     : std::optional(std::min(static_cast<double>(attempt.unix_us) / 1e6, unix_s));
-      attempts_.insert(std::ranges::lower_bound(attempts_, report_unix_s, std::greater(), &TimedAttempt::unix_s),
-                       {report_unix_s, attempt});
-    } else if (std::ranges::count(previous->recent_attempts, get_attempt_key(attempt), get_attempt_key) == 0) {
-      attempts_.push_front({unix_s, attempt});
+      report_unix_s = attempt.unix_us == 0
+                          ? std::nullopt
+                          : std::optional(std::min(static_cast<double>(attempt.unix_us) / 1e6, unix_s));
+    }
+    const auto insert_attempt = [&](std::deque<TimedAttempt>& attempts) {
+      attempts.insert(std::ranges::lower_bound(attempts, report_unix_s, std::greater(), &TimedAttempt::unix_s),
+                      {report_unix_s, attempt});
+    };
+    insert_attempt(attempts_);
+    if (summary.kind == AttemptKind::recovery || summary.freeze > Duration{}) {
+      insert_attempt(incidents_);
     }
   }
+}
+
+json ClusterView::describe_history() const {
+  json history = json::array();
+  for (const HistorySample& sample : history_) {
+    history.push_back({{"unix_s", sample.unix_s},
+                       {"duration_s", sample.duration_s},
+                       {"session_count", sample.session_count},
+                       {"frozen_session_count", sample.frozen_session_count},
+                       {"handovers_per_s",
+                        sample.duration_s > 0 ? static_cast<double>(sample.handover_count) / sample.duration_s : 0},
+                       {"handover_count", sample.handover_count},
+                       {"frozen_handover_count", sample.frozen_handover_count},
+                       {"missed_refresh_counts", sample.missed_refresh_counts},
+                       {"recovery_counts", sample.recovery_counts}});
+  }
+  return history;
 }
 
 json ClusterView::describe_freeze_buckets() const {
@@ -150,14 +188,14 @@ json ClusterView::describe_freeze_buckets() const {
   return buckets;
 }
 
-json ClusterView::describe_attempts() const {
-  json attempts = json::array();
-  for (const auto& [unix_s, attempt] : attempts_ | std::views::take(shown_attempt_count_max)) {
+json ClusterView::describe_attempts(const std::deque<TimedAttempt>& attempts, std::size_t count_max) {
+  json rows = json::array();
+  for (const auto& [unix_s, attempt] : attempts | std::views::take(count_max)) {
     // A JavaScript number cannot hold a session id.
-    attempts.emplace_back(attempt).update(
+    rows.emplace_back(attempt).update(
         {{"unix_s", unix_s ? json(*unix_s) : json()}, {"session_id", std::to_string(attempt.session_id)}});
   }
-  return attempts;
+  return rows;
 }
 
 json ClusterView::describe_flows(double unix_s) const {

@@ -23,22 +23,32 @@ class ClusterView {
   struct HistorySample {
     double unix_s = 0;
     std::uint64_t session_count = 0;
-    double handovers_per_s = 0;
+    std::uint64_t frozen_session_count = 0;
+    // These count since the previous sample.
+    double duration_s = 0;
+    std::uint64_t handover_count = 0;
+    std::uint64_t frozen_handover_count = 0;
+    NamedCounts missed_refresh_counts;
+    NamedCounts recovery_counts;
   };
 
   void record_replies(double unix_s, const EdgeReplies& replies);
-  /// Returns the number of handovers since previous, which is null for a site's first reply.
-  std::uint64_t add_freeze_counts(const EdgeStatus& status, const EdgeStatus* previous);
+  /// Adds the increases since previous, which is null for a site's first reply.
+  void add_counts(const EdgeStatus& status, const EdgeStatus* previous, HistorySample& sample);
   void add_attempts(double unix_s, const EdgeStatus& status, const EdgeStatus* previous);
 
   [[nodiscard]] nlohmann::json describe_freeze_buckets() const;
-  [[nodiscard]] nlohmann::json describe_attempts() const;
+  [[nodiscard]] nlohmann::json describe_history() const;
+  [[nodiscard]] static nlohmann::json describe_attempts(const std::deque<TimedAttempt>& attempts,
+                                                        std::size_t count_max);
   [[nodiscard]] nlohmann::json describe_flows(double unix_s) const;
 
   std::map<std::string, EdgeStatus> last_statuses_;
   /// Unlike the sum over the edges, it keeps the handovers of an edge that has failed or restarted.
   FreezeCounts freeze_counts_{};
   std::deque<TimedAttempt> attempts_;  ///< Newest first.
+  /// The recoveries and the handovers with a freeze, which ordinary handovers would displace within seconds.
+  std::deque<TimedAttempt> incidents_;
   std::deque<HistorySample> history_;
 };
 

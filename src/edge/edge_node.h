@@ -54,6 +54,7 @@ class EdgeNode {
   [[nodiscard]] SiteLoadSample take_load_sample(TimePoint now);
   /// Returns the attempts that clients reported since the last call. It retains a bounded number.
   [[nodiscard]] std::vector<ReportedAttempt> take_reported_attempts() { return exchange_.reported_attempts.take_all(); }
+  [[nodiscard]] std::vector<Freeze> take_reported_freezes() { return exchange_.reported_freezes.take_all(); }
   /// Returns the first few failures since the last call.
   [[nodiscard]] std::vector<RendererFailure> take_renderer_failures() { return exchange_.renderer_failures.take_all(); }
 

@@ -19,6 +19,8 @@ constexpr Duration site_update_interval = 500ms;
 /// Each attempt report becomes a log line, so a client may send one per interval after an initial burst.
 constexpr Duration report_interval = 250ms;
 constexpr int report_burst_count = 16;
+/// A client can report no more missed refreshes than fit its time on this instance plus this.
+constexpr Duration reported_freeze_max = 60s;
 /// Only the StreamEnd carries a rejection or a failure, so each end check repeats it until the client's release.
 constexpr int end_message_count_max = 10;
 
@@ -126,6 +128,7 @@ bool RenderInstance::handle_message(TimePoint now, UplinkMessage& message) {
                  [&](const StreamRelease& release) { handle_release(release); },
                  [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
                  [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
+                 [&](const Freeze& freeze) { report_freeze(now, freeze); },
                  [&](const FrameFeedback& feedback) { encoder_->handle_feedback(feedback); },
              },
              message);
@@ -194,6 +197,14 @@ void RenderInstance::handle_release(const StreamRelease& release) {
   }
   is_released_ = true;
   record_->mark_ended();
+}
+
+void RenderInstance::report_freeze(TimePoint now, Freeze freeze) {
+  freeze_end_time_ = std::clamp(freeze_end_time_, now - reported_freeze_max, now);
+  freeze.missed_refresh_count =
+      std::min<std::int64_t>(freeze.missed_refresh_count, count_ticks(now - freeze_end_time_));
+  freeze_end_time_ += freeze.missed_refresh_count * tick_period;
+  context_.exchange.reported_freezes.push(freeze);
 }
 
 void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {

@@ -49,6 +49,7 @@ class RenderInstance {
   bool handle_inputs(TimePoint now, const InputBatch& batch);
   void handle_release(const StreamRelease& release);
   void report_attempt(TimePoint now, AttemptSummary summary);
+  void report_freeze(TimePoint now, Freeze freeze);
   /// Returns false if tick has no frame: the instance has no state for it, or is still warming up.
   bool render_frame(TimePoint now, Tick tick, Duration wait_time);
   /// Returns true if scene only advanced the renderer's temporal state.
@@ -75,6 +76,8 @@ class RenderInstance {
   /// When the last report would have been accepted without a burst.
   StallReportLimiter stall_report_limiter_;
   TimePoint report_time_ = distant_past;
+  /// The reported freezes, end to end, last until then.
+  TimePoint freeze_end_time_ = distant_past;
 
   std::uint8_t frame_rate_ = ticks_per_second;
   std::uint8_t client_clock_epoch_ = 0;

@@ -9,6 +9,7 @@
 #include "edge/edge_view.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
+#include "protocol/freeze_cause.h"
 
 namespace twinrender {
 
@@ -54,6 +55,7 @@ class WorkerExchange {
   Mailbox<Command> commands{65'536};
   Mailbox<ReportedAttempt> reported_attempts{8192};
   Mailbox<ReportedStall> reported_stalls{8192};
+  Mailbox<Freeze> reported_freezes{65'536};
   Mailbox<RendererFailure> renderer_failures{8};
 
  private:

@@ -5,6 +5,7 @@
 
 #include "protocol/datagram.h"
 #include "protocol/erasure_code.h"
+#include "protocol/freeze_cause.h"
 #include "protocol/handover.h"
 #include "protocol/incarnation.h"
 #include "protocol/stall_messages.h"
@@ -150,7 +151,7 @@ struct PathChallenge {
 };
 
 using UplinkMessage = std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge,
-                                   AttemptSummary, FrameFeedback>;
+                                   AttemptSummary, FrameFeedback, Freeze>;
 
 /// Part of every frame, and sent alone for a tick without a frame.
 struct StreamStatus {

@@ -28,6 +28,8 @@ TEST(HostRequirements, each_warning_names_the_available_and_the_needed_amount) {
                   is_warning("bandwidth", "100 Mbit/s, and max_sessions=1000 needs 850")));
   EXPECT_THAT(list_resource_warnings(settings, {1'200'000, 2, 1000}), testing::IsEmpty());
   EXPECT_THAT(list_resource_warnings(settings, {1'200'000, 2, std::nullopt}), testing::IsEmpty());
+  EXPECT_THAT(list_resource_warnings(settings, {1'200'000, 2, 1000}, false),
+              ElementsAre(is_warning("bandwidth", "needs 3750")));
 }
 
 class HostMeasurement : public testing::Test {

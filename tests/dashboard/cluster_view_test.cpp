@@ -54,11 +54,35 @@ TEST_F(ClusterViewTest, lists_each_attempt_once_and_expires_its_flow) {
   EXPECT_TRUE(view["attempts"][1]["unix_s"].is_null());
   EXPECT_EQ(view["flows"], json::array({{{"source_site_id", "b"}, {"destination_site_id", "a"}, {"count", 1}}}));
 
-  for (int update_index = 0; update_index < 200; ++update_index) {
+  for (int update_index = 0; update_index < 400; ++update_index) {
     view = update_view(status);
   }
   EXPECT_TRUE(view["flows"].empty());
-  EXPECT_EQ(view["history"].size(), 100);
+  EXPECT_EQ(view["history"].size(), 300);
+}
+
+TEST_F(ClusterViewTest, history_holds_only_the_increases_of_the_players_counts) {
+  status.missed_refresh_counts["feed"] = 100;
+  EXPECT_TRUE(update_view(status)["history"].back()["missed_refresh_counts"].empty());
+  status.missed_refresh_counts["feed"] = 130;
+  status.recovery_counts["source_silent"] = 2;
+  status.handover_freeze_counts = {5, 1};  // One refresh of a 90 Hz display is in the second bucket.
+  const json sample = update_view(status)["history"].back();
+  EXPECT_EQ(sample["missed_refresh_counts"], (json{{"feed", 30}}));
+  EXPECT_EQ(sample["recovery_counts"], (json{{"source_silent", 2}}));
+  EXPECT_EQ(sample["frozen_handover_count"], 1);
+  EXPECT_EQ(update_view(status)["history"].back()["frozen_handover_count"], 0);
+}
+
+TEST_F(ClusterViewTest, ordinary_handovers_do_not_displace_a_recovery) {
+  status.recent_attempts = {{1, {.kind = AttemptKind::recovery}}};
+  update_view(status);
+  for (std::uint64_t session_id = 2; session_id < 100; ++session_id) {
+    report_handover(session_id);
+  }
+  const json incidents = update_view(status)["incidents"];
+  ASSERT_EQ(incidents.size(), 1);
+  EXPECT_EQ(incidents[0]["kind"], "recovery");
 }
 
 TEST(ClusterView, the_first_view_shows_the_latest_attempts_of_all_sites) {

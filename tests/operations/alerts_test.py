@@ -91,9 +91,15 @@ class AlertsTest(ProcessFixture):
 
     def test_frozen_handovers_raise_an_alert_above_one_percent(self) -> None:
         self.start_cluster([1])
-        bucket = 'le="0.015"'
+        bucket = 'le="0"'
         self.expect_alerts({}, {"handover_freeze_seconds_count": 1000, bucket: 995})
         self.expect_alerts({"HandoversFreeze": [""]}, {"handover_freeze_seconds_count": 1000, bucket: 985})
+
+    def test_what_players_see_raises_alerts(self) -> None:
+        self.start_cluster([1])
+        self.expect_alerts({}, {"rendered_frames": 1000, 'cause="network"': 4})
+        self.expect_alerts({"RefreshesMissed": [""], "SessionsFrozen": [""], "RenderersFail": ["a", "b"]},
+                           {"rendered_frames": 1000, 'cause="network"': 6, "frozen_sessions": 1, "renderer_fail": 1})
 
 
 if __name__ == "__main__":

@@ -3,7 +3,6 @@
 import re
 import subprocess
 import unittest
-from typing import Any
 
 from cluster_fixture import TIMEOUT_S, wait_until
 from page_fixture import PageFixture
@@ -27,11 +26,6 @@ class DashboardInputTest(PageFixture):
         self.wait_for_text("#tiles", "298 unreachable")
         return dashboard
 
-    def evaluate_on_element(self, selector: str, expression: str) -> Any:
-        return self.browser.execute_script(
-            "const element = document.querySelector(arguments[0]); const box = element.getBoundingClientRect();"
-            f"return {expression}", selector)
-
     def is_in_view(self, selector: str) -> bool:
         return bool(self.evaluate_on_element(selector, "box.top > -1 && box.bottom < innerHeight + 1"))
 
@@ -42,12 +36,6 @@ class DashboardInputTest(PageFixture):
 
     def get_filter(self) -> str:
         return str(self.evaluate_on_element("#site-filter", "element.value"))
-
-    def type_filter(self, text: str) -> list[str]:
-        field = self.browser.find_element("id", "site-filter")
-        field.clear()
-        field.send_keys(text)
-        return self.get_texts("#sites td:first-child")
 
     def wait_for_updates(self) -> None:
         for _ in range(2):

@@ -1,0 +1,101 @@
+"""What an operator sees of failures, and of sites with several servers."""
+
+import json
+import re
+import signal
+import time
+import unittest
+
+from cluster_fixture import wait_until
+from page_fixture import PageFixture
+from process_fixture import ProcessFixture
+
+
+class IncidentPagesTest(PageFixture):
+    def start_watched_cluster(self) -> None:
+        self.create_cluster()
+        self.start_load()
+        self.open_page(self.start_dashboard()[1])
+        self.wait_for_text(".tile", "Sessions2")
+
+    def test_dashboard_shows_a_lost_majority_and_a_restore(self) -> None:
+        self.write_scenario(["a", "b"], "logic_voters = 3")
+        self.start_watched_cluster()
+        self.run_on_leader("backup", self.directory / "world.backup")
+        self.stop_nodes("--node", "logic-2")
+        self.stop_nodes("--node", "logic-3")
+        remedy = "only 1 of 3 voters answer. Start logic node 2, 3"
+        self.wait_for_text("#error", remedy)
+        self.assertIn(remedy, self.run_command("status", expected_statuses=(1,)))
+        self.wait_for_text(".tile.failure", "all players5 min: up to 2 players")
+        self.assertEqual(len(self.get_texts(".site.failure")), 2)
+
+        self.start_nodes()
+        wait_until(lambda: self.get_texts("#error") == [""])
+        wait_until(lambda: re.search(r"Missed refreshes.*\(.*feed", "".join(self.get_texts(".tile:not(.success)"))))
+        self.run_command("restore", self.directory / "world.backup")
+        self.wait_for_text("#conditions", "rolled back all play")
+        self.check_page()
+
+    def test_commands_and_dashboard_treat_equal_coordinates_as_one_site(self) -> None:
+        self.write_scenario(["a", "b"])
+        with open(self.directory / "sites.csv", "a") as file:
+            file.write("a2,0,0,20,1\na3,0,0,20,1\n")
+        self.start_watched_cluster()
+        self.assertCountEqual(self.get_texts("#map .site text"), ["a +2", "b"])
+        self.click_element('.site[data-id="a"] text')
+        self.assertCountEqual(self.get_texts("#sites td:first-child"), ["a", "a2", "a3"])
+        site_status = json.loads(self.run_command("status", "--site", "a2", "--json", expected_statuses=(0, 1)))
+        self.assertEqual([edge["id"] for edge in site_status["edges"]], ["a", "a2", "a3"])
+
+        self.assertIn("(3 servers) is empty", self.run_command("drain", "a2", "--all-servers"))
+        self.wait_for_players("b")
+        self.run_command("drain", "a", "--all-servers", "--cancel")
+        self.assertFalse(any(edge["statistics"]["is_draining"] for edge in self.get_statuses("edges").values()))
+        self.stop_nodes("--node", "edge-a3")
+        self.assertIn("1 of 3 edges failed", self.run_command("drain", "a", "--all-servers", expected_statuses=(1,)))
+        self.assertRegex(self.run_command("status", "--by-site", expected_statuses=(1,)),
+                         r"\na +0 +0 .* 2 draining, 1 unreachable\nb ")
+
+        self.run_command("migrations", "pause", expected_statuses=(1,))
+        wait_until(lambda: sorted(self.type_filter("paused")) == ["a", "a2", "b"])
+
+    def test_report_names_a_link_outage_beside_a_drain(self) -> None:
+        self.write_scenario(["a", "b"], duration_s=6, settings="""logic_voters = 1
+            link_events = [{start_s = 2, end_s = 3.5, players = ["p"], loss_percent = 100}]
+            faults = [{at_s = 1.5, action = "drain", target = "edge:a"}]""")
+        output_directory = self.directory / "output"
+        self.run_program("run", self.scenario_path, "--output", output_directory, expected_statuses=(0, 1))
+        self.open_page((output_directory / "report.html").as_uri())
+        self.assertIn("link outage", self.get_texts("#faults td"))
+        self.assertEqual(self.get_texts("#gap-timeline .band.secondary"), ["link outage 1 players at all servers"])
+        [gap_ms] = re.findall(r"between frames([\d,]+) ms.*link outage", self.get_texts("#tiles")[0])
+        self.assertGreater(int(gap_ms.replace(",", "")), 1000)
+        self.assertNotIn("guards", *self.get_texts("#verdict"))
+        self.assertEqual(len(self.get_texts("#freeze-figures tbody tr")), 3)
+        self.click_element("#frame-timeline svg")
+        self.assertRegex(self.get_texts("#frame-timeline .legend")[0], r"^\d sdisplayed: \d+")
+        self.check_page()
+
+
+class FailingEdgePagesTest(PageFixture, ProcessFixture):
+    def test_dashboard_shows_recoveries_and_a_slow_server(self) -> None:
+        self.start_cluster([1])
+        self.open_page(self.start_dashboard()[1])
+        self.wait_for_service(self.start_players())
+        self.wait_for_players("a")
+        self.kill_processes("a")
+        self.wait_for_text(".tile:not(.success)", "source_silent")
+        self.wait_for_text("#incidents", "source_silent")
+
+        def pause_and_read_badges() -> list[str]:
+            self.processes["b"].send_signal(signal.SIGSTOP)
+            time.sleep(0.1)
+            self.processes["b"].send_signal(signal.SIGCONT)
+            return self.get_texts("#sites .badge")
+
+        wait_until(lambda: "slow" in pause_and_read_badges())
+
+
+if __name__ == "__main__":
+    unittest.main()
