@@ -55,7 +55,7 @@ after 250 ms. Such a stall still costs one snapshot per edge.
 A first version dropped the standby at the node's recovery, so a node that stalled repeatedly was never left.
 
 On real processes, with 24 edges and pauses of 80 to 100 ms of four learners, two voters and eight edges, changes fell
-from 51 to 0 and further snapshots from 51 to 24 (one run each, with that first version).
+from 51 to 0 and further snapshots from 51 to 24 (one run before, two after).
 
 Periodic snapshots were the wrong guess: with 40,000 sessions, only the last part took over 1.5 ms of CPU time, at 2 to 3 ms.
 
