@@ -4,6 +4,7 @@
 #include "daemon/cluster_admin.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
+#include "protocol/errors.h"
 
 namespace twinrender {
 namespace {
@@ -36,6 +37,14 @@ void reload_nodes(const ClusterConfig& config, std::int64_t expiry_min_unix_s) {
              format_unix_time(first_expiry_unix_s));
 }
 
+/// Throws InputError if certificates signed now would expire before the last change of keys_directory.
+void check_clock(const std::filesystem::path& keys_directory, std::chrono::days validity_period) {
+  if (exists(keys_directory) && last_write_time(keys_directory) - std::chrono::file_clock::now() >= validity_period) {
+    throw InputError(fmt::format("this machine's clock is behind the modification time of {} by more than --days {}",
+                                 keys_directory.string(), validity_period.count()));
+  }
+}
+
 }  // namespace
 
 void add_certificate_commands(CLI::App& keys) {
@@ -48,6 +57,7 @@ void add_certificate_commands(CLI::App& keys) {
                                 ->default_val(default_validity_day_count);
   set_config_callback(*renew, [=](const ClusterConfig& config) {
     const std::int64_t expiry_unix_s = std::time(nullptr) + std::chrono::days(days->as<int>()) / 1s;
+    check_clock(config.keys_directory, std::chrono::days(days->as<int>()));
     renew_certificate_files(config.keys_directory,
                             key_path->empty() ? config.keys_directory / "authority.key"
                                               : std::filesystem::path(key_path->as<std::string>()),

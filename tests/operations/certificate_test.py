@@ -1,5 +1,6 @@
 """The expiry and renewal of certificates."""
 
+import os
 import re
 import shutil
 import signal
@@ -77,6 +78,17 @@ class CertificateTest(ProcessFixture):
                        cwd=self.keys_directory, check=True)
         self.assertIn("certificate has expired", self.run_command("keys", "reload", expected_statuses=(1,)))
         self.assertEqual(self.get_remaining_days("a"), 3650)
+        self.kill_processes("a", "b")
+        for site_id in self.site_ids:
+            self.start_node(site_id)
+            self.get_node_status(site_id)
+        self.run_command("keys", "rotate")
+
+    def test_renewal_refuses_a_clock_that_is_far_behind(self) -> None:
+        self.write_config([1])
+        self.run_command("keys", "generate")
+        os.utime(self.keys_directory, (0, time.time() + 3 * DAY_S))
+        self.assertIn("clock is behind", self.run_command("keys", "renew", "--days", 2, expected_statuses=(2,)))
 
     def test_wrong_files_change_neither_the_keys_nor_a_running_node(self) -> None:
         self.start_cluster([1])
