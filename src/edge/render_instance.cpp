@@ -21,6 +21,7 @@ constexpr Duration report_interval = 250ms;
 constexpr int report_burst_count = 16;
 /// A client can report no more missed refreshes than fit its time on this instance plus this.
 constexpr Duration reported_freeze_max = 60s;
+constexpr std::size_t failure_message_size_max = 1024;
 /// Only the StreamEnd carries a rejection or a failure, so each end check repeats it until the client's release.
 constexpr int end_message_count_max = 10;
 
@@ -62,7 +63,8 @@ void RenderInstance::record_renderer_failure(std::string_view message) const {
   if (!record_->has_renderer_failed.exchange(true)) {
     record_->mark_ended();
     context_.counters.renderer_failures.add(1);
-    context_.exchange.renderer_failures.push({get_identity().session_id, std::string(message)});
+    context_.exchange.renderer_failures.push(
+        {get_identity().session_id, std::string(message.substr(0, failure_message_size_max))});
   }
 }
 
@@ -204,7 +206,9 @@ void RenderInstance::report_freeze(TimePoint now, Freeze freeze) {
   freeze.missed_refresh_count =
       std::min<std::int64_t>(freeze.missed_refresh_count, count_ticks(now - freeze_end_time_));
   freeze_end_time_ += freeze.missed_refresh_count * tick_period;
-  context_.exchange.reported_freezes.push(freeze);
+  if (freeze.missed_refresh_count > 0) {
+    context_.exchange.reported_freezes.push(freeze);
+  }
 }
 
 void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {

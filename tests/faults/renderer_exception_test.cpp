@@ -59,6 +59,19 @@ TEST(RendererException, of_any_type_ends_only_its_instance) {
   }
 }
 
+TEST(RendererException, after_a_working_instance_causes_no_backoff) {
+  Scenario scenario = create_street(1, 20);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  for (std::uint64_t count = 1; count <= 7; ++count) {
+    cluster.advance_time(2s);
+    cluster.get_site("s1").set_throwing_call(GameCall::render);
+    ASSERT_TRUE(cluster.run_until([&] { return count_renderer_failures(cluster) == count; }, 1s));
+    cluster.get_site("s1").set_throwing_call(std::nullopt);
+    EXPECT_TRUE(cluster.run_until_phase("p1", HandoverPhase::switched, 400ms));
+  }
+}
+
 TEST(RendererException, on_every_edge_backs_off_and_frames_return_within_2_s) {
   Scenario scenario = create_street(3, 30);
   add_player(scenario, 0, 0);

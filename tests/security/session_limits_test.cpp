@@ -92,6 +92,19 @@ TEST_F(SessionLimits, flood_of_attempt_reports_is_rate_limited) {
   EXPECT_EQ(cluster.get_edge(0).take_reported_attempts().size(), 16U);
 }
 
+TEST_F(SessionLimits, reported_freezes_are_bounded_by_the_elapsed_time) {
+  OpenStream stream = join_session(credentials);
+  for (int index = 0; index < 10; ++index) {
+    send_datagram(stream.seal_message(Freeze{FreezeCause::network, 1'000'000}));
+    cluster.run_for(100ms);
+  }
+  std::uint32_t missed_count = 0;
+  for (const Freeze& freeze : cluster.get_edge(0).take_reported_freezes()) {
+    missed_count += freeze.missed_refresh_count;
+  }
+  EXPECT_NEAR(missed_count, 61 * 60, 30);
+}
+
 TEST_F(SessionLimits, update_with_an_impossible_tick_is_rejected) {
   OpenStream stream = join_session(credentials);
   StreamUpdate update = create_update();

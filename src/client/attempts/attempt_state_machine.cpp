@@ -24,6 +24,8 @@ constexpr Duration freeze_window_lead = 500ms;
 constexpr Duration settling_time = 1s;
 /// A player who has left the cell this long ago without a proposal stands near the boundary.
 constexpr Duration expectation_timeout = 5s;
+/// Above failure_penalty, so that a recovery tries servers with older failures first.
+constexpr Duration renderer_failure_penalty = 8s;
 
 bool has_renderer_failed(const Stream& stream) {
   const std::optional<StreamEnd>& end = stream.get_end();
@@ -93,8 +95,10 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     return false;
   }
   if (!had_renderer_failed && has_renderer_failed(*stream)) {
-    replacement_backoff_.record_failure(now);
-    context_.selector.add_penalty(now, stream->get_site().id, failure_penalty);
+    if (stream == source_.get() || is_replacing_source()) {
+      replacement_backoff_.record_failure(now);
+    }
+    context_.selector.add_penalty(now, stream->get_site().id, renderer_failure_penalty);
   }
   const std::optional<StreamEnd> end = stream->get_end();
   if (end && (try_resume(now, end->resume_hint) || try_expire(now, end->reason))) {
@@ -112,6 +116,9 @@ void AttemptStateMachine::advance_state(TimePoint now) {
   }
   if (settling_ && now >= settling_->deadline) {
     finish_settling();
+    if (health_ == SourceHealth::healthy && !source_->get_end()) {
+      replacement_backoff_ = {};
+    }
   }
   assess_source(now);
   if (attempt_ && attempt_->summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy) {
