@@ -56,9 +56,10 @@ void add_drain_command(CLI::App& app) {
   const CLI::Option* site = drain->add_option("site", "The site_id")->required();
   const CLI::Option* all_servers =
       drain->add_flag("--all-servers")->description("Include every server with the same coordinates");
-  CLI::Option* rate = drain->add_option("--rate", "Sessions per second and server; default: drain_sessions_per_s")
-                          ->type_name("N")
-                          ->check(CLI::Range(0.001, 1e6).description(""));
+  CLI::Option* rate =
+      drain->add_option("--rate", "Sessions per second and server; default: the named one's drain_sessions_per_s")
+          ->type_name("N")
+          ->check(CLI::Range(0.001, 1e6).description(""));
   const CLI::Option* cancel = drain->add_flag("--cancel")->description("End the drain")->excludes(rate);
   const CLI::Option* timeout = add_timeout_option(*drain, 300);
   set_config_callback(*drain, [=](const ClusterConfig& config) {

@@ -76,7 +76,13 @@ std::string describe_outage(const ClusterConfig& config, const LogicReplies& log
   const auto has_feed = [](const NodeReply<EdgeStatus>& reply) {
     return reply.status && reply.status->statistics.is_ready;
   };
-  if (find_leader(logic_replies) || std::ranges::any_of(edge_replies, has_feed)) {
+  const auto knows_leader = [](const NodeReply<LogicStatus>& reply) {
+    return reply.status && reply.status->consensus.leader_id != 0;
+  };
+  const auto has_answered = [](const auto& reply) { return reply.status.has_value(); };
+  // Without any answer, the admin secret or the addresses may be wrong while the city plays.
+  if (std::ranges::any_of(logic_replies, knows_leader) || std::ranges::any_of(edge_replies, has_feed) ||
+      (std::ranges::none_of(logic_replies, has_answered) && std::ranges::none_of(edge_replies, has_answered))) {
     return "";
   }
   std::vector<NodeId> silent_voter_ids;

@@ -20,7 +20,7 @@ using EdgeReplies = std::vector<NodeReply<EdgeStatus>>;
 /// A deposed leader may not know it yet, so the highest term counts. A leader whose cluster_id differs from that of
 /// most replies does not count.
 [[nodiscard]] std::optional<LogicStatus> find_leader(const LogicReplies& replies);
-/// Returns the cause and the remedy if no node leads and no edge has a current feed, and otherwise an empty text.
+/// Returns the cause and the remedy if nodes answer and none has a leader or a feed, and otherwise an empty text.
 [[nodiscard]] std::string describe_outage(const ClusterConfig& config, const LogicReplies& logic_replies,
                                           const EdgeReplies& edge_replies);
 /// Throws AdminError with the error of every edge that failed.

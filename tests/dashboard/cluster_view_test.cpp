@@ -74,6 +74,13 @@ TEST_F(ClusterViewTest, history_holds_only_the_increases_of_the_players_counts) 
   EXPECT_EQ(update_view(status)["history"].back()["frozen_handover_count"], 0);
 }
 
+TEST_F(ClusterViewTest, an_outage_needs_a_node_that_answers_without_a_feed) {
+  EXPECT_EQ(update_view(std::nullopt)["outage"], "");
+  EXPECT_NE(update_view(status)["outage"], "");
+  status.statistics.is_ready = true;
+  EXPECT_EQ(update_view(status)["outage"], "");
+}
+
 TEST_F(ClusterViewTest, ordinary_handovers_do_not_displace_a_recovery) {
   status.recent_attempts = {{1, {.kind = AttemptKind::recovery}}};
   update_view(status);

@@ -54,7 +54,7 @@ class PagesTest(PageFixture):
         self.create_cluster()
         self.open_page(self.start_dashboard()[1])
         for index in range(299):
-            self.append_table("edge", 7000 + index, site_id=f"stopped-{index}", latitude=index // 20 / 500,
+            self.append_table("edge", 7000 + index, site_id=f"stopped-{index}", latitude=(1 + index // 20) / 500,
                               longitude=index % 20 / 500)
         self.wait_for_text("#tiles", "299 unreachable")
         self.assertEqual(len(self.get_texts("#map .site")), 300)
