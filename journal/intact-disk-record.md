@@ -59,6 +59,9 @@ positions that it had used, and keeps them through the gate. Each of three paths
 | The reverted log is the longest | A node that leaves Raft for lost time removes what it appended after the last voter's message. |
 | A follower that was cut off accepts the entries | It holds a silent leader's outdated requests until that leader has answered its clock. Dropping them made the leader resend a paused follower's backlog. |
 
+The simulator also found that such a node kept its estimate of the tick clock. The next leader continued it, and no frame came
+for 5 s. The node now discards it.
+
 Still open by reasoning: the reverted leader restarts before it hears a voter, and its log is the longest.
 
 | Removed alone | Tests that fail |

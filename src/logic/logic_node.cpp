@@ -93,8 +93,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
-    peers_.send_to_peer(peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body, cluster_id_,
-                                                          replica_.get_report(), clock_.is_first_hand()}));
+    peers_.send_to_peer(
+        peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body, cluster_id_, replica_.get_report(),
+                                          clock_.is_first_hand() && !is_clock_suspect_}));
   }
 
   void handle_peer_message(NodeId sender_id, ByteView encoding) {
@@ -196,6 +197,12 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     const ConsensusStatus status = consensus_.get_status();
     cluster_id_ = status.cluster_id;
+    is_clock_suspect_ = status.is_clock_suspect;
+    if (is_clock_suspect_ && !status.is_caught_up) {
+      // The estimate lags by the lost time, and a leader that continued it would seal ticks that clients have
+      // displayed.
+      clock_ = {};
+    }
     if (sequencer_ && (status.term != leader_term_ || status.leader_id != settings_.consensus.node_id)) {
       sequencer_.reset();
       operator_requests_.reset();
@@ -306,6 +313,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::uint64_t fed_members_index_ = 0;  ///< The applied index at which feed_ last got the membership.
   ReplicaReports reports_;
   LogicClock clock_;
+  bool is_clock_suspect_ = false;
   FeedServer feed_;
   LogicStatistics statistics_;
 

@@ -37,6 +37,35 @@ TEST_F(RunningMajority, includes_a_voter_that_restarts_just_before_the_leader_di
   expect_no_outage();
 }
 
+TEST_F(RunningMajority, ignores_wall_clock_steps_beside_a_dead_voter) {
+  get_follower().cut_power();
+  for (const auto& node : cluster.get_logic_nodes()) {
+    node->step_wall_clock(1h);
+  }
+  expect_no_outage();
+}
+
+TEST(LostTime, does_not_set_the_next_leaders_clock_back) {
+  Scenario scenario = create_street(3, 8);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  const LogicNodeList& nodes = cluster.get_logic_nodes();
+  const TimePoint suspension_time = nodes[0]->read_clock();
+  nodes[0]->pause();
+  nodes[1]->crash();
+  nodes[2]->crash();
+  cluster.advance_time(700ms);
+  nodes[0]->rewind_monotonic_clock(suspension_time);
+  nodes[0]->resume();
+  nodes[1]->start();
+  nodes[2]->start();
+  cluster.advance_time(1s);
+  EXPECT_LT(cluster.get_sites().front()->get_statistics().feed_lag, 100ms);
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST_F(RunningMajority, copies_a_snapshot_over_a_slow_link) {
   SimulatedLogicNode& follower = get_follower();
   cluster.advance_time(5s);

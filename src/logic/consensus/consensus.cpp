@@ -366,7 +366,8 @@ ConsensusStatus Consensus::get_status() const {
           .malformed_message_count = node.malformed_message_count,
           .cluster_id = node.context.store.get_identity().cluster_id,
           .is_halted = node.applier.is_halted(),
-          .is_membership_settled = leader != nullptr && leader->is_membership_settled()};
+          .is_membership_settled = leader != nullptr && leader->is_membership_settled(),
+          .is_clock_suspect = node.context.lost_time_detector.is_suspect()};
 }
 
 ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {

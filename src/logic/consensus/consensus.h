@@ -77,6 +77,8 @@ struct ConsensusStatus {
   /// This node leads, and a majority has durably stored that get_members() has committed. Until then a restart of all
   /// nodes may wait for a voter that has just been removed.
   bool is_membership_settled = false;
+  /// The monotonic clock may have lost time. See LostTimeDetector.
+  bool is_clock_suspect = false;
 };
 
 /// What let a node through the rejoin gate.
