@@ -62,3 +62,8 @@ of incarnation is a compare-and-swap, since ordering by stream epoch lets a dead
 The number was first a counter in the session. The review showed that it repeats when a closed session is opened again,
 and after a restore from a cold copy, so an edge that had been cut off could pass an old input as the new process's. It is
 now the start tick modulo 2^21, which costs three bytes per input (9% more log than the counter).
+
+## Cost of a stopped log
+
+During an undecided dispute `member remove` does not settle, and a rebooted or emptied voter needs every other voter for its
+rejoin gate, as in any other outage.

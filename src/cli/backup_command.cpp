@@ -45,9 +45,9 @@ void write_backup_file(const fs::path& path, ByteView contents, bool should_repl
   Descriptor(fs::absolute(path).parent_path(), O_RDONLY).sync_to_disk();
 }
 
-/// Returns the tick of the backup that the leader serves at endpoint.
+/// Returns the tick of the backup that the leader serves at endpoint, which must be expected_tick if that is present.
 Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path& path, bool should_replace,
-                 Duration timeout) {
+                 Duration timeout, std::optional<Tick> expected_tick = std::nullopt) {
   if (!should_replace) {
     check_new_file(path);
   }
@@ -55,6 +55,10 @@ Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path
   admin.repeat_on_leader([&](const AdminClient& client) { file = client.fetch_backup(endpoint); },
                          [&](const LogicStatus&) { return !file.empty(); }, timeout, "no backup has completed");
   const Backup backup = decode_backup(file);
+  if (expected_tick.value_or(backup.tick) != backup.tick) {
+    throw std::runtime_error(
+        fmt::format("another command has saved that world, and has restored again at tick={}", backup.tick));
+  }
   write_backup_file(path, file, should_replace);
   fmt::print("{} holds tick {} of cluster {}: {} sessions, rules version {}, {} bytes\n", path.string(), backup.tick,
              format_cluster_id(backup.cluster_id), backup.session_count, backup.rules_version, file.size());
@@ -62,8 +66,9 @@ Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path
   return backup.tick;
 }
 
-void save_replaced_world(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout) {
-  const Tick tick = save_backup(admin, admin_paths::replaced_world, path, should_replace, timeout);
+void save_replaced_world(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout,
+                         std::optional<Tick> expected_tick = std::nullopt) {
+  const Tick tick = save_backup(admin, admin_paths::replaced_world, path, should_replace, timeout, expected_tick);
   admin.repeat_on_leader([&](const AdminClient& client) { client.release_replaced_world(tick); },
                          [&](const LogicStatus& leader) { return leader.replica.replaced_world_tick != tick; },
                          timeout);
@@ -118,11 +123,11 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
     while (fs::exists(earlier_path)) {
       earlier_path += ".copy";
     }
-    save_replaced_world(admin, earlier_path, false, timeout);
+    save_replaced_world(admin, earlier_path, false, timeout, earlier_tick);
   }
   const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout);
   try {
-    save_replaced_world(admin, save_path.empty() ? get_default_path(tick) : save_path, false, timeout);
+    save_replaced_world(admin, save_path.empty() ? get_default_path(tick) : save_path, false, timeout, tick);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}\nThe backup is restored at tick {}. The cluster retains the replaced world "

@@ -118,7 +118,10 @@ TEST_F(RestoreTest, requests_expire_on_a_leader_that_stays) {
   run_for(3s);
   EXPECT_EQ(get_score(), 2U);
   EXPECT_THAT(*sites, IsEmpty());
+  const std::size_t size_max = backup.snapshot.size() + 1000;
+  EXPECT_LT(take_backup(*this).snapshot.size(), size_max) << "the backup holds the restore's parts";
   expect_restored(1);
+  EXPECT_LT(take_backup(*this).snapshot.size(), size_max) << "the backup holds the replaced world";
 }
 
 TEST_F(RestoreTest, replaced_world_is_of_the_restores_tick_and_stays_until_it_is_released) {

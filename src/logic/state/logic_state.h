@@ -61,7 +61,7 @@ class LogicState {
   /// Equal states give equal bytes.
   [[nodiscard]] Bytes save_snapshot() const;
   /// Appends the next part of a snapshot of the state as it was at the first part. Returns true after the last one.
-  /// A backup omits the replaced world.
+  /// A backup omits the replaced world and the parts of an unfinished restore.
   bool append_snapshot_part(Bytes& output, bool is_backup = false);
   /// Throws InvariantError if snapshot is malformed or has an unknown version.
   void restore_snapshot(ByteView snapshot);

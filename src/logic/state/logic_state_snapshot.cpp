@@ -15,7 +15,8 @@ void LogicState::write_snapshot_header(Bytes& output, bool is_backup) const {
   WireWriter writer(output);
   writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
   sites_.save(writer);
-  writer(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
+  const RestoreBuffer no_restore;
+  writer(rules_version_, clock_floor_, is_backup ? no_restore : restore_buffer_, ancestor_ids_);
   stalls_.save(writer);
   const std::optional<ReplacedWorld> no_world;
   writer(is_backup ? no_world : replaced_world_);
