@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "client/attempts/handover_phase.h"
 #include "client/client_events.h"
 #include "client/client_settings.h"
 #include "client/unlocked_runner.h"
@@ -46,8 +47,6 @@ struct InputResult {
   InputStatus status{};
   InputSequence sequence = 0;  ///< Set if status is queued.
 };
-
-enum class HandoverPhase : std::uint8_t { idle, requested, warming, matching, switched };
 
 struct ClientStatus {
   HandoverPhase phase = HandoverPhase::idle;

@@ -60,14 +60,6 @@ TEST_F(FailureDetectorTest, a_datagram_of_the_source_discards_the_witness) {
   EXPECT_EQ(run_until_failure(1s, [] {}), std::nullopt);
 }
 
-TEST_F(FailureDetectorTest, a_long_silence_that_ended_extends_the_timeout_for_a_while) {
-  ASSERT_EQ(run_until_failure(300ms, [] {}), std::nullopt);
-  ASSERT_EQ(run_until_failure(100ms, [&] { deliver_state({}); }), std::nullopt);
-  EXPECT_EQ(run_until_failure(300ms, [&] { record_current_witness(); }), std::nullopt);
-  ASSERT_EQ(run_until_failure(5s, [&] { deliver_state({}); }), std::nullopt);
-  EXPECT_LE(run_until_failure(1s, [&] { record_current_witness(); }).value(), FailureDetector::failure_silence_min);
-}
-
 TEST_F(FailureDetectorTest, a_queue_extends_the_timeout_by_its_delay) {
   source.queueing_delay = 200ms;
   ASSERT_EQ(run_until_failure(1s, [] {}), std::nullopt);

@@ -60,6 +60,17 @@ TEST(SiblingServers, the_players_of_a_failed_site_of_100_servers_recover_on_its_
   EXPECT_LE(record_figure(evaluation, "recovery_p99_ms"), 400);
 }
 
+TEST(SiblingServers, a_server_with_a_late_or_lossy_path_gets_no_arrivals) {
+  Scenario scenario = create_server_street({1, 3}, 100, 14);
+  add_players(scenario, 30, 90, 300);
+  scenario.link_events = {{0, 14, std::nullopt, std::vector<std::size_t>{1}, {{&LinkParameters::base_delay_ms, 20}}},
+                          {0, 14, std::nullopt, std::vector<std::size_t>{2}, {{&LinkParameters::loss_percent, 40}}}};
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.advance_time(13s);
+  EXPECT_EQ(count_served_players(cluster, "s2-3"), 30);
+  EXPECT_EQ(finish_run(cluster).get_figure("overdue_percent"), 0);
+}
+
 TEST(SiblingServers, joins_find_the_last_spare_capacity_of_100_servers) {
   Scenario scenario = create_server_street({100}, 1, 3);
   add_players(scenario, 100, 20, 20);

@@ -3,8 +3,8 @@
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
+#include "client/attempts/handover_phase.h"
 #include "client/attempts/replacement_backoff.h"
-#include "client/client.h"
 #include "client/sites/site_search.h"
 
 namespace twinrender {

@@ -14,9 +14,7 @@ constexpr Duration reconnect_spread_max = 1s;
 /// How long the evidence of a shared lag holds. After a restart of the logic tier, it leaves as much again for the
 /// election and a recovery within the limit of 5 s.
 constexpr Duration shared_lag_duration = 2500ms;
-/// A source that has returned from a longer silence than this is on a link that stalls, and its next silence may be
-/// twice as much longer.
-constexpr Duration ordinary_silence_max = 100ms;
+/// Bounds what a queue on the downlink adds to the timeout.
 constexpr Duration timeout_extension_max = 600ms;
 
 }  // namespace
@@ -45,11 +43,6 @@ SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& s
 }
 
 SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& source) {
-  if (source.activity_time > activity_time_) {
-    const Duration silence = activity_time_ == distant_past ? Duration{} : source.activity_time - activity_time_;
-    silences_.add_sample(now, silence);
-    activity_time_ = source.activity_time;
-  }
   silence_suspicion_time_ = source.activity_time + silence_timeout;
   if (witness_time_ < silence_suspicion_time_) {
     witness_time_.reset();
@@ -59,9 +52,7 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
     return SourceHealth::healthy;
   }
   // After a radio outage or an address change, the source resumes one round trip later than a probe's reply.
-  const Duration extension =
-      std::clamp(std::max(2 * (silences_.get_value() - ordinary_silence_max), source.queueing_delay), Duration{},
-                 timeout_extension_max);
+  const Duration extension = std::clamp(source.queueing_delay, Duration{}, timeout_extension_max);
   deadline_ = witness_time_ ? std::max(*witness_time_ + silence_timeout + source.round_trip + extension,
                                        source.activity_time + failure_silence_min)
                             : never;

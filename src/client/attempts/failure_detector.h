@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "client/sites/probe_scheduler.h"
-#include "protocol/windowed_extremum.h"
 
 namespace twinrender {
 
@@ -66,9 +65,6 @@ class FailureDetector {
   [[nodiscard]] TimePoint get_lag_tolerance_end_time(TimePoint now) const;
 
   TimePoint deadline_ = never;
-  TimePoint activity_time_ = distant_past;
-  /// The longest recent silence that has ended.
-  WindowedExtremum<Duration, std::greater<>> silences_{2s};
   /// When the current silence became suspect, and when a witness was first heard since then.
   TimePoint silence_suspicion_time_ = never;
   std::optional<TimePoint> witness_time_;

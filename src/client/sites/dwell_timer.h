@@ -9,7 +9,7 @@ namespace twinrender {
 class DwellTimer {
  public:
   /// Call it after each sample.
-  void update(TimePoint now, const PositionFilter& filter) {
+  void record_position(TimePoint now, const PositionFilter& filter) {
     const PlanePosition position = filter.get_position();
     if (!filter.is_settled()) {
       anchor_position_ = position;

@@ -1,16 +1,8 @@
 #include "client/sites/nearby_sites.h"
 
-#include <algorithm>
-
 namespace twinrender {
-namespace {
 
-/// Bounds the scan rate where all cached sites are equally far away, and so equally good.
-constexpr double valid_radius_min_m = 25;
-
-}  // namespace
-
-void NearbySiteCache::update(const SiteList& sites, const Projection& projection, PlanePosition center) {
+void NearbySiteCache::move_center(const SiteList& sites, const Projection& projection, PlanePosition center) {
   if (!sites_.empty() && get_distance_m(center, center_) <= valid_radius_m_) {
     return;
   }
@@ -20,7 +12,7 @@ void NearbySiteCache::update(const SiteList& sites, const Projection& projection
     // An uncached site can become the nearest after half of this spread. A third leaves room for prediction.
     const double spread_m =
         get_distance_m(center, sites_.back().position) - get_distance_m(center, sites_.front().position);
-    valid_radius_m_ = std::max(spread_m / 3, valid_radius_min_m);
+    valid_radius_m_ = spread_m / 3;
   }
 }
 

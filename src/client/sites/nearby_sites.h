@@ -12,7 +12,7 @@ class NearbySiteCache {
   static constexpr std::size_t site_count_max = 16;
 
   /// Scans sites if the cache is empty, or if the site nearest to center may be missing from it.
-  void update(const SiteList& sites, const Projection& projection, PlanePosition center);
+  void move_center(const SiteList& sites, const Projection& projection, PlanePosition center);
   void clear() { sites_.clear(); }
   [[nodiscard]] std::span<const NearbySite> get_sites() const { return sites_; }
 

@@ -41,7 +41,7 @@ constexpr Duration extrapolation_max = 6s;
 
 }  // namespace
 
-void PositionFilter::Motion::advance(double interval_s, double acceleration_density) {
+void PositionFilter::Motion::predict_state(double interval_s, double acceleration_density) {
   const double added_variance = acceleration_density * interval_s;
   position = position + velocity * interval_s;
   position_variance += interval_s * (2 * covariance + interval_s * (velocity_variance + added_variance / 3));
@@ -49,7 +49,7 @@ void PositionFilter::Motion::advance(double interval_s, double acceleration_dens
   velocity_variance += added_variance;
 }
 
-double PositionFilter::Motion::correct(PlanePosition sample, double noise_variance) {
+double PositionFilter::Motion::correct_state(PlanePosition sample, double noise_variance) {
   const PlanePosition innovation = sample - position;
   const double innovation_variance = position_variance + noise_variance;
   const double position_gain = position_variance / innovation_variance;
@@ -134,7 +134,8 @@ PositionFilter::Motion PositionFilter::mix_models(double vehicle_weight) const {
 
 bool PositionFilter::is_outlier(const Sample& sample) const {
   Motion expected = vehicle_;
-  expected.advance(to_seconds(std::min(sample.time - estimate_time_, get_gap_time())), vehicle_acceleration_density);
+  expected.predict_state(to_seconds(std::min(sample.time - estimate_time_, get_gap_time())),
+                         vehicle_acceleration_density);
   return get_distance_m(sample.position, expected.position) >
          outlier_deviation_count * std::sqrt(expected.position_variance + noise_variance_) + outlier_slack_m;
 }
@@ -163,10 +164,10 @@ void PositionFilter::update_models(const Sample& sample) {
   vehicle_ = mix_models(vehicle_remains / vehicle_prior);
   pedestrian_ = pedestrian;
 
-  pedestrian_.advance(interval_s, pedestrian_acceleration_density);
-  vehicle_.advance(interval_s, vehicle_acceleration_density);
-  const double likelihood_ratio = std::exp(pedestrian_.correct(sample.position, noise_variance_) -
-                                           vehicle_.correct(sample.position, noise_variance_));
+  pedestrian_.predict_state(interval_s, pedestrian_acceleration_density);
+  vehicle_.predict_state(interval_s, vehicle_acceleration_density);
+  const double likelihood_ratio = std::exp(pedestrian_.correct_state(sample.position, noise_variance_) -
+                                           vehicle_.correct_state(sample.position, noise_variance_));
   vehicle_probability_ = vehicle_prior / (vehicle_prior + (1 - vehicle_prior) * likelihood_ratio);
   update_estimate(sample.time);
 }

@@ -44,9 +44,9 @@ class PositionFilter {
     double covariance = 0;
     double velocity_variance = 0;
 
-    void advance(double interval_s, double acceleration_density);
+    void predict_state(double interval_s, double acceleration_density);
     /// Returns the logarithm of the sample's likelihood, up to a constant.
-    double correct(PlanePosition sample, double noise_variance);
+    double correct_state(PlanePosition sample, double noise_variance);
   };
   using Sample = PositionSample;
 

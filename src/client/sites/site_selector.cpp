@@ -93,8 +93,8 @@ void SiteSelector::filter_position(TimePoint now, GeoPosition position) {
   } else if (get_distance_m(filter_.get_position(), {}) > origin_distance_max_m) {
     move_projection(projection_->unproject(filter_.get_position()));
   }
-  dwell_timer_.update(now, filter_);
-  nearby_sites_.update(*sites_, *projection_, get_position());
+  dwell_timer_.record_position(now, filter_);
+  nearby_sites_.move_center(*sites_, *projection_, get_position());
 }
 
 void SiteSelector::move_projection(GeoPosition origin) {
@@ -318,7 +318,7 @@ bool SiteSelector::is_damped(TimePoint now, const SiteSummary& site) const {
 
 void SiteSelector::update_site_positions() {
   nearby_sites_.clear();
-  nearby_sites_.update(*sites_, *projection_, get_position());
+  nearby_sites_.move_center(*sites_, *projection_, get_position());
   update_serving_position();
 }
 
