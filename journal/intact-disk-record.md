@@ -60,7 +60,8 @@ positions that it had used, and keeps them through the gate. Each of three paths
 | A follower that was cut off accepts the entries | It holds a silent leader's outdated requests until that leader has answered its clock. Dropping them made the leader resend a paused follower's backlog. |
 
 The simulator also found that such a node kept its estimate of the tick clock. The next leader continued it, and no frame came
-for 5 s. The node now discards it.
+for 5 s. The node now discards it. That alone left 1 of 1,200 seeds failing, because a peer had adopted the estimate during the
+suspicion, so a suspect node also sends none.
 
 Still open by reasoning: the reverted leader restarts before it hears a voter, and its log is the longest.
 

@@ -93,9 +93,11 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
-    peers_.send_to_peer(
-        peer, encode_message(PeerEnvelope{clock_.get_clock().read(now_), kind, body, cluster_id_, replica_.get_report(),
-                                          clock_.is_first_hand() && !is_clock_suspect_}));
+    // The clock has no epoch while consensus_ is constructed.
+    const bool has_reading = clock_.get_clock().get_epoch() != 0 && !consensus_.get_status().is_clock_suspect;
+    const TickClockReading reading = has_reading ? clock_.get_clock().read(now_) : TickClockReading{};
+    peers_.send_to_peer(peer, encode_message(PeerEnvelope{reading, kind, body, cluster_id_, replica_.get_report(),
+                                                          has_reading && clock_.is_first_hand()}));
   }
 
   void handle_peer_message(NodeId sender_id, ByteView encoding) {
@@ -197,8 +199,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     const ConsensusStatus status = consensus_.get_status();
     cluster_id_ = status.cluster_id;
-    is_clock_suspect_ = status.is_clock_suspect;
-    if (is_clock_suspect_ && !status.is_caught_up) {
+    if (status.is_clock_suspect && !status.is_caught_up) {
       // The estimate lags by the lost time, and a leader that continued it would seal ticks that clients have
       // displayed.
       clock_ = {};
@@ -313,7 +314,6 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::uint64_t fed_members_index_ = 0;  ///< The applied index at which feed_ last got the membership.
   ReplicaReports reports_;
   LogicClock clock_;
-  bool is_clock_suspect_ = false;
   FeedServer feed_;
   LogicStatistics statistics_;
 

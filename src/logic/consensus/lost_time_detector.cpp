@@ -55,7 +55,7 @@ void LostTimeDetector::handle_reply(TimePoint now, NodeId sender_id, Duration se
   }
   if (suspicion_) {
     if (reply.nonce == suspicion_->nonce && known != offsets_.peers.end() &&
-        std::chrono::abs(sample.offset_max - known->offset_min) < tolerance) {
+        sample.offset_max < known->offset_min + tolerance && sample.offset_min > known->offset_min - tolerance) {
       suspicion_->refuting_ids.insert(sender_id);
     }
   } else if (known != offsets_.peers.end()) {
