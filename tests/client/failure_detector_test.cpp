@@ -49,8 +49,8 @@ TEST_F(FailureDetectorTest, silence_fails_one_timeout_and_round_trip_after_a_wit
   EXPECT_EQ(assess_health(), SourceHealth::silent);
 }
 
-TEST_F(FailureDetectorTest, a_stall_of_200_ms_between_two_frames_fails_no_source) {
-  EXPECT_EQ(run_until_failure(200ms + tick_period, [&] { record_current_witness(); }), std::nullopt);
+TEST_F(FailureDetectorTest, a_stall_of_100_ms_between_two_frames_fails_no_source) {
+  EXPECT_EQ(run_until_failure(100ms + tick_period, [&] { record_current_witness(); }), std::nullopt);
   EXPECT_NE(run_until_failure(tick_period, [&] { record_current_witness(); }), std::nullopt);
 }
 

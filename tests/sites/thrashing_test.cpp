@@ -78,9 +78,9 @@ TEST(Thrashing, players_stay_when_the_leader_loses_power_and_backhauls_differ) {
   expect_no_thrashing(finish_run(cluster));
 }
 
-TEST(Thrashing, stalls_of_servers_and_devices_start_no_recovery) {
+TEST(Thrashing, stalls_of_100_ms_start_no_recovery_and_those_of_200_ms_complete_none) {
   SimulatedCluster cluster = start_cluster(create_crowd(8));
-  for (const Duration stall_time : {200ms, 150ms, 100ms}) {
+  for (const Duration stall_time : {100ms, 150ms, 200ms}) {
     for (const auto& server : cluster.get_sites()) {
       cluster.advance_time(130ms);
       server->stall(stall_time);
@@ -88,10 +88,12 @@ TEST(Thrashing, stalls_of_servers_and_devices_start_no_recovery) {
     for (const auto& player : cluster.get_players()) {
       player->suspend(stall_time);
     }
+    cluster.advance_time(stall_time);
+    EXPECT_TRUE(stall_time > 100ms || count_recoveries(cluster) == 0);
   }
   cluster.run_to_end();
   EXPECT_GT(cluster.get_player_counters().missed_refresh_count, 0);
-  EXPECT_EQ(count_recoveries(cluster), 0);
+  EXPECT_EQ(cluster.evaluate_run().get_figure("ungated_switch_count"), 0);
 }
 
 TEST(Thrashing, the_players_of_nine_partitioned_sites_recover_within_400_ms) {
@@ -101,10 +103,23 @@ TEST(Thrashing, the_players_of_nine_partitioned_sites_recover_within_400_ms) {
     add_players(scenario, 12, site_index * street_site_spacing_m, site_index * street_site_spacing_m);
   }
   add_server_faults(scenario, {.at_s = 1, .action = FaultAction::isolate}, 10, 18);
+  scenario.faults.push_back({1, FaultAction::isolate, FaultTarget::logic_leader});
   SimulatedCluster cluster = start_cluster(scenario);
   const Evaluation evaluation = finish_run(cluster);
   EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 108);
   EXPECT_LE(record_figure(evaluation, "recovery_p99_ms"), 400);
+}
+
+TEST(Thrashing, a_player_in_a_failed_district_leaves_a_draining_server_within_3_s) {
+  Scenario scenario = create_street(11, 12);
+  scenario.link.delay_per_km_ms = 1;
+  add_player(scenario, 0, 0);
+  add_server_faults(scenario, {.at_s = 1, .action = FaultAction::kill}, 0, 9);
+  add_server_faults(scenario, {.at_s = 6, .action = FaultAction::drain}, 9, 1);
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.advance_time(6s);
+  ASSERT_EQ(count_served_players(cluster, "s10"), 1);
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s11", 3s));
 }
 
 TEST(Thrashing, a_source_that_dies_during_an_overlap_is_replaced_within_400_ms) {

@@ -24,6 +24,8 @@ constexpr Duration freeze_window_lead = 500ms;
 constexpr Duration settling_time = 1s;
 /// A player who has left the cell this long ago without a proposal stands near the boundary.
 constexpr Duration expectation_timeout = 5s;
+/// Outlasts a 200 ms stall of a virtual machine. A replacement is requested earlier, so that it is ready by then.
+constexpr Duration ungated_switch_silence_min = 230ms;
 /// Above failure_penalty, so that a recovery tries servers with older failures first.
 constexpr Duration renderer_failure_penalty = 8s;
 
@@ -219,12 +221,17 @@ std::optional<SiteDescriptor> AttemptStateMachine::select_destination_site(TimeP
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
-  if (!state.probe.is_complete(now) && now < state.deadline) {
+  // A player who must leave passes the sites of a failed district before the first of them is proposed again.
+  const bool is_site_silent =
+      state.departure != Departure::none && state.probe.is_site_silent(now, reply_timeout + source_->get_round_trip());
+  if (!state.probe.is_complete(now) && now < state.deadline && !is_site_silent) {
     state.probe.send_probes(now, [&](const Candidate& server) { send_handshake(now, context_, server, {}); });
   } else if (get_departure(*source_, detector_.is_lag_shared(now)) < state.departure) {
     state_ = Idle{now + selection_interval};
   } else if (const Candidate* destination = state.probe.choose_destination(now, context_.selector)) {
     start_attempt(now, AttemptKind::handover, *destination);
+  } else if (is_site_silent) {
+    state_ = Idle{};
   } else {
     // When all nearby servers are slow, their players must not add many probes to their load.
     state_ = Idle{now + (state.departure == Departure::evacuation ? status_lifetime : selection_interval)};
@@ -410,6 +417,12 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
 
 Duration AttemptStateMachine::get_response_timeout() const {
   return (health_ == SourceHealth::healthy ? step_timeout : reply_timeout) + attempt_->destination.round_trip;
+}
+
+Stream* AttemptStateMachine::get_displayable_twin(TimePoint now) const {
+  const bool may_source_return = source_ && health_ == SourceHealth::silent && !source_->get_end() &&
+                                 now - source_->get_receive_time() < ungated_switch_silence_min;
+  return may_source_return ? nullptr : get_twin();
 }
 
 bool AttemptStateMachine::is_twin_lossy() const {

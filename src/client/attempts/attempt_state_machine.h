@@ -39,6 +39,8 @@ class AttemptStateMachine {
   [[nodiscard]] Stream* get_twin() const { return attempt_ ? attempt_->twin.get() : nullptr; }
   [[nodiscard]] TwinComparison* get_comparison() const { return attempt_ ? &attempt_->comparison : nullptr; }
   [[nodiscard]] std::array<Stream*, 2> get_streams() const { return {get_source(), get_twin()}; }
+  /// Returns the twin, unless it replaces a silent source that may still return from a stall.
+  [[nodiscard]] Stream* get_displayable_twin(TimePoint now) const;
   /// Omits a source that has failed by silence, whose measurements no longer change.
   [[nodiscard]] std::array<Stream*, 2> get_live_streams() const {
     return {health_ != SourceHealth::silent ? get_source() : nullptr, get_twin()};

@@ -33,8 +33,8 @@ struct SourceSample {
 /// See journal/thrashing.md.
 class FailureDetector {
  public:
-  /// Outlasts a 200 ms stall of a virtual machine, and leaves time to recover within 400 ms.
-  static constexpr Duration failure_silence_min = 230ms;
+  /// Outlasts a 100 ms stall of a virtual machine.
+  static constexpr Duration failure_silence_min = 130ms;
 
   /// state_tick is 0 if unknown. current_tick is the tick that the leader is sealing.
   void record_witness(TimePoint now, Tick state_tick, Tick current_tick);

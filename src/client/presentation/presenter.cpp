@@ -168,7 +168,7 @@ DecodedFramePointer Presenter::find_displayable_frame(const Stream* stream, Tick
 }
 
 DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time, Tick due_tick) {
-  DecodedFramePointer frame = find_displayable_frame(attempts_.get_twin(), due_tick);
+  DecodedFramePointer frame = find_displayable_frame(attempts_.get_displayable_twin(now), due_tick);
   if (frame == nullptr) {
     return nullptr;
   }

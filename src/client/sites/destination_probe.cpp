@@ -6,7 +6,7 @@ namespace twinrender {
 
 DestinationProbe::DestinationProbe(TimePoint now, const SiteSelector& selector, GeoPosition site_position,
                                    SessionId session_id, Duration expected_round_trip, std::uint32_t& last_tag)
-    : scheduler_(expected_round_trip), session_id_(session_id) {
+    : scheduler_(expected_round_trip), start_time_(now), session_id_(session_id) {
   SiteList servers = selector.rank_servers(now, site_position, session_id);
   may_be_slow_ = selector.is_site_slow(now, site_position, servers.size());
   std::erase_if(servers, [&](const SiteDescriptor& server) { return !selector.can_be_destination(now, server.id); });

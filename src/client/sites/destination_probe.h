@@ -21,11 +21,16 @@ class DestinationProbe {
   }
   /// True once a server has replied, and its siblings have replied or timed out.
   [[nodiscard]] bool is_complete(TimePoint now) const;
+  /// True if no server has replied within timeout.
+  [[nodiscard]] bool is_site_silent(TimePoint now, Duration timeout) const {
+    return !scheduler_.has_reply() && now - start_time_ >= timeout;
+  }
   /// Returns the server to ask, or null after it has recorded in selector why none suits.
   [[nodiscard]] const Candidate* choose_destination(TimePoint now, SiteSelector& selector) const;
 
  private:
   ProbeScheduler scheduler_;
+  TimePoint start_time_;
   SessionId session_id_;
   /// The selector has proposed the site although it is known to be slow.
   bool may_be_slow_;

@@ -56,6 +56,7 @@ class ProbeScheduler {
 
   [[nodiscard]] std::size_t get_site_count() const { return entries_.size(); }
   [[nodiscard]] const Candidate& get_candidate(std::size_t rank) const { return entries_[rank].candidate; }
+  [[nodiscard]] bool has_reply() const { return reply_time_ != distant_past; }
   /// Returns when the queue that the latest reply met will have drained. A retransmission before then would only
   /// lengthen it.
   [[nodiscard]] TimePoint get_queue_end_time() const { return queue_end_time_; }

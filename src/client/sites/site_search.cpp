@@ -30,7 +30,7 @@ SiteSearch::SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind
                                         ? Duration(environment_.random.draw<std::uint32_t>()) % (status_lifetime / 4)
                                         : Duration{})),
       scope_size_(scope_size_min),
-      distant_probe_time_(now + distant_probe_interval) {}
+      distant_probe_time_(kind == AttemptKind::recovery ? now : now + distant_probe_interval) {}
 
 auto SiteSearch::get_scope() const {
   return std::views::iota(std::size_t{0},
@@ -63,6 +63,7 @@ void SiteSearch::send_probes(TimePoint now) {
   }
   scheduler_.send_probes(now, get_scope().size(), [&](const Candidate& candidate) { send_probe(now, candidate); });
   if (has_current_site(now)) {
+    should_repeat_distant_probe_ = distant_probe_count_ > 0;
     distant_probe_time_ = now + distant_probe_interval;
   } else if (now >= distant_probe_time_) {
     distant_probe_time_ = now + distant_probe_interval;
@@ -77,7 +78,8 @@ void SiteSearch::send_probes(TimePoint now) {
 }
 
 void SiteSearch::send_distant_probe(TimePoint now) {
-  const std::size_t probe_index = distant_probe_count_++;
+  distant_probe_count_ += std::exchange(should_repeat_distant_probe_, false) ? 0 : 1;
+  const std::size_t probe_index = distant_probe_count_ - 1;
   if (probe_index == 0) {
     rank_sites(now);
   }

@@ -111,6 +111,7 @@ class SiteSearch {
   TimePoint ranking_time_ = distant_past;
   TimePoint distant_probe_time_;
   std::size_t distant_probe_count_ = 0;
+  bool should_repeat_distant_probe_ = false;  ///< The last one may have found the only current site.
   std::map<std::string, Exclusion> exclusions_;
   /// Doubles with each lost race for a site's capacity, which shows that others search too.
   std::uint32_t demand_count_min_ = 1;
