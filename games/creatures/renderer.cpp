@@ -28,29 +28,46 @@ class SceneRenderer final : public Renderer {
   }
 
   void prefetch() const override {
-    for (std::size_t offset = 0; offset < sizeof *this; offset += cache_line_size) {
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 0, 2);
+    for (const auto* byte = reinterpret_cast<const std::uint8_t*>(this); byte < history_.padded_samples.data();
+         byte += cache_line_size) {
+      __builtin_prefetch(byte);
     }
   }
 
   void render(const Scene& scene, MutableByteView frame) override {
+    prefetch_history(0);
     update_state(scene);
     const Camera camera(scene.pose);
+    prefetch_history(1);
+    EntitySprites entity_storage;
+    const std::span<const Sprite> entity_sprites = project_entities(scene, entity_storage);
+    prefetch_history(2);
+    Particles::Sprites spark_storage;
+    const std::span<const Sprite> spark_sprites = particles_.project(scene.tick, camera, spark_storage);
+    prefetch_history(3);
     for (std::uint64_t pass = 0; pass < backdrop_pass_count_; ++pass) {
       draw_backdrop(camera, get_eye_position(scene), frame.data());
     }
     for (std::uint64_t step = 0; step < serial_step_count_; ++step) {
       serial_state_ = serial_state_ * serial_state_ + scene.tick;
     }
-    EntitySprites entity_sprites;
-    draw_sprites(project_entities(scene, entity_sprites), frame.data());
-    Particles::Sprites spark_sprites;
-    draw_sprites(particles_.project(scene.tick, camera, spark_sprites), frame.data());
+    prefetch_history(4);
+    draw_sprites(entity_sprites, frame.data());
+    prefetch_history(5);
+    draw_sprites(spark_sprites, frame.data());
     blend_history(camera, frame.data());
     draw_overlay(scene.tick, get_player_data(*scene.avatar).score, frame.data());
   }
 
  private:
+  /// The history loads in six parts during the other stages, since a processor drops a longer burst of prefetches.
+  [[gnu::always_inline]] void prefetch_history(std::size_t part_index) const {
+    constexpr std::size_t part_size = luma_size / 6;
+    for (std::size_t offset = 0; offset < part_size; offset += cache_line_size) {
+      __builtin_prefetch(&history_.padded_samples[frame_width + part_index * part_size + offset]);
+    }
+  }
+
   void update_state(const Scene& scene) {
     exposure_.advance(Camera(scene.pose));
     particles_.add_taps(get_player_data(*scene.avatar));

@@ -90,6 +90,9 @@ void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const
     }
   }
   std::ranges::for_each(receivers, &RenderInstance::prefetch_record);
+  if (!context_.view->versions.empty()) {
+    context_.view->versions.back()->preload_state(receivers.size());
+  }
 }
 
 bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header,

@@ -8,18 +8,36 @@
 
 namespace twinrender {
 
+/// A processor drops most prefetches of a longer burst.
+inline constexpr std::size_t prefetch_line_count_max = 24;
+
+/// Loads elements into the cache, which waits for them. No other thread may write to them.
+template <typename Element>
+[[gnu::always_inline]] inline void preload_span(std::span<Element> elements) {
+  const auto* bytes = reinterpret_cast<const volatile char*>(elements.data());
+  for (std::size_t offset = 0; offset < elements.size_bytes(); offset += cache_line_size) {
+    static_cast<void>(bytes[offset]);
+  }
+}
+
+/// Prefetches a short span, and preloads a long one.
 template <typename Element>
 [[gnu::always_inline]] inline void prefetch_span(std::span<Element> elements) {
   const auto bytes = std::as_bytes(elements);
+  if (bytes.size() > prefetch_line_count_max * cache_line_size) {
+    preload_span(bytes);
+    return;
+  }
   for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_size) {
     __builtin_prefetch(&bytes[offset]);
   }
 }
 
-/// Prefetches LineCount cache lines of bytes and removes them. A loop spreads a long span over its iterations this way,
-/// whereas one burst would stall until most of it has arrived.
-template <std::size_t LineCount>
+/// Prefetches the first LineCount cache lines of bytes and removes them. Calls between the steps of a computation
+/// fetch a long span without waiting for it, at up to one line per 10 ns.
+template <std::size_t LineCount = prefetch_line_count_max>
 [[gnu::always_inline]] inline void prefetch_front(std::span<const std::uint8_t>& bytes) {
+  static_assert(LineCount <= prefetch_line_count_max);
   if (bytes.size() >= LineCount * cache_line_size) {
     prefetch_span(bytes.first(LineCount * cache_line_size));
     bytes = bytes.subspan(LineCount * cache_line_size);

@@ -32,7 +32,7 @@ class DecodeQueue {
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return references_.get_feedback(); }
   void prefetch_frames() const {
     prefetch_span(
-        std::span(received_frames_.data(), std::min(received_frames_.size() + 1, received_frames_.capacity())));
+        std::span(received_frames_));
     __builtin_prefetch(decoder_.get());
   }
 

@@ -114,6 +114,23 @@ std::vector<std::pair<SessionId, StreamEpoch>> WorldVersion::list_instances() co
   return instances;
 }
 
+void WorldVersion::preload_state(std::size_t query_count) const {
+  const std::size_t size_max = query_count * visible_entity_count_max_ * sizeof(Entity);
+  std::size_t size = sessions_.size() * sizeof(SessionView);
+  for (const auto& [key, slot] : cells_) {
+    size += slot.source.entity_count * sizeof(Entity);
+    if (size > size_max) {
+      return;
+    }
+    prefetch_object(*slot.cell);
+  }
+  preload_span(std::span(session_ids_));
+  preload_span(std::span(sessions_));
+  for (const auto& [key, slot] : cells_) {
+    slot.cell->preload_arrays();
+  }
+}
+
 std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session, VisibilityCache& cache,
                                                      std::vector<const Entity*>& entities) const {
   const Entity& avatar = session.avatar;

@@ -59,6 +59,9 @@ class WorldVersion {
   [[nodiscard]] std::vector<std::pair<SessionId, StreamEpoch>> list_instances() const;
   [[nodiscard]] std::size_t get_cell_count() const { return cells_.size(); }
 
+  /// Loads the version into the cache in sequence, unless query_count queries would read too little of it.
+  void preload_state(std::size_t query_count) const;
+
   /// Replaces entities with the nearest ones in view range, by stored position with ties broken by id, in unspecified
   /// order and without the avatar. Returns the state hash, which covers the session's inputs, its avatar and those
   /// entities, and not the tick. Both depend only on logical state.

@@ -9,12 +9,6 @@
 #include "protocol/prefetch.h"
 
 namespace twinrender {
-namespace {
-
-/// About as many cache lines arrive during one pass over a small plane.
-constexpr std::size_t prefetch_step_line_count = 24;
-
-}  // namespace
 
 static_assert(std::endian::native == std::endian::little, "Shifts are serialized as they lie in memory");
 
@@ -74,24 +68,28 @@ std::size_t PictureCoder::encode(ByteView frame, const ViewPose& pose, const std
                                  const ViewPose& reference_pose, std::uint8_t* retained, MutableByteView encoded) {
   const bool is_keyframe = reference == nullptr;
   reference = (is_keyframe ? empty_reference_.data() : reference) + vector_size_max;
+  prefetch_front(prefetched_);
   const Shifts shifts = is_keyframe ? Shifts{} : find_shifts(frame, pose, reference, reference_pose);
   std::size_t value_count = 0;
   residual_coder_.clear();
   std::memcpy(residual_coder_.get_side_information(), &shifts, sizeof shifts);
   for (const Plane& plane : planes_) {
-    prefetch_front<prefetch_step_line_count>(prefetched_);
+    prefetch_front(prefetched_);
     shift_reference(plane, reference, shifts);
     if (plane.frame_offset == 0) {
-      prefetch_front<prefetch_step_line_count>(prefetched_);
+      prefetch_front(prefetched_);
       estimate_tone_table(frame.first(plane.size.get_sample_count()), prediction_.data(), get_tone_table());
+      prefetch_front(prefetched_);
       map_tones();
     }
     value_count +=
         compute_inter_residuals(get_buffers(plane, reference, value_count), &frame[plane.frame_offset], prefetched_);
   }
   std::memcpy(retained + vector_size_max, frame.data(), get_frame_size());
-  prefetch_span(std::exchange(prefetched_, {}));
-  return residual_coder_.write(value_count, encoded);
+  prefetch_front(prefetched_);
+  const std::size_t size = residual_coder_.write(value_count, encoded);
+  prefetch_front(prefetched_);
+  return size;
 }
 
 bool PictureCoder::decode(ByteView encoded, const std::uint8_t* reference, std::uint8_t* retained,

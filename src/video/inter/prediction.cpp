@@ -265,7 +265,7 @@ std::size_t compute_inter_residuals(const PlaneBuffers& plane, const std::uint8_
     return !hn::AllFalse(bytes, hn::Ne(differences, hn::Zero(bytes)));
   };
   visit_inexact_blocks(buffers.size.get_sample_count(), is_inexact, [&](std::size_t index, auto size) HWY_ATTR {
-    prefetch_front<2>(remaining);
+    prefetch_front<1>(remaining);
     alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> residuals{};
     std::array<std::uint8_t, vector_size_max / 8> costs{};
     visit_vectors(size, [&](auto tag, std::size_t lane) HWY_ATTR {
