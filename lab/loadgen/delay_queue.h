@@ -44,7 +44,7 @@ class DelayQueue {
   [[nodiscard]] TimePoint get_next_time() const { return next_time_; }
 
   /// Prefetches the datagrams that arrive by time.
-  void prefetch_datagrams(TimePoint time) const {
+  [[gnu::always_inline]] void prefetch_datagrams(TimePoint time) const {
     for (auto datagram = datagrams_.begin() + popped_count_;
          datagram != datagrams_.end() && datagram->arrival_time <= time; ++datagram) {
       prefetch_span(std::span(datagram->data));

@@ -61,7 +61,7 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
     receive_datagrams();
     // A late worker catches up in steps, so that it keeps reading its sockets.
     const TimePoint step_time = std::min<TimePoint>(poll_time, timers_.get_time() + 2 * poll_interval);
-    timers_.expire_timers(step_time, [&](std::uint32_t slot_index) { handle_timer(slot_index, step_time); });
+    run_timers(step_time);
     for (SharedSocket& shared : sockets_) {
       shared.socket.flush();
     }
@@ -159,6 +159,20 @@ void PlayerWorker::handle_datagram(const Address& source, ByteView datagram, Tim
   if (SimulatedPlayer* player = players_[slot_index].get()) {
     player->handle_datagram(receive_time, source, datagram, hold_time);
     timers_.schedule(slot_index, player->get_deadline());
+  }
+}
+
+void PlayerWorker::run_timers(TimePoint step_time) {
+  due_slot_indexes_.clear();
+  timers_.expire_timers(step_time, [&](std::uint32_t slot_index) {
+    __builtin_prefetch(players_[slot_index].get());
+    due_slot_indexes_.push_back(slot_index);
+  });
+  for (const std::uint32_t slot_index : due_slot_indexes_) {
+    players_[slot_index]->prefetch_timeout(step_time);
+  }
+  for (const std::uint32_t slot_index : due_slot_indexes_) {
+    handle_timer(slot_index, step_time);
   }
 }
 

@@ -67,6 +67,7 @@ class PlayerWorker {
   void remove_players(TimePoint now);
   void receive_datagrams();
   void handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time, Duration hold_time);
+  void run_timers(TimePoint step_time);
   void handle_timer(std::uint32_t slot_index, TimePoint step_time);
   /// Suspends the players beyond the limit for the limiter's next interval, and returns their number.
   std::size_t shed_players(TimePoint now);
@@ -83,6 +84,7 @@ class PlayerWorker {
   std::vector<std::unique_ptr<SimulatedPlayer>> players_;
   std::size_t finished_count_ = 0;
   TimerWheel timers_;
+  std::vector<std::uint32_t> due_slot_indexes_;
   PlayerLimiter limiter_;
   LoadGeneratorStatistics statistics_;
   Duration lag_max_{};

@@ -48,6 +48,11 @@ class SimulatedPlayer final : private DatagramSender {
   void handle_datagram(TimePoint receive_time, const Address& source, ByteView datagram, Duration hold_time = {});
   /// The client runs at most until read_time, up to which the host has passed on the received datagrams.
   void handle_timeout(TimePoint now, TimePoint read_time = never);
+  /// Starts the first cache misses of handle_timeout(), so that those of several players overlap.
+  [[gnu::always_inline]] void prefetch_timeout(TimePoint time) const {
+    __builtin_prefetch(client_.get());
+    uplink_.prefetch_datagrams(time);
+  }
   /// Returns never once is_finished().
   [[nodiscard]] TimePoint get_deadline() const { return std::min(event_time_, uplink_.get_next_time()); }
 
@@ -88,6 +93,7 @@ class SimulatedPlayer final : private DatagramSender {
   DatagramSender& sender_;
   TimePoint start_time_;
   TimePoint event_time_ = never;  ///< Of the next event that calls the client.
+  std::unique_ptr<Client> client_;
   DelayQueue uplink_;
   DelayQueue downlink_;
   std::size_t queued_handshake_count_ = 0;
@@ -95,7 +101,6 @@ class SimulatedPlayer final : private DatagramSender {
   TimePoint downlink_time_ = distant_past;  ///< When the last datagram entered the downlink.
   EmulatedLink link_;
 
-  std::unique_ptr<Client> client_;
   TimePoint client_time_;  ///< The client's next call is not before this.
   TimePoint client_deadline_ = never;
   TimePoint display_time_;

@@ -11,8 +11,8 @@ namespace twinrender {
 /// Holds one deadline for each of timer_count timers, in constant time per operation.
 class TimerWheel {
  public:
-  static constexpr Duration resolution{1 << 16};
-  static constexpr std::int64_t slot_count = 512;
+  static constexpr Duration resolution{1 << 17};
+  static constexpr std::int64_t slot_count = 256;
 
   TimerWheel(std::size_t timer_count, TimePoint now)
       : current_slot_(now.time_since_epoch() / resolution), scheduled_slots_(timer_count, no_slot) {}

@@ -54,9 +54,10 @@ class Client::Implementation {
   std::uint64_t rejected_datagram_count = 0;
   AttemptStateMachine attempts{context};
   Presenter presenter{context, attempts};
-  FrameRequester requester{context, attempts};
   OutageReporter outages{context};
   FreezeClassifier freezes{context.timeline};
+  /// It is last, since it consists mostly of rings of which a call reads little.
+  FrameRequester requester{context, attempts};
 };
 
 Client::Client(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
@@ -120,8 +121,12 @@ bool Client::set_credentials(const SessionCredentials& credentials) {
 }
 
 void Client::prefetch_state() const {
-  prefetch_object(*implementation_);
-  if (Stream* stream = implementation_->attempts.get_source()) {
+  const Implementation& client = *implementation_;
+  const Stream* stream = client.attempts.get_source();
+  __builtin_prefetch(stream);
+  prefetch_span(
+      std::span(reinterpret_cast<const std::byte*>(&client), reinterpret_cast<const std::byte*>(&client.requester)));
+  if (stream != nullptr) {
     prefetch_object(*stream);
     stream->prefetch_frames();
     stream->get_decode_queue()->prefetch_frames();

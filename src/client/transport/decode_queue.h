@@ -30,9 +30,8 @@ class DecodeQueue {
   /// Returns the newest picture with a tick in [first_tick, last_tick], or null.
   [[nodiscard]] DecodedFramePointer find_frame(Tick first_tick, Tick last_tick) const;
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return references_.get_feedback(); }
-  void prefetch_frames() const {
-    prefetch_span(
-        std::span(received_frames_));
+  [[gnu::always_inline]] void prefetch_frames() const {
+    prefetch_span(std::span(received_frames_));
     __builtin_prefetch(decoder_.get());
   }
 
