@@ -1,1 +1,2 @@
 twinrender_add_test(replica twinrender_logic twinrender_edge twinrender_simulator)
+target_compile_definitions(replica_test PRIVATE ${TWINRENDER_HIGHWAY_DEFINITIONS})

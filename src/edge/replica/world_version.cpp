@@ -2,26 +2,9 @@
 
 #include "world/cell_edits.h"
 #include "world/state_hash.h"
+#include "world/view_hash.h"
 
 namespace twinrender {
-namespace {
-
-/// Hashes the sum of each word over the entities. Unlike a sum of their hashes, it misses values that two entities have
-/// exchanged, but it takes a tenth of the time, and every frame needs it.
-std::uint64_t hash_view(const Entity& avatar, std::span<const Entity* const> entities) {
-  using Words = std::array<std::uint64_t, sizeof(Entity) / sizeof(std::uint64_t)>;
-  auto sums = std::bit_cast<Words>(avatar);
-  for (const Entity* entity : entities) {
-    for (std::size_t index = 0; index < sums.size(); ++index) {
-      std::uint64_t word = 0;
-      std::memcpy(&word, reinterpret_cast<const std::uint8_t*>(entity) + index * sizeof word, sizeof word);
-      sums[index] += word;
-    }
-  }
-  return hash_entity(std::bit_cast<Entity>(sums));
-}
-
-}  // namespace
 
 WorldVersion::WorldVersion(const GameProfile& profile, bool should_corrupt_entities)
     : grid_(profile.view_range_cm),
@@ -147,7 +130,8 @@ std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session,
     }
   });
   cache.distance_hint = query.select(cache.distance_hint, entities);
-  return extend_hash(extend_hash(hash_view(avatar, entities), session.input_sequence), session.input_digest);
+  return extend_hash(extend_hash(extend_hash(hash_entity(avatar), hash_entities(entities)), session.input_sequence),
+                     session.input_digest);
 }
 
 }  // namespace twinrender
