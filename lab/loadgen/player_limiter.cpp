@@ -34,4 +34,18 @@ bool PlayerLimiter::record_pass(TimePoint now, Duration busy_time, Duration lag,
   return true;
 }
 
+std::vector<std::size_t> PlayerLimiter::select_shed_players(TimePoint now, std::vector<std::size_t> player_indexes) {
+  const auto get_resume_time = [&](std::size_t index) {
+    return resume_times_.try_emplace(index, distant_past).first->second;
+  };
+  std::erase_if(player_indexes, [&](std::size_t index) { return !limit_ || get_resume_time(index) > now; });
+  std::ranges::sort(player_indexes, {}, get_resume_time);
+  player_indexes.resize(player_indexes.size() - std::min(player_indexes.size(), limit_.value_or(0)));
+  std::erase_if(player_indexes, [&](std::size_t index) { return get_resume_time(index) > now - interval; });
+  for (const std::size_t index : player_indexes) {
+    resume_times_[index] = now + shed_duration;
+  }
+  return player_indexes;
+}
+
 }  // namespace twinrender

@@ -69,7 +69,7 @@ class PlayerWorker {
   void handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time, Duration hold_time);
   void run_timers(TimePoint step_time);
   void handle_timer(std::uint32_t slot_index, TimePoint step_time);
-  /// Suspends the players beyond the limit for the limiter's next interval, and returns their number.
+  /// Suspends the players beyond the limit, and returns their number.
   std::size_t shed_players(TimePoint now);
   [[nodiscard]] std::uint64_t count_socket_drops() const;
 
