@@ -92,7 +92,7 @@ void SiteSearch::send_distant_probe(TimePoint now) {
   }
 }
 
-void SiteSearch::send_probe(TimePoint now, const Candidate& candidate) {
+void SiteSearch::send_probe(TimePoint now, const Candidate& candidate) const {
   environment_.send_request(now, candidate, {.overflow = get_overflow_claim(candidate)});
 }
 

@@ -85,7 +85,7 @@ class SiteSearch {
   [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, Tick state_tick_min) const;
   /// Probes one site beyond the scope, to tell a district's failure from an outage of the radio or the logic tier.
   void send_distant_probe(TimePoint now);
-  void send_probe(TimePoint now, const Candidate& candidate);
+  void send_probe(TimePoint now, const Candidate& candidate) const;
   [[nodiscard]] bool can_widen_scope(TimePoint now) const;
   void widen_scope(TimePoint now);
   void claim_overflow(TimePoint now);
