@@ -11,6 +11,7 @@ import re
 import shutil
 import subprocess
 import sys
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -136,20 +137,24 @@ def print_row(cells: list[str]) -> None:
     print(f"| {' | '.join(cells)} |", flush=True)
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    header = ["Simulated condition" if arguments.simulate else "Condition", "Seed", *COLUMNS, "Missed limits"]
+def print_table(header: list[str], results: Iterable[tuple[list[str], list[str]]]) -> int:
+    """results holds each row's cells and missed limits. Returns the exit status, which is 1 after any miss."""
     print_row(header)
     print_row(["---"] * len(header))
     miss_count = 0
+    for cells, misses in results:
+        print_row([*cells, ", ".join(misses) or "none"])
+        miss_count += len(misses)
+    return 1 if miss_count else 0
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    header = ["Simulated condition" if arguments.simulate else "Condition", "Seed", *COLUMNS, "Missed limits"]
     with ThreadPoolExecutor(arguments.jobs) as executor:
         runs = [executor.submit(run_condition, arguments, name, seed)
                 for name in arguments.conditions for seed in arguments.seeds]
-        for run in runs:
-            cells, misses = run.result()
-            print_row([*cells, ", ".join(misses) or "none"])
-            miss_count += len(misses)
-    return 1 if miss_count else 0
+        return print_table(header, (run.result() for run in runs))
 
 
 if __name__ == "__main__":

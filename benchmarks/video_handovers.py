@@ -39,15 +39,16 @@ REFERENCE_LIMITS = H264_LIMITS | {
 Report = dict[str, Any]
 
 
-def write_street(directory: Path, case_name: str, player_count: int, duration_s: int) -> None:
+def write_street(directory: Path, case_name: str, player_count: int, duration_s: int,
+                 frame_scale: int | None = None) -> None:
     """Writes a scenario on the equator, in which each player hands over every 10 s."""
-    frame_scale, bitrate_kbit_per_s = (5, 3000) if case_name.startswith("360p") else (10, 8000)
+    case_frame_scale, bitrate_kbit_per_s = (5, 3000) if case_name.startswith("360p") else (10, 8000)
     link = "loss_percent = 1.0\nloss_burst_packets = 4.0\n" if case_name.endswith("-loss") else ""
     directory.mkdir(parents=True)
     (directory / "scenario.toml").write_text(
         f'name = "{case_name}"\nseed = 1\nduration_s = {duration_s}\nwarmup_s = {WARMUP_S}\nsites_file = "sites.csv"\n'
         f'waypoints_file = "waypoints.csv"\ntaps_file = "taps.csv"\n[link]\n{link}[edge]\ncodec = "h264"\n'
-        f"bitrate_kbit_per_s = {bitrate_kbit_per_s}\nframe_scale = {frame_scale}\n")
+        f"bitrate_kbit_per_s = {bitrate_kbit_per_s}\nframe_scale = {frame_scale or case_frame_scale}\n")
     ride_m = SPEED_M_PER_S * duration_s
     sites = ["site_id,latitude,longitude,max_sessions,backhaul_ms"]
     sites += [f"s{index},0,{index * SITE_SPACING_M / METERS_PER_DEGREE},{player_count + 2},2"

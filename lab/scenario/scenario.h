@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "client/client_settings.h"
+#include "client/api/client_settings.h"
 #include "protocol/site.h"
 #include "scenario/traces.h"
 #include "twinrender/stream_codec.h"

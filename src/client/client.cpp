@@ -3,7 +3,7 @@
 #include "client/freeze_classifier.h"
 #include "client/outage_reporter.h"
 #include "client/presentation/presenter.h"
-#include "client/transport/frame_requester.h"
+#include "client/requests/frame_requester.h"
 #include "protocol/prefetch.h"
 
 namespace twinrender {
@@ -218,7 +218,7 @@ ClientStatus Client::get_status() const {
                       .destination_site_id = attempts.get_destination_site_id(),
                       .pending_input_count = implementation_->context.inputs.get_pending_count(),
                       .rejected_datagram_count = implementation_->rejected_datagram_count,
-                      .lost_datagram_count = implementation_->context.playout.get_lost_datagram_count(),
+                      .lost_datagram_count = implementation_->context.link.get_lost_datagram_count(),
                       .drift_correction_count = implementation_->context.timeline.get_correction_count()};
   if (const Stream* source = attempts.get_source()) {
     status.serving_site_id = source->get_site().id;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/playout/presentation_timeline.h"
 #include "client/transport/stream.h"
 #include "protocol/freeze_cause.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/client_context.h"
-#include "client/transport/handshake.h"
+#include "client/session/client_context.h"
+#include "client/session/handshake.h"
 #include "client/transport/stream.h"
 
 namespace twinrender {

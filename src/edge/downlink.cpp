@@ -22,8 +22,9 @@ constexpr Duration uplink_jitter_max = 8ms;
 /// Most datagrams take at most this much longer than the downlink's least delay.
 constexpr Duration downlink_jitter = 3ms;
 constexpr Duration challenge_interval = 25ms;
-static_assert(block_data_shard_count_max / parity_group_shard_count * parity_count_max +
-                  2 * block_data_shard_count_max + 2 * resend_extra_shard_count <=
+constexpr std::size_t resend_shard_count_max = block_data_shard_count_max + 2 * resend_extra_shard_count;
+static_assert(block_data_shard_count_max / parity_group_shard_count * parity_count_max + block_data_shard_count_max +
+                  resend_shard_count_max <=
               shard_count_max);
 
 }  // namespace
@@ -32,7 +33,9 @@ Downlink::Downlink(const InstanceRecord& record, WorkerContext& context)
     : cipher_(record.session_key, record.identity, DatagramType::downlink),
       context_(context),
       record_(record),
-      address_(record.address) {}
+      address_(record.address),
+      retained_frames_(retained_frame_count),
+      pacer_(context.poll_interval) {}
 
 std::optional<ByteView> Downlink::open_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
   const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
@@ -72,7 +75,8 @@ void Downlink::handle_challenge(const PathChallenge& challenge) {
 void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
   record_uplink_delay(now, update.send_time);
   parity_count_ = std::min<std::size_t>(update.parity_count, parity_count_max);
-  retained_frames_.resize(update.may_request_resend ? retained_frame_count : 0);
+  should_send_pairs_ = update.should_send_pairs;
+  pacer_.set_rate(update.pacing_kbit_per_s);
 }
 
 TimePoint Downlink::record_uplink_delay(TimePoint now, Duration send_time) {
@@ -100,35 +104,35 @@ void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
                                        get_shard_layout(payload.size(), shard_size_max).get_padded_size());
   std::ranges::fill(padded_payload.subspan(payload.size()), 0);
   const FrameShard header{.tick = tick, .payload_size = static_cast<std::uint32_t>(payload.size())};
-  send_shards(now, header, padded_payload, parity_count_, std::nullopt);
-  if (!retained_frames_.empty()) {
-    RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
-    retained.header = header;
-    retained.padded_payload.assign(padded_payload.begin(), padded_payload.end());
-    retained.parity_count = parity_count_;
-    retained.first_send_time = retained.send_time = now;
-  }
+  send_shards(now, header, padded_payload, parity_count_);
+  RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
+  retained.header = header;
+  retained.padded_payload.assign(padded_payload.begin(), padded_payload.end());
+  retained.parity_count = parity_count_;
+  retained.first_send_time = retained.send_time = now;
 }
 
 void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
   const TimePoint send_time_max =
       record_uplink_delay(now, resend.send_time) - resend.round_trip_ms * 1ms - downlink_jitter;
   // A stall delivers the frames that it has held at its end.
-  if (retained_frames_.empty() || stall_end_time_ > send_time_max) {
+  if (stall_end_time_ > send_time_max) {
     return;
   }
-  for (const FrameRequest& request : resend.requests) {
+  for (const auto& [request, missing_count] : resend.requests) {
     RetainedFrame& retained = retained_frames_[request.tick % retained_frames_.size()];
     // On a lossy link, a further resend does not wait for the outcome of the previous one.
     const TimePoint send_time = retained.parity_count > 0 ? retained.first_send_time : retained.send_time;
     if (retained.header.tick == request.tick && !retained.padded_payload.empty() && send_time <= send_time_max &&
-        now - retained.send_time >= resend_interval_min && resend_allowance_.get_balance(now) >= resend_cost) {
-      resend_frame(now, retained);
+        now - retained.send_time >= resend_interval_min && resend_allowance_.get_balance(now) >= resend_cost &&
+        missing_count > 0 && !pacer_.has_shard(request.tick)) {
+      resend_frame(now, retained, missing_count, resend.extra_shard_count_max);
     }
   }
 }
 
-void Downlink::resend_frame(TimePoint now, RetainedFrame& retained) {
+void Downlink::resend_frame(TimePoint now, RetainedFrame& retained, std::size_t missing_count,
+                            std::size_t extra_count_max) {
   retained.send_time = now;
   const bool may_be_burst =
       now - std::exchange(resend_time_, now) >= isolated_loss_interval || retained.parity_count > 0;
@@ -139,15 +143,24 @@ void Downlink::resend_frame(TimePoint now, RetainedFrame& retained) {
                                   : spent < resend_allowance_max / 3     ? resend_extra_shard_count
                                                                          : 0;
   resend_allowance_.spend(now, resend_cost + (extra_count > 0 ? extra_shards_cost : Duration{}));
-  send_shards(now, retained.header, retained.padded_payload, retained.parity_count, extra_count);
+  const std::size_t data_count =
+      std::min(get_shard_layout(retained.header.payload_size, shard_size_max).data_count, block_data_shard_count_max);
+  const std::size_t count = std::min(missing_count, data_count) + std::min(extra_count, extra_count_max);
+  const std::size_t offset = retained.resend_offset + count <= resend_shard_count_max ? retained.resend_offset : 0;
+  retained.resend_offset = offset + count;
+  send_shards(now, retained.header, retained.padded_payload, retained.parity_count, offset, count);
   context_.counters.retransmitted_frames.add(1);
 }
 
 void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count,
-                           std::optional<std::size_t> resend_extra_count) {
+                           std::size_t resend_offset, std::size_t resend_count) {
   const ShardLayout layout = get_shard_layout(header.payload_size, shard_size_max);
   header.send_time_ms = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
-  const bool is_paced = !pacer_.is_empty() || layout.data_count > ShardPacer::burst_shard_count_min;
+  const bool is_paced = !pacer_.can_bypass(layout.data_count);
+  if (should_send_pairs_ && resend_count == 0 && layout.data_count + parity_count == 1) {
+    const FrameShard empty_shard{.tick = header.tick, .send_time_ms = header.send_time_ms};
+    is_paced ? pacer_.push_shard(empty_shard) : send_message(empty_shard);
+  }
   for (std::size_t block_index = 0; block_index < layout.get_block_count(); ++block_index) {
     const ShardBlock block = get_shard_block(layout, block_index);
     const std::size_t data_count = block.layout.data_count;
@@ -155,8 +168,8 @@ void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_pay
     header.block_index = static_cast<std::uint8_t>(block_index);
     header.shard_count = static_cast<std::uint8_t>(data_count + group_count * parity_count);
     add_block(header, block.layout, padded_payload.subspan(block.offset, block.layout.get_padded_size()),
-              resend_extra_count ? header.shard_count : 0,
-              header.shard_count + (resend_extra_count ? data_count + *resend_extra_count : 0), is_paced);
+              resend_count > 0 ? header.shard_count + resend_offset : 0,
+              header.shard_count + resend_offset + resend_count, is_paced);
   }
   if (is_paced) {
     send_paced_shards(now);
@@ -180,7 +193,7 @@ void Downlink::add_block(FrameShard header, const ShardLayout& layout, ByteView 
                       ? data.subspan(index * layout.shard_size, layout.shard_size)
                       : parity.subspan((index - first_parity_index) * layout.shard_size, layout.shard_size);
     if (is_paced) {
-      pacer_.push(encode_message(DownlinkMessage(header)));
+      pacer_.push_shard(header);
     } else {
       seal_message(header);
     }
@@ -188,12 +201,18 @@ void Downlink::add_block(FrameShard header, const ShardLayout& layout, ByteView 
 }
 
 void Downlink::send_paced_shards(TimePoint now) {
-  const std::vector<Bytes> burst = pacer_.take_burst(now);
+  std::vector<ShardPacer::QueuedShard> burst = pacer_.take_burst(now);
   for (std::size_t index = 0; index < burst.size(); ++index) {
-    cipher_.seal(burst[index], context_.datagrams);
-    if (index + 1 == burst.size() || burst[index + 1].size() != burst[index].size()) {
-      send_datagrams(address_, burst[index].size() + stream_overhead_size);
+    auto& [shard, data] = burst[index];
+    shard.data = data;
+    shard.send_time_ms = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
+    seal_message(shard);
+    if (index + 1 == burst.size() || burst[index + 1].header.tick != shard.tick ||
+        burst[index + 1].data.size() != data.size()) {
+      send_datagrams(address_, context_.plaintext.size() + stream_overhead_size);
     }
+    RetainedFrame& retained = retained_frames_[shard.tick % retained_frames_.size()];
+    retained.first_send_time = retained.send_time = now;
   }
   context_.has_paced_shards = context_.has_paced_shards || !pacer_.is_empty();
 }

@@ -25,6 +25,7 @@ class Downlink {
   void handle_resend(TimePoint now, const ResendRequest& resend);
   /// Sends the next burst of the shards that wait, if it is due.
   void send_paced_shards(TimePoint now);
+  [[nodiscard]] bool has_backlog() const { return !pacer_.is_empty(); }
 
  private:
   static constexpr Duration resend_allowance_max = 6s;
@@ -33,6 +34,7 @@ class Downlink {
     FrameShard header;
     Bytes padded_payload;
     std::size_t parity_count = 0;
+    std::size_t resend_offset = 0;  ///< See send_shards().
     TimePoint first_send_time;
     TimePoint send_time;
   };
@@ -45,11 +47,11 @@ class Downlink {
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
   /// send_time is on the client's clock. Returns when the message would have arrived without any queue.
   TimePoint record_uplink_delay(TimePoint now, Duration send_time);
-  /// Sends new parity shards of retained, enough to restore it even if every earlier shard was lost.
-  void resend_frame(TimePoint now, RetainedFrame& retained);
-  /// resend_extra_count is set for a resend, which has that many shards more than the frame has data shards.
+  /// Sends missing_count new parity shards of each block, and up to extra_count_max more against a loss burst.
+  void resend_frame(TimePoint now, RetainedFrame& retained, std::size_t missing_count, std::size_t extra_count_max);
+  /// A resend has resend_count shards of each block, from resend_offset after those of the first transmission.
   void send_shards(TimePoint now, FrameShard header, ByteView padded_payload, std::size_t parity_count,
-                   std::optional<std::size_t> resend_extra_count);
+                   std::size_t resend_offset = 0, std::size_t resend_count = 0);
   /// Seals or queues the shards of one block from first_index to end_index.
   void add_block(FrameShard header, const ShardLayout& layout, ByteView data, std::size_t first_index,
                  std::size_t end_index, bool is_paced);
@@ -62,7 +64,8 @@ class Downlink {
   Address address_;
   std::optional<PathValidation> validation_;
   std::size_t parity_count_ = 0;
-  /// Indexed by tick modulo size. Empty unless the client may request a resend.
+  bool should_send_pairs_ = false;
+  /// Indexed by tick modulo size.
   std::vector<RetainedFrame> retained_frames_;
   BurstAllowance resend_allowance_{resend_allowance_max};
   TimePoint resend_time_ = distant_past;

@@ -16,15 +16,16 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
       update.request.tick > requested_tick_ + 1 + count_omitted_ticks(std::max<std::uint8_t>(update.frame_rate, 1));
   is_loss_expected_ = update.parity_count > 0;
   requested_tick_ = std::max(requested_tick_, update.request.tick);
+  signature_percent_ = update.signature_percent;
   handle_feedback(update.feedback);
 }
 
-MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamStatus& status, bool is_in_handover) {
+MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamStatus& status) {
   const bool is_lossless = context_.codec->is_lossless();
   Bytes signature;
   if (is_lossless && should_send_checksum_) {
     header.pixel_checksum = compute_pixel_checksum(context_.pixels);
-  } else if (!is_lossless && is_in_handover) {
+  } else if (!is_lossless && has_signature(header.tick, signature_percent_)) {
     signature = compute_signature(context_.game.get_profile().frame_format, context_.pixels);
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.

@@ -18,13 +18,14 @@ class FrameEncoder {
 
   /// Encodes WorkerContext::pixels and returns the payload, which lies in WorkerContext::payload and is followed there
   /// by room for padding. Propagates the encoder's exceptions.
-  [[nodiscard]] MutableByteView encode_payload(FrameHeader header, const StreamStatus& status, bool is_in_handover);
+  [[nodiscard]] MutableByteView encode_payload(FrameHeader header, const StreamStatus& status);
 
  private:
   WorkerContext& context_;
   std::unique_ptr<StreamEncoder> encoder_;
   EncoderControl control_;
   Tick requested_tick_ = 0;
+  std::uint8_t signature_percent_ = 0;
   /// An update has been missed since the last frame.
   bool has_missed_update_ = false;
   bool is_loss_expected_ = false;

@@ -12,8 +12,6 @@ constexpr Duration advanced_lateness_max = 60ms;
 /// A state that would still trail by this many ticks at the deadline has stalled, so waiting only loses margin.
 constexpr TickCount stalled_state_tick_count = 3;
 constexpr Duration render_budget_max = 1s;
-/// On a very long path, a late frame is better than one whose state cannot be predicted.
-constexpr Duration prediction_time_max = get_tick_duration(prediction_tick_count_max - 6);
 /// Bounds the distance of a tick from the first one of its timeline, so that time arithmetic cannot overflow.
 constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
@@ -60,7 +58,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
   if (seal_time) {
     // A clock that comes over a slow feed is late, so it postpones no frame beyond the arrival of its update.
     const TimePoint seal_deadline = *seal_time + update.seal_budget_ms * 1ms;
-    deadline = std::clamp(deadline, std::min(*seal_time - prediction_time_max, now), seal_deadline);
+    deadline = std::clamp(deadline, std::min(*seal_time - request_prediction_time_max, now), seal_deadline);
     origin_seal_deadline_ = seal_deadline - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_));
   }
   const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
@@ -103,7 +101,7 @@ PendingFrame FrameSchedule::get_pending_frame() const {
 bool FrameSchedule::is_far_from_refresh(TimePoint now) const {
   const TimePoint seal_deadline =
       origin_seal_deadline_ + get_tick_duration(static_cast<std::int64_t>(next_tick_ - origin_tick_));
-  return seal_deadline > now + tick_period && get_deadline(next_tick_) > now - prediction_time_max;
+  return seal_deadline > now + tick_period && get_deadline(next_tick_) > now - request_prediction_time_max;
 }
 
 void FrameSchedule::skip_late_ticks(TimePoint now, Duration poll_interval) {

@@ -172,8 +172,8 @@ bool RenderInstance::handle_resend(TimePoint now, const ResendRequest& resend) {
   if (resend.requests.size() > requests_per_resend_max) {
     return false;
   }
-  for (const FrameRequest& request : resend.requests) {
-    schedule_.add_repeated_request(request);
+  for (const RepeatedRequest& repeated : resend.requests) {
+    schedule_.add_repeated_request(repeated.request);
   }
   downlink_.handle_resend(now, resend);
   return true;
@@ -238,7 +238,11 @@ void RenderInstance::run_tick(TimePoint now, Duration wait_time) {
   if (should_render && !is_rendered) {
     downlink_.send_message(get_status(now));
   }
-  schedule_.finish_tick();
+  // An overloaded worker does not visit the ticks that its own limit omits.
+  Tick tick = pending.tick;
+  do {
+    schedule_.finish_tick();
+  } while (frame_rate_ == record_->frame_rate_max && !is_tick_rendered(++tick, frame_rate_, get_identity().session_id));
 }
 
 bool RenderInstance::render_frame(TimePoint now, Tick tick, Duration wait_time) {
@@ -298,8 +302,7 @@ bool RenderInstance::advance_warmup(const Scene& scene) {
 }
 
 void RenderInstance::send_frame(TimePoint now, const FrameHeader& header) {
-  const bool is_in_handover = record_->role == StreamRole::twin || record_->role == StreamRole::handing_over;
-  downlink_.send_frame(now, header.tick, encoder_->encode_payload(header, get_status(now), is_in_handover));
+  downlink_.send_frame(now, header.tick, encoder_->encode_payload(header, get_status(now)));
 }
 
 StreamStatus RenderInstance::get_status(TimePoint now) const {
@@ -315,7 +318,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .bitrate_max_kbit_per_s = context_.bitrate_max_kbit_per_s,
                       .is_edge_late = context_.is_late(now),
                       .should_evacuate = record_->should_evacuate,
-                      .frame_rate_max = record_->frame_rate_max};
+                      .frame_rate_max = record_->frame_rate_max,
+                      .has_send_backlog = downlink_.has_backlog()};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

@@ -3,45 +3,79 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/time.h"
-#include "twinrender/types.h"
+#include "protocol/stream_messages.h"
 
 namespace twinrender {
 
-/// Spreads a large frame over most of a tick, since a radio's queue drops the tail of a long burst.
+/// Spreads a stream's shards over the worker's polls, since a radio's queue drops the tail of a long burst.
 class ShardPacer {
  public:
-  /// A frame of up to this many shards leaves at once, unless earlier shards wait.
-  static constexpr std::size_t burst_shard_count_min = 32;
+  struct QueuedShard {
+    FrameShard header;  ///< Without its data.
+    Bytes data;
+  };
 
-  [[nodiscard]] bool is_empty() const { return plaintexts_.empty(); }
+  explicit ShardPacer(Duration poll_interval) : poll_interval_(poll_interval) {}
 
-  void push(Bytes plaintext) {
-    plaintexts_.push_back(std::move(plaintext));
-    burst_shard_count_ = std::max(burst_shard_count_, (plaintexts_.size() + burst_count_max - 1) / burst_count_max);
+  /// See StreamUpdate::pacing_kbit_per_s.
+  void set_rate(std::uint32_t kbit_per_s) { kbit_per_s_ = kbit_per_s; }
+
+  /// True if shard_count shards may leave without push_shard().
+  [[nodiscard]] bool can_bypass(std::size_t shard_count) const {
+    return shards_.empty() && kbit_per_s_ == 0 && shard_count <= unlimited_burst_shard_count;
+  }
+  [[nodiscard]] bool is_empty() const { return shards_.empty(); }
+  [[nodiscard]] bool has_shard(Tick tick) const { return std::ranges::binary_search(shards_, tick, {}, get_tick); }
+
+  /// The shards of older frames leave first.
+  void push_shard(FrameShard shard) {
+    const ByteView data = std::exchange(shard.data, {});
+    shards_.insert(std::ranges::upper_bound(shards_, shard.tick, {}, get_tick), {shard, {data.begin(), data.end()}});
+    queued_size_ += data.size() + packet_overhead_size;
+    const Duration drain_time = kbit_per_s_ == 0 ? tick_period * 3 / 4 : wait_time_max;
+    drain_bytes_per_s_ = std::max(drain_bytes_per_s_, static_cast<double>(queued_size_) / to_seconds(drain_time));
   }
 
-  /// Returns the shards that are due, oldest first.
-  [[nodiscard]] std::vector<Bytes> take_burst(TimePoint now) {
-    if (is_empty() || now - burst_time_ < burst_interval_min) {
+  /// Returns the shards that are due.
+  [[nodiscard]] std::vector<QueuedShard> take_burst(TimePoint now) {
+    if (shards_.empty() || now + poll_interval_ / 2 < burst_time_) {
       return {};
     }
-    burst_time_ = now;
-    const auto end =
-        plaintexts_.begin() + static_cast<std::ptrdiff_t>(std::min(plaintexts_.size(), burst_shard_count_));
-    std::vector<Bytes> burst(std::make_move_iterator(plaintexts_.begin()), std::make_move_iterator(end));
-    plaintexts_.erase(plaintexts_.begin(), end);
-    burst_shard_count_ = is_empty() ? burst_shard_count_min : burst_shard_count_;
+    const double poll_interval_s = to_seconds(poll_interval_);
+    const double bytes_per_s = std::max(
+        drain_bytes_per_s_, kbit_per_s_ == 0 ? unlimited_burst_shard_count * datagram_size_max / poll_interval_s
+                                             : kbit_per_s_ * 1000.0 / 8);
+    burst_time_ = std::max(burst_time_, now - poll_interval_ / 2);
+    const TimePoint end_time = now + poll_interval_ / 2;
+    auto end = shards_.begin();
+    for (; end != shards_.end() &&
+           (burst_time_ <= end_time || std::cmp_less(end - shards_.begin(), paced_burst_shard_count));
+         ++end) {
+      const std::size_t size = end->data.size() + packet_overhead_size;
+      queued_size_ -= size;
+      burst_time_ += from_seconds(static_cast<double>(size) / bytes_per_s);
+    }
+    std::vector<QueuedShard> burst(std::make_move_iterator(shards_.begin()), std::make_move_iterator(end));
+    shards_.erase(shards_.begin(), end);
+    drain_bytes_per_s_ = shards_.empty() ? 0 : drain_bytes_per_s_;
     return burst;
   }
 
  private:
-  /// With one burst per poll of the worker, any backlog has left before the next frame.
-  static constexpr std::size_t burst_count_max = 3;
-  static constexpr Duration burst_interval_min = 2ms;
+  /// Per poll.
+  static constexpr std::size_t unlimited_burst_shard_count = 32;
+  /// A longer backlog exceeds the rate, and so moves to the link, where the client measures it.
+  static constexpr Duration wait_time_max = 100ms;
 
-  std::vector<Bytes> plaintexts_;
-  std::size_t burst_shard_count_ = burst_shard_count_min;
+  static Tick get_tick(const QueuedShard& shard) { return shard.header.tick; }
+
+  Duration poll_interval_;
+  std::uint32_t kbit_per_s_ = 0;
+  std::vector<QueuedShard> shards_;
+  std::size_t queued_size_ = 0;
+  /// The rate that drains the largest backlog since the queue was empty in time.
+  double drain_bytes_per_s_ = 0;
+  /// When the link has carried the shards that were taken.
   TimePoint burst_time_ = distant_past;
 };
 

@@ -172,6 +172,12 @@ void PayloadAssembler::reset(std::size_t payload_size, std::size_t shard_size_ma
   }
 }
 
+std::size_t PayloadAssembler::count_missing_shards() const {
+  return is_complete()
+             ? 0
+             : std::ranges::max_element(blocks_, {}, &ShardAssembler::count_missing_shards)->count_missing_shards();
+}
+
 std::optional<Bytes> PayloadAssembler::add_shard(std::size_t block_index, std::size_t index, ByteView shard) {
   if (is_complete() || block_index >= blocks_.size() || blocks_[block_index].is_complete()) {
     return std::nullopt;

@@ -50,6 +50,7 @@ class ShardAssembler {
   /// Ignores a duplicate, a shard with an invalid index or size, and any shard once is_complete().
   void add_shard(std::size_t index, ByteView shard);
   [[nodiscard]] bool is_complete() const { return layout_.data_count > 0 && received_count_ == layout_.data_count; }
+  [[nodiscard]] std::size_t count_missing_shards() const { return layout_.data_count - received_count_; }
   /// Requires is_complete().
   [[nodiscard]] ByteView get_payload() const { return ByteView(data_).first(payload_size_); }
 
@@ -73,6 +74,8 @@ class PayloadAssembler {
   /// Returns the payload if shard completes it. Ignores what ShardAssembler ignores, and an invalid block_index.
   [[nodiscard]] std::optional<Bytes> add_shard(std::size_t block_index, std::size_t index, ByteView shard);
   [[nodiscard]] bool is_complete() const { return missing_block_count_ == 0; }
+  /// Returns the most shards that any block lacks.
+  [[nodiscard]] std::size_t count_missing_shards() const;
   [[nodiscard]] std::size_t get_payload_size() const { return payload_size_; }
 
  private:

@@ -25,6 +25,11 @@ inline constexpr std::size_t resend_extra_shard_count = 4;
 inline constexpr std::size_t requests_per_resend_max = 16;
 /// Leaves about half of prediction_tick_count_max, and stays within the versions that an edge retains.
 inline constexpr TickCount state_lag_max = 16;
+/// No frame is due longer before the seal of its tick. On a very long path, a late frame is better than one whose state
+/// cannot be predicted.
+inline constexpr Duration request_prediction_time_max = get_tick_duration(prediction_tick_count_max - 6);
+/// At any pacing rate, this many shards may leave back to back.
+inline constexpr std::size_t paced_burst_shard_count = 2;
 inline constexpr std::size_t pose_history_count_max = 60;
 inline constexpr TickCount pose_history_stride = 2;
 
@@ -88,7 +93,6 @@ struct StreamUpdate {
   /// However late the update arrives, the frame must leave the edge at most this long after the seal of its tick.
   std::uint8_t seal_budget_ms = std::numeric_limits<std::uint8_t>::max();
   std::uint8_t parity_count = 0;
-  bool may_request_resend = false;
   std::uint8_t frame_rate = ticks_per_second;  ///< See is_tick_rendered.
   std::uint32_t site_update_checksum = 0;      ///< Of the last SiteUpdate received.
   InputBatch inputs;
@@ -100,12 +104,17 @@ struct StreamUpdate {
   std::uint32_t bitrate_kbit_per_s = 0;
   /// Asks for FrameHeader::pixel_checksum.
   bool should_send_checksum = false;
+  /// Has an empty shard precede each frame of one datagram, since the spacing of a pair measures the capacity.
+  bool should_send_pairs = false;
+  /// The rate at which shards leave, or 0 on an unlimited link.
+  std::uint32_t pacing_kbit_per_s = 0;
+  std::uint8_t signature_percent = 0;  ///< See has_signature.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
-          self.seal_budget_ms, self.parity_count, self.may_request_resend, self.frame_rate, self.site_update_checksum,
-          self.inputs, self.stall_report, self.feedback, self.unacknowledged_tick_count_max,
-          Compact(self.bitrate_kbit_per_s), self.should_send_checksum);
+          self.seal_budget_ms, self.parity_count, self.frame_rate, self.site_update_checksum, self.inputs,
+          self.stall_report, self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
+          self.should_send_checksum, self.should_send_pairs, Compact(self.pacing_kbit_per_s), self.signature_percent);
   }
 };
 
@@ -113,6 +122,11 @@ struct StreamUpdate {
 /// between sessions.
 constexpr bool is_tick_rendered(Tick tick, std::uint8_t frame_rate, SessionId session_id) {
   return (tick.get_value() + session_id.get_value()) % ticks_per_second * frame_rate % ticks_per_second < frame_rate;
+}
+
+/// True for signature_percent of the ticks, also among every second or third one. They are the same in every instance.
+constexpr bool has_signature(Tick tick, std::uint8_t signature_percent) {
+  return tick % 100 * 61 % 100 < signature_percent;
 }
 
 /// Returns the most ticks that is_tick_rendered() omits between two frames. Requires frame_rate > 0.
@@ -127,14 +141,26 @@ struct PoseHistory {
   static void visit_fields(auto& self, auto& visit) { visit(self.poses); }
 };
 
+struct RepeatedRequest {
+  FrameRequest request;
+  /// The most shards that any block of the frame lacks. The default stands for all.
+  std::uint8_t missing_shard_count = std::numeric_limits<std::uint8_t>::max();
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.request, self.missing_shard_count); }
+};
+
 /// Repeats the requests of overdue frames, since either a request or its frame may have been lost.
 struct ResendRequest {
-  absl::InlinedVector<FrameRequest, 2> requests;
+  absl::InlinedVector<RepeatedRequest, 2> requests;
   /// From these two, the edge tells whether a frame could have arrived before the request was sent.
   Duration send_time{};
   std::uint8_t round_trip_ms = 0;
+  /// The most shards that the link has room for beside the missing ones.
+  std::uint8_t extra_shard_count_max = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.requests, self.send_time, self.round_trip_ms); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.requests, self.send_time, self.round_trip_ms, self.extra_shard_count_max);
+  }
 };
 
 struct StreamRelease {
@@ -176,12 +202,15 @@ struct StreamStatus {
   bool should_evacuate = false;
   /// Below ticks_per_second while the server has too little capacity for this session. See is_tick_rendered.
   std::uint8_t frame_rate_max = ticks_per_second;
+  /// Earlier shards wait for StreamUpdate::pacing_kbit_per_s, which echoed_time omits.
+  bool has_send_backlog = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.echoed_time, Compact(self.clock.epoch), Compact(self.clock.tick_time), Compact(self.state_tick),
           Compact(self.feed_delay), Compact(self.site_instance_count), self.pressure, self.has_pose_history,
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
-          Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max);
+          Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
+          self.has_send_backlog);
   }
 };
 
@@ -216,7 +245,7 @@ struct FrameHeader {
 };
 
 /// A frame's payload is a FrameHeader, a StreamStatus, a signature and the encoded image. The signature is empty unless
-/// the codec is lossy and a handover runs. The payload travels as erasure-coded shards.
+/// the client has asked for it. The payload travels as erasure-coded shards.
 struct FrameShard {
   Tick tick = 0;
   std::uint32_t payload_size = 0;
@@ -234,6 +263,8 @@ struct FrameShard {
 
 /// The variant index, the other fields of FrameShard and the length of its data take at most 20 bytes.
 inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 20;
+/// The shard's fields, the envelope, and the IPv4 and UDP headers.
+inline constexpr std::size_t packet_overhead_size = datagram_size_max - shard_size_max + 28;
 inline constexpr std::size_t frame_payload_size_max = data_shard_count_max * shard_size_max;
 /// Bounds what precedes the image in a frame's payload.
 inline constexpr std::size_t frame_prefix_size_max = 2560;

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "client/presentation/presentation_timeline.h"
+#include "client/playout/presentation_timeline.h"
 
 namespace twinrender {
 namespace {

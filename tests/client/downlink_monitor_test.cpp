@@ -13,7 +13,7 @@ class DownlinkMonitorTest : public testing::Test {
     for (const TimePoint end_time = send_time + duration; send_time < end_time; send_time += 20ms) {
       delay += delay_step;
       const FrameShard shard{.send_time_ms = static_cast<std::uint16_t>(send_time.time_since_epoch() / 1ms)};
-      excess_delay = monitor.record_shard(send_time + clock_offset + delay, shard, {}).excess_delay;
+      excess_delay = monitor.record_shard(send_time + clock_offset + delay, packet_number++, shard, {}).excess_delay;
     }
     return excess_delay;
   }
@@ -21,6 +21,7 @@ class DownlinkMonitorTest : public testing::Test {
   static constexpr Duration clock_offset = 1234567s;
   TimePoint send_time{65s};
   Duration delay = 10ms;
+  std::uint64_t packet_number = 0;
   DownlinkMonitor monitor;
 };
 
@@ -39,6 +40,15 @@ TEST_F(DownlinkMonitorTest, outage_longer_than_the_range_of_the_send_time_leaves
   deliver_shards(1s, {});
   send_time += 100s;
   EXPECT_EQ(deliver_shards(20ms, {}), 0ms);
+}
+
+TEST_F(DownlinkMonitorTest, reordering_leaves_the_total_spacing_of_a_burst) {
+  PairSpacing pairs;
+  for (const auto& [number, arrival_time] : {std::pair{0, 0ms}, {2, 1ms}, {3, 3ms}, {1, 5ms}}) {
+    pairs.add_sample(1, monitor.record_shard(send_time + arrival_time, number, {}, {}).pairs);
+  }
+  EXPECT_EQ(pairs.ns, 3e6);
+  EXPECT_EQ(pairs.size, 3 * packet_overhead_size);
 }
 
 }  // namespace

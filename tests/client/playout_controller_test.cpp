@@ -2,32 +2,32 @@
 
 #include <gtest/gtest.h>
 
+#include "client/playout/loss_protection.h"
+
 namespace twinrender {
 namespace {
 
+struct RequestPlan : RequestTiming {
+  LossProtection protection;
+};
+
 class Playout : public testing::Test {
  protected:
-  Playout() {
-    for (int count = 0; count < ticks_per_second; ++count) {
-      controller.record_frame(1);
-    }
-  }
-
   /// Plans once per tick for duration, and returns the last plan.
   RequestPlan run_for(Duration duration) {
-    RequestPlan plan = controller.plan_requests(now, conditions);
+    RequestTiming timing = controller.plan_timing(now, conditions);
     for (const TimePoint end_time = now + duration; now < end_time;) {
       now += tick_period;
-      plan = controller.plan_requests(now, conditions);
+      timing = controller.plan_timing(now, conditions);
     }
-    return plan;
+    return {timing, plan_protection(tuning, conditions, timing)};
   }
 
   /// Records one gap per second.
   RequestPlan record_gaps(std::initializer_list<int> lengths_ms) {
     for (const int length_ms : lengths_ms) {
       run_for(1s);
-      controller.record_gap(now, length_ms * 1ms);
+      controller.record_gap(now, length_ms * 1ms, false);
     }
     return run_for({});
   }
@@ -43,23 +43,26 @@ class Playout : public testing::Test {
   TimePoint now{100s};
   ClientTuning tuning;
   PlayoutController controller{tuning};
-  PlayoutConditions conditions{
-      .round_trip = 8ms, .state_transit_time = 12ms, .presentation_delay = 44ms, .latch_time = 2ms};
+  PlayoutConditions conditions{.round_trip = 8ms,
+                               .state_transit_time = 12ms,
+                               .presentation_delay = 44ms,
+                               .latch_time = 2ms,
+                               .link = {.is_settled = true}};
 };
 
 TEST_F(Playout, a_clean_link_gets_resends_and_nothing_else) {
   const RequestPlan plan = run_for(30s);
   expect_clean_timing(plan);
-  EXPECT_EQ(plan.parity_count, 0);
-  EXPECT_TRUE(plan.overdue_time);
-  EXPECT_FALSE(plan.should_repeat_inputs);
+  EXPECT_EQ(plan.protection.parity_count, 0);
+  EXPECT_TRUE(plan.protection.overdue_time);
+  EXPECT_FALSE(plan.protection.should_repeat_inputs);
 }
 
 TEST_F(Playout, a_distant_site_on_the_reference_link_gets_parity_instead_of_lead) {
   conditions.round_trip = 14ms;
   const RequestPlan plan = run_for(1s);
   EXPECT_LT(plan.pose_lead, 2 * tick_period);
-  EXPECT_EQ(plan.parity_count, 1);
+  EXPECT_EQ(plan.protection.parity_count, 1);
 }
 
 TEST_F(Playout, a_long_path_gets_more_slack_and_more_again_near_a_handover) {
@@ -68,7 +71,7 @@ TEST_F(Playout, a_long_path_gets_more_slack_and_more_again_near_a_handover) {
     conditions.excess_round_trip = excess;
     conditions.is_near_handover = false;
     EXPECT_EQ(get_slack(run_for(1s)), 49ms);
-    EXPECT_EQ(run_for({}).parity_count, 0);
+    EXPECT_EQ(run_for({}).protection.parity_count, 0);
     conditions.is_near_handover = true;
     EXPECT_EQ(get_slack(run_for({})), 69ms);
   }
@@ -82,7 +85,7 @@ TEST_F(Playout, a_slow_decoder_takes_none_of_the_slack) {
     controller.record_decode_time(6ms);
   }
   conditions.stream_count = 2;
-  EXPECT_GT(get_slack(run_for({})), PlayoutController::base_slack + 2 * 6ms);
+  EXPECT_GT(get_slack(run_for({})), base_slack + 2 * 6ms);
 }
 
 TEST_F(Playout, most_poses_reach_the_edge_after_their_state_at_any_lead) {
@@ -105,15 +108,15 @@ TEST_F(Playout, a_handover_on_a_clean_link_gets_protection_but_no_lead) {
   conditions.is_near_handover = true;
   const RequestPlan plan = run_for(1s);
   expect_clean_timing(plan);
-  EXPECT_EQ(plan.parity_count, 2);
-  EXPECT_TRUE(plan.overdue_time);
+  EXPECT_EQ(plan.protection.parity_count, 2);
+  EXPECT_TRUE(plan.protection.overdue_time);
 }
 
 TEST_F(Playout, only_a_second_gap_adds_lead) {
   run_for(30s);
   RequestPlan plan = record_gaps({70});
   expect_clean_timing(plan);
-  EXPECT_TRUE(plan.overdue_time);
+  EXPECT_TRUE(plan.protection.overdue_time);
   plan = record_gaps({70});
   EXPECT_GT(get_slack(plan), 70ms);
   EXPECT_LT(get_slack(plan), 72ms + tick_period);
@@ -135,32 +138,44 @@ TEST_F(Playout, random_loss_bursts_are_assumed_to_have_a_tail_and_periodic_black
   const auto record_bursts = [&](std::initializer_list<int> intervals_ms) {
     for (const int interval_ms : intervals_ms) {
       run_for(interval_ms * 1ms);
-      controller.record_losses(now, 3);
-      controller.record_gap(now, 40ms);
+      controller.record_gap(now, 40ms, true);
     }
     return run_for({});
   };
   const RequestPlan periodic_plan = record_bursts({1000, 1000, 1000, 1000, 1000, 1000});
   EXPECT_LT(get_slack(periodic_plan), 52ms + tick_period);
-  EXPECT_GT(periodic_plan.unacknowledged_tick_count_max, 0);
+  EXPECT_GT(periodic_plan.protection.unacknowledged_tick_count_max, 0);
   const RequestPlan random_plan = record_bursts({200, 2500, 300, 1200});
   EXPECT_GT(get_slack(random_plan), 80ms);
-  EXPECT_EQ(random_plan.unacknowledged_tick_count_max, 0);
+  EXPECT_EQ(random_plan.protection.unacknowledged_tick_count_max, 0);
 }
 
-TEST_F(Playout, one_long_burst_adds_the_time_for_a_series_of_resends_and_an_outage_does_not) {
-  controller.record_losses(now, 40);
+TEST_F(Playout, long_bursts_add_the_time_for_a_series_of_resends) {
+  conditions.link.has_loss_bursts = true;
   expect_clean_timing(run_for(1s));
-  controller.record_losses(now, 6);
+  conditions.link.mean_burst_length = 6;
   EXPECT_GT(get_slack(run_for(1s)), 45ms);
-  expect_clean_timing(run_for(20s));
+  conditions.link.has_loss_bursts = false;
+  expect_clean_timing(run_for(1s));
+}
+
+TEST_F(Playout, a_busy_edge_gets_no_work_for_past_losses) {
+  conditions.link.has_loss_bursts = true;
+  conditions.link.loss_share = 0.05;
+  for (const bool is_edge_busy : {false, true}) {
+    conditions.is_edge_busy = is_edge_busy;
+    const LossProtection protection = run_for({}).protection;
+    EXPECT_EQ(protection.parity_count == 0, is_edge_busy);
+    EXPECT_NE(protection.should_repeat_inputs, is_edge_busy);
+    EXPECT_NE(protection.should_repeat_requests, is_edge_busy);
+  }
 }
 
 TEST_F(Playout, the_budget_bounds_lead_and_state_lag) {
   tuning.latency_budget = 40ms;
   conditions.is_near_handover = true;
   const RequestPlan plan = record_gaps({30, 66, 40, 65, 64, 31});
-  EXPECT_EQ(get_slack(plan), PlayoutController::base_slack + 40ms);
+  EXPECT_EQ(get_slack(plan), base_slack + 40ms);
   EXPECT_EQ(plan.state_lag, 2U);
 }
 
@@ -183,7 +198,7 @@ TEST_F(Playout, an_expected_gap_is_bridged_without_own_evidence) {
   conditions.expected_gap = 50ms;
   const RequestPlan plan = run_for({});
   EXPECT_GT(get_slack(plan), 55ms);
-  EXPECT_TRUE(plan.overdue_time);
+  EXPECT_TRUE(plan.protection.overdue_time);
 }
 
 TEST_F(Playout, the_extra_lead_is_a_floor_near_boundaries_even_without_a_budget) {
@@ -192,7 +207,7 @@ TEST_F(Playout, the_extra_lead_is_a_floor_near_boundaries_even_without_a_budget)
   expect_clean_timing(run_for(1s));
   conditions.is_near_boundary = true;
   const RequestPlan plan = run_for({});
-  EXPECT_GE(get_slack(plan), PlayoutController::base_slack + 40ms);
+  EXPECT_GE(get_slack(plan), base_slack + 40ms);
   EXPECT_EQ(plan.state_lag, 3U);
 }
 
@@ -206,18 +221,15 @@ TEST_F(Playout, a_slow_site_gets_state_lag_that_does_not_alternate) {
 }
 
 TEST_F(Playout, independent_loss_adds_parity_within_the_spare_bandwidth) {
-  for (int count = 0; count < 600; ++count) {
-    controller.record_losses(now, count % 6 == 0 ? 1 : 0);
-    run_for(tick_period);
-  }
-  EXPECT_GE(run_for({}).parity_count, 2);
-  conditions.budget = {.spare_shard_count = 1, .resend_spare_shard_count = 0};
+  conditions.link.loss_share = 0.05;
+  EXPECT_GE(run_for({}).protection.parity_count, 2);
+  conditions.budget = {.spare_shard_count = 1};
   const RequestPlan plan = run_for({});
-  EXPECT_EQ(plan.parity_count, 1);
-  EXPECT_FALSE(plan.overdue_time);
-  EXPECT_EQ(plan.unacknowledged_tick_count_max, 0);
-  conditions.budget.is_congested = true;
-  EXPECT_GT(run_for({}).unacknowledged_tick_count_max, 0);
+  EXPECT_EQ(plan.protection.parity_count, 1);
+  EXPECT_FALSE(plan.protection.overdue_time);
+  EXPECT_EQ(plan.protection.unacknowledged_tick_count_max, 0);
+  conditions.link.queue_time = 20ms;
+  EXPECT_GT(run_for({}).protection.unacknowledged_tick_count_max, 0);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "client/presentation/similarity_gate.h"
+#include "client/gate/similarity_gate.h"
 
 #include <gtest/gtest.h>
 
@@ -47,6 +47,21 @@ TEST_F(SimilarityGateTest, a_missing_tick_restarts_the_count) {
   ++tick;
   compare_ticks(5);
   EXPECT_FALSE(gate.is_open(tick));
+}
+
+TEST_F(SimilarityGateTest, a_lossy_pair_without_signatures_continues_a_run_but_does_not_count) {
+  const auto compare_lossy_ticks = [&](int count, const Bytes& signature) {
+    for (int index = 0; index < count; ++index) {
+      const DecodedFrame frame{.signature = signature, .pixels = {pixels.begin(), pixels.end()}};
+      gate.add_pair(++tick, compare_pair({format, SignatureThresholds{}}, frame, frame, gate.needs_transition()));
+    }
+  };
+  for (std::uint32_t count = 0; count < required_match_count; ++count) {
+    compare_lossy_ticks(10, {});
+    EXPECT_FALSE(gate.is_open(tick));
+    compare_lossy_ticks(1, compute_signature(format, pixels));
+  }
+  EXPECT_TRUE(gate.is_open(tick));
 }
 
 TEST_F(SimilarityGateTest, another_pose_state_tick_or_image_restarts_the_count) {

@@ -1,4 +1,4 @@
-#include "client/transport/pose_tracker.h"
+#include "client/pose/pose_tracker.h"
 
 #include <gtest/gtest.h>
 

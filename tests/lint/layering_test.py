@@ -1,11 +1,16 @@
-"""cmake/layering.cmake refuses a target of src/ that depends on lab/."""
+"""cmake/layering.cmake refuses a target of src/ that depends on lab/, and src/client includes only downward."""
 
+import re
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
-CHECK_PATH = Path(__file__).resolve().parents[2] / "cmake/layering.cmake"
+ROOT = Path(__file__).resolve().parents[2]
+CHECK_PATH = ROOT / "cmake/layering.cmake"
+# The directories of src/client, lowest first.
+CLIENT_LAYERS = ["pose", "rate", "sites", "api", "transport", "gate", "playout", "session", "attempts", "requests",
+                 "presentation", "client"]
 
 
 class LayeringTest(unittest.TestCase):
@@ -30,6 +35,14 @@ class LayeringTest(unittest.TestCase):
             result = self.configure_project(command)
             self.assertNotEqual(result.returncode, 0)
             self.assertIn("of twinrender_edge has", result.stderr)
+
+    def test_no_client_directory_includes_a_higher_one(self) -> None:
+        paths = list((ROOT / "src/client").rglob("*.[ch]*"))
+        self.assertTrue(paths)
+        for path in paths:
+            for header in re.findall(r'#include "(client/.*)"', path.read_text()):
+                self.assertLessEqual(CLIENT_LAYERS.index(Path(header).parent.name),
+                                     CLIENT_LAYERS.index(path.parent.name), f"{path} includes {header}")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "client/presentation/similarity_gate.h"
+#include "client/gate/similarity_gate.h"
+#include "client/session/client_context.h"
 #include "client/sites/probe_scheduler.h"
 #include "client/transport/stream.h"
 

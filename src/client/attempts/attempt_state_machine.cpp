@@ -2,7 +2,7 @@
 
 #include "client/attempts/site_feedback.h"
 #include "client/playout/join_delay.h"
-#include "client/transport/handshake.h"
+#include "client/session/handshake.h"
 #include "protocol/overloaded.h"
 
 namespace twinrender {
@@ -93,7 +93,7 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     return stream_epoch != 0 && stream_epoch <= highest_stream_epoch_;
   }
   const bool had_renderer_failed = has_renderer_failed(*stream);
-  if (!stream->handle_datagram(now, datagram)) {
+  if (!context_.handle_datagram(now, *stream, datagram)) {
     return false;
   }
   if (!had_renderer_failed && has_renderer_failed(*stream)) {
@@ -153,25 +153,24 @@ void AttemptStateMachine::assess_source(TimePoint now) {
   const StreamStatus& status = source_->get_status();
   // A source that has delivered its frames early may use that time to wait for a request or a state.
   const TimePoint delivered_time =
-      std::min(context_.timeline.get_arrival_deadline(source_->get_newest_tick()) - PlayoutController::base_slack,
+      std::min(context_.timeline.get_arrival_deadline(source_->get_newest_tick()) - base_slack,
                source_->get_receive_time() + get_tick_duration(prediction_tick_count_max));
   const TimePoint activity_time = std::max(source_->get_activity_time(), delivered_time);
   // The site's clock is late if its feed is slow, and the echoed time is early if the uplink is.
   const TimePoint send_time_min = std::clamp(TimePoint(status.echoed_time), now - 1min, now);
   health_ = detector_.assess_health(
       now,
-      {.activity_time = activity_time + context_.rate.get_pacing_gap(),
+      {.activity_time = activity_time + context_.rate.get_budget().pacing_gap,
        .state_tick = status.state_tick,
        .feed_delay = status.feed_delay,
        .round_trip = source_->get_round_trip(),
-       .queueing_delay = context_.rate.get_excess_delay(),
+       .queueing_delay = context_.link.get_estimate().excess_delay,
        .has_ended = source_->get_end().has_value(),
        .clock_epoch = context_.timeline.get_clock_epoch()},
       std::max(get_sealing_tick(status.clock), context_.timeline.get_current_tick(send_time_min)));
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
-    context_.timeline.record_required_delay(now, context_.playout.get_required_delay(get_state_transit_time()));
-    is_near_boundary_ =
-        context_.settings.tuning.handover_extra_lead > Duration{} && context_.selector.is_near_boundary(now);
+    context_.timeline.record_required_delay(now,
+                                            get_required_delay(context_.link.get_estimate(), get_state_transit_time()));
   }
 }
 
@@ -207,10 +206,11 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
 }
 
 std::optional<SiteDescriptor> AttemptStateMachine::select_destination_site(TimePoint now, Departure departure) {
-  const bool may_leave = !is_display_paused(now) && (departure == Departure::forced || context_.rate.can_carry_twin());
+  const bool may_leave =
+      !is_display_paused(now) && (departure == Departure::forced || context_.rate.get_budget().can_carry_twin);
   std::optional<SiteDescriptor> site =
       may_leave && !settling_ ? context_.selector.propose_handover(now, departure) : std::nullopt;
-  const bool is_leaving_cell = site || context_.selector.is_leaving_cell(now);
+  const bool is_leaving_cell = (site && departure == Departure::none) || context_.selector.is_leaving_cell(now);
   if (!is_leaving_cell) {
     expectation_start_time_ = now + selection_interval;
   } else if (site && now - expectation_start_time_ >= expectation_timeout) {
@@ -259,7 +259,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
     fail_attempt(now, *reason);
   } else if (is_replacing_source()) {
     enter_twin_state(now);
-  } else if (context_.rate.should_cancel_twin()) {
+  } else if (context_.rate.get_budget().should_cancel_twin) {
     fail_attempt(now, AttemptReason::link_congested);
   } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
     fail_attempt(now, AttemptReason::twin_lossy);
@@ -295,9 +295,9 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
       if (!nearest) {
         return;
       }
-      context_.timeline.choose_delay(
-          get_required_delay(context_.playout, *candidate),
-          get_reach_margin(context_.playout, *candidate, *nearest, context_.settings.tuning.latency_budget));
+      context_.timeline.choose_delay(get_required_delay(context_.link.get_estimate(), *candidate),
+                                     get_reach_margin(context_.link.get_estimate(), *candidate, *nearest,
+                                                      context_.settings.tuning.latency_budget));
     }
     start_attempt(now, kind, *candidate);
   } else if (kind == AttemptKind::join && now >= next_join_refusal_time_) {
@@ -342,8 +342,8 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
   }
   const StreamIdentity identity{context_.settings.credentials.token.session_id, reply.epoch, admission.worker_index,
                                 admission.boot_id, admission.nonce};
-  attempt_->twin =
-      std::make_unique<Stream>(now, context_, attempt_->destination.site, identity, attempt_->destination.round_trip);
+  attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender,
+                                            attempt_->destination.site, identity, attempt_->destination.round_trip);
   attempt_->summary.admitted_after = now - attempt_->start_time;
   if (attempt_->summary.kind == AttemptKind::handover &&
       context_.settings.tuning.strategy == HandoverStrategy::reconnect) {
@@ -409,7 +409,7 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
   }
   // An instance may send nothing until the first requested tick is due.
   if (now - twin.get_activity_time() >
-      std::max(get_response_timeout(), context_.playout.get_plan().pose_lead + silence_timeout)) {
+      std::max(get_response_timeout(), context_.playout.get_timing().pose_lead + silence_timeout)) {
     return AttemptReason::twin_silent;
   }
   return std::nullopt;

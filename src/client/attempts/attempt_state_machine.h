@@ -1,9 +1,10 @@
 #pragma once
 
+#include "client/api/client_results.h"
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
-#include "client/attempts/handover_phase.h"
+#include "client/api/client_results.h"
 #include "client/attempts/replacement_backoff.h"
 #include "client/sites/site_search.h"
 
@@ -49,8 +50,6 @@ class AttemptStateMachine {
   [[nodiscard]] bool is_closed() const { return std::holds_alternative<attempt_state::Closed>(state_); }
   /// True if an attempt runs whose first frame is displayed without the similarity gate.
   [[nodiscard]] bool is_replacing_source() const;
-  /// True from an attach request until the attempt's failure, or until its switch has settled.
-  [[nodiscard]] bool is_in_attempt() const { return attempt_ || settling_; }
   /// True from shortly before the window in which a freeze counts against a handover or a recovery, until its end.
   [[nodiscard]] bool is_near_handover() const;
   /// Returns the longest time from the seal of a tick until its frame can arrive, among the streams that work.
@@ -58,8 +57,6 @@ class AttemptStateMachine {
   /// True while the twin's path loses far more than the source's. Its frames can match by chance, and a switch would
   /// then miss refreshes. Requires a twin.
   [[nodiscard]] bool is_twin_lossy() const;
-  /// Maintained only with ClientTuning::handover_extra_lead.
-  [[nodiscard]] bool is_near_boundary() const { return is_near_boundary_; }
   [[nodiscard]] HandoverPhase get_phase() const;
   /// Empty without an attempt.
   [[nodiscard]] std::string_view get_destination_site_id() const;
@@ -123,7 +120,6 @@ class AttemptStateMachine {
   TimePoint next_join_refusal_time_ = distant_past;
   /// The freezes that may precede the next attempt within its window, by end time, with decreasing lengths.
   std::vector<std::pair<TimePoint, Duration>> recent_freezes_;
-  bool is_near_boundary_ = false;
   bool is_handover_expected_ = false;
   TimePoint expectation_start_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;

@@ -93,7 +93,9 @@ GapForecast GapHistory::compute_forecast() const {
   };
   const std::size_t exceedance_count =
       std::min(static_cast<std::size_t>(observed_time / exceedance_interval), gaps_.size() / gap_count_per_exceedance);
-  const Duration recurring_length = tail[std::max<std::size_t>(exceedance_count, 1)].length;
+  // The lead that two gaps have earned shifts the requests against the next ones, which then look up to a tick longer.
+  const bool is_longest_recurring = gaps_.size() > 2 && tail[0].length <= second_length + tick_period + phase_scale;
+  const Duration recurring_length = tail[std::max<std::size_t>(exceedance_count, is_longest_recurring ? 0 : 1)].length;
   return {recurring_length, std::max(recurring_length, extrapolate_length(rare_gap_interval)),
           std::max(second_length, extrapolate_length(extreme_gap_interval)), is_unbounded};
 }

@@ -8,16 +8,16 @@ constexpr double reach_m = 1000;
 
 }  // namespace
 
-Duration get_required_delay(const PlayoutController& playout, const Candidate& destination) {
-  return playout.get_required_delay(get_state_transit_time(destination.status->feed_delay, destination.round_trip));
+Duration get_required_delay(const LinkEstimate& link, const Candidate& destination) {
+  return get_required_delay(link, get_state_transit_time(destination.status->feed_delay, destination.round_trip));
 }
 
-Duration get_reach_margin(const PlayoutController& playout, const Candidate& destination,
+Duration get_reach_margin(const LinkEstimate& link, const Candidate& destination,
                           std::span<const Candidate* const> candidates, Duration latency_budget) {
   const Projection projection(destination.site.position);
   Duration margin_max{};
   for (const Candidate* candidate : candidates) {
-    const Duration margin = get_required_delay(playout, *candidate) - get_required_delay(playout, destination);
+    const Duration margin = get_required_delay(link, *candidate) - get_required_delay(link, destination);
     if (!candidate->status->unavailability && candidate->status->feed_delay <= slow_feed_delay &&
         margin <= latency_budget && get_distance_m(projection.project(candidate->site.position), {}) <= reach_m) {
       margin_max = std::max(margin_max, margin);

@@ -145,7 +145,7 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
 }
 
 bool Presenter::should_defer_correction(TimePoint display_time) {
-  if (attempts_.is_in_attempt() || attempts_.is_near_handover()) {
+  if (attempts_.is_near_handover()) {
     handover_display_time_ = display_time;
   }
   // A correction during a gap in the frames is invisible.
@@ -246,13 +246,7 @@ void Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteVi
 }
 
 void Presenter::record_refresh(TimePoint now, Tick due_tick, bool has_new_frame) {
-  if (std::exchange(last_due_tick_, due_tick) != due_tick && attempts_.get_source() != nullptr) {
-    for (Stream* stream : attempts_.get_streams()) {
-      if (stream != nullptr) {
-        context_.playout.record_losses(now, stream->take_loss_count());
-      }
-    }
-  }
+  last_due_tick_ = due_tick;
   if (has_new_frame) {
     displayed_due_tick_ = due_tick;
     freeze_ = {};

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/attempts/attempt_state_machine.h"
-#include "client/client.h"
 
 namespace twinrender {
 

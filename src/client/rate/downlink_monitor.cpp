@@ -3,15 +3,14 @@
 namespace twinrender {
 namespace {
 
-/// The shard's fields, the envelope, and the IPv4 and UDP headers.
-constexpr std::size_t packet_overhead_size = datagram_size_max - shard_size_max + 28;
 constexpr Duration window = 120ms;
 /// Less than a queue drains in two windows at RateController's highest utilization.
 constexpr Duration constant_delay_tolerance = 4ms;
 
 }  // namespace
 
-ShardArrival DownlinkMonitor::record_shard(TimePoint now, const FrameShard& shard, Duration link_excess_delay) {
+ShardArrival DownlinkMonitor::record_shard(TimePoint now, std::uint64_t packet_number, const FrameShard& shard,
+                                           Duration link_excess_delay) {
   if (!std::exchange(has_shard_, true)) {
     previous_send_time_ = window_start_time_ = now - link_excess_delay;
     previous_send_time_ms_ = shard.send_time_ms;
@@ -23,19 +22,33 @@ ShardArrival DownlinkMonitor::record_shard(TimePoint now, const FrameShard& shar
   const Duration delay = now - send_time;
   update_path_delay(send_time, delay);
 
-  const bool is_same_burst = shard.tick == previous_tick_ && send_time == previous_send_time_;
-  ShardArrival arrival{.packet_size = shard.data.size() + packet_overhead_size,
-                       .excess_delay = delay - path_delay_,
-                       .index_step = is_same_burst ? shard.index - previous_index_ : 0};
+  const auto size = static_cast<std::uint16_t>(shard.data.size() + packet_overhead_size);
+  ShardArrival arrival{
+      .packet_size = size,
+      .excess_delay = delay - path_delay_,
+      .pairs = record_packet({now, static_cast<std::uint32_t>(packet_number), shard.send_time_ms, size})};
   if (shard.tick > newest_tick_ && shard.payload_size > 0 && !shard.data.empty()) {
     newest_tick_ = shard.tick;
-    arrival.frame_size = arrival.packet_size * ((shard.payload_size - 1) / shard.data.size() + 1);
+    arrival.data_shard_count = (shard.payload_size - 1) / shard.data.size() + 1;
   }
-  previous_tick_ = shard.tick;
-  previous_index_ = shard.index;
   previous_send_time_ = send_time;
   previous_send_time_ms_ = shard.send_time_ms;
   return arrival;
+}
+
+PairSpacing DownlinkMonitor::record_packet(const Packet& packet) {
+  packets_[packet.number % packets_.size()] = packet;
+  PairSpacing pairs;
+  for (const std::uint32_t number : {packet.number, packet.number + 1}) {
+    const Packet& first = packets_[(number - 1) % packets_.size()];
+    const Packet& second = packets_[number % packets_.size()];
+    if (first.size > 0 && first.number + 1 == number && second.number == number &&
+        first.send_time_ms == second.send_time_ms) {
+      pairs.add_sample(1, {static_cast<double>((second.arrival_time - first.arrival_time).count()),
+                           static_cast<double>(second.size)});
+    }
+  }
+  return pairs;
 }
 
 void DownlinkMonitor::update_path_delay(TimePoint send_time, Duration delay) {

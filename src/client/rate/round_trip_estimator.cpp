@@ -19,7 +19,7 @@ void RoundTripEstimator::add_sample(TimePoint now, Duration round_trip, bool is_
     least_.reset();
   }
   least_.add_sample(now, recent_least_.get_value());
-  delayed_count_ = round_trip - get_round_trip() > excess_delay_min ? delayed_count_ + 1 : 0;
+  delayed_count_ = !is_queued && round_trip - get_round_trip() > excess_delay_min ? delayed_count_ + 1 : 0;
 }
 
 Duration RoundTripEstimator::get_lower_bound() const {

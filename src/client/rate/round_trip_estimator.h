@@ -15,7 +15,7 @@ class RoundTripEstimator {
   [[nodiscard]] Duration get_round_trip() const { return least_.get_value(); }
   /// Returns a value that the path's round trip is unlikely to be below. The least of a few samples includes jitter.
   [[nodiscard]] Duration get_lower_bound() const;
-  /// True if the last several round trips have all been well above the estimate.
+  /// True if the last several round trips have all been well above the estimate without being queued.
   [[nodiscard]] bool is_delayed() const;
 
  private:

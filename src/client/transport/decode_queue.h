@@ -1,7 +1,7 @@
 #pragma once
 
+#include "client/api/unlocked_runner.h"
 #include "client/transport/frame_buffer.h"
-#include "client/unlocked_runner.h"
 #include "video/reference_tracker.h"
 
 namespace twinrender {

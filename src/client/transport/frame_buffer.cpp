@@ -2,7 +2,7 @@
 
 namespace twinrender {
 
-FrameBuffer::Slot* FrameBuffer::acquire_slot(const FrameShard& shard) {
+FrameBuffer::Slot* FrameBuffer::acquire_slot(TimePoint now, const FrameShard& shard) {
   if (const auto slot = std::ranges::find(slots_, shard.tick, &Slot::tick); slot != slots_.end()) {
     return slot->assembler.get_payload_size() == shard.payload_size ? &*slot : nullptr;
   }
@@ -17,6 +17,7 @@ FrameBuffer::Slot* FrameBuffer::acquire_slot(const FrameShard& shard) {
     }
   }
   slot->tick = shard.tick;
+  slot->first_shard_time = now;
   slot->assembler.reset(shard.payload_size, shard_size_max);
   return &*slot;
 }
@@ -25,13 +26,17 @@ std::optional<AssembledFrame> FrameBuffer::add_shard(TimePoint now, const FrameS
   if (shard.tick <= discarded_tick_ || shard.payload_size == 0 || shard.payload_size > payload_size_max_) {
     return std::nullopt;
   }
-  Slot* slot = acquire_slot(shard);
+  Slot* slot = acquire_slot(now, shard);
   std::optional<Bytes> payload =
       slot != nullptr ? slot->assembler.add_shard(shard.block_index, shard.index, shard.data) : std::nullopt;
   if (!payload) {
     return std::nullopt;
   }
-  AssembledFrame assembled{{.header = {.tick = shard.tick}, .receive_time = now, .payload = std::move(*payload)}};
+  AssembledFrame assembled{.frame = {.header = {.tick = shard.tick},
+                                     .receive_time = now,
+                                     .payload = std::move(*payload),
+                                     .is_resent = shard.index >= shard.shard_count},
+                           .first_shard_time = slot->first_shard_time};
   ReceivedFrame& frame = assembled.frame;
   WireReader reader(frame.payload);
   reader(frame.header, assembled.status, frame.signature);
@@ -43,9 +48,13 @@ std::optional<AssembledFrame> FrameBuffer::add_shard(TimePoint now, const FrameS
   return assembled;
 }
 
-bool FrameBuffer::has_frame(Tick tick) const {
+std::uint8_t FrameBuffer::count_missing_shards(Tick tick) const {
+  if (tick <= discarded_tick_) {
+    return 0;
+  }
   const auto slot = std::ranges::find(slots_, tick, &Slot::tick);
-  return tick <= discarded_tick_ || (slot != slots_.end() && slot->assembler.is_complete());
+  return slot != slots_.end() ? static_cast<std::uint8_t>(slot->assembler.count_missing_shards())
+                              : RepeatedRequest{}.missing_shard_count;
 }
 
 }  // namespace twinrender

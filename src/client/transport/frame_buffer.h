@@ -14,6 +14,7 @@ struct ReceivedFrame {
   Bytes signature;
   Bytes payload;
   std::size_t image_offset = 0;
+  bool is_resent = false;
 
   [[nodiscard]] ByteView get_image() const { return ByteView(payload).subspan(image_offset); }
 };
@@ -21,6 +22,7 @@ struct ReceivedFrame {
 struct AssembledFrame {
   ReceivedFrame frame;
   StreamStatus status;
+  TimePoint first_shard_time;
 };
 
 /// Assembles one stream's frames from their shards.
@@ -31,8 +33,8 @@ class FrameBuffer {
   /// Returns the frame that shard completes, if any. Each frame is returned once.
   [[nodiscard]] std::optional<AssembledFrame> add_shard(TimePoint now, const FrameShard& shard);
 
-  /// True if the frame of tick is complete, or is no longer needed.
-  [[nodiscard]] bool has_frame(Tick tick) const;
+  /// Returns RepeatedRequest::missing_shard_count, or 0 if the frame of tick is complete or no longer needed.
+  [[nodiscard]] std::uint8_t count_missing_shards(Tick tick) const;
   void prefetch_slots() const { prefetch_span(std::span(slots_)); }
   /// Frees the frames up to tick and ignores their later shards.
   void discard_through(Tick tick) { discarded_tick_ = std::max(discarded_tick_, tick); }
@@ -40,10 +42,11 @@ class FrameBuffer {
  private:
   struct Slot {
     Tick tick = 0;
+    TimePoint first_shard_time;
     PayloadAssembler assembler;
   };
 
-  [[nodiscard]] Slot* acquire_slot(const FrameShard& shard);
+  [[nodiscard]] Slot* acquire_slot(TimePoint now, const FrameShard& shard);
 
   std::size_t payload_size_max_;
   /// The first free slot is reused, so that a steady stream touches only one or two.

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "client/client_events.h"
+#include "client/api/client_events.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {

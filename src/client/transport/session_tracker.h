@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_events.h"
+#include "client/api/client_events.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {

@@ -1,6 +1,5 @@
 #include "client/transport/stream.h"
 
-#include "client/sites/site_directory.h"
 #include "protocol/overloaded.h"
 #include "protocol/wire.h"
 
@@ -13,61 +12,61 @@ constexpr Duration round_trip_max = 10s;
 
 }  // namespace
 
-Stream::Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const StreamIdentity& identity,
-               Duration round_trip)
-    : cipher_(context.settings.credentials.session_key, identity, DatagramType::uplink,
-              context.settings.first_packet_number),
-      context_(context),
-      frames_(std::min(frame_prefix_size_max + context.codec.get_encoded_size_max(), frame_payload_size_max)),
-      decode_queue_(std::make_shared<DecodeQueue>(context.codec, context.settings.frame_format.get_frame_size())),
+Stream::Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec, DatagramSender& sender,
+               SiteDescriptor site, const StreamIdentity& identity, Duration round_trip)
+    : cipher_(settings.credentials.session_key, identity, DatagramType::uplink, settings.first_packet_number),
+      sender_(sender),
+      frames_(std::min(frame_prefix_size_max + codec.get_encoded_size_max(), frame_payload_size_max)),
+      decode_queue_(std::make_shared<DecodeQueue>(codec, settings.frame_format.get_frame_size())),
       receive_time_(now),
       round_trip_(now, round_trip),
       stream_epoch_(identity.epoch),
       site_(std::move(site)) {}
 
-bool Stream::handle_datagram(TimePoint now, MutableByteView datagram) {
+std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, MutableByteView datagram,
+                                                          const LinkEstimate& link) {
+  std::optional<StreamObservations> result;
   const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
-  const auto message = opened ? decode_message<DownlinkMessage>(opened->plaintext) : std::nullopt;
+  auto message = opened ? decode_message<DownlinkMessage>(opened->plaintext) : std::nullopt;
   if (!message) {
-    return false;
+    return result;
   }
-  receive_time_ = now;
-  if (losses_.follows_gap(opened->packet_number)) {
-    context_.rate.record_loss();
-  }
-  losses_.record_packet(opened->packet_number);
+  StreamObservations& observations = result.emplace();
+  TimePoint status_time = now;
   std::visit(Overloaded{
-                 [&](const FrameShard& shard) { handle_shard(now, shard); },
-                 [&](const StreamStatus& status) { handle_status(now, status); },
-                 [&](const SiteUpdate& update) { handle_site_update(update); },
+                 [&](const FrameShard& shard) {
+                   observations.shard = downlink_.record_shard(now, opened->packet_number, shard, link.excess_delay);
+                   observations.shard->follows_loss = losses_.follows_gap(opened->packet_number);
+                   if (std::optional<AssembledFrame> assembled = frames_.add_shard(now, shard)) {
+                     observations.frame = std::move(assembled->frame);
+                     observations.status = std::move(assembled->status);
+                     status_time = assembled->first_shard_time;
+                   }
+                 },
+                 [&](StreamStatus& status) { observations.status = std::move(status); },
+                 [&](SiteUpdate& update) {
+                   site_update_checksum_ = update.checksum;
+                   observations.site_update = std::move(update);
+                 },
                  [&](const PathChallenge& challenge) { send_message(challenge); },
-                 [&](const StreamEnd& end) { end_ = {context_.session.get_end_reason(end), end.resume_hint}; },
+                 [&](const StreamEnd& end) { observations.end = end; },
              },
              *message);
-  return true;
+  receive_time_ = now;
+  losses_.record_packet(opened->packet_number);
+  if (observations.status) {
+    observations.round_trip = record_status(status_time, *observations.status, link.is_congested());
+  }
+  return result;
 }
 
-void Stream::handle_shard(TimePoint now, const FrameShard& shard) {
-  context_.rate.record_arrival(now, downlink_.record_shard(now, shard, context_.rate.get_excess_delay()));
-  std::optional<AssembledFrame> assembled = frames_.add_shard(now, shard);
-  if (!assembled) {
-    return;
-  }
-  const FrameHeader& header = assembled->frame.header;
-  if (context_.inputs.is_rolled_back(header, assembled->status)) {
-    end_ = {AttemptReason::session_rolled_back};
-    return;
-  }
-  context_.inputs.record_frame(header);
-  context_.session.record_frame(header, context_.events);
-  context_.playout.record_frame(get_shard_layout(shard.payload_size, shard_size_max).data_count);
-  first_frame_ = first_frame_.value_or(FirstFrame{shard.tick, now});
-  arrivals_[shard.tick % arrivals_.size()] = {shard.tick, header.state_tick, now, header.edge_delay_ms * 1ms,
-                                              shard.index >= shard.shard_count};
-  newest_tick_ = std::max(newest_tick_, shard.tick);
-  context_.is_session_open = true;
-  handle_status(now, assembled->status);
-  decode_queue_->add_frame(std::move(assembled->frame));
+void Stream::accept_frame(ReceivedFrame frame) {
+  const FrameHeader& header = frame.header;
+  first_frame_ = first_frame_.value_or(FirstFrame{header.tick, frame.receive_time});
+  arrivals_[header.tick % arrivals_.size()] = {header.tick, header.state_tick, frame.receive_time,
+                                               header.edge_delay_ms * 1ms, frame.is_resent};
+  newest_tick_ = std::max(newest_tick_, header.tick);
+  decode_queue_->add_frame(std::move(frame));
 }
 
 void Stream::handle_decoder_progress() {
@@ -79,57 +78,33 @@ void Stream::handle_decoder_progress() {
   }
 }
 
-void Stream::handle_status(TimePoint now, const StreamStatus& status) {
-  if (context_.inputs.is_rolled_back(status)) {
-    end_ = {AttemptReason::session_rolled_back};
-    return;
-  }
-  if (!status.acknowledged_ticks.empty()) {
-    context_.is_session_open = true;
-    context_.session.record_live_tick(status.state_tick);
-  }
-  context_.inputs.handle_acknowledgements(now, status, context_.events);
+std::optional<RoundTripSample> Stream::record_status(TimePoint arrival_time, const StreamStatus& status,
+                                                     bool is_link_congested) {
   if (status.state_tick >= status_.state_tick) {
     status_ = status;
   }
-  const Duration client_time = now.time_since_epoch();
-  if (status.echoed_time <= client_time && status.echoed_time >= client_time - round_trip_max) {
-    handle_round_trip(now, client_time - status.echoed_time, status.clock);
+  const Duration client_time = arrival_time.time_since_epoch();
+  if (status.echoed_time > client_time || status.echoed_time < client_time - round_trip_max) {
+    return std::nullopt;
   }
-}
-
-void Stream::handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock) {
-  round_trip_.add_sample(now, round_trip, context_.rate.is_congested());
-  if (is_valid_reading(clock)) {
-    context_.uplink.record_delay(now, clock.tick_time - (now.time_since_epoch() - round_trip));
+  RoundTripSample sample{arrival_time, client_time - status.echoed_time};
+  const bool is_queued = is_link_congested || status.has_send_backlog;
+  round_trip_.add_sample(arrival_time, sample.round_trip, is_queued);
+  if (!is_queued && !round_trip_.is_delayed() && !status.is_edge_late) {
+    sample.jitter = sample.round_trip - get_round_trip();
   }
-  // A standing queue, a longer path or a late edge is not jitter.
-  if (!round_trip_.is_delayed() && !status_.is_edge_late) {
-    context_.playout.record_queueing_delay(round_trip - get_round_trip());
-  }
-  if (const std::optional<Duration> path_delay = context_.clock_filter.get_path_delay(now, clock, round_trip)) {
-    context_.timeline.add_clock_reading(now, clock, *path_delay);
-  }
-}
-
-void Stream::handle_site_update(const SiteUpdate& update) {
-  site_update_checksum_ = update.checksum;
-  context_.session.handle_correction(update.corrected_tick, context_.events);
-  context_.stalls.set_site_stalls(site_.id, update.stalls);
-  context_.stalls.set_hotspots(update.hotspots);
-  if (std::shared_ptr<const SiteList> sites = merge_site_update(*context_.settings.sites, update)) {
-    context_.settings.sites = sites;
-    context_.selector.set_sites(std::move(sites));
-    context_.events.push(SitesChanged{context_.settings.sites});
-  }
+  return sample;
 }
 
 void Stream::send_message(const UplinkMessage& message) {
-  context_.plaintext.clear();
-  WireWriter{context_.plaintext}(message);
-  context_.datagram.clear();
-  cipher_.seal(context_.plaintext, context_.datagram);
-  context_.sender.send_datagram(site_.address, context_.datagram);
+  // The streams of a thread share these, so that a datagram allocates nothing.
+  thread_local Bytes plaintext;
+  thread_local Bytes datagram;
+  plaintext.clear();
+  WireWriter{plaintext}(message);
+  datagram.clear();
+  cipher_.seal(plaintext, datagram);
+  sender_.send_datagram(site_.address, datagram);
 }
 
 void Stream::send_repeatedly(const UplinkMessage& message) {

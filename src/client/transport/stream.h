@@ -1,9 +1,11 @@
 #pragma once
 
-#include "client/client_context.h"
+#include "client/api/client_settings.h"
+#include "client/rate/link_estimator.h"
 #include "client/rate/round_trip_estimator.h"
 #include "client/transport/decode_queue.h"
 #include "client/transport/loss_counter.h"
+#include "protocol/environment.h"
 
 namespace twinrender {
 
@@ -20,14 +22,36 @@ struct FrameArrival {
   bool is_resent = false;
 };
 
-/// The client's connection to one render instance.
+struct RoundTripSample {
+  TimePoint time;
+  Duration round_trip{};
+  /// How much it exceeds the path's least. Absent if a standing queue, a longer path or a late edge explains that.
+  std::optional<Duration> jitter;
+};
+
+/// What one datagram has delivered and shown.
+struct StreamObservations {
+  std::optional<ShardArrival> shard;
+  std::optional<StreamStatus> status;
+  /// These two come with a status.
+  std::optional<ReceivedFrame> frame;
+  std::optional<RoundTripSample> round_trip;
+  std::optional<SiteUpdate> site_update;
+  std::optional<StreamEnd> end;
+};
+
+/// The client's connection to one render instance. It changes no other component.
 class Stream {
  public:
-  Stream(TimePoint now, ClientContext& context, SiteDescriptor site, const StreamIdentity& identity,
-         Duration round_trip);
+  Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec, DatagramSender& sender, SiteDescriptor site,
+         const StreamIdentity& identity, Duration round_trip);
 
-  /// Returns false if datagram is malformed, forged or replayed.
-  bool handle_datagram(TimePoint now, MutableByteView datagram);
+  /// Returns nothing if datagram is malformed, forged or replayed.
+  [[nodiscard]] std::optional<StreamObservations> handle_datagram(TimePoint now, MutableByteView datagram,
+                                                                  const LinkEstimate& link);
+  /// Queues an observed frame for decoding.
+  void accept_frame(ReceivedFrame frame);
+  void set_end(const StreamEnd& end) { end_ = end; }
   void send_message(const UplinkMessage& message);
   /// Sends a message that is not acknowledged several times, against loss.
   void send_repeatedly(const UplinkMessage& message);
@@ -46,8 +70,12 @@ class Stream {
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
   [[nodiscard]] StreamEpoch get_stream_epoch() const { return stream_epoch_; }
-  /// True if the frame of tick has arrived, or a later one has been decoded.
-  [[nodiscard]] bool has_frame(Tick tick) const { return frames_.has_frame(tick); }
+  /// Returns 0 if the frame of tick has arrived, or a later one has been decoded.
+  [[nodiscard]] std::uint8_t count_missing_shards(Tick tick) const { return frames_.count_missing_shards(tick); }
+  /// Returns a message without requests.
+  [[nodiscard]] ResendRequest create_resend_request(TimePoint now) const {
+    return {.send_time = now.time_since_epoch(), .round_trip_ms = to_saturated_ms(get_round_trip())};
+  }
   /// Returns when one of the last 32 ticks' frames became complete, unless a later frame had been decoded by then.
   [[nodiscard]] std::optional<FrameArrival> find_arrival(Tick tick) const {
     const FrameArrival& arrival = arrivals_[tick % arrivals_.size()];
@@ -75,13 +103,11 @@ class Stream {
   [[nodiscard]] bool is_delayed() const { return round_trip_.is_delayed(); }
 
  private:
-  void handle_shard(TimePoint now, const FrameShard& shard);
-  void handle_status(TimePoint now, const StreamStatus& status);
-  void handle_round_trip(TimePoint now, Duration round_trip, const TickClockReading& clock);
-  void handle_site_update(const SiteUpdate& update);
+  [[nodiscard]] std::optional<RoundTripSample> record_status(TimePoint arrival_time, const StreamStatus& status,
+                                                             bool is_link_congested);
 
   StreamCipher cipher_;
-  ClientContext& context_;
+  DatagramSender& sender_;
   FrameBuffer frames_;
   std::shared_ptr<DecodeQueue> decode_queue_;
   /// The newest frame that the instance has been told was not decoded.

@@ -211,14 +211,15 @@ std::vector<Bytes> create_uplink_seeds() {
   update.timeline_id = 9;
   update.request.tick = 20;
   update.parity_count = parity_count_max;
-  update.may_request_resend = true;
+  update.should_send_pairs = true;
   update.stall_report = StallReport{{-1, 1}, true, 40, true};
   StreamUpdate last_update = update;
+  last_update.pacing_kbit_per_s = 1;
   last_update.stall_report = StallReport{{std::numeric_limits<std::int32_t>::min(), 0}, false, 255};
   last_update.request.tick = std::numeric_limits<Tick>::max();
   return create_scripts<UplinkMessage>(
       {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}},
-       ResendRequest{{update.request, last_update.request}}, StreamRelease{true}, PathChallenge{1},
+       ResendRequest{{{update.request}, {last_update.request, 1}}, 1h, 0, 255}, StreamRelease{true}, PathChallenge{1},
        FrameFeedback{{20, 20, 21, 0}}, FrameFeedback{{0, 0, 0, 20}},
        AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}});
 }

@@ -1,4 +1,4 @@
-#include "client/presentation/frame_comparison.h"
+#include "client/gate/frame_comparison.h"
 #include "fuzz/fuzz_target.h"
 #include "video/frame_signature.h"
 #include "video/video_clip.h"

@@ -1,4 +1,4 @@
-#include "client/transport/handshake.h"
+#include "client/session/handshake.h"
 
 #include "protocol/wire.h"
 

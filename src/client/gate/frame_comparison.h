@@ -16,6 +16,7 @@ struct ComparisonSettings {
 struct ComparisonResult {
   /// Empty if the frames have different states or poses, or lack their signatures. A signature has no SSIM.
   std::optional<SimilarityScores> scores;
+  /// Also true for frames of equal state and pose that lack their signatures.
   bool is_match = false;
   /// Set if it was requested, the frames match, and the switch will not flicker.
   std::optional<Transition> transition;

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "client/attempts/attempt_state_machine.h"
-#include "client/playout/gap_meter.h"
-#include "client/transport/pose_tracker.h"
-#include "protocol/burst_allowance.h"
+#include "client/playout/loss_protection.h"
+#include "client/pose/pose_tracker.h"
+#include "client/requests/resend_requester.h"
 
 namespace twinrender {
 
-/// Asks each stream for each tick's frame, with the same pose and state lag for both, as PlayoutController plans.
+/// Asks each stream for each tick's frame, with the same pose and state lag for both, as the controllers plan.
 class FrameRequester {
  public:
   FrameRequester(ClientContext& context, const AttemptStateMachine& attempts)
@@ -21,12 +21,11 @@ class FrameRequester {
 
  private:
   void record_gaps(TimePoint now);
-  [[nodiscard]] PlayoutConditions get_conditions(TimePoint now) const;
+  /// Updates the link's estimate and the byte budget.
+  [[nodiscard]] PlayoutConditions update_conditions(TimePoint now);
   /// Returns the request for ClientContext::requested_tick.
-  [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestPlan& plan);
-  void send_updates(TimePoint now, const RequestPlan& plan);
-  /// Asks again for frames that are overdue and still needed. Returns the time of the next check.
-  TimePoint request_resends(TimePoint now, Duration overdue_time, Duration transmission_time);
+  [[nodiscard]] FrameRequest create_request(TimePoint now, TickCount state_lag);
+  void send_updates(TimePoint now, const RequestTiming& timing);
   /// Sends a new input again, well before its acknowledgement can be missed. Returns the time of the next repetition.
   TimePoint repeat_inputs(TimePoint now);
   void send_input_batch();
@@ -39,8 +38,9 @@ class FrameRequester {
   TimePoint update_time_ = distant_past;
   int unsent_update_count_ = 0;
   TimePoint wake_time_ = never;  ///< The last result of send_requests().
-  TimePoint resend_check_time_ = distant_past;
-  BurstAllowance resend_allowance_{3s};
+  TimePoint edge_lateness_time_ = distant_past;
+  std::uint8_t frame_rate_max_ = ticks_per_second;
+  LossProtection protection_;
   Tick requested_state_tick_ = 0;
   Tick input_tick_ = 0;
   int input_repeat_count_ = 0;  ///< Remaining.
@@ -48,6 +48,7 @@ class FrameRequester {
   GapMeter gap_meter_;
   PoseTracker poses_;
   RequestLog requests_;
+  ResendRequester resends_{context_, requests_};
 };
 
 }  // namespace twinrender

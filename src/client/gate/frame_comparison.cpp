@@ -1,4 +1,4 @@
-#include "client/presentation/frame_comparison.h"
+#include "client/gate/frame_comparison.h"
 
 namespace twinrender {
 namespace {
@@ -22,6 +22,8 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
     const SignatureScores scores = compare_signatures(settings.format, source.signature, twin.signature);
     result.scores = {scores.mean_luma_difference, scores.cell_luma_difference_max, scores.cell_chroma_difference_max};
     result.is_match = scores.meets_thresholds(*lossy_thresholds);
+  } else {
+    result.is_match = true;
   }
   if (result.is_match && should_prepare_transition) {
     const bool is_lossy = lossy_thresholds != nullptr;

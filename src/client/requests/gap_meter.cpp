@@ -1,10 +1,10 @@
-#include "client/playout/gap_meter.h"
+#include "client/requests/gap_meter.h"
 
 namespace twinrender {
 namespace {
 
 /// The slack of a clean link is about this, so a frame that is less late needs no more.
-constexpr Duration gap_length_min = PlayoutController::base_slack - 2ms;
+constexpr Duration gap_length_min = base_slack - 2ms;
 
 }  // namespace
 
@@ -66,9 +66,9 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
   const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&
                           arrival.time <= context.timeline.get_arrival_deadline(request.tick);
   const Duration resend_time = source.get_round_trip() + (source.get_status().is_edge_late ? tick_period : Duration{});
-  // Lead is no remedy for a loss that parity would have repaired, or for any loss while resends are disabled.
+  // Lead is no remedy for a loss that more parity would have repaired, or for any loss while resends are disabled.
   const bool needs_parity = arrival.is_resent && (!context.settings.tuning.is_retransmission_enabled ||
-                                                  (!sent.has_parity && delay <= gap_length_min + resend_time));
+                                                  delay <= gap_length_min + resend_time);
   return has_waited || needs_parity ? Duration{} : delay;
 }
 

@@ -10,7 +10,6 @@ namespace twinrender {
 struct SentRequest {
   FrameRequest request;
   TimePoint send_time;
-  bool has_parity = false;
 };
 
 /// Holds the requests of the last second, by tick.

@@ -1,4 +1,4 @@
-#include "client/presentation/similarity_gate.h"
+#include "client/gate/similarity_gate.h"
 
 namespace twinrender {
 
@@ -13,15 +13,13 @@ void SimilarityGate::compare_state(const FrameHeader& source, const FrameHeader&
 
 void SimilarityGate::add_pair(Tick tick, ComparisonResult result, Tick tick_step_max) {
   transition_.reset();
-  const std::uint32_t previous_count = std::exchange(match_count_, 0);
-  if (divergent_tick_ || !result.scores) {
+  last_scores_ = result.scores ? result.scores : last_scores_;
+  if (divergent_tick_ || !result.is_match) {
+    match_count_ = 0;
     return;
   }
-  last_scores_ = result.scores;
-  if (result.is_match) {
-    match_count_ = tick - matched_tick_ <= tick_step_max ? previous_count + 1 : 1;
-    matched_tick_ = tick;
-  }
+  match_count_ = (tick - matched_tick_ <= tick_step_max ? match_count_ : 0) + (result.scores ? 1 : 0);
+  matched_tick_ = tick;
   if (match_count_ >= required_match_count) {
     transition_ = std::move(result.transition);
   }

@@ -1,14 +1,15 @@
 #pragma once
 
-#include "client/client_settings.h"
+#include "client/api/client_settings.h"
 #include "client/playout/playout_controller.h"
+#include "client/playout/presentation_timeline.h"
 #include "client/playout/stall_prior.h"
-#include "client/presentation/presentation_timeline.h"
 #include "client/rate/clock_filter.h"
 #include "client/rate/rate_controller.h"
 #include "client/rate/uplink_controller.h"
 #include "client/transport/input_queue.h"
 #include "client/transport/session_tracker.h"
+#include "client/transport/stream.h"
 #include "protocol/incarnation.h"
 #include "twinrender/game.h"
 
@@ -28,12 +29,17 @@ struct ClientContext {
         selector(settings.tuning.selection_policy, settings.sites, random.draw<std::uint64_t>()),
         incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
 
+  /// Passes datagram to stream, and what the stream observes to the components. Returns false if datagram is malformed,
+  /// forged or replayed.
+  bool handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram);
+
   ClientSettings settings;
   StreamCodec& codec;
   DatagramSender& sender;
   RandomSource& random;
   PresentationTimeline timeline;
   ClockFilter clock_filter;
+  LinkEstimator link;
   RateController rate;
   UplinkController uplink;
   PlayoutController playout;
@@ -49,9 +55,10 @@ struct ClientContext {
   /// The latest tick whose pose FrameRequester has sent.
   Tick requested_tick = 0;
 
-  /// Scratch buffers, so that a datagram allocates nothing.
-  Bytes plaintext;
-  Bytes datagram;
+ private:
+  void handle_status(TimePoint now, Stream& stream, StreamObservations& observations);
+  void handle_round_trip(const RoundTripSample& sample, const TickClockReading& clock);
+  void handle_site_update(const std::string& site_id, const SiteUpdate& update);
 };
 
 }  // namespace twinrender

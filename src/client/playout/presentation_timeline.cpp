@@ -1,4 +1,4 @@
-#include "client/presentation/presentation_timeline.h"
+#include "client/playout/presentation_timeline.h"
 
 #include <cmath>
 

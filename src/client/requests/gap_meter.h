@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/playout/request_log.h"
-#include "client/transport/stream.h"
+#include "client/requests/request_log.h"
+#include "client/session/client_context.h"
 
 namespace twinrender {
 

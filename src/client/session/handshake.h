@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_context.h"
+#include "client/session/client_context.h"
 #include "client/sites/probe_scheduler.h"
 
 namespace twinrender {

@@ -1,0 +1,74 @@
+#include "client/playout/loss_protection.h"
+
+namespace twinrender {
+namespace {
+
+/// The loss shares that are assumed at the least, and above which a link is lossy. Loss can start at any time, so
+/// a handover is protected as on a lossy link.
+constexpr double clean_loss_share = 0.001;
+constexpr double lossy_loss_share = 0.005;
+/// The shares of the frames that parity may fail to repair.
+constexpr double residual_share = 1e-4;
+constexpr double handover_residual_share = 1e-6;
+/// A resend that fits into the slack repairs all but about one in this many of those.
+constexpr double resend_gain = 10;
+
+/// Returns the least parity count, from 1, with which at most lost_frame_share_max of the frames are lost.
+int get_parity_count(double data_shard_count, double loss_share, double lost_frame_share_max) {
+  // The union bound on losing more than p of d + p shards is C(d + p, p + 1) * loss_share^(p + 1).
+  const double data_count = std::min<double>(data_shard_count, parity_group_shard_count);
+  double lost_frame_share = data_count * loss_share;
+  int parity_count = 0;
+  do {
+    ++parity_count;
+    lost_frame_share *= loss_share * (data_count + parity_count) / (parity_count + 1);
+  } while (lost_frame_share > lost_frame_share_max && std::cmp_less(parity_count, parity_count_max));
+  return parity_count;
+}
+
+}  // namespace
+
+LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditions& conditions,
+                               const RequestTiming& timing) {
+  const LinkEstimate& link = conditions.link;
+  const ByteBudget& budget = conditions.budget;
+  const bool is_edge_busy = conditions.is_edge_busy;
+  const double loss_share =
+      std::max(is_edge_busy ? 0 : link.loss_share, conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
+  const bool has_bursts = link.has_loss_bursts && !is_edge_busy;
+  const Duration overdue_time = timing.overdue_time + budget.transmission_time;
+  const Duration resend_time = overdue_time + conditions.round_trip;
+  // The pacing rate includes resends, so they cannot prolong a queue.
+  const bool should_resend =
+      tuning.is_retransmission_enabled && link.is_settled && timing.pose_lead - conditions.round_trip >= resend_time &&
+      (budget.pacing_kbit_per_s > 0 || budget.spare_shard_count > conditions.stream_count * link.data_shard_count);
+
+  int parity_count = 0;
+  if (!tuning.is_adaptive_parity_enabled) {
+    parity_count = get_parity_count(link.data_shard_count, clean_loss_share, residual_share);
+  } else if (!should_resend || timing.slack < resend_time + overdue_time || has_bursts ||
+             link.data_shard_count * loss_share >= lossy_loss_share) {
+    parity_count = get_parity_count(
+        link.data_shard_count, loss_share,
+        (conditions.is_near_handover ? handover_residual_share : residual_share) * (should_resend ? resend_gain : 1));
+  }
+  const int source_parity_count =
+      std::clamp((budget.spare_shard_count + conditions.stream_count - 1) / conditions.stream_count, 0, parity_count);
+
+  // A lost frame takes its successors with it unless a resend is in time, so under such loss each frame references an
+  // acknowledged one. Behind a queue, older references would enlarge the frames and prolong it.
+  const bool has_unrepaired_loss =
+      should_resend ? conditions.is_codec_lossless && timing.has_unbounded_gaps : link.loss_share >= lossy_loss_share;
+  const bool should_chain =
+      !has_unrepaired_loss || is_edge_busy || link.is_congested() || budget.spare_shard_count <= 0;
+  return {
+      .parity_count = static_cast<std::uint8_t>(source_parity_count),
+      .twin_parity_count =
+          static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count - source_parity_count, 0, parity_count)),
+      .overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt,
+      .should_repeat_inputs = should_resend && (has_bursts || loss_share >= lossy_loss_share),
+      .should_repeat_requests = loss_share >= lossy_loss_share && !is_edge_busy && timing.pose_lead < 2 * tick_period,
+      .unacknowledged_tick_count_max = static_cast<std::uint8_t>(should_chain ? ticks_per_second : 0)};
+}
+
+}  // namespace twinrender

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "client/rate/queue_estimator.h"
+
+namespace twinrender {
+
+/// What is known of the link that a session's streams share. Sizes are bytes on the wire.
+struct LinkEstimate {
+  /// The inverse of the downlink's capacity, or 0 if no bottleneck has been measured.
+  double ns_per_byte = 0;
+  /// How long a frame waits behind the session's own datagrams, or 0 if they form no queue.
+  Duration queue_time{};
+  /// A datagram has been lost since that queue formed.
+  bool has_overflowed = false;
+  /// A bottleneck has been silent for so long that the silence bounds ns_per_byte.
+  bool has_stopped = false;
+  /// See StreamUpdate::should_send_pairs.
+  bool needs_pairs = true;
+  /// False until enough frames have arrived to measure a bottleneck.
+  bool is_settled = false;
+
+  /// The latest shard's one-way delay minus the path's least.
+  Duration excess_delay{};
+  /// The mean round trip minus the path's least.
+  Duration jitter{};
+
+  /// A burst counts as one loss, since parity is weak against it.
+  double loss_share = 0;
+  /// Several datagrams have recently been lost in one tick.
+  bool has_loss_bursts = false;
+  /// In frames. Outages do not count.
+  double mean_burst_length = 0;
+
+  /// Of the data shards of one frame: the mean, the mean deviation and the recent maximum.
+  double frame_size = 0;
+  double frame_size_deviation = 0;
+  double frame_size_max = 0;
+  double data_shard_count = 1;
+
+  [[nodiscard]] bool is_congested() const { return queue_time > Duration{}; }
+};
+
+/// Turns the observations of every stream into one LinkEstimate. See journal/rate-control.md.
+class LinkEstimator {
+ public:
+  void record_shard(TimePoint now, const ShardArrival& arrival);
+  /// excess_round_trip is one round trip minus the path's least.
+  void record_round_trip(Duration excess_round_trip);
+  /// Records how many datagrams one stream has lost in one tick, in which a frame had parity_count parity shards.
+  void record_losses(TimePoint now, std::uint64_t loss_count, int parity_count);
+
+  /// Call it at least once per tick.
+  const LinkEstimate& update_estimate(TimePoint now);
+  [[nodiscard]] const LinkEstimate& get_estimate() const { return estimate_; }
+  [[nodiscard]] std::uint64_t get_lost_datagram_count() const { return lost_datagram_count_; }
+
+ private:
+  void record_frame_size(TimePoint now, const ShardArrival& arrival);
+  /// Returns the share of the pairs' totals that remains at now.
+  [[nodiscard]] double get_pair_weight(TimePoint now) const;
+  /// Returns 0 unless the pairs' spacing exceeds what jitter explains.
+  [[nodiscard]] double get_pair_ns_per_byte(TimePoint now) const;
+
+  LinkEstimate estimate_;
+  QueueEstimator queue_;
+  TimePoint arrival_time_ = distant_past;
+  std::uint64_t frame_count_ = 0;
+  int delayed_frame_count_ = 0;  ///< Consecutive, up to 2.
+  /// Exponentially decayed totals, as of pair_time_.
+  PairSpacing pairs_;
+  double pair_square_sum_ = 0;
+  TimePoint pair_time_ = distant_past;
+  /// The inverse of the rate at which the last queue delivered, at queue_end_time_.
+  double queue_ns_per_byte_ = 0;
+  TimePoint queue_end_time_ = distant_past;
+  WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
+  TimePoint burst_time_ = distant_past;
+  int burst_count_ = 0;  ///< In LinkEstimate::mean_burst_length.
+  std::uint64_t lost_datagram_count_ = 0;
+};
+
+}  // namespace twinrender

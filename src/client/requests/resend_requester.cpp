@@ -1,0 +1,72 @@
+#include "client/requests/resend_requester.h"
+
+namespace twinrender {
+namespace {
+
+/// The least mean interval of the requests, so that they do not add much to the load of a host that is late.
+constexpr Duration request_cost = 2 * tick_period;
+
+}  // namespace
+
+TimePoint ResendRequester::get_resend_time(TimePoint now, const Stream& stream, const SentRequest& sent,
+                                           Duration overdue_time) const {
+  const Tick tick = sent.request.tick;
+  const TimePoint overdue_start_time = get_earliest_arrival(context_.timeline, stream, sent) + overdue_time;
+  const std::optional<FrameArrival> newest = stream.find_arrival(stream.get_newest_tick());
+  // A frame that has missed its refresh is still needed by the later ones that have arrived and reference it.
+  if (!newest || tick < newest->tick) {
+    return overdue_start_time;
+  }
+  const bool is_queued = stream.get_status().is_edge_late && newest->edge_delay > overdue_time;
+  if (is_queued || tick <= context_.timeline.get_tick_at_deadline(now + stream.get_round_trip())) {
+    return never;
+  }
+  // While the downlink still delivers earlier frames, this one is delayed rather than lost.
+  return std::max({overdue_start_time + context_.link.get_estimate().excess_delay, newest->time + tick_period,
+                   stream.get_receive_time() + context_.rate.get_budget().transmission_time});
+}
+
+TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* const> streams, Duration pose_lead,
+                                           Duration overdue_time) {
+  const ByteBudget& budget = context_.rate.get_budget();
+  bool has_sent = false;
+  TimePoint check_time = never;
+  for (Stream* stream : streams) {
+    const std::optional<FirstFrame> first_frame = stream != nullptr ? stream->get_first_frame() : std::nullopt;
+    if (!first_frame) {
+      continue;
+    }
+    // A path that delays by more than the slack would deliver every request, and every resend too late.
+    const Duration delay =
+        std::max(context_.link.get_estimate().excess_delay, now - stream->get_receive_time() - tick_period);
+    if (delay > pose_lead - stream->get_round_trip() || (stream->is_delayed() && budget.pacing_kbit_per_s == 0)) {
+      continue;
+    }
+    ResendRequest resend = stream->create_resend_request(now);
+    resend.extra_shard_count_max =
+        static_cast<std::uint8_t>(std::clamp<int>(budget.spare_shard_count, 0, 2 * resend_extra_shard_count));
+    const Tick settled_tick = std::max<Tick>({stream->get_feedback().decoded_tick, first_frame->tick,
+                                              subtract_saturated(context_.requested_tick, requests_per_resend_max)});
+    for (Tick tick = settled_tick + 1; tick <= context_.requested_tick; ++tick) {
+      const SentRequest* sent = requests_.find_request(tick);
+      const std::uint8_t missing_count = sent != nullptr ? stream->count_missing_shards(tick) : 0;
+      const TimePoint resend_time = missing_count > 0 ? get_resend_time(now, *stream, *sent, overdue_time) : never;
+      if (now >= std::max(resend_time, send_time_min_)) {
+        resend.requests.push_back({sent->request, missing_count});
+      }
+      check_time = std::min(check_time, resend_time);
+    }
+    if (!resend.requests.empty()) {
+      stream->send_message(resend);
+      has_sent = true;
+    }
+  }
+  if (has_sent) {
+    allowance_.spend(now, request_cost);
+    send_time_min_ =
+        std::max(now + resend_interval + budget.transmission_time, allowance_.get_refill_time(request_cost));
+  }
+  return std::max(check_time, send_time_min_);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,71 @@
+#include "client/session/client_context.h"
+
+#include "client/sites/site_directory.h"
+
+namespace twinrender {
+
+bool ClientContext::handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram) {
+  std::optional<StreamObservations> observations = stream.handle_datagram(now, datagram, link.get_estimate());
+  if (!observations) {
+    return false;
+  }
+  if (observations->shard) {
+    link.record_shard(now, *observations->shard);
+  }
+  if (observations->status) {
+    handle_status(now, stream, *observations);
+  } else if (observations->site_update) {
+    handle_site_update(stream.get_site().id, *observations->site_update);
+  } else if (const std::optional<StreamEnd>& end = observations->end) {
+    stream.set_end({session.get_end_reason(*end), end->resume_hint});
+  }
+  return true;
+}
+
+void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservations& observations) {
+  const StreamStatus& status = observations.status.value();
+  std::optional<ReceivedFrame>& frame = observations.frame;
+  if (inputs.is_rolled_back(status) || (frame && inputs.is_rolled_back(frame->header, status))) {
+    stream.set_end({AttemptReason::session_rolled_back});
+    return;
+  }
+  if (frame) {
+    is_session_open = true;
+    inputs.record_frame(frame->header);
+    session.record_frame(frame->header, events);
+    stream.accept_frame(std::move(*frame));
+  }
+  if (!status.acknowledged_ticks.empty()) {
+    is_session_open = true;
+    session.record_live_tick(status.state_tick);
+  }
+  inputs.handle_acknowledgements(now, status, events);
+  if (observations.round_trip) {
+    handle_round_trip(*observations.round_trip, status.clock);
+  }
+}
+
+void ClientContext::handle_round_trip(const RoundTripSample& sample, const TickClockReading& clock) {
+  if (is_valid_reading(clock)) {
+    uplink.record_delay(sample.time, clock.tick_time - (sample.time.time_since_epoch() - sample.round_trip));
+  }
+  if (sample.jitter) {
+    link.record_round_trip(*sample.jitter);
+  }
+  if (const std::optional<Duration> path_delay = clock_filter.get_path_delay(sample.time, clock, sample.round_trip)) {
+    timeline.add_clock_reading(sample.time, clock, *path_delay);
+  }
+}
+
+void ClientContext::handle_site_update(const std::string& site_id, const SiteUpdate& update) {
+  session.handle_correction(update.corrected_tick, events);
+  stalls.set_site_stalls(site_id, update.stalls);
+  stalls.set_hotspots(update.hotspots);
+  if (std::shared_ptr<const SiteList> sites = merge_site_update(*settings.sites, update)) {
+    settings.sites = sites;
+    selector.set_sites(std::move(sites));
+    events.push(SitesChanged{settings.sites});
+  }
+}
+
+}  // namespace twinrender

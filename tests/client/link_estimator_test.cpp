@@ -1,0 +1,116 @@
+#include "client/rate/link_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "client/rate/round_trip_estimator.h"
+#include "client/rate/uplink_controller.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t packet_size = 1000;
+
+/// Sends frames of two packets, or 960 kbit/s, through a bottleneck.
+class LinkEstimatorTest : public testing::Test {
+ protected:
+  /// The delay after the bottleneck rises by delay_step per frame.
+  const LinkEstimate& send_frames(Duration duration, double kbit_per_s, Duration delay_step = {}) {
+    const Bytes data(packet_size - packet_overhead_size);
+    for (const TimePoint end_time = send_time + duration; send_time < end_time; send_time += tick_period) {
+      delay += delay_step;
+      const FrameShard shard{.tick = ++tick,
+                             .payload_size = static_cast<std::uint32_t>(2 * data.size()),
+                             .data = data,
+                             .send_time_ms = static_cast<std::uint16_t>(send_time.time_since_epoch() / 1ms)};
+      for (int count = 0; count < 2; ++count) {
+        departure_time = std::max(departure_time, send_time) + from_seconds(packet_size * 8 / kbit_per_s / 1000);
+        const TimePoint now = departure_time + delay;
+        estimator.record_shard(now, monitor.record_shard(now, packet_number++, shard, {}));
+      }
+    }
+    return estimator.update_estimate(departure_time + delay);
+  }
+
+  static double get_kbit_per_s(const LinkEstimate& link) { return 8e6 / link.ns_per_byte; }
+
+  TimePoint send_time{100s};
+  TimePoint departure_time;
+  Duration delay{};
+  Tick tick = 0;
+  std::uint64_t packet_number = 0;
+  DownlinkMonitor monitor;
+  LinkEstimator estimator;
+};
+
+TEST_F(LinkEstimatorTest, pairs_show_the_capacity_before_a_queue_forms) {
+  EXPECT_FALSE(send_frames(100ms, 1500).is_settled);
+  const LinkEstimate& link = send_frames(400ms, 1500);
+  EXPECT_TRUE(link.is_settled);
+  EXPECT_NEAR(get_kbit_per_s(link), 1500, 15);
+  EXPECT_FALSE(link.is_congested());
+  EXPECT_TRUE(link.needs_pairs);
+  EXPECT_FALSE(send_frames(3s, 100'000).needs_pairs);
+}
+
+TEST_F(LinkEstimatorTest, a_burst_counts_as_one_loss_and_an_outage_has_no_length) {
+  estimator.record_losses(send_time, 40, 0);
+  EXPECT_EQ(estimator.update_estimate(send_time).mean_burst_length, 0);
+  estimator.record_losses(send_time, 6, 0);
+  const LinkEstimate& link = estimator.update_estimate(send_time);
+  EXPECT_EQ(link.mean_burst_length, 6);
+  EXPECT_LT(link.loss_share, 0.01);
+  EXPECT_TRUE(link.has_loss_bursts);
+  EXPECT_FALSE(estimator.update_estimate(send_time + 13s).has_loss_bursts);
+}
+
+using QueueEstimatorTest = LinkEstimatorTest;
+
+TEST_F(QueueEstimatorTest, an_own_queue_shows_the_capacity_at_once) {
+  send_frames(2s, 100'000);
+  const LinkEstimate& link = send_frames(100ms, 480);
+  EXPECT_NEAR(to_seconds(link.queue_time), 0.09, 0.02);
+  EXPECT_NEAR(get_kbit_per_s(link), 480, 10);
+  EXPECT_TRUE(estimator.update_estimate(departure_time + 1s).has_stopped);
+  EXPECT_FALSE(send_frames(1s, 100'000).is_congested());
+}
+
+TEST_F(QueueEstimatorTest, the_queue_of_another_flow_is_no_congestion) {
+  send_frames(2s, 20'000);
+  const LinkEstimate& link = send_frames(1s, 20'000, 2ms);
+  EXPECT_GT(link.excess_delay, 100ms);
+  EXPECT_TRUE(link.needs_pairs);
+  EXPECT_FALSE(link.is_congested());
+}
+
+TEST(RoundTripEstimator, follows_a_longer_path_but_no_queue) {
+  for (const bool is_queued : {false, true}) {
+    TimePoint now{100s};
+    RoundTripEstimator estimator(now, 10ms);
+    EXPECT_LT(estimator.get_lower_bound(), 0ms);
+    for (int count = 0; count < 20; ++count) {
+      estimator.add_sample(now += tick_period, 50ms, is_queued);
+    }
+    EXPECT_EQ(estimator.get_round_trip(), is_queued ? 10ms : 50ms);
+    EXPECT_GT(estimator.get_lower_bound(), estimator.get_round_trip() - 2ms);
+  }
+}
+
+TEST(UplinkController, only_a_delay_that_keeps_rising_lowers_the_update_rate) {
+  UplinkController controller;
+  TimePoint now{100s};
+  Duration delay{};
+  const auto record_delays = [&](Duration duration, Duration step) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += tick_period) {
+      controller.record_delay(now, delay += step);
+    }
+    return controller.get_update_interval();
+  };
+  record_delays(1s, {});
+  delay += 200ms;
+  EXPECT_EQ(record_delays(400ms, {}), 1);
+  EXPECT_EQ(record_delays(1s, 3ms), 6);
+  EXPECT_EQ(record_delays(4s, {}), 1);
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,55 @@
+#include "edge/shard_pacer.h"
+
+#include <gmock/gmock.h>
+
+namespace twinrender {
+namespace {
+
+class ShardPacerTest : public testing::Test {
+ protected:
+  /// Each shard takes 1,000 bytes on the wire.
+  void push_shards(Tick tick, int count) {
+    const Bytes data(1000 - packet_overhead_size);
+    for (int index = 0; index < count; ++index) {
+      pacer.push_shard({.tick = tick, .data = data});
+    }
+  }
+
+  /// Returns the shard count of each poll until the pacer is empty.
+  std::vector<std::size_t> take_bursts() {
+    std::vector<std::size_t> counts;
+    for (; !pacer.is_empty(); now += 4ms) {
+      counts.push_back(pacer.take_burst(now).size());
+    }
+    return counts;
+  }
+
+  TimePoint now{100s};
+  ShardPacer pacer{4ms};
+};
+
+TEST_F(ShardPacerTest, keeps_the_rate_in_short_bursts) {
+  pacer.set_rate(8000);
+  EXPECT_FALSE(pacer.can_bypass(1));
+  push_shards(1, 40);
+  const std::vector<std::size_t> counts = take_bursts();
+  EXPECT_THAT(counts, testing::AllOf(testing::SizeIs(10), testing::Each(testing::Le(5))));
+}
+
+TEST_F(ShardPacerTest, holds_no_shard_for_more_than_100_ms_at_any_rate) {
+  pacer.set_rate(1);
+  push_shards(1, 100);
+  EXPECT_LE(take_bursts().size(), 26U);
+}
+
+TEST_F(ShardPacerTest, a_resend_overtakes_later_frames) {
+  pacer.set_rate(1000);
+  push_shards(5, 4);
+  push_shards(3, 1);
+  EXPECT_EQ(pacer.take_burst(now).front().header.tick, 3U);
+  EXPECT_FALSE(pacer.has_shard(3));
+  EXPECT_TRUE(pacer.has_shard(5));
+}
+
+}  // namespace
+}  // namespace twinrender
