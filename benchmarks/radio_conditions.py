@@ -47,6 +47,7 @@ CONDITIONS = {
     "burst-packets": Condition({"base_delay_ms": 12, "loss_percent": 2, "loss_burst_packets": 4}),
     "burst-time": Condition({"base_delay_ms": 12, "loss_percent": 2, "loss_burst_ms": 20}),
     "backhaul": Condition(backhaul_range_ms=(2, 28)),
+    "long-blackout-40": Condition({"base_delay_ms": 6, "handover_blackout_ms": 40}, backhaul_range_ms=(10, 24)),
     "wifi-stall": Condition({"stall_ms": 80, "stall_period_s": 1}),
     "edge-pause": Condition(extra_toml='[[node_stalls]]\ntarget = "edge:all"\nstall_ms = 40\nperiod_s = 2\n'),
 }

@@ -77,6 +77,7 @@ InputResult Client::send_input(TimePoint now, ByteView payload) {
     return {InputStatus::queue_full};
   }
   implementation_->deadline = std::min(implementation_->deadline, implementation_->requester.send_inputs(now));
+  implementation_->context.input_delay.record_input(now, *sequence);
   return {InputStatus::queued, *sequence};
 }
 

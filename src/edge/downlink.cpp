@@ -72,9 +72,15 @@ void Downlink::handle_challenge(const PathChallenge& challenge) {
   }
 }
 
+void Downlink::set_path_long(bool is_path_long) {
+  context_.long_path_count += is_path_long ? 1 : 0;
+  context_.long_path_count -= std::exchange(is_path_long_, is_path_long) ? 1 : 0;
+}
+
 void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
   record_uplink_delay(now, update.send_time);
   parity_count_ = std::min<std::size_t>(update.parity_count, parity_count_max);
+  set_path_long(update.is_path_long);
   should_send_pairs_ = update.should_send_pairs;
   pacer_.set_rate(update.pacing_kbit_per_s);
 }

@@ -11,6 +11,9 @@ namespace twinrender {
 class Downlink {
  public:
   Downlink(const InstanceRecord& record, WorkerContext& context);
+  Downlink(const Downlink&) = delete;
+  Downlink& operator=(const Downlink&) = delete;
+  ~Downlink() { set_path_long(false); }
 
   /// Authenticates and decrypts datagram. If it came from a new address, it starts to validate that address.
   [[nodiscard]] std::optional<ByteView> open_datagram(TimePoint now, const Address& source, MutableByteView datagram);
@@ -45,6 +48,7 @@ class Downlink {
   };
 
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
+  void set_path_long(bool is_path_long);
   /// send_time is on the client's clock. Returns when the message would have arrived without any queue.
   TimePoint record_uplink_delay(TimePoint now, Duration send_time);
   /// Sends missing_count new parity shards of each block, and up to extra_count_max more against a loss burst.
@@ -65,6 +69,7 @@ class Downlink {
   std::optional<PathValidation> validation_;
   std::size_t parity_count_ = 0;
   bool should_send_pairs_ = false;
+  bool is_path_long_ = false;
   /// Indexed by tick modulo size.
   std::vector<RetainedFrame> retained_frames_;
   BurstAllowance resend_allowance_{resend_allowance_max};

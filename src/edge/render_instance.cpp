@@ -319,7 +319,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .is_edge_late = context_.is_late(now),
                       .should_evacuate = record_->should_evacuate,
                       .frame_rate_max = record_->frame_rate_max,
-                      .has_send_backlog = downlink_.has_backlog()};
+                      .has_send_backlog = downlink_.has_backlog(),
+                      .are_paths_long = context_.are_paths_long};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

@@ -108,6 +108,8 @@ struct WorkerContext {
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
   TimePoint lateness_end_time = distant_past;
+  std::size_t long_path_count = 0;  ///< Of the instances whose last update had StreamUpdate::is_path_long.
+  bool are_paths_long = false;
 
   /// Scratch buffers, so that a frame allocates nothing.
   std::vector<const Entity*> entities;

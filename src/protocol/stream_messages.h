@@ -109,12 +109,14 @@ struct StreamUpdate {
   /// The rate at which shards leave, or 0 on an unlimited link.
   std::uint32_t pacing_kbit_per_s = 0;
   std::uint8_t signature_percent = 0;  ///< See has_signature.
+  bool is_path_long = false;           ///< The round trip exceeds that of a direct radio link.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
           self.seal_budget_ms, self.parity_count, self.frame_rate, self.site_update_checksum, self.inputs,
           self.stall_report, self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
-          self.should_send_checksum, self.should_send_pairs, Compact(self.pacing_kbit_per_s), self.signature_percent);
+          self.should_send_checksum, self.should_send_pairs, Compact(self.pacing_kbit_per_s), self.signature_percent,
+          self.is_path_long);
   }
 };
 
@@ -204,13 +206,15 @@ struct StreamStatus {
   std::uint8_t frame_rate_max = ticks_per_second;
   /// Earlier shards wait for StreamUpdate::pacing_kbit_per_s, which echoed_time omits.
   bool has_send_backlog = false;
+  /// Many of the worker's sessions report StreamUpdate::is_path_long, so its network is likely to cause rare delays.
+  bool are_paths_long = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.echoed_time, Compact(self.clock.epoch), Compact(self.clock.tick_time), Compact(self.state_tick),
           Compact(self.feed_delay), Compact(self.site_instance_count), self.pressure, self.has_pose_history,
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
-          self.has_send_backlog);
+          self.has_send_backlog, self.are_paths_long);
   }
 };
 

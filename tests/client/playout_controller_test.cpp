@@ -73,11 +73,37 @@ TEST_F(Playout, a_long_path_gets_more_slack_and_more_again_near_a_handover) {
     EXPECT_EQ(get_slack(run_for(1s)), 49ms);
     EXPECT_EQ(run_for({}).protection.parity_count, 0);
     conditions.is_near_handover = true;
-    EXPECT_EQ(get_slack(run_for({})), 69ms);
+    EXPECT_GE(run_for({}).slack, 86ms);
   }
   conditions.round_trip = 8ms;
   conditions.excess_round_trip = {};
   expect_clean_timing(run_for(4s));
+}
+
+TEST_F(Playout, the_long_paths_of_other_sessions_add_slack_only_near_a_handover) {
+  conditions.are_paths_long = true;
+  expect_clean_timing(run_for(1s));
+  conditions.is_near_handover = true;
+  EXPECT_GE(run_for({}).slack, 86ms);
+  conditions.has_source_failed = true;
+  expect_clean_timing(run_for({}));
+}
+
+TEST_F(Playout, only_long_typical_gaps_exceed_the_limits_on_input_latency) {
+  conditions.input_delay = 30ms;
+  conditions.state_transit_time = 35ms;
+  conditions.expected_gap = 110ms;
+  conditions.typical_gap = 60ms;
+  const auto get_input_latency = [&](const RequestPlan& plan) {
+    return conditions.input_delay + conditions.presentation_delay + conditions.latch_time +
+           get_tick_duration(static_cast<std::int64_t>(plan.state_lag));
+  };
+  EXPECT_LE(get_input_latency(record_gaps({100, 100, 100, 30})), 122ms);
+  conditions.is_near_handover = true;
+  EXPECT_GT(run_for({}).slack, 52ms);
+  EXPECT_LE(get_input_latency(run_for({})), 144ms);
+  conditions.is_near_handover = false;
+  EXPECT_GT(record_gaps({100}).slack, 100ms);
 }
 
 TEST_F(Playout, a_slow_decoder_takes_none_of_the_slack) {

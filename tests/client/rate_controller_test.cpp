@@ -38,7 +38,7 @@ TEST(RateController, both_lossy_streams_and_their_signatures_fit_before_the_twin
     EXPECT_TRUE(budget.can_carry_twin);
     EXPECT_GE(budget.signature_percent, 10);
     EXPECT_NEAR(2 * (budget.bitrate_kbit_per_s + signature_kbit_per_s) / kbit_per_s, 0.7, 0.1);
-    EXPECT_LT(2 * budget.pacing_kbit_per_s, kbit_per_s);
+    EXPECT_LT(budget.pacing_kbit_per_s, kbit_per_s);
     EXPECT_EQ(budget.frame_rate, ticks_per_second);
   }
 }

@@ -127,6 +127,10 @@ TEST(PathDelay, every_pair_of_paths_hands_over_without_a_freeze) {
       if (std::max(source.delay_ms, destination.delay_ms) <= LinkParameters{}.base_delay_ms) {
         EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
       }
+      // A tap crosses the radio and the backhaul twice, and in an overlap waits for the slower site.
+      const double path_ms =
+          2 * std::max(source.delay_ms + source.backhaul_ms, destination.delay_ms + destination.backhaul_ms);
+      EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), std::max(150.0, path_ms + 110));
       EXPECT_EQ(evaluation.get_figure("missed_refresh_count"), 0);
       EXPECT_LE(evaluation.get_figure("view_error_p99_deg"), 4);
     }
@@ -164,6 +168,42 @@ TEST(PathDelay, change_just_before_a_request_causes_no_freeze_after_it) {
       EXPECT_LT(get_longest_gap(log.get_frames(index), request_us), tick_period + 1ms);
     }
   }
+}
+
+TEST(PathDelay, step_inside_a_handover_freezes_no_longer_than_the_step_less_the_slack) {
+  // A clean link has 25 ms of slack, and a long path has at least 60 ms near a handover. Both directions lengthen.
+  for (const auto& [old_delay_ms, new_delay_ms, slack_ms] :
+       {std::tuple{3, 10, 25}, {3, 30, 25}, {1, 40, 25}, {10, 35, 60}}) {
+    SCOPED_TRACE(fmt::format("delay_ms={} to {}", old_delay_ms, new_delay_ms));
+    Scenario scenario = create_riders(20);
+    scenario.link.base_delay_ms = old_delay_ms;
+    scenario.link_events = {
+        {.start_s = 4.5, .end_s = 10, .overrides = {{&LinkParameters::base_delay_ms, new_delay_ms}}}};
+    const Evaluation evaluation = run_scenario(scenario);
+    const double refresh_ms = 1000.0 / ticks_per_second;
+    const double excess_ms = std::max(2 * (new_delay_ms - old_delay_ms) - slack_ms, 0);
+    EXPECT_LE(evaluation.get_figure("freeze_max_ms"), std::ceil(excess_ms / refresh_ms) * refresh_ms + 0.01);
+    EXPECT_EQ(evaluation.get_figure("handover_count"), 20);
+    EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
+  }
+}
+
+TEST(PathDelay, recurring_delay_that_builds_up_gradually_misses_no_refresh) {
+  Scenario scenario = create_riders(16, 2);
+  scenario.warmup_s = 6;
+  // Every 2 s, another flow's queue grows by 2 ms per 10 ms, up to 60 ms.
+  for (int index = 0; index < 10 * 30; ++index) {
+    const auto [period_index, step_index] = std::div(index, 30);
+    const double start_s = 1 + 2 * period_index + 0.01 * step_index;
+    scenario.link_events.push_back({.start_s = start_s,
+                                    .end_s = start_s + 0.01,
+                                    .overrides = {{&LinkParameters::base_delay_ms, 5 + 2 * step_index}},
+                                    .direction = LinkDirection::downlink});
+  }
+  const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+  expect_handovers_without_freeze(evaluation, 16);
+  EXPECT_EQ(evaluation.get_figure("missed_refresh_count"), 0);
+  EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 200);
 }
 
 TEST(PathDelay, backhaul_change_around_a_handover_causes_no_freeze) {

@@ -62,6 +62,7 @@ TEST_P(PlayoutCodec, bridges_bursts_of_packets_on_a_long_path) {
 TEST_P(PlayoutCodec, bridges_bursts_in_time_on_a_long_path) {
   // These lengths have no upper bound, so some exceed any budget. Without one, 3% of the refreshes are missed.
   Scenario scenario = create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20});
+  EXPECT_LE(run_with_codec(scenario).get_figure("missed_refreshes_percent"), 0.2);
   // With these, the shares rest on enough bursts, and handovers are as frequent as in a rush hour.
   add_players(scenario, 6 * rider_count, 0, 0);
   const Evaluation evaluation = run_with_codec(scenario);

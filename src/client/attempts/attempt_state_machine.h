@@ -4,7 +4,6 @@
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
-#include "client/api/client_results.h"
 #include "client/attempts/replacement_backoff.h"
 #include "client/sites/site_search.h"
 

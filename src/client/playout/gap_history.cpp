@@ -96,7 +96,8 @@ GapForecast GapHistory::compute_forecast() const {
   // The lead that two gaps have earned shifts the requests against the next ones, which then look up to a tick longer.
   const bool is_longest_recurring = gaps_.size() > 2 && tail[0].length <= second_length + tick_period + phase_scale;
   const Duration recurring_length = tail[std::max<std::size_t>(exceedance_count, is_longest_recurring ? 0 : 1)].length;
-  return {recurring_length, std::max(recurring_length, extrapolate_length(rare_gap_interval)),
+  return {recurring_length, tail.size() > 3 ? tail[3].length : Duration{},
+          std::max(recurring_length, extrapolate_length(rare_gap_interval)),
           std::max(second_length, extrapolate_length(extreme_gap_interval)), is_unbounded};
 }
 

@@ -61,12 +61,16 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
       should_resend ? conditions.is_codec_lossless && timing.has_unbounded_gaps : link.loss_share >= lossy_loss_share;
   const bool should_chain =
       !has_unrepaired_loss || is_edge_busy || link.is_congested() || budget.spare_shard_count <= 0;
+  // On a clean link, an overdue frame is more likely late than lost, so a long slack goes to waiting for it.
+  const bool is_lossy = has_bursts || loss_share >= lossy_loss_share;
+  const Duration spare_time = std::min(timing.slack - resend_time - overdue_time, overdue_time + tick_period / 2);
   return {
       .parity_count = static_cast<std::uint8_t>(source_parity_count),
       .twin_parity_count =
           static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count - source_parity_count, 0, parity_count)),
-      .overdue_time = should_resend ? std::optional(overdue_time) : std::nullopt,
-      .should_repeat_inputs = should_resend && (has_bursts || loss_share >= lossy_loss_share),
+      .overdue_time =
+          should_resend ? std::optional(is_lossy ? overdue_time : std::max(overdue_time, spare_time)) : std::nullopt,
+      .should_repeat_inputs = should_resend && is_lossy,
       .should_repeat_requests = loss_share >= lossy_loss_share && !is_edge_busy && timing.pose_lead < 2 * tick_period,
       .unacknowledged_tick_count_max = static_cast<std::uint8_t>(should_chain ? ticks_per_second : 0)};
 }

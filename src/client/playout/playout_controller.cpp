@@ -18,8 +18,14 @@ constexpr Duration feed_margin = 5ms;
 constexpr Duration excess_round_trip_max = 3500us;
 constexpr Duration long_path_memory = 3s;
 /// The further hosts and queues of a long or noisy path cause delays that are too rare to be learned in time. Such a
-/// path gets this much more slack, and twice as much near a handover.
+/// path gets this much more slack, and three times as much near a handover.
 constexpr Duration path_margin = 20ms;
+/// Slack against rare delays keeps the mean time from an input to its display within these, away from a handover and
+/// near one, so that 99% of the inputs take at most 150 ms.
+constexpr Duration input_latency_max = 120ms;
+constexpr Duration handover_input_latency_max = 140ms;
+/// No usual path bridges longer gaps within those limits. If they are typical, only the latency budget applies.
+constexpr Duration short_gap_max = 70ms;
 /// Covers the jitter between two gaps of one cause. It also keeps the state lag from alternating between two values.
 constexpr Duration gap_margin = 2ms;
 /// A handover changes the path, and with it a gap's phase against the ticks.
@@ -47,6 +53,21 @@ Duration get_jitter_margin(const LinkEstimate& link) {
 
 Duration get_downlink_margin(const LinkEstimate& link) {
   return (base_slack + get_jitter_margin(link)) * 9 / 20;
+}
+
+/// Returns the most slack that the limits on input latency allow. They yield to typical gaps.
+Duration get_affordable_slack(const PlayoutConditions& conditions, const GapForecast& forecast) {
+  if (conditions.link.has_frequent_bursts ||
+      std::max(forecast.typical_length + handover_gap_margin, conditions.typical_gap) > short_gap_max) {
+    return Duration::max();
+  }
+  const bool is_near = conditions.is_near_handover;
+  // Rounding the state lag up adds up to a tick.
+  const Duration other_latency =
+      conditions.input_delay + conditions.state_transit_time + conditions.latch_time + tick_period;
+  return std::max({(is_near ? handover_input_latency_max : input_latency_max) - other_latency,
+                   base_slack + path_margin / 4, forecast.typical_length + gap_margin,
+                   is_near ? conditions.typical_gap - tick_period / 2 : Duration{}});
 }
 
 }  // namespace
@@ -90,12 +111,13 @@ Duration PlayoutController::choose_slack(const PlayoutConditions& conditions, co
   Duration slack = get_learned_slack(conditions, forecast);
   const bool is_path_noisy =
       forecast.recurring_length > base_slack || (conditions.expected_gap > Duration{} && slack > Duration{});
-  if (is_path_long || is_path_noisy) {
-    slack = std::max(slack, base_slack + (conditions.is_near_handover ? 2 : 1) * path_margin);
+  if (is_path_long || is_path_noisy || (conditions.are_paths_long && conditions.is_near_handover)) {
+    slack = std::max(slack, base_slack + (conditions.is_near_handover ? 3 : 1) * path_margin);
   }
-  if (conditions.link.has_loss_bursts && conditions.link.mean_burst_length >= 2 && tuning_.is_retransmission_enabled) {
+  if (conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled) {
     slack = std::max(slack, overdue_time_min + conditions.round_trip + burst_repair_time);
   }
+  slack = std::min(slack, get_affordable_slack(conditions, forecast));
   slack = std::min(std::max(slack, base_slack + conditions.budget.queueing_time), base_slack + tuning_.latency_budget);
   if (conditions.is_near_handover || conditions.is_near_boundary) {
     slack = std::max(slack, base_slack + tuning_.handover_extra_lead);
@@ -109,8 +131,11 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   }
   const bool is_path_long = now - long_path_time_ < long_path_memory;
   const GapForecast& forecast = gaps_.update_forecast(now);
-  const Duration release = (now - std::exchange(plan_time_, now)) / release_time_per_lead;
-  gap_slack_ = std::max(choose_slack(conditions, forecast, is_path_long), gap_slack_ - release);
+  // Slack would only delay a replacement's first picture.
+  const Duration release = (now - std::exchange(plan_time_, now)) / release_time_per_lead +
+                           (conditions.has_source_failed ? latency_budget_max : Duration{});
+  gap_slack_ = std::max(conditions.has_source_failed ? Duration{} : choose_slack(conditions, forecast, is_path_long),
+                        gap_slack_ - release);
 
   // The floor counts even beyond the budget, with the tick that rounding may add to it.
   const Duration budget =
@@ -128,7 +153,10 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   }
   // Only the state lag is rounded up to whole ticks. A pose thus reaches the edge after its state, and frames become
   // due at their displays' random phases, not all at the arrival of a tick.
-  lead = std::max({lead, lead_min, round_trip + std::min(gap_slack_ + held_request_time, base_slack + budget)});
+  // The few sessions near a handover use that rounding as slack.
+  const Duration rounding_time =
+      conditions.is_near_handover && gap_slack_ >= base_slack + path_margin / 4 ? tick_period : held_request_time;
+  lead = std::max({lead, lead_min, round_trip + std::min(gap_slack_ + rounding_time, base_slack + budget)});
   lead = std::min(lead, conditions.presentation_delay + request_prediction_time_max);
   const Duration downlink_margin = get_downlink_margin(conditions.link) + (is_path_long ? path_margin / 2 : Duration{});
   timing_.downlink_margin = decode_time + std::min(downlink_margin, std::max(lead - round_trip, slack_min) / 2);
@@ -136,8 +164,8 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
 
   // A gap without loss includes the held request's way to the edge. A frame does not depend on that, since the edge
   // renders with an older pose at its deadline, so the state can be later.
-  const bool is_held = !conditions.link.has_loss_bursts && gap_slack_ > conditions.expected_gap + gap_margin &&
-                       tuning_.handover_extra_lead == Duration{};
+  const bool is_held = !conditions.link.has_loss_bursts && gap_slack_ > short_gap_max &&
+                       gap_slack_ > conditions.expected_gap + gap_margin && tuning_.handover_extra_lead == Duration{};
   const Duration state_slack = gap_slack_ - (is_held ? held_request_time : Duration{});
   const Duration required_delay = get_required_delay(conditions.link, state_transit_time);
   const auto get_state_lag = [&](Duration presentation_delay) {
@@ -152,6 +180,7 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
       conditions.presentation_delay + get_tick_duration(static_cast<std::int64_t>(timing_.state_lag));
   timing_.slack = std::min(timing_.pose_lead - round_trip, state_lead - state_transit_time);
   timing_.overdue_time = overdue_time_min + jitter_margin / 2;
+  timing_.is_path_long = is_path_long;
   timing_.has_unbounded_gaps = forecast.is_unbounded;
   return timing_;
 }

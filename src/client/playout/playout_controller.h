@@ -17,15 +17,19 @@ struct PlayoutConditions {
   Duration excess_round_trip{};
   Duration presentation_delay{};
   Duration latch_time{};
+  Duration input_delay{};  ///< See InputDelayMeter.
   int stream_count = 1;
   /// True in and shortly before the window in which a freeze counts against a handover.
   bool is_near_handover = false;
   bool is_near_boundary = false;
+  bool has_source_failed = false;
   /// An edge has reported StreamStatus::is_edge_late in the last few seconds.
   bool is_edge_busy = false;
+  bool are_paths_long = false;  ///< See StreamStatus.
   bool is_codec_lossless = true;
   /// The gap that other sessions' reports predict here, or 0.
   Duration expected_gap{};
+  Duration typical_gap{};  ///< See StallPrior::get_typical_gap().
   LinkEstimate link;
   ByteBudget budget;
 };
@@ -44,6 +48,7 @@ struct RequestTiming {
   Duration overdue_time{};
   /// See GapForecast::is_unbounded.
   bool has_unbounded_gaps = false;
+  bool is_path_long = false;
 };
 
 /// Chooses the lead and the state lag of every stream of a session.

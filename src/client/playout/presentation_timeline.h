@@ -37,6 +37,7 @@ class PresentationTimeline {
   [[nodiscard]] TimePoint get_arrival_deadline(Tick tick) const { return get_due_time(tick) - latch_time_; }
   /// Returns the newest tick whose arrival deadline is at or before time.
   [[nodiscard]] Tick get_tick_at_deadline(TimePoint time) const { return get_tick_at(time + latch_time_); }
+  [[nodiscard]] TimePoint get_seal_time(Tick tick) const { return clock_.get_seal_time(tick); }
   /// Returns the tick that the leader is sealing.
   [[nodiscard]] Tick get_current_tick(TimePoint now) const;
   /// Returns how long before a refresh the application asks for its frame.

@@ -42,6 +42,7 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
     serving_site_id_ = site_id;
     clean_start_time_ = now;
   }
+  typical_gap_ms_ = 0;
   if (sites_.empty() && hotspots_.empty()) {
     return {};
   }
@@ -51,13 +52,15 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
   const bool has_clean_history = now - clean_start_time_ >= clean_interval;
   Duration gap = 1ms * std::max<int>(has_clean_history ? 0 : get_site_stalls(site_id).radio_gap_ms,
                                      get_site_stalls(other_site_id).radio_gap_ms);
-  for (const SiteStalls& stalls : {get_site_stalls(site_id), get_site_stalls(other_site_id)}) {
-    gap = std::max(
-        {gap, stalls.site_gaps.get_gap(gap_max), is_near_boundary_ ? stalls.boundary_gaps.get_gap(gap_max) : 0ns});
-  }
-  for (const GapProfile& profile : nearby_hotspot_gaps_) {
+  const auto add_local_gaps = [&](const GapProfile& profile) {
     gap = std::max(gap, profile.get_gap(gap_max));
+    typical_gap_ms_ = std::max(typical_gap_ms_, profile.quantiles_ms[1]);
+  };
+  for (const SiteStalls& stalls : {get_site_stalls(site_id), get_site_stalls(other_site_id)}) {
+    gap = std::max(gap, stalls.site_gaps.get_gap(gap_max));
+    add_local_gaps(is_near_boundary_ ? stalls.boundary_gaps : GapProfile{});
   }
+  std::ranges::for_each(nearby_hotspot_gaps_, add_local_gaps);
   return gap;
 }
 

@@ -26,8 +26,9 @@ struct LinkEstimate {
 
   /// A burst counts as one loss, since parity is weak against it.
   double loss_share = 0;
-  /// Several datagrams have recently been lost in one tick.
+  /// Several datagrams have recently been lost in one tick, and more often than two streams do in one blackout.
   bool has_loss_bursts = false;
+  bool has_frequent_bursts = false;
   /// In frames. Outages do not count.
   double mean_burst_length = 0;
 
@@ -37,6 +38,7 @@ struct LinkEstimate {
   double frame_size_max = 0;
   double data_shard_count = 1;
 
+  [[nodiscard]] bool has_long_bursts() const { return has_loss_bursts && mean_burst_length >= 2; }
   [[nodiscard]] bool is_congested() const { return queue_time > Duration{}; }
 };
 
@@ -75,6 +77,7 @@ class LinkEstimator {
   TimePoint queue_end_time_ = distant_past;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
   TimePoint burst_time_ = distant_past;
+  std::uint64_t recent_burst_count_ = 0;
   int burst_count_ = 0;  ///< In LinkEstimate::mean_burst_length.
   std::uint64_t lost_datagram_count_ = 0;
 };

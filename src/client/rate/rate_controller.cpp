@@ -98,12 +98,9 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
   const double usable_size = get_usable_size(link);
   const double packet_size = link.frame_size / link.data_shard_count;
   const double typical_size = link.frame_size + link.frame_size_deviation;
-  const auto count_spare_shards = [&](int stream_count) {
-    return static_cast<int>(
-        std::clamp<double>(std::floor((usable_size - stream_count * typical_size) / packet_size), -1, shard_count_max));
-  };
-  budget_.spare_shard_count = count_spare_shards(demand.stream_count);
-  budget_.can_carry_twin = can_lower_quality(link, 2) || count_spare_shards(2) >= 0;
+  budget_.spare_shard_count = static_cast<int>(std::clamp<double>(
+      std::floor((usable_size - demand.stream_count * typical_size) / packet_size), -1, shard_count_max));
+  budget_.can_carry_twin = can_lower_quality(link, 2) || usable_size >= 2 * (typical_size + 2 * packet_overhead_size);
   if (signature_size_ > 0) {
     // The bitrate falls before the twin starts.
     const int stream_count = demand.is_near_handover && budget_.can_carry_twin ? 2 : demand.stream_count;

@@ -72,6 +72,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
   const int stream_count = attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1;
   PlayoutConditions conditions{.presentation_delay = context_.timeline.get_delay(),
                                .latch_time = context_.timeline.get_latch_time(),
+                               .input_delay = context_.input_delay.get_mean_delay(),
                                .stream_count = stream_count,
                                .is_near_handover = attempts_.is_near_handover(),
                                .is_near_boundary = context_.settings.tuning.handover_extra_lead > Duration{} &&
@@ -83,6 +84,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
     if (stream != nullptr) {
       conditions.round_trip = std::max(conditions.round_trip, stream->get_round_trip());
       edge_lateness_time_ = stream->get_status().is_edge_late ? now : edge_lateness_time_;
+      conditions.are_paths_long = conditions.are_paths_long || stream->get_status().are_paths_long;
       frame_rate_max_ = std::min(frame_rate_max_, stream->get_status().frame_rate_max);
       const double distance_m = get_distance_m(context_.selector.get_filter().predict_position(now),
                                                context_.selector.get_projection().project(stream->get_site().position));
@@ -90,6 +92,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
           conditions.excess_round_trip, stream->get_round_trip_lower_bound() - get_reference_round_trip(distance_m));
     }
   }
+  conditions.has_source_failed = attempts_.get_source() != nullptr && attempts_.get_live_streams()[0] == nullptr;
   conditions.is_edge_busy = now - edge_lateness_time_ < edge_lateness_memory;
   conditions.budget = context_.rate.plan_budget(
       now, conditions.link, {stream_count, conditions.is_near_handover, frame_rate_max_, protection_.parity_count});
@@ -99,6 +102,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
       context_.stalls.get_expected_gap(now, base_slack + context_.settings.tuning.latency_budget,
                                        source != nullptr ? std::string_view(source->get_site().id) : std::string_view{},
                                        attempts_.get_destination_site_id());
+  conditions.typical_gap = context_.stalls.get_typical_gap();
   return conditions;
 }
 
@@ -133,11 +137,13 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   unsent_update_count_ = 0;
   update.bitrate_kbit_per_s = budget.bitrate_kbit_per_s;
   update.pacing_kbit_per_s = budget.pacing_kbit_per_s;
+  update.is_path_long = timing.is_path_long;
   update.should_send_pairs = context_.link.get_estimate().needs_pairs;
   update.seal_budget_ms = to_saturated_ms(context_.timeline.get_delay() - timing.downlink_margin / 2);
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
   if (is_rendered) {
-    requests_.add_request({update.request, now});
+    requests_.add_request(
+        {update.request, now, protection_.overdue_time.value_or(timing.overdue_time) - timing.overdue_time});
   }
   const Stream* twin = attempts_.get_twin();
   if (attempts_.get_source() != nullptr && twin != nullptr && twin->get_first_frame()) {

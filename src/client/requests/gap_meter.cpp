@@ -32,7 +32,8 @@ std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& con
     if (sent == nullptr) {
       continue;
     }
-    if (const Duration delay = measure_delay(context, source, *sent, *arrival); delay > gap_length_min) {
+    if (const Duration delay = measure_delay(context, source, *sent, *arrival);
+        delay > gap_length_min + sent->postponement) {
       gap_ = delay > gap_.length ? Gap{delay, arrival->edge_delay > delay / 2} : gap_;
     } else if (const Gap gap = std::exchange(gap_, {});
                gap.length > Duration{} && !(gap.is_edge_pause && std::exchange(has_counted_pause_, true))) {
@@ -65,10 +66,11 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
   // The edge has spent the slack on waiting for its feed, and then predicted the state.
   const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&
                           arrival.time <= context.timeline.get_arrival_deadline(request.tick);
-  const Duration resend_time = source.get_round_trip() + (source.get_status().is_edge_late ? tick_period : Duration{});
+  const Duration resend_time = source.get_round_trip() + tick_period;
   // Lead is no remedy for a loss that more parity would have repaired, or for any loss while resends are disabled.
-  const bool needs_parity = arrival.is_resent && (!context.settings.tuning.is_retransmission_enabled ||
-                                                  delay <= gap_length_min + resend_time);
+  const bool needs_parity =
+      arrival.is_resent && (!context.settings.tuning.is_retransmission_enabled ||
+                            (!context.link.get_estimate().has_long_bursts() && delay <= gap_length_min + resend_time));
   return has_waited || needs_parity ? Duration{} : delay;
 }
 

@@ -10,6 +10,8 @@ namespace twinrender {
 struct SentRequest {
   FrameRequest request;
   TimePoint send_time;
+  /// How much longer than usual the client waits before it repeats the request.
+  Duration postponement{};
 };
 
 /// Holds the requests of the last second, by tick.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/api/client_settings.h"
+#include "client/playout/input_delay_meter.h"
 #include "client/playout/playout_controller.h"
 #include "client/playout/presentation_timeline.h"
 #include "client/playout/stall_prior.h"
@@ -44,6 +45,7 @@ struct ClientContext {
   UplinkController uplink;
   PlayoutController playout;
   InputQueue inputs;
+  InputDelayMeter input_delay;
   SessionTracker session;
   EventQueue events;
   SiteSelector selector;
