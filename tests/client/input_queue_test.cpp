@@ -83,5 +83,27 @@ TEST(InputQueue, detects_a_state_that_contradicts_an_earlier_frame) {
   EXPECT_TRUE(queue.is_rolled_back({.first_acknowledged_sequence = 2, .acknowledged_ticks = {20}}));
 }
 
+TEST(InputQueue, detects_a_late_frame_of_the_discarded_history) {
+  InputQueue queue;
+  for (int count = 0; count < 4; ++count) {
+    queue.push(Bytes{1});
+  }
+  acknowledge(queue, 1, {10, 50, 52});
+  const auto is_rolled_back = [&](Tick state_tick, InputSequence sequence, std::uint32_t digest = 0) {
+    return queue.is_rolled_back({.state_tick = state_tick, .input_sequence = sequence, .input_digest = digest}, {});
+  };
+  for (const InputSequence sequence : {0, 1, 2, 3, 4}) {
+    EXPECT_EQ(is_rolled_back(9, sequence), sequence != 0);
+    EXPECT_EQ(is_rolled_back(49, sequence), sequence != 1);
+    EXPECT_EQ(is_rolled_back(50, sequence), sequence != 2);
+  }
+
+  queue = {};
+  queue.record_frame({.state_tick = 20, .input_sequence = 1, .input_digest = 7});
+  EXPECT_FALSE(is_rolled_back(19, 1, 7));
+  EXPECT_TRUE(is_rolled_back(19, 1, 8));
+  EXPECT_TRUE(is_rolled_back(19, 2));
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -50,13 +50,20 @@ void InputQueue::handle_acknowledgements(TimePoint now, const StreamStatus& stat
 }
 
 bool InputQueue::is_rolled_back(const FrameHeader& header, const StreamStatus& status) const {
-  if (header.state_tick >= frame_state_.tick &&
-      (header.input_sequence < frame_state_.sequence ||
-       (header.input_sequence == frame_state_.sequence && header.input_digest != frame_state_.digest))) {
+  // A frame of the discarded history may arrive before or after the frames and acknowledgements of the restored one.
+  if ((header.input_sequence < frame_state_.sequence && header.state_tick >= frame_state_.tick) ||
+      (header.input_sequence > frame_state_.sequence && header.state_tick <= frame_state_.tick) ||
+      (header.input_sequence == frame_state_.sequence && header.input_digest != frame_state_.digest)) {
     return true;
   }
   if (header.state_tick < acknowledged_tick_) {
-    return false;
+    const auto contradicts = [&](InputSequence sequence) {
+      return acknowledged_sequence_ - sequence < recent_ticks_.size() &&
+             (sequence <= header.input_sequence) !=
+                 (recent_ticks_[sequence % recent_ticks_.size()] <= header.state_tick);
+    };
+    return header.input_sequence >= acknowledged_sequence_ || contradicts(header.input_sequence) ||
+           contradicts(header.input_sequence + 1);
   }
   InputSequence sequence = acknowledged_sequence_;
   std::uint32_t digest = acknowledged_digest_;
