@@ -1,6 +1,6 @@
 #pragma once
 
-#include <tuple>
+#include <utility>
 
 #include "logic/clock_epoch.h"
 #include "protocol/tick_clock.h"
@@ -25,8 +25,20 @@ class LogicClock {
       first_witness_time_ = std::min(first_witness_time_, now);
       has_live_witness_ = now - first_witness_time_ >= witness_duration_min;
     }
-    const TickClockReading own = clock_.read(now);
-    if (is_from_leader || std::tie(reading.epoch, reading.tick_time) > std::tie(own.epoch, own.tick_time)) {
+    if (is_from_leader) {
+      leader_silence_time_ = now + leader_reading_lifetime;
+    }
+    if (is_from_leader || reading.epoch > clock_.get_epoch()) {
+      clock_.add_reading(now, reading, 0s);
+    } else if (now >= leader_silence_time_) {
+      // Beside a leader, followers would keep each other's estimates from following a slower clock.
+      advance_to_reading(now, reading);
+    }
+  }
+
+  /// Takes reading if it is ahead in the same epoch. A leader calls it only while its clock may have lost time.
+  void advance_to_reading(TimePoint now, const TickClockReading& reading) {
+    if (reading.epoch == clock_.get_epoch() && reading.tick_time > clock_.read(now).tick_time) {
       clock_.add_reading(now, reading, 0s);
     }
   }
@@ -63,6 +75,7 @@ class LogicClock {
   static constexpr Duration estimate_lag_max = 100ms;
   /// A peer that sends for this long runs. One burst may be the delayed last messages of a crashed process.
   static constexpr Duration witness_duration_min = 50ms;
+  static constexpr Duration leader_reading_lifetime = 100ms;
 
   void set_reading(TimePoint now, const TickClockReading& reading) {
     clock_ = {};
@@ -73,6 +86,7 @@ class LogicClock {
   bool is_first_hand_ = false;
   TimePoint first_witness_time_ = never;
   bool has_live_witness_ = false;
+  TimePoint leader_silence_time_ = distant_past;
 };
 
 }  // namespace twinrender

@@ -120,6 +120,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     if (message->kind == EnvelopeKind::consensus) {
       consensus_.handle_message(now_, sender_id, message->body);
+      if (sequencer_ && is_same_cluster && consensus_.get_status().is_clock_suspect) {
+        // Voters that were suspended together refute each other's suspicion, so this node may continue to lead.
+        clock_.advance_to_reading(now_, message->clock);
+      }
     } else if (is_same_cluster && leader_id == settings_.consensus.node_id) {
       // Any other node drops them: forwarding them again could form a loop.
       accept_commands(message->body);
@@ -264,7 +268,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     const std::vector<Member>& members = consensus_.get_members();
     reports_.add_report(now_, settings_.consensus.node_id, replica_.get_report());
-    const std::optional<Checkpoint> checkpoint = reports_.find_majority_checkpoint(members, sealed_checkpoint_tick_);
+    const std::optional<Checkpoint> checkpoint =
+        reports_.find_majority_checkpoint(now_, members, sealed_checkpoint_tick_);
     if (replica_.is_disputed() && !checkpoint) {
       // As in any outage, no session expires and the log does not grow.
       return;

@@ -26,6 +26,20 @@ TEST(LogicClock, follows_a_leader_whose_clock_is_slower) {
   EXPECT_LT(std::chrono::abs(clock.get_clock().read(start + 1000s).tick_time - 999'900ms), 1ms);
 }
 
+TEST(LogicClock, followers_that_exchange_estimates_follow_a_leader_whose_clock_is_slower) {
+  std::array<LogicClock, 2> clocks;
+  for (int step = 0; step <= 2000; ++step) {
+    const TimePoint now = start + step * 500ms;
+    const TickClockReading reading{1, step * 499'950us};
+    clocks[0].add_reading(now, reading, true, true);
+    if (step >= 2) {
+      clocks[1].add_reading(now, reading, true, true);
+      clocks[step % 2].add_reading(now, clocks[1 - step % 2].get_clock().read(now), false, true);
+    }
+  }
+  EXPECT_LT(std::chrono::abs(clocks[0].get_clock().read(start + 1000s).tick_time - 999'900ms), 1ms);
+}
+
 TEST(LogicClock, new_leader_continues_only_an_estimate_that_agrees_with_the_log) {
   const auto get_leading_epoch = [](const TickClockReading& estimate) {
     LogicClock clock;

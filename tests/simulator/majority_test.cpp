@@ -66,6 +66,23 @@ TEST(LostTime, does_not_set_the_next_leaders_clock_back) {
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
+TEST(LostTime, does_not_set_the_clock_back_if_the_leader_is_suspended_with_a_follower) {
+  Scenario scenario = create_street(3, 12);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  SimulatedLogicNode* leader = cluster.find_leader();
+  for (SimulatedLogicNode* node : {leader, cluster.get_logic_nodes()[leader->get_id() % 3].get()}) {
+    node->pause();
+    cluster.schedule_at(5s, [node, suspension_time = node->read_clock()] {
+      node->rewind_monotonic_clock(suspension_time);
+      node->resume();
+    });
+  }
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST_F(RunningMajority, copies_a_snapshot_over_a_slow_link) {
   SimulatedLogicNode& follower = get_follower();
   cluster.advance_time(5s);
@@ -163,6 +180,23 @@ TEST_F(RunningMajority, lets_the_third_voter_decide_between_a_diverged_leader_an
   cluster.advance_time(5s);
   follower.start();
   EXPECT_TRUE(cluster.run_until([&] { return leader.get_status().is_halted; }, 3s));
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
+TEST_F(RunningMajority, commits_no_hash_of_two_voters_that_diverge_in_turn) {
+  SimulatedLogicNode& first = *cluster.find_leader();
+  SimulatedLogicNode& second = get_follower();
+  const FaultEnd reconnect = start_logic_fault(cluster, second, FaultAction::isolate);
+  first.diverge_at_next_input();
+  ASSERT_TRUE(cluster.run_until([&] { return first.is_disputed(); }, 3s));
+  first.crash();
+  cluster.advance_time(200ms);
+  second.diverge_at_next_input();
+  reconnect();
+  cluster.advance_time(1s);
+  first.start();
+  EXPECT_TRUE(cluster.run_until([&] { return second.get_status().is_halted; }, 3s));
   cluster.run_to_end();
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }

@@ -9,12 +9,16 @@ namespace twinrender {
 namespace {
 
 /// Shorter than a restart with another build.
-constexpr Duration rules_report_lifetime = 100ms;
+constexpr Duration report_lifetime = 100ms;
 
 }  // namespace
 
 void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaReport& report) {
   rules_reports_[node_id] = {now, report.rules_version_max};
+  // Later hashes are those of a process that has ended or halted.
+  for (auto entry = hashes_.upper_bound(report.checkpoint.tick); entry != hashes_.end(); ++entry) {
+    entry->second.erase(node_id);
+  }
   if (report.checkpoint.tick != 0) {
     hashes_[report.checkpoint.tick][node_id] = report.checkpoint.state_hash;
     if (hashes_.size() > checkpoint_count_max) {
@@ -23,14 +27,15 @@ void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaRepo
   }
 }
 
-std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(std::span<const Member> members,
+std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(TimePoint now, std::span<const Member> members,
                                                                    Tick previous_tick) const {
   const auto majority = std::ranges::count(members, true, &Member::is_voter) / 2 + 1;
   for (auto entry = hashes_.rbegin(); entry != hashes_.rend() && entry->first > previous_tick; ++entry) {
     const auto& [tick, node_hashes] = *entry;
     absl::InlinedVector<std::uint64_t, 8> votes;
     for (const Member& member : members) {
-      if (const auto vote = node_hashes.find(member.id); member.is_voter && vote != node_hashes.end()) {
+      if (const auto vote = node_hashes.find(member.id);
+          member.is_voter && vote != node_hashes.end() && has_recent_report(now, member.id)) {
         votes.push_back(vote->second);
       }
     }
@@ -43,11 +48,13 @@ std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(std::span<con
   return std::nullopt;
 }
 
-RulesVersion ReplicaReports::get_version_max(TimePoint now, NodeId node_id) const {
+bool ReplicaReports::has_recent_report(TimePoint now, NodeId node_id) const {
   const auto report = rules_reports_.find(node_id);
-  return report != rules_reports_.end() && now - report->second.time <= rules_report_lifetime
-             ? report->second.version_max
-             : 0;
+  return report != rules_reports_.end() && now - report->second.time <= report_lifetime;
+}
+
+RulesVersion ReplicaReports::get_version_max(TimePoint now, NodeId node_id) const {
+  return has_recent_report(now, node_id) ? rules_reports_.at(node_id).version_max : 0;
 }
 
 RulesVersion ReplicaReports::choose_rules_version(TimePoint now, std::span<const Member> members,
