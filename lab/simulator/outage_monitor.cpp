@@ -83,7 +83,7 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
 
 bool OutageMonitor::is_excluded_from_dispute(const SimulatedLogicNode& node) const {
   const auto is_unreachable_leader = [&](const auto& other) {
-    return other->get_status().is_ready_leader &&
+    return other->is_responsive() && other->get_status().is_ready_leader &&
            !context_.network.can_exchange(node.get_endpoint(), other->get_endpoint());
   };
   return node.is_disputed() || (std::ranges::any_of(logic_nodes_, &SimulatedLogicNode::is_disputed) &&

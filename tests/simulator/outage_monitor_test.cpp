@@ -12,7 +12,7 @@ class OutageMonitorTest : public testing::Test {
     return cluster.get_outages().get_quorum_losses();
   }
 
-  SimulatedCluster cluster{create_street(1, 10), get_tiny_game()};
+  SimulatedCluster cluster{create_handover_scenario(), get_tiny_game()};
 };
 
 TEST_F(OutageMonitorTest, leader_failover_is_no_outage) {
@@ -64,6 +64,19 @@ TEST_F(OutageMonitorTest, voter_with_an_intact_disk_counts_from_its_restart) {
 TEST_F(OutageMonitorTest, blocked_leader_disk_is_no_outage) {
   cluster.find_leader()->set_disk_blocked(true);
   EXPECT_TRUE(run_for_one_second().empty());
+}
+
+TEST_F(OutageMonitorTest, paused_leader_excludes_no_voter_from_a_dispute) {
+  SimulatedLogicNode& leader = *cluster.find_leader();
+  SimulatedLogicNode& follower = get_voter(leader.get_id() % 3);
+  follower.crash();
+  leader.diverge_at_next_input();
+  ASSERT_TRUE(cluster.run_until([&] { return leader.is_disputed(); }, 5s));
+  leader.pause();
+  leader.isolate();
+  follower.start();
+  run_for_one_second();
+  EXPECT_TRUE(cluster.get_context().is_quorum_present);
 }
 
 }  // namespace
