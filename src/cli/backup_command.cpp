@@ -98,6 +98,9 @@ Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_
   } catch (const AdminError& error) {
     throw AdminError(staged_term ? fmt::format("{}\n{}", error.what(), unknown_outcome_text) : error.what());
   }
+  if (leader.replica.last_restore_id != restore_id && leader.replica.restore_count > restore_count.value() + 1) {
+    throw std::runtime_error("several restores have completed meanwhile. This one may be among them, but not the last");
+  }
   if (leader.replica.last_restore_id != restore_id || leader.replica.last_restore_tick == 0) {
     throw std::runtime_error("the log refused the backup, or another restore completed first");
   }
@@ -130,8 +133,8 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
     save_replaced_world(admin, save_path.empty() ? get_default_path(tick) : save_path, false, timeout, tick);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
-        fmt::format("{}\nThe backup is restored at tick {}. The cluster retains the replaced world "
-                    "until `twinrender backup --replaced FILE` saves it",
+        fmt::format("{}\nThe backup is restored at tick {}. The cluster retains a replaced world "
+                    "until `twinrender backup --replaced FILE` or the next restore saves it",
                     error.what(), tick));
   }
   fmt::print("the world of tick {} is restored at tick {}\n", backup.tick, tick);

@@ -3,10 +3,14 @@
 import re
 import shutil
 import signal
+import threading
 import unittest
+import urllib.request
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from cluster_fixture import TIMEOUT_S, wait_until
-from process_fixture import ProcessFixture
+from cluster_fixture import TIMEOUT_S, open_url, wait_until
+from process_fixture import ADMIN_PORT_OFFSET, ProcessFixture
 
 
 class BackupTest(ProcessFixture):
@@ -19,6 +23,29 @@ class BackupTest(ProcessFixture):
 
     def wait_for_restore_start(self) -> None:
         wait_until(lambda: any("restore_started" in path.read_text() for path in self.directory.glob("?.log")))
+
+    def run_restore_through_proxy(self, before_request: Callable[[str], object]) -> str:
+        """Expects the command to fail. before_request receives the path of each of its requests to node 1."""
+        admin_address = f"{self.host}:{self.get_port(1) + ADMIN_PORT_OFFSET}"
+
+        class ForwardingHandler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                before_request(self.path)
+                reply = open_url(urllib.request.Request(f"http://{admin_address}{self.path}", body or None,
+                                                        dict(self.headers), method=self.command))
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(reply)
+
+            do_POST = do_GET
+
+        proxy = self.enterContext(HTTPServer((self.host, 0), ForwardingHandler))
+        threading.Thread(target=proxy.serve_forever).start()
+        self.addCleanup(proxy.shutdown)
+        config_path = self.config_path.with_name("proxy.toml")
+        config_path.write_text(self.config_path.read_text().replace(admin_address, f"{self.host}:{proxy.server_port}"))
+        return self.run_program("restore", self.backup_path, "--config", config_path, expected_statuses=(1,))
 
     def test_a_restore_replaces_the_world_and_can_be_undone(self) -> None:
         self.start_cluster()
@@ -84,6 +111,23 @@ class BackupTest(ProcessFixture):
         self.wait_for_condition(1, "replaced_world_unsaved")
         self.assertIn("2 sessions", self.run_command("backup", "--replaced", saved_path))
         self.assertEqual(self.get_leader_status()["replica"]["replaced_world_tick"], 0)
+
+    def test_a_restore_neither_saves_nor_releases_the_replaced_world_of_another(self) -> None:
+        self.start_cluster([1])
+        self.run_command("backup", self.backup_path)
+        # The name is valid, and that of its temporary file is too long, so the save fails after the restore.
+        unwritable_path = self.directory / ("x" * 250)
+
+        def restore_again(request_path: str) -> None:
+            if request_path == "/restore/replaced" and self.get_leader_status()["replica"]["restore_count"] == 1:
+                self.run_command("restore", self.backup_path, "--save", unwritable_path, expected_statuses=(1,))
+
+        output = self.run_restore_through_proxy(restore_again)
+        replica = self.get_leader_status()["replica"]
+        self.assertEqual((replica["restore_count"], replica["replaced_world_tick"]), (2, replica["last_restore_tick"]))
+        self.assertIn(f"restored again at tick={replica['last_restore_tick']}", output)
+        [first_tick] = re.findall(r"is restored at tick (\d+)", output)
+        self.assertEqual([path.suffix for path in self.directory.glob("world.backup.*")], [f".replaced-{first_tick}"])
 
     def test_files_are_neither_replaced_nor_restored_when_damaged(self) -> None:
         self.start_cluster([1])
