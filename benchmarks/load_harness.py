@@ -9,7 +9,7 @@ import os
 import random
 import subprocess
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -158,6 +158,15 @@ class LoadCluster:
                     player_id, display_us, _ = line.split(",", 2)
                     times_s[player_id].append(int(display_us) / 1e6)
         return times_s
+
+    def count_gap_causes(self, group_name: str, start_s: float) -> Counter[str]:
+        """Counts the gaps between new frames that end after start_s, by their cause."""
+        counts: Counter[str] = Counter()
+        for path in (self.directory / group_name / "history").glob("frames*.csv"):
+            with path.open() as file:
+                rows = csv.DictReader(line for line in file if not line.endswith(",\n"))
+                counts.update(row["gap_cause"] for row in rows if int(row["display_us"]) > 1e6 * start_s)
+        return counts
 
     def read_attempts(self) -> list[dict[str, str]]:
         """Returns the rows of all groups' tables of handovers and recoveries."""

@@ -106,8 +106,8 @@ class Experiment:
 
 
 def create_herd(resident_count: int, arrival_count: int, join_spread_s: float = 0) -> list[PlayerGroup]:
-    return [PlayerGroup("residents", resident_count, [1]),
-            PlayerGroup("arrivals", arrival_count, [2, 3], ONSET_S, join_spread_s)]
+    return [PlayerGroup("residents", resident_count, [1, 2]),
+            PlayerGroup("arrivals", arrival_count, [3], ONSET_S, join_spread_s)]
 
 
 def create_residents(player_count: int) -> list[PlayerGroup]:
@@ -120,7 +120,7 @@ COSTLY_EDGES = [Edge([core], extra_toml="render_serial_cost = 100") for core in 
 EXPERIMENTS = {
     "herd": Experiment(ONE_EDGE, create_herd(400, 3000), first_measured_s=ONSET_S),
     "quota": Experiment(ONE_EDGE, create_herd(80, 400), lambda cluster: set_quota(cluster, 0.3), ONSET_S),
-    "interface": Experiment(ONE_EDGE, create_herd(100, 300, 15), limit_egress, ONSET_S),
+    "interface": Experiment(ONE_EDGE, create_herd(100, 300, 10), limit_egress, ONSET_S),
     "interface-herd": Experiment(ONE_EDGE, create_herd(100, 300), limit_egress, ONSET_S),
     "evacuation-quota": Experiment(TWO_EDGES, create_residents(140), lower_quota),
     "evacuation-stop": Experiment(TWO_EDGES, create_residents(140), stop_periodically),
@@ -135,7 +135,7 @@ EXPERIMENTS = {
 def run_experiment(cluster: LoadCluster, experiment: Experiment, duration_s: int) -> dict[str, float]:
     """Writes the metrics of s1 in each second to metrics.csv, and returns the last ones."""
     names = ("instances", "capacity", "limited_instances", "utilization_ratio", "slow_score", "refusals_total")
-    cluster.start_servers(experiment.edges, [2, 3])
+    cluster.start_servers(experiment.edges, experiment.groups[0].cores)
     cluster.start_players(experiment.groups, duration_s)
     limiter = ThreadPoolExecutor().submit(experiment.apply_limit, cluster)
     with (cluster.directory / "metrics.csv").open("w") as file:
@@ -164,12 +164,13 @@ def print_result(name: str, cluster: LoadCluster, metrics: dict[str, float], dur
     unaffected_percent = 100 * sum(percent <= MISSED_PERCENT_MAX for percent in missed_percents) / len(players)
     gap_ms = 1000 * max(second - first for times_s in players for first, second in pairwise([start_s, *times_s, end_s]))
     kinds = [row["kind"] for row in cluster.read_attempts() if row["outcome"] == "completed"]
+    causes = ", ".join(f"{cause} {count}" for cause, count in cluster.count_gap_causes(group.name, start_s).items())
     is_passed = gap_ms < GAP_MS_MAX and "recovery" not in kinds and (
         missed_percent <= MISSED_PERCENT_MAX if experiment.unaffected_percent_min is None
         else unaffected_percent >= experiment.unaffected_percent_min)
     print(f"| {name} | {len(players)} | {missed_percent:.3f} | {unaffected_percent:.0f} | {gap_ms:.0f} | "
           f"{kinds.count('handover')} | {kinds.count('recovery')} | {metrics.get('edge_instances', 0):.0f} | "
-          f"{metrics.get('edge_capacity', 0):.0f} | {'pass' if is_passed else 'FAIL'} |", flush=True)
+          f"{metrics.get('edge_capacity', 0):.0f} | {causes} | {'pass' if is_passed else 'FAIL'} |", flush=True)
     return is_passed
 
 
@@ -187,7 +188,7 @@ def main() -> int:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     else:
         print("| Experiment | Players | Missed % | Unaffected % | Longest gap, ms | Handovers | Recoveries | "
-              "Instances at the end | Capacity | Result |\n" + "| --- " * 10 + "|", flush=True)
+              "Instances at the end | Capacity | Gaps by cause | Result |\n" + "| --- " * 11 + "|", flush=True)
     results = []
     for name in arguments.experiments:
         os.sched_setaffinity(0, ALLOWED_CORES)

@@ -12,7 +12,7 @@ namespace {
 
 /// Ports count down from here: below every ephemeral range, and far above the well-known services.
 constexpr std::size_t first_port = 16'383;
-constexpr std::size_t sessions_per_worker = 400;
+constexpr std::size_t sessions_per_worker = 100;
 constexpr std::size_t feed_node_count_max = 3;
 
 /// Ports are unique in the whole cluster, so that several hosts may be one machine.

@@ -5,6 +5,7 @@
 
 #include "config/edge_keys.h"
 #include "config/toml_reader.h"
+#include "daemon/host_requirements.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
 #include "runtime/tls/connection.h"
@@ -102,6 +103,7 @@ class ConfigReader {
     assign_if_present(edge.load_log_path, reader.find_path("load_log_path"));
     assign_if_present(edge.drain_sessions_per_s, reader.find_real("drain_sessions_per_s", 0.001, 1e6));
     assign_if_present(edge.drain_timeout_s, reader.find_real("drain_timeout_s", 0, 86'400));
+    assign_if_present(edge.egress_mbit_per_s, reader.find_real("egress_mbit_per_s", 0, 1e6));
     assign_if_present(edge.backhaul_ms, reader.find_real("backhaul_ms", 0, 10'000));
     check_emulation(reader, "backhaul_ms", edge.backhaul_ms > 0);
     return edge;
@@ -116,6 +118,9 @@ class ConfigReader {
     check_unique(reader, "edge", "site_id", settings.site.id);
     settings.site.position = {reader.get_real("latitude", -90, 90), reader.get_real("longitude", -180, 180)};
     assign_if_present(settings.max_sessions, reader.find_integer("max_sessions", 0, UINT32_MAX));
+    // A worker takes sessions only once the previous ones are half busy, so spare workers cost almost nothing.
+    settings.worker_count =
+        std::clamp<std::size_t>(std::min<std::size_t>(core_count_, settings.max_sessions), 1, worker_count_max);
     assign_if_present(settings.worker_count, reader.find_integer("worker_count", 1, worker_count_max));
     settings.poll_interval = read_edge_poll_interval(reader);
     assign_if_present(settings.utilization_max, reader.find_real("utilization_max", 0.01, 1));
@@ -156,6 +161,7 @@ class ConfigReader {
   }
 
   ClusterConfig config_;
+  std::size_t core_count_ = static_cast<std::size_t>(measure_core_count());
   std::set<std::string> unique_values_;
 };
 

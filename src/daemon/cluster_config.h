@@ -46,6 +46,8 @@ struct EdgeConfig : NodeConfig {
   double drain_timeout_s = 60;
   /// Emulated one-way delay to the logic tier. Requires ClusterConfig::is_emulation_enabled.
   double backhaul_ms = 0;
+  /// The bandwidth toward the clients. 0 selects the network interface's speed.
+  double egress_mbit_per_s = 0;
 };
 
 struct ClusterConfig {

@@ -69,7 +69,7 @@ class EdgeDaemon {
         settings_(make_settings(cluster, config)),
         is_codec_lossless_(create_game_codec(game, settings_.codec_name)->is_lossless()),
         recorder_(config.load_log_path),
-        host_monitor_(resolve_address(config.get_bind_address())),
+        host_monitor_(config),
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
         log_(json{{"site_id", settings_.site.id}}),
         hooks_(extension({cluster, &config, local_node_, log_})),
@@ -98,15 +98,15 @@ class EdgeDaemon {
     workers_.front().run(node_, stop_source_.get_token(), [this] { poll_site(); });
     std::ranges::for_each(threads, &std::jthread::request_stop);
     send_report(Clock::now());
-    log_.log_event("stopped", {{"instance_count", node_.get_statistics().instance_count}});
+    log_.log_event("stopped", {{"instance_count", node_.get_statistics().instance_count},
+                               {"slow_score", node_.get_statistics().slow_score}});
   }
 
  private:
   void log_resource_warnings() {
     const UdpSocket& socket = workers_.front().get_socket();
     for (const auto& [resource, message] : list_resource_warnings(
-             settings_,
-             {socket.get_buffer_size(), measure_core_count(), find_link_mbit_per_s(socket.get_local_address())},
+             settings_, {socket.get_buffer_size(), measure_core_count(), host_monitor_.get_link_mbit_per_s()},
              is_codec_lossless_)) {
       log_.log_event("resource_warning", {{"resource", resource}, {"message", message}});
     }

@@ -2,6 +2,7 @@
 
 #include "daemon/host_requirements.h"
 #include "daemon/process_resources.h"
+#include "runtime/address_text.h"
 
 namespace twinrender {
 namespace {
@@ -11,21 +12,23 @@ constexpr double payload_bytes_per_mbit = 0.92 * 1e6 / 8;
 
 }  // namespace
 
-HostMonitor::HostMonitor(const Address& bind_address)
+HostMonitor::HostMonitor(const EdgeConfig& config)
     : core_count_(measure_core_count()),
-      link_bytes_per_s_(payload_bytes_per_mbit *
-                        find_link_mbit_per_s(bind_address).value_or(std::numeric_limits<double>::infinity())) {}
+      link_mbit_per_s_(config.egress_mbit_per_s > 0
+                           ? config.egress_mbit_per_s
+                           : find_link_mbit_per_s(resolve_address(config.get_bind_address()))) {}
 
 void HostMonitor::reload_core_count() {
   core_count_ = measure_core_count();
 }
 
 HostSample HostMonitor::take_sample(const std::deque<WorkerLoop>& workers) const {
-  HostSample sample{.cpu_time = from_seconds(get_cpu_seconds()),
-                    .handshake_time = workers.front().get_handshake_time(),
-                    .probe_time = workers.front().get_probe_time(),
-                    .core_count = core_count_,
-                    .link_bytes_per_s = link_bytes_per_s_};
+  HostSample sample{
+      .cpu_time = from_seconds(get_cpu_seconds()),
+      .handshake_time = workers.front().get_handshake_time(),
+      .probe_time = workers.front().get_probe_time(),
+      .core_count = core_count_,
+      .link_bytes_per_s = payload_bytes_per_mbit * link_mbit_per_s_.value_or(std::numeric_limits<double>::infinity())};
   for (const WorkerLoop& worker : workers) {
     const UdpCounters counters = worker.get_socket().get_counters();
     sample.receive_drop_count += counters.receive_drop_count;

@@ -18,9 +18,10 @@ constexpr Duration batch_duration_max = 1ms;
 /// A busy worker reads its socket and the feed again after it has rendered for this long. Reading does not count, or an
 /// overloaded worker would do little else.
 constexpr Duration render_duration_max = 2ms;
-/// Per poll interval. They take about 25% and 6% of worker 0's time.
-constexpr std::size_t handshake_count_max = 128;
-constexpr std::size_t backlog_handshake_count_max = 32;
+constexpr std::size_t handshake_batch_size = 32;
+constexpr Duration handshake_cost_max = 30us;
+/// One pass may spend the handshakes' share of this time.
+constexpr Duration handshake_burst_time = 8ms;
 constexpr Duration idle_threshold = 1s;
 constexpr int idle_timeout_ms = 100;
 
@@ -31,8 +32,7 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
   // The random phase keeps the edges of one machine from waking together.
   const TimePoint origin = Clock::now() - poll_interval * SystemRandom().draw<std::uint16_t>() / 65536;
   while (!stop_token.stop_requested()) {
-    has_backlog_ = run_pass(node, poll_site);
-    if (has_backlog_) {
+    if (run_pass(node, poll_site)) {
       continue;
     }
     const TimePoint now = Clock::now();
@@ -55,13 +55,9 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
 
 bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site) {
   const TimePoint start_time = Clock::now();
-  std::size_t event_count = socket_->receive(
-      [&](const Address& source, MutableByteView datagram) {
-        if (should_pass_datagram()) {
-          node.handle_datagram(worker_index_, Clock::now(), source, datagram);
-        }
-      },
-      [&](std::span<const ByteView> datagrams) { node.prefetch_receivers(worker_index_, datagrams); });
+  std::size_t event_count =
+      socket_->receive(std::bind_front(&WorkerLoop::pass_datagram, this, std::ref(node)),
+                       [&](std::span<const ByteView> datagrams) { node.prefetch_receivers(worker_index_, datagrams); });
   if (poll_site) {
     answer_handshakes(node);
     poll_site();
@@ -90,23 +86,32 @@ bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site
 }
 
 void WorkerLoop::answer_handshakes(EdgeNode& node) {
-  const TimePoint start_time = Clock::now();
-  if (has_backlog_ && start_time - handshake_read_time_ < node.get_poll_interval()) {
-    return;
-  }
-  handshake_read_time_ = start_time;
+  const auto handle_request = std::bind_front(&WorkerLoop::pass_datagram, this, std::ref(node));
   sending_socket_ = handshake_socket_.get();
-  const std::size_t request_count = handshake_socket_->receive(
-      [&](const Address& source, MutableByteView datagram) {
-        if (should_pass_datagram()) {
-          node.handle_datagram(worker_index_, Clock::now(), source, datagram);
-        }
-      },
-      has_backlog_ ? backlog_handshake_count_max : handshake_count_max);
-  sending_socket_ = socket_.get();
-  if (request_count > 0) {
+  const TimePoint start_time = Clock::now();
+  next_handshake_time_ = std::max(next_handshake_time_, start_time - handshake_burst_time);
+  for (TimePoint now = start_time; next_handshake_time_ <= start_time;) {
+    const std::size_t request_count = handshake_socket_->receive(handle_request, handshake_batch_size);
+    if (request_count == 0) {
+      break;
+    }
     handshake_socket_->flush();
-    handshake_time_ += Clock::now() - start_time;
+    const Duration batch_duration = Clock::now() - now;
+    now += batch_duration;
+    // A longer batch includes a stall.
+    const Duration cost = std::min<Duration>(batch_duration, request_count * handshake_cost_max);
+    handshake_time_ += cost;
+    next_handshake_time_ += std::chrono::round<Duration>(cost / node.get_handshake_load());
+    if (request_count < handshake_batch_size) {
+      break;
+    }
+  }
+  sending_socket_ = socket_.get();
+}
+
+void WorkerLoop::pass_datagram(EdgeNode& node, const Address& source, MutableByteView datagram) const {
+  if (should_pass_datagram()) {
+    node.handle_datagram(worker_index_, Clock::now(), source, datagram);
   }
 }
 

@@ -34,8 +34,9 @@ class WorkerLoop final : public DatagramSender {
  private:
   /// Returns true if frames are still due.
   bool run_pass(EdgeNode& node, const std::function<void()>& poll_site);
-  /// Answers a bounded number of requests per poll interval. The kernel drops those that its buffer cannot hold.
+  /// Answers requests within EdgeNode::get_handshake_load(). The kernel drops those that its buffer cannot hold.
   void answer_handshakes(EdgeNode& node);
+  void pass_datagram(EdgeNode& node, const Address& source, MutableByteView datagram) const;
   [[nodiscard]] bool should_pass_datagram() const { return !should_drop_datagram_ || !should_drop_datagram_(); }
 
   std::size_t worker_index_;
@@ -45,9 +46,7 @@ class WorkerLoop final : public DatagramSender {
   UdpSocket* sending_socket_ = socket_.get();
   std::function<bool()> should_drop_datagram_;
   std::size_t batch_frame_count_ = 1;
-  /// True if the previous pass has left due frames.
-  bool has_backlog_ = false;
-  TimePoint handshake_read_time_;
+  TimePoint next_handshake_time_;
   Duration handshake_time_{};
   Duration probe_time_{};
   /// Of the last datagram or frame.

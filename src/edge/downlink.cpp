@@ -79,7 +79,7 @@ void Downlink::set_path_long(bool is_path_long) {
 
 void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
   record_uplink_delay(now, update.send_time);
-  parity_count_ = std::min<std::size_t>(update.parity_count, parity_count_max);
+  parity_count_ = context_.view->is_parity_disabled ? 0 : std::min<std::size_t>(update.parity_count, parity_count_max);
   set_path_long(update.is_path_long);
   should_send_pairs_ = update.should_send_pairs;
   pacer_.set_rate(update.pacing_kbit_per_s);
@@ -122,7 +122,7 @@ void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
   const TimePoint send_time_max =
       record_uplink_delay(now, resend.send_time) - resend.round_trip_ms * 1ms - downlink_jitter;
   // A stall delivers the frames that it has held at its end.
-  if (stall_end_time_ > send_time_max) {
+  if (stall_end_time_ > send_time_max || context_.view->is_egress_limited) {
     return;
   }
   for (const auto& [request, missing_count] : resend.requests) {

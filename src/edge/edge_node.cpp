@@ -57,8 +57,7 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
     view_.clock = feed_.get_clock();
     view_.feed_delay = feed_.get_typical_delay();
     view_.instance_count = static_cast<std::uint32_t>(table_.get_size());
-    view_.pressure = site_admission_.get_pressure();
-    view_.is_headroom_claimed = site_admission_.is_headroom_claimed(now);
+    site_admission_.fill_view(now, view_);
     exchange_.publish_view(view_);
   }
 }
@@ -87,7 +86,7 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
 }
 
 void EdgeNode::run_maintenance(TimePoint now) {
-  site_admission_.regulate_load(load_sampler_.take_sample(now - std::exchange(maintenance_time_, now)));
+  site_admission_.regulate_load(now, load_sampler_.take_sample(now - std::exchange(maintenance_time_, now)));
   lag_monitor_.sample_lag(now);
   table_.reconcile_instances(now, view_);
   if (const auto registration = registrar_.take_command(now, view_.get_state_tick())) {

@@ -36,6 +36,8 @@ class EdgeNode {
   void set_host_sampler(HostSampler sampler) { load_sampler_.set_host_sampler(std::move(sampler)); }
   /// Returns the share of each poll interval that worker 0 should spend in a busy loop, if it is idle. See CpuProbe.
   [[nodiscard]] double get_probe_load() const { return site_admission_.get_probe_load(); }
+  /// Returns the share of worker 0's time that handshakes may take.
+  [[nodiscard]] double get_handshake_load() const { return site_admission_.get_handshake_load(); }
 
   /// Refuses arrivals and asks sessions_per_s clients to leave by ordinary handovers.
   void start_drain(double sessions_per_s) { site_admission_.start_drain(sessions_per_s); }

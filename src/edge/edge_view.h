@@ -40,6 +40,10 @@ struct EdgeView {
   std::uint32_t instance_count = 0;
   std::uint8_t pressure = 0;
   bool is_headroom_claimed = false;  ///< See OverflowClaim.
+  /// The send queue grows or overflows, so resends would displace frames.
+  bool is_egress_limited = false;
+  /// It has recently done so, and the parity that clients ask for after those losses would overload it again.
+  bool is_parity_disabled = false;
   /// false while the directory assigns this site's id to another edge.
   bool is_site_owner = true;
   std::shared_ptr<const EncodedSiteUpdate> site_update;

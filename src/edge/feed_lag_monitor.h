@@ -31,8 +31,10 @@ class FeedLagMonitor {
     return get_lag(now) <= get_tick_duration(prediction_tick_count_max);
   }
 
+  [[nodiscard]] bool is_current(TimePoint now) const { return get_lag(now) <= twin_lag_max; }
+
   [[nodiscard]] bool can_match_source(TimePoint now) const {
-    return get_lag(now) <= twin_lag_max && lagging_share_ <= lagging_share_max && view_.feed_delay <= slow_feed_delay;
+    return is_current(now) && lagging_share_ <= lagging_share_max && view_.feed_delay <= slow_feed_delay;
   }
 
  private:

@@ -12,6 +12,7 @@ struct PendingFrame {
   std::uint8_t state_lag = 0;
   bool has_pose = false;
   bool is_handing_over = false;
+  bool is_rate_limited = false;
 
   /// True if a frame that leaves now misses its refresh.
   [[nodiscard]] bool is_too_late(TimePoint now) const;

@@ -172,6 +172,20 @@ void InstanceTable::drop_newest_twin() {
   }
 }
 
+void InstanceTable::remove_newest_joins(std::size_t count, TimePoint admission_time_min) {
+  std::vector<std::pair<TimePoint, Key>> joins;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.attach.join_payload && entry.admission_time > admission_time_min && !entry.record->has_ended()) {
+      joins.emplace_back(entry.admission_time, key);
+    }
+  }
+  std::ranges::sort(joins, std::greater{});
+  joins.resize(std::min(joins.size(), count));
+  for (const auto& [admission_time, key] : joins) {
+    remove_entry(entries_.find(key));
+  }
+}
+
 void InstanceTable::request_departures(std::size_t count) {
   for (auto entry = entries_.begin(); entry != entries_.end() && count > 0; ++entry) {
     count -= entry->second.record->should_leave.exchange(true) ? 0 : 1;
@@ -202,7 +216,8 @@ void InstanceTable::cancel_evacuations() {
 void InstanceTable::limit_frame_rates(const FrameRateLimit& limit) {
   std::vector<const Entry*> candidates;
   for (const auto& [key, entry] : entries_) {
-    if (limit.instance_count > 0 && entry.reservation && entry.record->role != StreamRole::twin) {
+    const StreamRole role = entry.record->role;
+    if (limit.instance_count > 0 && entry.reservation && role != StreamRole::twin && role != StreamRole::handing_over) {
       candidates.push_back(&entry);
     } else {
       store_if_changed(entry.record->frame_rate_max, ticks_per_second);

@@ -45,6 +45,8 @@ class InstanceTable {
   void handle_rejection(const AttachRejection& rejection);
   void reconcile_instances(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
+  /// Ends up to count instances that joined after admission_time_min.
+  void remove_newest_joins(std::size_t count, TimePoint admission_time_min);
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
   /// Asks exactly count displayed instances to hand over, and withdraws the request from all others.
@@ -52,8 +54,8 @@ class InstanceTable {
   /// Sets StreamStatus::should_evacuate for up to count more displayed instances.
   void request_evacuations(std::size_t count);
   void cancel_evacuations();
-  /// Applies limit to the most recently admitted instances, and restores the full rate of all others. It spares twins,
-  /// whose rate their sources would have to follow.
+  /// Applies limit to the most recently admitted instances, and restores the full rate of all others. It spares both
+  /// sides of a handover, which would otherwise take several times as long.
   void limit_frame_rates(const FrameRateLimit& limit);
 
   [[nodiscard]] std::size_t get_size() const { return reservation_pool_.get_reservation_count(); }

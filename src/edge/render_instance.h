@@ -22,6 +22,7 @@ class RenderInstance {
   [[nodiscard]] PendingFrame get_pending_frame() const {
     PendingFrame frame = schedule_.get_pending_frame();
     frame.is_handing_over = record_->role == StreamRole::handing_over;
+    frame.is_rate_limited = record_->frame_rate_max < ticks_per_second;
     return frame;
   }
   /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.

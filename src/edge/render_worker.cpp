@@ -14,6 +14,8 @@ constexpr std::size_t long_path_count_min = 3;
 /// The source of a handover goes ahead of other due frames by this much. The gate needs consecutive frames, so a
 /// saturated worker could otherwise never shed a session. See journal/admission.md.
 constexpr Duration handover_priority = 50ms;
+/// A session with a lowered frame rate yields by this much, so that the others stay unaffected by an overload.
+constexpr Duration rate_limited_priority = -20ms;
 
 }  // namespace
 
@@ -122,7 +124,10 @@ void RenderWorker::collect_due_frames(TimePoint now) {
     has_pending_frame = has_pending_frame || frame.deadline != never;
     if (frame.is_due(now, state_tick, context_.poll_interval)) {
       due_times_[index] = std::min(due_times_[index], poll_time);
-      due_frames_.emplace_back(frame.deadline - (frame.is_handing_over ? handover_priority : Duration{}), index);
+      const Duration priority = frame.is_handing_over   ? handover_priority
+                                : frame.is_rate_limited ? rate_limited_priority
+                                                        : Duration{};
+      due_frames_.emplace_back(frame.deadline - priority, index);
     } else {
       due_times_[index] = never;
     }

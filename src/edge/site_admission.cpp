@@ -7,6 +7,13 @@ namespace {
 constexpr Duration refusal_retry_delay = 2s;
 /// Each admission costs a renderer, two log records and a snapshot in the feed, so each session is rate limited.
 constexpr Duration session_admission_interval = 50ms;
+/// After a feed lag, all instances resume at once.
+constexpr Duration feed_settling_time = 1s;
+constexpr Duration egress_limit_time = 300ms;
+/// Outlasts the clients' memory of a loss.
+constexpr Duration parity_limit_time = 30s;
+/// A join that overloads the link is revoked up to this long after its admission.
+constexpr Duration join_revocation_time = 2s;
 
 /// Adds amount to credit, then takes its integer part and returns that, up to count_max.
 std::size_t take_due_count(double& credit, double amount, std::size_t count_max) {
@@ -137,16 +144,40 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   return record.get();
 }
 
-void SiteAdmission::regulate_load(const LoadSample& sample) {
+void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
+  // In an outage of the logic tier, frames wait for their state until their deadline, and every client probes. That
+  // makes all servers late at once, and says nothing about this one.
+  if (!site_.lag_monitor.is_current(now)) {
+    feed_lag_time_ = now;
+  }
+  if (now - feed_lag_time_ < feed_settling_time) {
+    sample.work.missed_tick_count = sample.host.receive_drop_count = 0;
+    sample.stall_time = {};
+  }
+  if (site_.settings.is_admission_enabled) {
+    health_.record_sample(sample);
+  }
+  if (site_.lag_monitor.can_render(now)) {
+    estimator_.record_sample(sample);
+  }
+}
+
+void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
   InstanceTable& table = site_.table;
-  health_.record_sample(sample);
+  record_sample(now, sample);
   evacuate_sessions();
-  estimator_.record_sample(sample);
+  if (find_delivery_failure(sample) == SlowCause::egress) {
+    relieve_link(now);
+  }
   CapacityEstimate capacity = estimator_.get_estimate();
-  frame_rate_limit_ =
-      frame_rate_limiter_.compute_limit(table.get_size(), capacity.overload_instance_count_max, health_.is_failing());
-  table.limit_frame_rates(frame_rate_limit_);
-  capacity.is_saturated |= frame_rate_limit_.instance_count > 0;
+  const bool was_limited = frame_rate_limit_.instance_count > 0;
+  frame_rate_limit_ = frame_rate_limiter_.compute_limit(sample.interval,
+                                                        {table.get_size(), table.count_by_role().outgoing_overlap_count,
+                                                         capacity.overload_instance_count_max, health_.is_failing()});
+  if (was_limited || frame_rate_limit_.instance_count > 0) {
+    table.limit_frame_rates(frame_rate_limit_);
+  }
+  capacity.is_saturated |= frame_rate_limit_.instance_count > 0 || health_.is_failing();
   policy_.set_capacity(capacity);
   const std::size_t excess_count = policy_.get_excess_count();
   if (excess_count > 0) {
@@ -160,9 +191,20 @@ void SiteAdmission::regulate_load(const LoadSample& sample) {
   }
 }
 
+void SiteAdmission::relieve_link(TimePoint now) {
+  egress_failure_time_ = now;
+  // The speed of a shaped link shows only once the admitted joins exceed it.
+  const double count_max = estimator_.get_link_instance_count_max();
+  const auto count = static_cast<double>(site_.table.get_size());
+  if (count > count_max / site_.settings.utilization_max) {
+    site_.table.remove_newest_joins(static_cast<std::size_t>(count - count_max * site_.settings.utilization_max),
+                                    now - join_revocation_time);
+  }
+}
+
 void SiteAdmission::evacuate_sessions() {
   InstanceTable& table = site_.table;
-  if (health_.get_slow_cause()) {
+  if (health_.is_evacuating()) {
     slow_instance_count_ = std::max(slow_instance_count_, table.get_size());
     const double count = health_.get_evacuation_share() * static_cast<double>(slow_instance_count_);
     table.request_evacuations(take_due_count(evacuation_credit_, count, table.get_size()));
@@ -171,8 +213,11 @@ void SiteAdmission::evacuate_sessions() {
   }
 }
 
-std::uint8_t SiteAdmission::get_pressure() const {
-  return drain_rate_ ? shedding_pressure : policy_.get_pressure();
+void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
+  view.pressure = drain_rate_ ? shedding_pressure : policy_.get_pressure();
+  view.is_headroom_claimed = policy_.is_headroom_claimed(now);
+  view.is_egress_limited = now - egress_failure_time_ < egress_limit_time;
+  view.is_parity_disabled = now - egress_failure_time_ < parity_limit_time;
 }
 
 void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {

@@ -37,17 +37,17 @@ class SiteAdmission final : public AdmissionHandler {
   std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
                                                  const Address& address, AttachRequest request) override;
 
-  /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions, whose
-  /// frame rates it lowers meanwhile if frames are late.
-  void regulate_load(const LoadSample& sample);
+  /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions. If
+  /// those cannot leave and frames are late, it lowers frame rates.
+  void regulate_load(TimePoint now, const LoadSample& sample);
   void start_drain(double sessions_per_s) { drain_rate_ = sessions_per_s; }
   void cancel_drain() { drain_rate_.reset(); }
   void set_migrations_paused(bool is_paused) { are_migrations_paused_ = is_paused; }
 
-  /// See StreamStatus::pressure.
-  [[nodiscard]] std::uint8_t get_pressure() const;
-  [[nodiscard]] bool is_headroom_claimed(TimePoint now) const { return policy_.is_headroom_claimed(now); }
+  /// Sets the fields of view that admission decides.
+  void fill_view(TimePoint now, EdgeView& view) const;
   [[nodiscard]] double get_probe_load() const { return estimator_.get_probe_load(); }
+  [[nodiscard]] double get_handshake_load() const { return estimator_.get_handshake_load(); }
   void fill_statistics(EdgeStatistics& statistics) const;
   /// Returns the highest instance count since the last call.
   [[nodiscard]] std::size_t take_peak_instance_count() {
@@ -63,15 +63,19 @@ class SiteAdmission final : public AdmissionHandler {
   [[nodiscard]] std::optional<ResumeHint> find_resume_hint(SessionId session_id, const AttachRequest& request) const;
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,
                                        AttachRequest request, Reservation reservation);
+  void record_sample(TimePoint now, LoadSample sample);
+  void relieve_link(TimePoint now);
   void evacuate_sessions();
 
   Site site_;
   CapacityEstimator estimator_;
   AdmissionPolicy policy_;
   HealthMonitor health_;
+  TimePoint feed_lag_time_ = distant_past;
   FrameRateLimiter frame_rate_limiter_;
   FrameRateLimit frame_rate_limit_;
-  /// The highest instance count of the current slow period, and the number of evacuations that are due.
+  TimePoint egress_failure_time_ = distant_past;
+  /// The highest instance count of the current evacuation, and the number of evacuations that are due.
   std::size_t slow_instance_count_ = 0;
   double evacuation_credit_ = 0;
   std::optional<double> drain_rate_;

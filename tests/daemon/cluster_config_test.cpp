@@ -90,8 +90,8 @@ auto get_fields(const EdgeConfig& edge) {
   const EdgeSettings& settings = edge.settings;
   return std::tie(edge.address, edge.bind_address, edge.admin_address, edge.realtime_priority, edge.feed_node_ids,
                   edge.udp.is_offload_enabled, edge.load_log_path, edge.drain_sessions_per_s, edge.drain_timeout_s,
-                  edge.backhaul_ms, settings.site, settings.max_sessions, settings.worker_count, settings.poll_interval,
-                  settings.utilization_max, settings.is_admission_enabled, settings.codec_name,
+                  edge.backhaul_ms, edge.egress_mbit_per_s, settings.site, settings.max_sessions, settings.worker_count,
+                  settings.poll_interval, settings.utilization_max, settings.is_admission_enabled, settings.codec_name,
                   settings.render_extra_cost, settings.render_serial_cost, settings.defect);
 }
 
@@ -113,7 +113,7 @@ TEST_F(ClusterConfigTest, writing_preserves_every_value) {
                               .render_serial_cost = 9,
                               .defect = "chroma"};
   const NodeConfig node{"a:1", "[::]:2", "b:3", 4};
-  config.edges[0] = {node, settings, {2}, {!UdpOptions{}.is_offload_enabled}, "/load.csv", 9, 10, 1.5};
+  config.edges[0] = {node, settings, {2}, {!UdpOptions{}.is_offload_enabled}, "/load.csv", 9, 10, 1.5, 100};
   write_cluster_config(config, path);
   const ClusterConfig loaded = load_cluster_config(path);
   EXPECT_EQ(loaded.first_tick, config.first_tick);

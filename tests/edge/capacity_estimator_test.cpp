@@ -15,7 +15,9 @@ class CapacityEstimation : public testing::Test {
     const std::uint64_t frame_count = session_count * ticks_per_sample;
     const auto busy_time = std::chrono::duration_cast<Duration>(frame_cost * frame_count + sample_interval * idle_load);
     for (auto remaining_count = duration / sample_interval; remaining_count > 0; --remaining_count) {
-      host.cpu_time = busy_time;
+      host.probe_time =
+          std::chrono::round<Duration>(sample_interval * (is_probe_served ? estimator.get_probe_load() : 0));
+      host.cpu_time = busy_time + host.probe_time;
       estimator.record_sample(
           {sample_interval, {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size}, host});
     }
@@ -26,6 +28,7 @@ class CapacityEstimation : public testing::Test {
 
   CapacityEstimator estimator{EdgeSettings{.max_sessions = 5000, .utilization_max = 0.95}, GameProfile{}};
   HostSample host;
+  bool is_probe_served = false;
   std::uint64_t missed_tick_count = 0;
 };
 
@@ -109,17 +112,19 @@ TEST_F(CapacityEstimation, does_not_charge_handshakes_to_the_sessions) {
   EXPECT_EQ(get_capacity(), 158U);
 }
 
-TEST_F(CapacityEstimation, infers_an_unstated_cpu_limit_from_late_frames_and_later_exceeds_it) {
+TEST_F(CapacityEstimation, infers_an_unstated_cpu_limit_from_late_frames_and_raises_it_only_by_a_probe) {
   missed_tick_count = 30;
-  record_load(150ms, 50, 100us);
+  record_load(500ms, 50, 100us);
   EXPECT_EQ(get_capacity(), 158U);
   record_load(50ms, 50, 100us);
   EXPECT_EQ(get_capacity(), 47U);
   missed_tick_count = 0;
   record_load(10s, 40, 100us);
   EXPECT_EQ(get_capacity(), 47U);
-  record_load(80s, 40, 100us);
-  EXPECT_EQ(get_capacity(), 158U);
+  is_probe_served = true;
+  record_load(10s, 40, 100us);
+  EXPECT_GE(get_capacity(), 2 * 40 * 0.95);
+  EXPECT_EQ(estimator.get_probe_load(), 0);
 }
 
 TEST_F(CapacityEstimation, infers_the_link_speed_from_the_bytes_that_the_kernel_accepts) {

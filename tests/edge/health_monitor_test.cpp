@@ -41,10 +41,10 @@ class ServerHealth : public testing::Test {
   double evacuated_share = 0;
 };
 
-TEST_F(ServerHealth, tolerates_one_random_stall_of_10_to_30_ms_per_second_for_an_hour) {
+TEST_F(ServerHealth, tolerates_three_random_stalls_of_10_to_30_ms_per_second_for_an_hour) {
   SeededRandom random(1);
   for (Duration time{}; time < 1h; time += sample_interval) {
-    record_sample(create_sample(from_seconds(random.draw_bernoulli(0.05) ? random.draw_uniform(0.01, 0.03) : 0)));
+    record_sample(create_sample(from_seconds(random.draw_bernoulli(0.15) ? random.draw_uniform(0.01, 0.03) : 0)));
   }
   EXPECT_EQ(monitor.get_slow_period_count(), 0U);
 }
@@ -54,17 +54,22 @@ TEST_F(ServerHealth, tolerates_rare_long_pauses) {
   EXPECT_EQ(monitor.get_slow_period_count(), 0U);
 }
 
-TEST_F(ServerHealth, evacuates_all_sessions_within_1_5_s_if_frames_are_late_every_100_ms) {
-  record_periods(15, 100ms, create_sample(25ms, 30));
+TEST_F(ServerHealth, evacuates_all_sessions_within_2_s_if_frames_are_late_every_100_ms) {
+  record_periods(20, 100ms, create_sample(25ms, 30));
   EXPECT_EQ(monitor.get_slow_cause(), SlowCause::late_frames);
   EXPECT_GE(evacuated_share, 1);
 }
 
-TEST_F(ServerHealth, evacuates_few_sessions_if_the_lateness_ends) {
+TEST_F(ServerHealth, evacuates_nobody_if_the_lateness_ends_soon) {
   record_periods(5, 1s, create_sample(35ms, 30));
   EXPECT_TRUE(monitor.get_slow_cause());
   wait_until_healthy();
-  EXPECT_LT(evacuated_share, 0.1);
+  EXPECT_EQ(evacuated_share, 0);
+}
+
+TEST_F(ServerHealth, evacuates_gradually_if_occasional_lateness_lasts) {
+  record_periods(25, 1s, create_sample(35ms, 30));
+  EXPECT_NEAR(evacuated_share, 0.5, 0.1);
 }
 
 TEST_F(ServerHealth, stays_slow_without_sessions_while_it_stalls) {

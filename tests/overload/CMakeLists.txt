@@ -1,1 +1,1 @@
-twinrender_add_test(overload twinrender_simulator)
+twinrender_add_test(overload twinrender_simulator twinrender_creatures)

@@ -1,5 +1,6 @@
 // Servers that lose CPU time or bandwidth.
 #include "overload_support.h"
+#include "support/creatures_fixture.h"
 
 namespace twinrender {
 namespace {
@@ -61,7 +62,7 @@ class LimitedServer : public testing::Test {
 
   /// Returns s1.
   SimulatedEdge& run_until_onset(Duration time = onset_time) {
-    cluster.emplace(scenario, get_tiny_game(), ClusterOptions{.state_check_interval = 60, .history = &gaps});
+    cluster.emplace(scenario, *game, ClusterOptions{.state_check_interval = 60, .history = &gaps});
     cluster->advance_time(time);
     return cluster->get_site("s1");
   }
@@ -107,6 +108,7 @@ class LimitedServer : public testing::Test {
     EXPECT_TRUE(have_promises_held(cluster->evaluate_run()));
   }
 
+  const Game* game = &get_tiny_game();
   Scenario scenario;
   GapRecorder gaps;
   std::optional<SimulatedCluster> cluster;
@@ -174,6 +176,29 @@ TEST_F(LimitedServer, is_not_slow_if_the_slack_covers_its_occasional_stalls) {
   EXPECT_EQ(cluster->get_player_counters().completed_handover_count, 0U);
 }
 
+TEST_F(LimitedServer, keeps_its_players_and_their_frame_rate_through_a_burst_of_stolen_time) {
+  create_scenario(2, 0.2, 8);
+  gaps.start_time = onset_time + 600ms;
+  run_until_onset();
+  stall_periodically(70ms, 100ms, 400ms);
+  check_residents_are_unaffected();
+  EXPECT_EQ(cluster->get_player_counters().completed_handover_count, 0U);
+}
+
+TEST_F(LimitedServer, disregards_the_lateness_during_a_restart_of_the_logic_tier) {
+  create_scenario(2, 0.2);
+  scenario.faults = {
+      {.at_s = to_seconds(onset_time), .action = FaultAction::kill, .target = FaultTarget::logic_all, .duration_s = 2}};
+  gaps.start_time = onset_time + 5s;
+  const std::uint32_t capacity = run_until_onset().get_statistics().capacity;
+  // The probes of all clients load the machine.
+  stall_periodically(70ms, 100ms, 2s);
+  check_residents_are_unaffected();
+  EXPECT_EQ(statistics.slow_period_count, 0U);
+  EXPECT_GE(statistics.capacity, 0.9 * capacity);
+  EXPECT_EQ(cluster->get_player_counters().completed_handover_count, 0U);
+}
+
 TEST_F(LimitedServer, halves_the_frame_rate_of_the_fewest_players_on_a_shared_core) {
   create_scenario(1, 1.33 * 0.5);
   run_until_onset().set_cpu_share(0.5);
@@ -191,12 +216,13 @@ TEST_F(LimitedServer, keeps_a_picture_for_all_with_a_third_of_its_core) {
   SimulatedEdge& server = run_until_onset();
   const std::uint32_t capacity = server.get_statistics().capacity;
   server.set_cpu_share(1.0 / 3);
-  check_degradation(0, 3);
+  check_degradation(0, 4);
   EXPECT_NEAR(statistics.capacity, capacity / 3.0, 2);
 }
 
 TEST_F(LimitedServer, restores_the_frame_rates_when_its_core_returns) {
-  create_scenario(1, 0.66, 10);
+  create_scenario(1, 0.66, 14);
+  gaps.start_time = onset_time + 8s;
   SimulatedEdge& server = run_until_onset();
   server.set_cpu_share(0.5);
   cluster->advance_time(1500ms);

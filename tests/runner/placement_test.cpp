@@ -111,7 +111,7 @@ TEST(ScenarioCluster, spreads_feeds_over_learners_first_and_gives_every_node_its
   Scenario scenario = create_row_of_sites({});
   scenario.logic_learners = 2;
   scenario.sites[1].worker_count = 5;
-  scenario.sites[2].max_sessions = 400;
+  scenario.sites[2].max_sessions = 100;
   const std::vector<Host> hosts{{"a", "2001:db8::1"}};
   const ClusterConfig config = create_scenario_cluster(scenario, hosts, compute_placement(scenario, hosts), {}, 2);
   EXPECT_THAT(config.edges[0].feed_node_ids, ElementsAre(4, 5, 1));

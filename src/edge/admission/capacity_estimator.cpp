@@ -8,6 +8,13 @@
 namespace twinrender {
 namespace {
 
+/// Late frames for a shorter time are a burst of stolen time. CpuProbe finds the end of an outage.
+constexpr MeasuredSupply::Settings cpu_supply_settings{500ms, MeasuredSupply::doubling_age};
+/// A link delivers at its full speed between two samples that both find a queue.
+constexpr MeasuredSupply::Settings egress_supply_settings{0s, 2s};
+constexpr double handshake_load_min = 0.02;
+constexpr double handshake_load_max = 0.3;
+
 double get_expected_frame_cost_s(const EdgeSettings& settings, const GameProfile& profile) {
   return 1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost + settings.render_serial_cost);
 }
@@ -20,8 +27,9 @@ CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GamePro
       utilization_max_(settings.utilization_max),
       is_enabled_(settings.is_admission_enabled),
       worker_time_(get_expected_frame_cost_s(settings, profile), worker_count_, settings.utilization_max),
-      cpu_time_(get_expected_frame_cost_s(settings, profile), HostSample{}.core_count, settings.utilization_max),
-      egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max) {}
+      cpu_time_(get_expected_frame_cost_s(settings, profile), HostSample{}.core_count, settings.utilization_max,
+                cpu_supply_settings),
+      egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max, egress_supply_settings) {}
 
 void CapacityEstimator::record_sample(const LoadSample& sample) {
   const HostSample& host = sample.host;
@@ -44,6 +52,11 @@ void CapacityEstimator::record_sample(const LoadSample& sample) {
                         static_cast<double>(delivered_byte_count)});
 }
 
+double CapacityEstimator::get_handshake_load() const {
+  const double spare_load = std::min(worker_time_.get_spare_load() / worker_count_, cpu_time_.get_spare_load());
+  return std::clamp(spare_load / 2, handshake_load_min, handshake_load_max);
+}
+
 std::uint32_t CapacityEstimator::limit_instance_count(double instance_count) const {
   return is_enabled_ ? static_cast<std::uint32_t>(std::min<double>(max_sessions_, instance_count))
                      : std::numeric_limits<std::int32_t>::max();
@@ -58,14 +71,16 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
       .limit_name = "max_sessions"};
   for (const auto& [name, resource] :
        {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_}, std::pair{"egress", &egress_}}) {
-    if (const std::uint32_t count = limit_instance_count(resource->get_instance_count_max());
+    const std::uint32_t peak_count = limit_instance_count(resource->get_peak_cost_instance_count_max());
+    // A lower frame rate saves few bytes, so on the link even recoveries must fit at the peak cost.
+    if (const std::uint32_t count = std::min(limit_instance_count(resource->get_instance_count_max()),
+                                             resource == &egress_ ? peak_count : configured_count);
         count < estimate.instance_count_max) {
       estimate.instance_count_max = count;
       estimate.is_measured = true;
       estimate.limit_name = name;
     }
-    estimate.peak_cost_instance_count_max = std::min(
-        estimate.peak_cost_instance_count_max, limit_instance_count(resource->get_peak_cost_instance_count_max()));
+    estimate.peak_cost_instance_count_max = std::min(estimate.peak_cost_instance_count_max, peak_count);
     if (is_enabled_) {
       estimate.overload_instance_count_max =
           std::min(estimate.overload_instance_count_max,

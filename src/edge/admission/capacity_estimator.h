@@ -30,6 +30,10 @@ class CapacityEstimator {
 
   void record_sample(const LoadSample& sample);
   [[nodiscard]] CapacityEstimate get_estimate() const;
+  /// Returns the instances that the link carries at the least recent frame size, which excludes a burst of keyframes.
+  [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_least_cost_instance_count_max(); }
+  /// See EdgeNode::get_handshake_load().
+  [[nodiscard]] double get_handshake_load() const;
   [[nodiscard]] double get_probe_load() const { return cpu_probe_.get_load(); }
 
  private:

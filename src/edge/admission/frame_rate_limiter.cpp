@@ -3,22 +3,33 @@
 namespace twinrender {
 namespace {
 
+/// A client starts its handover within about 300 ms of the request, if another server has room.
+constexpr Duration shedding_timeout = 700ms;
+constexpr double leaving_share_min = 0.25;
 /// The weights of one sample in the moving average.
 constexpr double failing_sample_weight = 0.5;
 constexpr double sample_weight = 0.05;
 constexpr double hysteresis_share = 0.02;
-/// A limited instance renders every second tick, or if that is not enough for all, up to every sixth.
+/// A limited instance renders every second tick, or if that is not enough, up to every sixth.
 constexpr int tick_step_max = 6;
+/// Up to this step, a longer one is preferred to limiting more than limited_share_max of the instances.
+constexpr int preferred_tick_step_max = 4;
+constexpr double limited_share_max = 0.75;
+constexpr double step_hysteresis_share = 0.05;
 
 }  // namespace
 
-FrameRateLimit FrameRateLimiter::compute_limit(std::size_t instance_count, double capacity, bool is_failing) {
-  const auto demand = static_cast<double>(instance_count);
-  if (!mean_capacity_ && (!is_failing || capacity >= demand)) {
-    return {};
+FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDemand& site) {
+  const auto demand = static_cast<double>(site.instance_count);
+  if (!mean_capacity_) {
+    const bool is_blocked = static_cast<double>(site.leaving_count) < leaving_share_min * (demand - site.capacity);
+    blocked_time_ = std::clamp(blocked_time_ + (is_blocked ? interval : -interval), Duration{}, shedding_timeout);
+    if (blocked_time_ < shedding_timeout || !site.is_failing) {
+      return {};
+    }
   }
-  mean_capacity_ =
-      std::lerp(mean_capacity_.value_or(capacity), capacity, is_failing ? failing_sample_weight : sample_weight);
+  mean_capacity_ = std::lerp(mean_capacity_.value_or(site.capacity), site.capacity,
+                             site.is_failing ? failing_sample_weight : sample_weight);
   if (*mean_capacity_ >= demand) {
     *this = {};
     return {};
@@ -26,10 +37,17 @@ FrameRateLimit FrameRateLimiter::compute_limit(std::size_t instance_count, doubl
   if (std::abs(*mean_capacity_ - applied_capacity_) > hysteresis_share * applied_capacity_) {
     applied_capacity_ = *mean_capacity_;
   }
-  const int tick_step =
-      std::clamp(static_cast<int>(std::ceil(demand / std::max(applied_capacity_, 1.0))), 2, tick_step_max);
-  const double limited_count = std::ceil((demand - applied_capacity_) * tick_step / (tick_step - 1));
-  return {static_cast<std::size_t>(std::clamp(limited_count, 0.0, demand)),
+  const auto count_limited = [&](int step) { return std::ceil((demand - applied_capacity_) * step / (step - 1)); };
+  int tick_step = 2;
+  for (; tick_step < tick_step_max; ++tick_step) {
+    const double share_max = (tick_step < preferred_tick_step_max ? limited_share_max : 1) -
+                             (tick_step < tick_step_ ? step_hysteresis_share : 0);
+    if (count_limited(tick_step) <= share_max * demand) {
+      break;
+    }
+  }
+  tick_step_ = tick_step;
+  return {static_cast<std::size_t>(std::clamp(count_limited(tick_step), 0.0, demand)),
           static_cast<std::uint8_t>(ticks_per_second / tick_step)};
 }
 

@@ -5,16 +5,21 @@ namespace {
 
 /// A smaller share of failed frames or bytes is the matter of single sessions.
 constexpr double failed_share_min = 0.02;
-/// A stall of this length counts like a delivery failure. The weight of a shorter one falls with the third power, so
-/// that occasional stalls within the clients' slack add little: 0.06 for 20 ms.
-constexpr Duration full_weight_stall_time = 50ms;
+/// Stalls that the clients' slack covers make a server slow only if they take 14% of its time.
+constexpr Duration stall_time_min = 10ms;
+constexpr Duration full_weight_stall_time = 400ms;
 constexpr Duration score_time_constant = 10s;
-constexpr Duration recent_score_time_constant = 1s;
 /// Bounds the time that the score takes to decay.
 constexpr double score_max = 2 * HealthMonitor::slow_score;
 constexpr double healthy_score = HealthMonitor::slow_score / 2;
-/// Each failure of a slow server evacuates this share, times the recent score. Ten per second evacuate it within 1 s.
-constexpr double failure_evacuation_share = 0.02;
+/// Shedding down to the measured capacity takes less than this. If frames still fail, each failure evacuates
+/// failure_evacuation_share of the sessions.
+constexpr Duration failing_time_max = 1700ms;
+constexpr double failure_evacuation_share = 0.5;
+/// Failures are consecutive if they are at most this far apart.
+constexpr Duration failure_gap_max = 300ms;
+/// A server that has been slow for hold_time_min, and still has a high score, evacuates at least this fast.
+constexpr double lasting_evacuation_share_per_s = 0.05;
 /// The minimum exceeds the 10 s within which a handover back counts as a return.
 constexpr Duration hold_time_min = 12s;
 constexpr Duration hold_time_max = 16 * hold_time_min;
@@ -27,9 +32,9 @@ std::optional<SlowCause> find_delivery_failure(const LoadSample& sample) {
   };
   const HostSample& host = sample.host;
   const WorkTotals& work = sample.work;
-  // The frames of one tick may all be queued at once.
+  // The frames of one tick may all be queued at once, and after a stall those of several.
   const bool is_queue_growing =
-      host.queued_byte_count > sample.previous_queued_byte_count &&
+      sample.stall_time < stall_time_min && host.queued_byte_count > sample.previous_queued_byte_count &&
       host.queued_byte_count * static_cast<std::uint64_t>(count_ticks(sample.interval)) > work.sent_byte_count;
   if (is_queue_growing || is_significant(host.overflow_byte_count, work.sent_byte_count)) {
     return SlowCause::egress;
@@ -46,16 +51,18 @@ std::optional<SlowCause> find_delivery_failure(const LoadSample& sample) {
 void HealthMonitor::record_sample(const LoadSample& sample) {
   const std::optional<SlowCause> failure = find_delivery_failure(sample);
   const double stall_ratio = std::min(to_seconds(sample.stall_time) / to_seconds(full_weight_stall_time), 1.0);
-  const double weight = failure ? 1 : stall_ratio * stall_ratio * stall_ratio;
-  const auto get_decay = [&](Duration time_constant) {
-    return to_seconds(time_constant) / to_seconds(time_constant + sample.interval);
-  };
-  score_ = std::min(score_ * get_decay(score_time_constant) + weight, score_max);
-  recent_score_ = recent_score_ * get_decay(recent_score_time_constant) + weight;
-  is_failing_ = failure && recent_score_ > 1.5;
+  const double weight = failure ? 1 : sample.stall_time >= stall_time_min ? stall_ratio : 0;
+  const double decay = to_seconds(score_time_constant) / to_seconds(score_time_constant + sample.interval);
+  score_ = std::min(score_ * decay + weight, score_max);
+  time_since_failure_ += sample.interval;
+  is_failing_ = failure && time_since_failure_ <= failure_gap_max;
+  if (failure) {
+    failing_time_ = is_failing_ ? failing_time_ + time_since_failure_ : Duration{};
+    time_since_failure_ = {};
+  }
 
   recovery_time_ += sample.interval;
-  if (score_ >= slow_score) {
+  if (is_evacuating()) {
     if (!slow_cause_) {
       slow_cause_ = failure.value_or(SlowCause::stalls);
       ++slow_period_count_;
@@ -68,7 +75,11 @@ void HealthMonitor::record_sample(const LoadSample& sample) {
   } else if (score_ < healthy_score && recovery_time_ >= hold_time_) {
     slow_cause_.reset();
   }
-  evacuation_share_ = slow_cause_ ? failure_evacuation_share * weight * recent_score_ : 0;
+  slow_time_ = slow_cause_ ? slow_time_ + sample.interval : Duration{};
+  evacuation_share_ = is_failing_ && failing_time_ >= failing_time_max ? failure_evacuation_share : 0;
+  if (is_evacuating() && slow_time_ > hold_time_min) {
+    evacuation_share_ += lasting_evacuation_share_per_s * to_seconds(sample.interval);
+  }
 }
 
 }  // namespace twinrender

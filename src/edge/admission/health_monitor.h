@@ -36,17 +36,21 @@ class HealthMonitor {
   [[nodiscard]] std::uint64_t get_slow_period_count() const { return slow_period_count_; }
   /// True if the latest sample has a delivery failure, and another recent one has too.
   [[nodiscard]] bool is_failing() const { return is_failing_; }
+  /// Ends before the slow period does.
+  [[nodiscard]] bool is_evacuating() const { return score_ >= slow_score; }
   /// Returns the share of the sessions that the latest sample makes leave, so an evacuation ends with the lateness.
   [[nodiscard]] double get_evacuation_share() const { return evacuation_share_; }
 
  private:
   double score_ = 0;
-  /// The same over the last second.
-  double recent_score_ = 0;
+  Duration time_since_failure_ = 1h;
+  /// The length of the latest series of consecutive failures.
+  Duration failing_time_{};
   bool is_failing_ = false;
   double evacuation_share_ = 0;
   std::optional<SlowCause> slow_cause_;
   std::uint64_t slow_period_count_ = 0;
+  Duration slow_time_{};
   /// The time since score_ was last at slow_score or above, and how long the server stays slow after that.
   Duration recovery_time_{};
   Duration hold_time_{};

@@ -8,14 +8,12 @@ namespace {
 constexpr Duration peak_window = 20s;
 /// Exhausted intervals form a series if they are at most this far apart. A CPU quota's period is usually 100 ms.
 constexpr Duration series_gap_max = 200ms;
-/// A shorter series may be the backlog of a single stall.
-constexpr int series_length_min = 4;
-/// A measured supply grows with the third power of its age, and has doubled at this age.
-constexpr Duration supply_doubling_age = 60s;
+/// See MeasuredSupply::Settings::outage_doubling_age.
+constexpr double outage_load_share = 0.8;
 
 }  // namespace
 
-void MeasuredSupply::record_usage(Duration interval, const ResourceUsage& usage) {
+void MeasuredSupply::record_usage(Duration interval, const ResourceUsage& usage, double previous_load) {
   supply_age_ += interval;
   time_since_exhaustion_ += interval;
   series_.time += interval;
@@ -23,18 +21,19 @@ void MeasuredSupply::record_usage(Duration interval, const ResourceUsage& usage)
   if (!usage.is_exhausted) {
     return;
   }
-  if (std::exchange(time_since_exhaustion_, {}) > series_gap_max || exhausted_count_ == 0) {
+  if (std::exchange(time_since_exhaustion_, {}) > series_gap_max) {
     series_ = {};
-    exhausted_count_ = 0;
+    load_before_series_ = previous_load;
   }
-  exhausted_count_ = std::min(exhausted_count_ + 1, series_length_min);
-  if (exhausted_count_ == series_length_min && series_.amount > 0) {
+  if (series_.time >= settings_.series_time_min && series_.amount > 0) {
     set_value(series_.amount / to_seconds(series_.time));
+    current_doubling_age_ =
+        supply_ < outage_load_share * load_before_series_ ? settings_.outage_doubling_age : doubling_age;
   }
 }
 
 double MeasuredSupply::get_value() const {
-  const double age_ratio = to_seconds(supply_age_) / to_seconds(supply_doubling_age);
+  const double age_ratio = to_seconds(supply_age_) / to_seconds(current_doubling_age_);
   return supply_ * (1 + age_ratio * age_ratio * age_ratio);
 }
 
@@ -44,9 +43,11 @@ double ResourceEstimator::MedianFilter::get_value() const {
   return sorted_samples[sorted_samples.size() / 2];
 }
 
-ResourceEstimator::ResourceEstimator(double expected_frame_cost, double nominal_supply, double utilization_max)
+ResourceEstimator::ResourceEstimator(double expected_frame_cost, double nominal_supply, double utilization_max,
+                                     const MeasuredSupply::Settings& supply_settings)
     : expected_frame_cost_(expected_frame_cost),
       utilization_max_(utilization_max),
+      measured_supply_(supply_settings),
       load_max_(utilization_max * nominal_supply),
       frame_cost_(expected_frame_cost),
       peak_tick_cost_(peak_window) {
@@ -55,7 +56,7 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double nominal_
 
 void ResourceEstimator::record_usage(Duration interval, const WorkTotals& work, const ResourceUsage& usage) {
   measured_time_ += interval;
-  measured_supply_.record_usage(interval, usage);
+  measured_supply_.record_usage(interval, usage, get_load());
   load_max_ = utilization_max_ * std::min(usage.nominal_supply, measured_supply_.get_value());
   const double load = usage.amount / to_seconds(interval);
   load_.add_sample(load);

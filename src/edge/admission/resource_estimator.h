@@ -26,7 +26,20 @@ struct ResourceUsage {
 /// The load that a resource delivered while it was exhausted. It reveals limits that the host does not state.
 class MeasuredSupply {
  public:
-  void record_usage(Duration interval, const ResourceUsage& usage);
+  /// The value grows with the third power of its age, and has doubled at this age.
+  static constexpr Duration doubling_age = 120s;
+
+  struct Settings {
+    /// How long the resource must be exhausted for a measurement.
+    Duration series_time_min{};
+    /// Replaces doubling_age if the supply is far below the preceding load, which suggests a temporary outage.
+    Duration outage_doubling_age{};
+  };
+
+  explicit MeasuredSupply(const Settings& settings) : settings_(settings) {}
+
+  /// previous_load is the load before interval.
+  void record_usage(Duration interval, const ResourceUsage& usage, double previous_load);
   /// Is infinite at first. It grows with the age of the measurement, since only more load shows that a limit has risen.
   [[nodiscard]] double get_value() const;
   void set_value(double supply) {
@@ -40,26 +53,31 @@ class MeasuredSupply {
     double amount = 0;
   };
 
+  Settings settings_;
   /// The current series of exhausted intervals, from the end of its first one.
   Totals series_;
-  int exhausted_count_ = 0;
-  Duration time_since_exhaustion_{};
+  double load_before_series_ = 0;
+  Duration time_since_exhaustion_ = doubling_age;
   double supply_ = std::numeric_limits<double>::infinity();
   Duration supply_age_{};
+  Duration current_doubling_age_ = doubling_age;
 };
 
 /// Estimates how many instances one resource can serve. See journal/admission.md.
 class ResourceEstimator {
  public:
-  ResourceEstimator(double expected_frame_cost, double nominal_supply, double utilization_max);
+  ResourceEstimator(double expected_frame_cost, double nominal_supply, double utilization_max,
+                    const MeasuredSupply::Settings& supply_settings = {});
 
   void record_usage(Duration interval, const WorkTotals& work, const ResourceUsage& usage);
 
   [[nodiscard]] MeasuredSupply& get_measured_supply() { return measured_supply_; }
   [[nodiscard]] double get_load() const { return load_.get_value(); }
+  [[nodiscard]] double get_spare_load() const { return load_max_ / utilization_max_ - get_load(); }
   [[nodiscard]] double get_frame_cost() const { return frame_cost_.get_value(); }
-  /// These two are at least 1, and may be infinite.
+  /// These three are at least 1, and may be infinite.
   [[nodiscard]] double get_instance_count_max() const { return count_instances(get_frame_cost()); }
+  [[nodiscard]] double get_least_cost_instance_count_max() const { return count_instances(frame_cost_.get_minimum()); }
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
   /// True if the utilization has exceeded utilization_max in every recent interval.
   [[nodiscard]] bool is_saturated() const { return load_.get_minimum() > load_max_; }
