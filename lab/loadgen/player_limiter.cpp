@@ -4,6 +4,9 @@ namespace twinrender {
 namespace {
 
 constexpr Duration standing_lag_max = 10ms;
+/// A suspended player may break the promise of a frame within 2 s, so a limit starts only if the lag has lasted this
+/// long and is too large for any player to be served.
+constexpr Duration tolerated_overload_time = 1500ms;
 constexpr double decrease_factor = 0.9;
 constexpr double increase_factor_max = 1.1;
 constexpr double target_busy_share = 0.92;
@@ -22,7 +25,9 @@ bool PlayerLimiter::record_pass(TimePoint now, Duration busy_time, Duration lag,
   const double busy_share = to_seconds(busy_time_) / to_seconds(elapsed_time);
   // Neither a single stall nor the catching up after it is overload.
   const bool is_catching_up = pass_time_max_ > elapsed_time / 2 || start_lag_ - lag > elapsed_time / 10;
-  if (lag_min_ > standing_lag_max && !is_catching_up) {
+  overload_time_ = lag_min_ > standing_lag_max ? overload_time_ + elapsed_time : Duration{};
+  if (overload_time_ > (limit_ ? Duration{} : tolerated_overload_time) && !is_catching_up &&
+      (limit_ || lag_min_ > host_lag_max)) {
     limit_ = static_cast<std::size_t>(played_count * decrease_factor);
   } else if (limit_ && busy_share < target_busy_share) {
     const double factor = std::min(1 + (target_busy_share - busy_share) / 2, increase_factor_max);
@@ -32,20 +37,6 @@ bool PlayerLimiter::record_pass(TimePoint now, Duration busy_time, Duration lag,
   start_lag_ = lag_min_ = lag;
   busy_time_ = pass_time_max_ = {};
   return true;
-}
-
-std::vector<std::size_t> PlayerLimiter::select_shed_players(TimePoint now, std::vector<std::size_t> player_indexes) {
-  const auto get_resume_time = [&](std::size_t index) {
-    return resume_times_.try_emplace(index, distant_past).first->second;
-  };
-  std::erase_if(player_indexes, [&](std::size_t index) { return !limit_ || get_resume_time(index) > now; });
-  std::ranges::sort(player_indexes, {}, get_resume_time);
-  player_indexes.resize(player_indexes.size() - std::min(player_indexes.size(), limit_.value_or(0)));
-  std::erase_if(player_indexes, [&](std::size_t index) { return get_resume_time(index) > now - interval; });
-  for (const std::size_t index : player_indexes) {
-    resume_times_[index] = now + shed_duration;
-  }
-  return player_indexes;
 }
 
 }  // namespace twinrender

@@ -1,6 +1,5 @@
 #include "loadgen/player_worker.h"
 
-#include <ranges>
 #include <thread>
 
 #include "loadgen/stream_capture.h"
@@ -17,6 +16,7 @@ constexpr Duration poll_interval = 1ms;
 /// At this ratio a receive buffer of 4 MiB outlasts a stall of about 200 ms.
 constexpr std::size_t players_per_socket = 256;
 constexpr std::size_t socket_count_max = 16;
+constexpr Duration shed_duration = PlayerLimiter::interval * 5 / 4;
 /// Exceeds what a receive buffer holds, so that no timer runs before a datagram that arrived earlier is read.
 constexpr std::size_t received_message_count_max = 1U << 16U;
 
@@ -71,7 +71,7 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
     }
     if (const TimePoint now = Clock::now();
         limiter_.record_pass(now, now - poll_time, now - step_time, players_.size() - finished_count_)) {
-      shed_count += shed_players(now);
+      shed_count = shed_players(now);
     }
     {
       const std::scoped_lock lock(progress_mutex_);
@@ -106,6 +106,9 @@ void PlayerWorker::create_players(TimePoint now) {
     }
     SharedSocket& socket = sockets_[slot_index % sockets_.size()];
     players_.push_back(std::make_unique<SimulatedPlayer>(context_, player_index, std::move(options), socket));
+    if (players_.size() - finished_count_ > limiter_.get_limit().value_or(players_.size())) {
+      players_.back()->shed_until(now + shed_duration);
+    }
     timers_.schedule(slot_index, players_.back()->get_deadline());
   }
 }
@@ -120,14 +123,14 @@ void PlayerWorker::remove_players(TimePoint now) {
 }
 
 std::size_t PlayerWorker::shed_players(TimePoint now) {
-  std::vector<std::size_t> slot_indexes;
-  std::ranges::copy_if(std::views::iota(0UL, players_.size()), std::back_inserter(slot_indexes),
-                       [&](std::size_t index) { return players_[index] != nullptr; });
-  slot_indexes = limiter_.select_shed_players(now, std::move(slot_indexes));
-  for (const std::size_t slot_index : slot_indexes) {
-    players_[slot_index]->shed_until(now + PlayerLimiter::shed_duration);
+  const std::size_t played_count_max = limiter_.get_limit().value_or(players_.size());
+  std::size_t player_count = 0;
+  for (const auto& player : players_) {
+    if (player && ++player_count > played_count_max) {
+      player->shed_until(now + shed_duration);
+    }
   }
-  return slot_indexes.size();
+  return player_count - std::min(player_count, played_count_max);
 }
 
 void PlayerWorker::receive_datagrams() {

@@ -1,6 +1,7 @@
 #include "loadgen/simulated_player.h"
 
 #include "loadgen/move_payload.h"
+#include "loadgen/player_limiter.h"
 #include "loadgen/random_streams.h"
 #include "loadgen/tap_process.h"
 #include "protocol/datagram.h"
@@ -9,8 +10,6 @@
 namespace twinrender {
 namespace {
 
-/// A host that is later than this discards an uplink datagram, whose frame could no longer be displayed.
-constexpr Duration host_lag_max = 100ms;
 constexpr std::size_t backlog_input_count_max = 4096;
 
 bool is_handshake(ByteView datagram) {

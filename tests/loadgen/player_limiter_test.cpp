@@ -2,9 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <numeric>
-
 namespace twinrender {
 namespace {
 
@@ -45,20 +42,10 @@ TEST_F(PlayerLimit, keeps_an_overloaded_thread_near_its_capacity_and_ends_with_t
   EXPECT_EQ(limiter.get_limit(), std::nullopt);
 }
 
-TEST_F(PlayerLimit, is_met_by_players_who_take_turns) {
-  play_players(1000, 10s);
-  std::vector<std::size_t> player_indexes(1000);
-  std::iota(player_indexes.begin(), player_indexes.end(), 0);
-  std::vector<TimePoint> resume_times(player_indexes.size());
-  for (int count = 0; count < 40; ++count, now += PlayerLimiter::interval) {
-    for (const std::size_t index : limiter.select_shed_players(now, player_indexes)) {
-      ASSERT_LE(std::exchange(resume_times[index], now + PlayerLimiter::shed_duration), now - PlayerLimiter::interval);
-    }
-    // The players who have just resumed may exceed the limit.
-    const std::size_t expected_count =
-        std::max<std::size_t>(limiter.get_limit().value_or(0), std::ranges::count(resume_times, now));
-    ASSERT_EQ(std::ranges::count_if(resume_times, [&](TimePoint time) { return time <= now; }), expected_count);
-  }
+TEST_F(PlayerLimit, is_not_set_by_a_short_or_slight_overload) {
+  EXPECT_EQ(play_players(1000, 1s), 1000U);
+  EXPECT_EQ(play_players(300, 3s), 300U);
+  EXPECT_EQ(play_players(510, 4s), 510U);
 }
 
 }  // namespace
