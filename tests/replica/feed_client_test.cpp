@@ -39,7 +39,7 @@ class FeedClientTest : public testing::Test, public FeedCluster {
   FeedStatistics initial;
 };
 
-TEST_F(FeedClientTest, commands_cost_one_message_per_tick) {
+TEST_F(FeedClientTest, commands_cost_one_message_per_two_polls) {
   constexpr std::uint64_t input_count = 250;
   constexpr std::uint64_t ping_count = 4;
   const std::uint64_t message_count = nodes[0]->uplink.message_count;
@@ -47,9 +47,20 @@ TEST_F(FeedClientTest, commands_cost_one_message_per_tick) {
     client.submit_command(make_tap(1, sequence, sequence - 1));
     run_for(4ms);
   }
-  EXPECT_LE(nodes[0]->uplink.message_count - message_count, ticks_per_second + ping_count + 1);
+  EXPECT_LE(nodes[0]->uplink.message_count - message_count, input_count / 2 + ping_count + 1);
   run_for(50ms);
   EXPECT_EQ(version->find_session(1)->input_sequence, input_count);
+}
+
+TEST_F(FeedClientTest, command_after_an_idle_period_leaves_at_the_next_poll) {
+  for (InputSequence sequence = 1; sequence <= 17; ++sequence) {
+    run_for(tick_period + 1ms);
+    client.poll(now);
+    const std::uint64_t message_count = nodes[0]->uplink.message_count;
+    client.submit_command(make_tap(1, sequence, sequence - 1));
+    client.poll(now);
+    EXPECT_EQ(nodes[0]->uplink.message_count, message_count + 1);
+  }
 }
 
 TEST_F(FeedClientTest, standby_costs_four_pings_per_second) {

@@ -3,15 +3,15 @@
 #include <utility>
 
 #include "protocol/commands.h"
-#include "protocol/tick_clock.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 
-/// Collects an edge's commands into one batch per tick, since a command that reaches the leader earlier only waits
-/// there for the seal.
+/// Collects an edge's commands into batches, which bounds the messages that its feed node must read.
 class CommandBatcher {
  public:
-  explicit CommandBatcher(Duration poll_interval) : poll_interval_(poll_interval) {}
+  /// Every other poll at the default interval, with 1 ms for its jitter. See journal/tap-latency.md.
+  static constexpr Duration batch_interval_min = 2 * default_edge_poll_interval - 1ms;
 
   /// Returns false if the batch is full.
   [[nodiscard]] bool try_add_command(const Command& command) {
@@ -22,23 +22,20 @@ class CommandBatcher {
     return true;
   }
 
-  /// Returns true once per tick, at the last poll from which a batch reaches the leader before the seal.
-  [[nodiscard]] bool advance_tick(TimePoint now, const TickClock& clock, Duration path_delay) {
-    const Tick tick = count_ticks(clock.read(now + path_delay + forwarding_time + poll_interval_).tick_time);
-    return std::exchange(tick_, tick) != tick;
+  /// Returns no commands within batch_interval_min of the previous batch.
+  [[nodiscard]] Bytes take_batch(TimePoint now) {
+    if (commands_.empty() || now - batch_time_ < batch_interval_min) {
+      return {};
+    }
+    batch_time_ = now;
+    return std::exchange(commands_, {});
   }
-
-  [[nodiscard]] Bytes take_batch() { return std::exchange(commands_, {}); }
 
  private:
   static constexpr std::size_t batch_size_max = 1U << 20U;
-  /// From the feed node to the leader.
-  static constexpr Duration forwarding_time = 3ms;
 
-  Duration poll_interval_;
   Bytes commands_;
-  /// The tick at whose seal the last batch was aimed.
-  Tick tick_ = 0;
+  TimePoint batch_time_ = distant_past;
 };
 
 }  // namespace twinrender

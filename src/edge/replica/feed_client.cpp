@@ -12,8 +12,7 @@ FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& pr
       connections_(settings.feed_node_count + (settings.feed_node_ids.empty() ? 0 : spare_feed_node_count)),
       cluster_choice_(settings.feed_node_count),
       spare_nodes_(settings.feed_node_ids, settings.boot_id),
-      selector_(connections_, timing_, settings.preferred_feed_index, extend_hash(0, settings.boot_id) >> 1U),
-      commands_(settings.poll_interval) {
+      selector_(connections_, timing_, settings.preferred_feed_index, extend_hash(0, settings.boot_id) >> 1U) {
   check_invariant(settings.preferred_feed_index < settings.feed_node_count,
                   "preferred_feed_index={} must be below feed_node_count={}", settings.preferred_feed_index,
                   settings.feed_node_count);
@@ -154,10 +153,7 @@ void FeedClient::poll(TimePoint now) {
 
 void FeedClient::send_requests(TimePoint now) {
   const std::optional<ConnectionId> command_target_id = selector_.choose_command_target(now);
-  const bool are_commands_due =
-      !selector_.is_active_healthy(now) || get_clock().get_epoch() == 0 ||
-      commands_.advance_tick(now, get_clock(), connections_[*command_target_id]->get_path_delay());
-  const Bytes batch = are_commands_due ? commands_.take_batch() : Bytes{};
+  const Bytes batch = commands_.take_batch(now);
   const Duration ping_interval = selector_.get_ping_interval(now);
   for (ConnectionId id = 0; id < connections_.size(); ++id) {
     const ByteView commands = command_target_id == id ? ByteView(batch) : ByteView{};

@@ -17,7 +17,6 @@ struct FeedClientSettings {
   std::size_t preferred_feed_index = 0;
   /// Corrupts replica bytes that the bundled game does not render, for tests of the state hash.
   bool should_corrupt_hidden_state = false;
-  Duration poll_interval = default_edge_poll_interval;
   /// The node id of each configured feed node. If it is empty, the edge uses no other members.
   std::vector<std::uint64_t> feed_node_ids;
 };
@@ -54,7 +53,7 @@ class FeedClient {
   void handle_disconnect(TimePoint now, ConnectionId connection_id);
   void handle_message(TimePoint now, ConnectionId connection_id, ByteView message);
 
-  /// Queues command until the last poll() from which it reaches the leader before the next seal. It may be lost.
+  /// Queues command for the next batch. It may be lost.
   void submit_command(const Command& command);
   /// Sends the commands that are due in one message and runs the timers. The host calls it every 5 ms or more often.
   void poll(TimePoint now);
