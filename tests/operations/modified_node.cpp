@@ -10,6 +10,7 @@
 
 #include "creatures/creatures_game.h"
 #include "creatures/entities.h"
+#include "simulator/forwarding_game.h"
 #include "twinrender/command_line.h"
 
 namespace twinrender {
@@ -67,31 +68,21 @@ class DeclaredBonusRules final : public BonusRules {
   }
 };
 
-class BonusGame final : public Game {
+class BonusGame final : public ForwardingGame {
  public:
-  [[nodiscard]] const GameProfile& get_profile() const override { return base_->get_profile(); }
+  using ForwardingGame::ForwardingGame;
+
   [[nodiscard]] const GameLogic& get_logic() const override {
     if (mode_ == "declared") {
       return declared_rules_;
     }
-    return mode_ == "undeclared" ? bonus_rules_ : base_->get_logic();
+    return mode_ == "undeclared" ? bonus_rules_ : get_game().get_logic();
   }
-  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
-    return base_->create_renderer(settings);
-  }
-  [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
-    return base_->create_codec(name);
-  }
-  [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
-    return base_->encode_move(position, velocity);
-  }
-  [[nodiscard]] Bytes encode_tap(const ViewPose& pose) const override { return base_->encode_tap(pose); }
 
  private:
   std::string mode_ = get_variable("TEST_RULES");
-  std::unique_ptr<Game> base_ = create_creatures_game();
-  BonusRules bonus_rules_{base_->get_logic()};
-  DeclaredBonusRules declared_rules_{base_->get_logic()};
+  BonusRules bonus_rules_{get_game().get_logic()};
+  DeclaredBonusRules declared_rules_{get_game().get_logic()};
 };
 
 }  // namespace
@@ -117,5 +108,5 @@ std::chrono::system_clock::time_point std::chrono::system_clock::now() noexcept 
 }
 
 int main(int argc, char** argv) {
-  return twinrender::run_command_line(argc, argv, twinrender::BonusGame());
+  return twinrender::run_command_line(argc, argv, twinrender::BonusGame(*twinrender::create_creatures_game()));
 }

@@ -2,13 +2,16 @@
 
 #include <functional>
 
+#include "simulator/forwarding_game.h"
 #include "simulator/tiny_game.h"
 
 namespace twinrender {
 
 /// The tiny game, with a profile and hooks that a test may change.
-class ModifiedGame final : public Game, private GameLogic {
+class ModifiedGame final : public ForwardingGame, private GameLogic {
  public:
+  ModifiedGame() : ForwardingGame(get_tiny_game()) {}
+
   GameProfile profile = get_tiny_game().get_profile();
   /// Runs after each input.
   std::function<void(World&, SessionId)> input_hook = [](World&, SessionId) {};
@@ -18,15 +21,8 @@ class ModifiedGame final : public Game, private GameLogic {
   [[nodiscard]] const GameProfile& get_profile() const override { return profile; }
   [[nodiscard]] const GameLogic& get_logic() const override { return *this; }
   [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
-    return std::make_unique<HookedRenderer>(*this, base_.create_renderer(settings));
+    return std::make_unique<HookedRenderer>(*this, get_game().create_renderer(settings));
   }
-  [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
-    return base_.create_codec(name);
-  }
-  [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
-    return base_.encode_move(position, velocity);
-  }
-  [[nodiscard]] Bytes encode_tap(const ViewPose& pose) const override { return base_.encode_tap(pose); }
 
  private:
   struct HookedRenderer final : Renderer {
@@ -45,16 +41,14 @@ class ModifiedGame final : public Game, private GameLogic {
   };
 
   Entity open_session(World& world, api::SessionId session_id, ByteView join_payload) const override {
-    return base_.get_logic().open_session(world, session_id, join_payload);
+    return get_game().get_logic().open_session(world, session_id, join_payload);
   }
   void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
-    base_.get_logic().apply_input(world, session_id, payload);
+    get_game().get_logic().apply_input(world, session_id, payload);
     input_hook(world, session_id);
   }
-  void handle_timer(World& world, EntityId id) const override { base_.get_logic().handle_timer(world, id); }
+  void handle_timer(World& world, EntityId id) const override { get_game().get_logic().handle_timer(world, id); }
   void close_session(World& /*world*/, api::SessionId /*session_id*/) const override {}
-
-  const Game& base_ = get_tiny_game();
 };
 
 }  // namespace twinrender

@@ -1,5 +1,6 @@
 // Video from the edge's renderer to the client's display, in the simulator.
 #include "radios/radio_fixture.h"
+#include "simulator/forwarding_game.h"
 #include "support/creatures_fixture.h"
 
 namespace twinrender {
@@ -13,20 +14,16 @@ Scenario create_video_riders(std::size_t player_count, std::string codec_name) {
 }
 
 /// The creatures, with one wrong bit in every 100th decoded picture.
-class MiscodedGame final : public Game {
+class MiscodedGame final : public ForwardingGame {
  public:
-  [[nodiscard]] const GameProfile& get_profile() const override { return base_.get_profile(); }
-  [[nodiscard]] const GameLogic& get_logic() const override { return base_.get_logic(); }
-  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
-    return base_.create_renderer(settings);
-  }
+  MiscodedGame() : ForwardingGame(get_creatures_game()) {}
+
   [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
-    return std::make_unique<FaultyCodec>(base_.create_codec(name));
+    return std::make_unique<FaultyCodec>(get_game().create_codec(name));
   }
-  [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
-    return base_.encode_move(position, velocity);
+  [[nodiscard]] std::unique_ptr<StreamCodec> create_stream_codec(const std::string& /*name*/) const override {
+    return nullptr;
   }
-  [[nodiscard]] Bytes encode_tap(const ViewPose& pose) const override { return base_.encode_tap(pose); }
 
  private:
   struct FaultyCodec final : FrameCodec {
@@ -43,8 +40,6 @@ class MiscodedGame final : public Game {
     std::unique_ptr<FrameCodec> base;
     int frame_count = 0;
   };
-
-  const Game& base_ = get_creatures_game();
 };
 
 TEST(FrameVerification, detects_one_wrong_bit) {
