@@ -178,7 +178,7 @@ TEST_F(GeneratorTest, faults_cover_every_action_and_target_and_heal_in_between) 
   EXPECT_EQ(actions.size(), fault_action_names.size());
   EXPECT_EQ(targets.size(), fault_role_names.size() + 2);
   EXPECT_THAT([&] { generate_and_load({.preset = Preset::faults, .duration_s = 30}); },
-              throws_input_error("--duration is 30; the faults preset needs at least 111"));
+              throws_input_error("--duration is 30; the faults preset needs at least 118"));
 }
 
 TEST_F(GeneratorTest, uses_the_real_sites_along_the_real_routes) {

@@ -75,10 +75,11 @@ std::string format_fault(const Scenario& scenario, const Fault& fault) {
   } else {
     target = std::ranges::find(fault_role_names, fault.target, &decltype(fault_role_names)::value_type::second)->first;
   }
-  return fmt::format("\n[[faults]]\nat_s = {}\naction = {:?}\ntarget = {:?}\nduration_s = {}\n{}",
+  return fmt::format("\n[[faults]]\nat_s = {}\naction = {:?}\ntarget = {:?}\nduration_s = {}\n{}{}",
                      round_thousandths(fault.at_s), get_enum_name(fault_action_names, fault.action), target,
                      fault.duration_s.value(),
-                     fault.feed_kbit_per_s > 0 ? fmt::format("feed_kbit_per_s = {}\n", fault.feed_kbit_per_s) : "");
+                     fault.feed_kbit_per_s > 0 ? fmt::format("feed_kbit_per_s = {}\n", fault.feed_kbit_per_s) : "",
+                     fault.cpu_percent > 0 ? fmt::format("cpu_percent = {}\n", fault.cpu_percent) : "");
 }
 
 void write_settings(const Scenario& scenario, const std::filesystem::path& path) {

@@ -32,6 +32,7 @@ constexpr auto fault_sequence = std::to_array<std::pair<FaultAction, FaultTarget
     {FaultAction::throttle_feed, FaultTarget::edge_site},
     {FaultAction::restart, FaultTarget::logic_node},
     {FaultAction::pause, FaultTarget::edge_site},
+    {FaultAction::limit_cpu, FaultTarget::edge_site},
     {FaultAction::kill, FaultTarget::logic_all},
 });
 
@@ -106,6 +107,7 @@ Scenario generate_faults(const GeneratorOptions& options) {
         .target_index = target == FaultTarget::edge_site ? site_fault_count++ % scenario.sites.size() : 0,
         .duration_s = fault_length_s,
         .feed_kbit_per_s = action == FaultAction::throttle_feed ? 64.0 : 0.0,
+        .cpu_percent = action == FaultAction::limit_cpu ? 75.0 : 0.0,
     });
   }
   return scenario;
