@@ -1,5 +1,6 @@
 #include "history/history_replay.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
@@ -9,6 +10,14 @@
 
 namespace twinrender {
 namespace {
+
+/// Returns NAME for a path that ends in TABLE-NAME-THREAD.csv, and otherwise an empty string.
+std::string get_load_generator_name(const std::filesystem::path& path) {
+  const std::string stem = path.stem();
+  const std::size_t first_dash_index = stem.find('-');
+  const std::size_t last_dash_index = stem.rfind('-');
+  return first_dash_index < last_dash_index ? stem.substr(0, last_dash_index).substr(first_dash_index + 1) : "";
+}
 
 /// Feeds the players' tables to a sink, one file at a time.
 class TableReplayer {
@@ -35,16 +44,20 @@ class TableReplayer {
     }
   }
 
-  void replay_frames(CsvReader reader) {
+  /// Returns the indexes of the file's players.
+  absl::flat_hash_set<std::size_t> replay_frames(CsvReader reader) {
     const auto [player_id, display_us, received_us, pose_us, tick, state_tick, site_id, epoch, sequence, digest] =
         get_columns(reader, "player_id", "display_us", "received_us", "pose_us", "tick", "state_tick", "site_id",
                     "stream_epoch", "input_sequence", "input_digest");
     const std::optional<std::size_t> decoded_us = reader.find_column("decoded_us");
     const std::optional<std::size_t> view_error_deg = reader.find_column("view_error_deg");
     const std::optional<std::size_t> gap_cause = reader.find_column("gap_cause");
+    absl::flat_hash_set<std::size_t> player_indexes;
     while (reader.read_row()) {
+      const std::size_t player_index = get_player_index(reader, player_id);
+      player_indexes.insert(player_index);
       sink_.record_frame(
-          get_player_index(reader, player_id),
+          player_index,
           {get_time_us(reader, display_us), get_time_us(reader, received_us), get_time_us(reader, pose_us),
            reader.get_number<api::Tick>(tick), reader.get_number<api::Tick>(state_tick), reader.get_text(site_id),
            reader.get_number<api::StreamEpoch>(epoch), reader.get_number<api::InputSequence>(sequence),
@@ -54,6 +67,7 @@ class TableReplayer {
                ? std::optional(get_enum<FreezeCause>(reader, *gap_cause, freeze_cause_names))
                : std::nullopt});
     }
+    return player_indexes;
   }
 
   void replay_handovers(CsvReader reader) {
@@ -134,8 +148,11 @@ Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesy
   for (const std::filesystem::path& path : list_table("inputs")) {
     replayer.replay_inputs(CsvReader(path));
   }
+  std::vector<std::string> load_generator_names(scenario.players.size());
   for (const std::filesystem::path& path : list_table("frames")) {
-    replayer.replay_frames(CsvReader(path));
+    for (const std::size_t player_index : replayer.replay_frames(CsvReader(path))) {
+      load_generator_names[player_index] = get_load_generator_name(path);
+    }
   }
   for (const std::filesystem::path& path : list_table("handovers")) {
     replayer.replay_handovers(CsvReader(path));
@@ -163,6 +180,9 @@ Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesy
     std::ranges::move(read_site_loads(path), std::back_inserter(site_loads));
   }
   HistorySummary summary = checker.finish();
+  for (PlayerSummary& player : summary.players) {
+    player.load_generator_name = load_generator_names[player.player_index];
+  }
   summary.violations.merge(missing_tables);
   return evaluate_history(scenario, summary, faults, site_loads);
 }
