@@ -36,6 +36,7 @@ class NoisyPlayer {
   SeededRandom random_;
   SiteSelector selector_{SelectionPolicy::predictive,
                          std::make_shared<SiteList>(SiteList{{"s1", projection.unproject({0, 0})},
+                                                             {"s1-sibling", projection.unproject({0, 0})},
                                                              {"s2", projection.unproject({2 * boundary_east_m, 0})}}),
                          1};
 
@@ -88,6 +89,15 @@ TEST(StallPrior, own_clean_history_outweighs_the_radios_of_other_sessions) {
   EXPECT_EQ(player.move(0, 0, 2s), 0ms);
   player.prior.record_gap(player.now, 60ms);
   EXPECT_EQ(player.move(0, 0, 1s), 70ms);
+}
+
+TEST(StallPrior, clean_history_outlasts_only_a_sibling_handover) {
+  NoisyPlayer player(1);
+  player.prior.set_site_stalls("s1-sibling", {.radio_gap_ms = 70});
+  player.prior.set_site_stalls("s2", {.radio_gap_ms = 70});
+  std::ignore = player.move(0, 0, 11s);
+  EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1-sibling"), 0ms);
+  EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s2"), 70ms);
 }
 
 TEST(StallPrior, history_is_clean_only_without_a_similar_gap_recently_or_nearby) {

@@ -39,8 +39,10 @@ SiteStalls StallPrior::get_site_stalls(std::string_view site_id) const {
 Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::string_view site_id,
                                       std::string_view other_site_id) {
   if (site_id != serving_site_id_) {
-    serving_site_id_ = site_id;
-    clean_start_time_ = now;
+    const std::string previous_site_id = std::exchange(serving_site_id_, site_id);
+    if (!selector_.are_siblings(previous_site_id, serving_site_id_)) {
+      clean_start_time_ = now;
+    }
   }
   typical_gap_ms_ = 0;
   if (sites_.empty() && hotspots_.empty()) {

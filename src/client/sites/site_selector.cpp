@@ -299,6 +299,12 @@ const SiteDescriptor* SiteSelector::find_server(const std::string& server_id) co
   return server != sites_->end() ? &*server : nullptr;
 }
 
+bool SiteSelector::are_siblings(const std::string& server_id, const std::string& other_server_id) const {
+  const SiteDescriptor* server = find_server(server_id);
+  const SiteDescriptor* other_server = find_server(other_server_id);
+  return server != nullptr && other_server != nullptr && server->position == other_server->position;
+}
+
 ServerRecord* SiteSelector::touch_record(const std::string& server_id) {
   const SiteDescriptor* server = find_server(server_id);
   return server != nullptr ? &history_.touch_record(*server) : nullptr;

@@ -81,6 +81,8 @@ class SiteSelector {
   /// Returns a site's servers in the order in which to probe them: by compute_server_rank(), but those last that are
   /// known to be slow or unavailable.
   [[nodiscard]] SiteList rank_servers(TimePoint now, GeoPosition site_position, SessionId session_id) const;
+  /// True if both servers are known and belong to one site.
+  [[nodiscard]] bool are_siblings(const std::string& server_id, const std::string& other_server_id) const;
   /// False for the serving server, and for one that has refused or has a penalty.
   [[nodiscard]] bool can_be_destination(TimePoint now, const std::string& server_id) const;
   [[nodiscard]] bool has_unavailable_server(TimePoint now, GeoPosition site_position) const {
