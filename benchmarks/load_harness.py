@@ -42,6 +42,9 @@ class PlayerGroup:
     first_tap_s: float = 0
     taps_per_s: float = 1
     extra_toml: str = ""
+    leave_s: int | None = None
+    site_index: int | None = None
+    """Puts all of them at this site."""
 
 
 def get_latitude(site_index: int) -> float:
@@ -110,7 +113,8 @@ class LoadCluster:
         taps = ["player_id,start_s,end_s,taps_per_s"]
         for index in range(group.player_count):
             join_s = group.join_s + generator.random() * group.join_spread_s
-            position = (f"{get_latitude(index % len(self.edges)) + generator.uniform(-3e-4, 3e-4):.6f},"
+            site_index = index % len(self.edges) if group.site_index is None else group.site_index
+            position = (f"{get_latitude(site_index) + generator.uniform(-3e-4, 3e-4):.6f},"
                         f"{LONGITUDE + generator.uniform(-4e-4, 4e-4):.6f}")
             waypoints += [f"{group.name}{index},{time_s:.3f},{position}" for time_s in (join_s, duration_s)]
             taps.append(f"{group.name}{index},{max(join_s, group.first_tap_s):.3f},{duration_s},{group.taps_per_s}")
@@ -122,7 +126,7 @@ class LoadCluster:
 
     def start_players(self, groups: Sequence[PlayerGroup], duration_s: int) -> None:
         for group in groups:
-            self.write_scenario(group, duration_s)
+            self.write_scenario(group, group.leave_s or duration_s)
         self.start_unix_s = time.time() + 1
         self.generators = [self.start_node(group.name, group.cores, "loadgen", "--scenario", f"{group.name}.toml",
                                            "--output", group.name, "--name", group.name, "--history", "--threads",

@@ -64,6 +64,15 @@ TEST_F(SimilarityGateTest, a_lossy_pair_without_signatures_continues_a_run_but_d
   EXPECT_TRUE(gate.is_open(tick));
 }
 
+TEST_F(SimilarityGateTest, a_source_frame_of_an_older_state_neither_counts_nor_opens_nor_restarts) {
+  compare_ticks(6);
+  compare_ticks(1, [](FrameHeader& header, Bytes&) { header.state_tick += 1; });
+  EXPECT_FALSE(gate.is_open(tick));
+  compare_ticks(1);
+  EXPECT_TRUE(gate.is_open(tick));
+  EXPECT_EQ(gate.get_match_count(), 7U);
+}
+
 TEST_F(SimilarityGateTest, another_pose_state_tick_or_image_restarts_the_count) {
   const std::array<std::function<void(FrameHeader&, Bytes&)>, 3> changes{
       [](FrameHeader& header, Bytes&) { header.pose.pose.yaw = 1; },

@@ -61,10 +61,13 @@ TEST_P(PlayoutCodec, bridges_bursts_of_packets_on_a_long_path) {
 
 TEST_P(PlayoutCodec, bridges_bursts_in_time_on_a_long_path) {
   // These lengths have no upper bound, so some exceed any budget. Without one, 3% of the refreshes are missed.
-  Scenario scenario = create_warm_ride({.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20});
-  EXPECT_LE(run_with_codec(scenario).get_figure("missed_refreshes_percent"), 0.2);
-  // With these, the shares rest on enough bursts, and handovers are as frequent as in a rush hour.
-  add_players(scenario, 6 * rider_count, 0, 0);
+  const LinkParameters link{.base_delay_ms = 12, .loss_percent = 2, .loss_burst_ms = 20};
+  EXPECT_LE(run_with_codec(create_warm_ride(link)).get_figure("missed_refreshes_percent"), 0.2);
+  // The guards are defined for a rush hour, with its warm-up and its share of the time near a handover.
+  Scenario scenario = create_riders(rider_count / 2, 4);
+  scenario.warmup_s = 20;
+  scenario.link = link;
+  add_players(scenario, 3 * rider_count, 0, 0);
   const Evaluation evaluation = run_with_codec(scenario);
   EXPECT_EQ(evaluation.get_figure("handover_count"), rider_count);
   expect_guards_of_codec_passed(evaluation);

@@ -32,11 +32,11 @@ class Stability : public testing::Test {
   }
 
   void start_cluster() {
-    const auto disable_admission = [](std::size_t /*index*/, EdgeSettings& settings) {
-      settings.is_admission_enabled = false;
+    const auto configure_edge = [this](std::size_t /*index*/, EdgeSettings& settings) {
+      settings.is_admission_enabled = is_admission_enabled;
     };
     cluster.emplace(scenario, get_creatures_game(),
-                    ClusterOptions{.state_check_interval = 60, .configure_edge = disable_admission, .history = &log});
+                    ClusterOptions{.state_check_interval = 60, .configure_edge = configure_edge, .history = &log});
     get_edge().set_cpu_share(cpu_share);
   }
 
@@ -82,6 +82,7 @@ class Stability : public testing::Test {
   }
 
   Scenario scenario = create_street(1, trigger_end_s + 18);
+  bool is_admission_enabled = false;
   FrameLog log;
   std::optional<SimulatedCluster> cluster;
 };
@@ -123,6 +124,26 @@ TEST_F(Stability, recovers_from_stalled_clients) {
       player->stall(300ms);
     }
   });
+}
+
+TEST_F(Stability, twice_the_capacity_keeps_the_goodput) {
+  const auto measure_overload = [&](std::size_t player_count) {
+    scenario = create_street(1, 10);
+    scenario.link = {};
+    add_visitors(player_count, 30, 0, scenario.duration_s, 1);
+    cluster.reset();
+    log = {};
+    start_cluster();
+    const EdgeLoad load = measure_load(5, scenario.duration_s - 0.1);
+    return load;
+  };
+  for (const bool is_enabled : {true}) {
+    is_admission_enabled = is_enabled;
+    const EdgeLoad peak = measure_overload(resident_count * 5 / 4);
+    const EdgeLoad overload = measure_overload(resident_count * 5 / 2);
+    EXPECT_GE(overload.frames_per_s, 0.95 * peak.frames_per_s) << is_enabled;
+    EXPECT_LE(overload.bytes_per_frame, 1.05 * peak.bytes_per_frame) << is_enabled;
+  }
 }
 
 }  // namespace

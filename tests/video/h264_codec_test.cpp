@@ -13,6 +13,29 @@ double get_mean_error(ByteView first, ByteView second) {
   return sum / first.size();
 }
 
+TEST(H264Codec, a_cut_after_a_still_scene_takes_no_more_than_a_first_keyframe) {
+  constexpr FrameFormat format{320, 176};
+  const auto draw_scene = [&](unsigned seed) {
+    Bytes frame(format.get_frame_size(), 128);
+    for (unsigned index = 0; index < format.get_luma_size(); ++index) {
+      const unsigned cell = index % format.width / 5 * 7919 + index / format.width / 5 * 104729 + seed;
+      frame[index] = static_cast<std::uint8_t>(60 + (cell * cell >> 7U) % 120);
+    }
+    return frame;
+  };
+  const Bytes still_scene = draw_scene(1);
+  const Bytes next_scene = draw_scene(12345);
+  const auto measure_cut_size = [&](Tick still_frame_count) {
+    VideoStream stream("h264", format);
+    Tick tick = 1;
+    for (; tick <= still_frame_count; ++tick) {
+      stream.transmit_frame({.tick = tick, .frame = still_scene, .control = {750}});
+    }
+    return stream.transmit_frame({.tick = tick, .frame = next_scene, .control = {750}}).encoded.size();
+  };
+  EXPECT_LE(measure_cut_size(120), measure_cut_size(0));
+}
+
 TEST(H264Codec, follows_a_changing_bitrate) {
   const VideoClip clip = render_clip(1, tram, 60, 2);
   VideoStream stream("h264", clip.format);

@@ -12,7 +12,8 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
   ComparisonResult result;
   if (source.header.state_tick != twin.header.state_tick || source.header.pose.pose != twin.header.pose.pose) {
     // A stall of the source explains the difference. One that stalls every few ticks could otherwise never be left.
-    result.is_match = source.header.edge_delay_ms * 1ms > tick_period;
+    result.is_match =
+        source.header.edge_delay_ms * 1ms > tick_period || source.header.state_tick < twin.header.state_tick;
     return result;
   }
   const auto* lossy_thresholds = std::get_if<SignatureThresholds>(&settings.thresholds);

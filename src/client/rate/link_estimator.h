@@ -38,7 +38,9 @@ struct LinkEstimate {
   double frame_size_max = 0;
   double data_shard_count = 1;
 
-  [[nodiscard]] bool has_long_bursts() const { return has_loss_bursts && mean_burst_length >= 2; }
+  [[nodiscard]] bool has_long_bursts() const {
+    return has_loss_bursts && mean_burst_length >= (has_frequent_bursts ? 1.5 : 2);
+  }
   [[nodiscard]] bool is_congested() const { return queue_time > Duration{}; }
 };
 

@@ -19,7 +19,12 @@ constexpr std::size_t long_term_count = 2;
 constexpr unsigned long_term_interval_frame_count = 6;
 /// OpenH264 marks no long-term reference in a frame that starts a chain, so only a reported loss ends a chain sooner.
 constexpr Tick chain_tick_count_min = 3;
+constexpr int finest_quantizer = 12;
 constexpr int quantizer_max = 51;
+/// An overflow raises the least quantizer, until the encoder is reopened this much later.
+constexpr Tick coarse_tick_count = 5 * ticks_per_second;
+/// A frame is too large if fewer than this many fit into a second of the bitrate.
+constexpr int large_frames_per_s = 10;
 constexpr std::uint32_t bitrate_kbit_per_s_min = 10;
 constexpr std::uint32_t bitrate_kbit_per_s_max = 200'000;
 
@@ -76,16 +81,22 @@ class H264Encoder final : public StreamEncoder {
 
   EncodedFrame encode(const EncoderInput& input, MutableByteView encoded) override {
     set_bitrate(1000 * std::clamp(input.control.bitrate_kbit_per_s, bitrate_kbit_per_s_min, bitrate_kbit_per_s_max));
+    if (quantizer_min_ > finest_quantizer && input.tick >= overflow_tick_ + coarse_tick_count) {
+      quantizer_min_ = finest_quantizer;
+      open_encoder();
+    }
     report_marking();
     const bool starts_chain = request_reference(input.control);
     SSourcePicture picture = describe_picture(input.frame);
     picture.uiTimeStamp = input.tick * 1000 / ticks_per_second;
-    SFrameBSInfo output{};
-    // A frame that overflows OpenH264's output buffer, as noise at a fine quantizer does, closes the encoder.
-    for (int result = 0; (result = encoder_->EncodeFrame(&picture, &output)) != 0; open_encoder()) {
-      check_result(quantizer_min_ == quantizer_max ? result : 0, "EncodeFrame");
-      quantizer_min_ = std::min(quantizer_min_ + 6, quantizer_max);
+    SFrameBSInfo output = encode_picture(picture, input.tick);
+    // After a still scene the quantizer is at its finest, and a new encoder takes far less for a cut.
+    if (output.iFrameSizeInBytes > std::max(bitrate_ / 8 / large_frames_per_s, keyframe_size_ * 3 / 2) &&
+        output.eFrameType != videoFrameTypeIDR) {
+      open_encoder();
+      output = encode_picture(picture, input.tick);
     }
+    keyframe_size_ = output.eFrameType == videoFrameTypeIDR ? output.iFrameSizeInBytes : keyframe_size_;
 
     std::size_t size = 0;
     std::optional<SliceHeader> header;
@@ -120,8 +131,20 @@ class H264Encoder final : public StreamEncoder {
     ISVCEncoder* encoder = nullptr;
     check_result(WelsCreateSVCEncoder(&encoder), "WelsCreateSVCEncoder");
     encoder_.reset(encoder);
+    pending_marking_.reset();
     set_option(ENCODER_OPTION_TRACE_LEVEL, int{WELS_LOG_QUIET});
     configure_encoder(*encoder_, format_, bitrate_, quantizer_min_);
+  }
+
+  SFrameBSInfo encode_picture(const SSourcePicture& picture, Tick tick) {
+    SFrameBSInfo output{};
+    // A frame that overflows OpenH264's output buffer, as noise at a fine quantizer does, closes the encoder.
+    for (int result = 0; (result = encoder_->EncodeFrame(&picture, &output)) != 0; open_encoder()) {
+      check_result(quantizer_min_ == quantizer_max ? result : 0, "EncodeFrame");
+      quantizer_min_ = std::min(quantizer_min_ + 6, quantizer_max);
+      overflow_tick_ = tick;
+    }
+    return output;
   }
 
   void set_bitrate(int bitrate) {
@@ -209,7 +232,9 @@ class H264Encoder final : public StreamEncoder {
   Bytes stacked_frame_;
   std::unique_ptr<ISVCEncoder, decltype(&WelsDestroySVCEncoder)> encoder_{nullptr, WelsDestroySVCEncoder};
   int bitrate_ = 0;  ///< In bit/s.
-  int quantizer_min_ = 12;
+  int quantizer_min_ = finest_quantizer;
+  Tick overflow_tick_ = 0;
+  int keyframe_size_ = 0;
   SliceHeaderReader header_reader_;
   ChainState chain_;
   std::uint32_t idr_picture_id_ = 0;
