@@ -32,6 +32,10 @@ class SceneRenderer final : public Renderer {
          byte += cache_line_size) {
       __builtin_prefetch(byte);
     }
+    // One line of each page, for its address translation.
+    for (std::size_t part_count = 1; part_count <= 3; ++part_count) {
+      __builtin_prefetch(&history_.padded_samples[part_count * history_.padded_samples.size() / 3 - 1]);
+    }
   }
 
   void render(const Scene& scene, MutableByteView frame) override {

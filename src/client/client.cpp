@@ -123,8 +123,9 @@ bool Client::set_credentials(const SessionCredentials& credentials) {
 
 void Client::prefetch_state() const {
   const Implementation& client = *implementation_;
+  prefetch_pages(std::span(&client, 1));
   const Stream* stream = client.attempts.get_source();
-  __builtin_prefetch(stream);
+  prefetch_pages(std::span(stream, stream != nullptr ? 1 : 0));
   prefetch_span(
       std::span(reinterpret_cast<const std::byte*>(&client), reinterpret_cast<const std::byte*>(&client.requester)));
   if (stream != nullptr) {

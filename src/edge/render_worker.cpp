@@ -17,6 +17,17 @@ constexpr Duration handover_priority = 50ms;
 /// A session with a lowered frame rate yields by this much, so that the others stay unaffected by an overload.
 constexpr Duration rate_limited_priority = -20ms;
 
+/// Separate loops, so that the cache misses of one step overlap.
+void prefetch_instances(std::span<const RenderInstance* const> instances) {
+  for (const RenderInstance* instance : instances) {
+    prefetch_pages(std::span(instance, 1));
+  }
+  for (const RenderInstance* instance : instances) {
+    prefetch_object(*instance);
+  }
+  std::ranges::for_each(instances, &RenderInstance::prefetch_record);
+}
+
 }  // namespace
 
 RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const SecretKey& cookie_secret,
@@ -80,7 +91,6 @@ void RenderWorker::remove_instance(std::size_t index) {
 void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const {
   prefetch_span(std::span(instances_));
   prefetch_span(std::span(pending_frames_));
-  // Separate loops, so that the cache misses of one step overlap.
   absl::InlinedVector<Key, 32> keys;
   for (const ByteView datagram : datagrams) {
     if (const std::optional<DatagramHeader> header = parse_datagram_header(datagram)) {
@@ -90,10 +100,10 @@ void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const
   absl::InlinedVector<const RenderInstance*, 32> receivers;
   for (const Key& key : keys) {
     if (const auto entry = indexes_.find(key); entry != indexes_.end()) {
-      prefetch_object(*receivers.emplace_back(instances_[entry->second].get()));
+      receivers.push_back(instances_[entry->second].get());
     }
   }
-  std::ranges::for_each(receivers, &RenderInstance::prefetch_record);
+  prefetch_instances(receivers);
   if (!context_.view->versions.empty()) {
     context_.view->versions.back()->preload_state(receivers.size());
   }
@@ -136,15 +146,15 @@ void RenderWorker::collect_due_frames(TimePoint now) {
 }
 
 void RenderWorker::run_due_frames(TimePoint now, std::size_t frame_count) {
-  // The next two instances load while one renders, also across calls.
-  const std::size_t sorted_count = std::min(due_frames_.size(), frame_count + 2);
-  std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(sorted_count));
+  std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(frame_count));
+  absl::InlinedVector<const RenderInstance*, 64> batch;
+  for (const auto& [deadline, index] : std::span(due_frames_).first(frame_count)) {
+    batch.push_back(instances_[index].get());
+  }
+  prefetch_instances(batch);
   for (std::size_t position = 0; position < frame_count; ++position) {
-    if (position + 2 < sorted_count) {
-      prefetch_object(*instances_[due_frames_[position + 2].second]);
-    }
-    if (position + 1 < sorted_count) {
-      instances_[due_frames_[position + 1].second]->prefetch_frame_state();
+    if (position + 1 < frame_count) {
+      batch[position + 1]->prefetch_frame_state();
     }
     const std::size_t index = due_frames_[position].second;
     const Tick tick = pending_frames_[index].tick;

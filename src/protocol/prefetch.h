@@ -2,6 +2,7 @@
 // overlaps the misses that would otherwise occur one after another. See journal/edge-speed.md.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "protocol/aligned_bytes.h"
@@ -17,6 +18,20 @@ template <typename Element>
   const auto* bytes = reinterpret_cast<const volatile char*>(elements.data());
   for (std::size_t offset = 0; offset < elements.size_bytes(); offset += cache_line_size) {
     static_cast<void>(bytes[offset]);
+  }
+}
+
+/// Starts the address translation of each page of elements. In a virtual machine one takes longer than a cache miss,
+/// and only those overlap that start together.
+template <typename Element>
+[[gnu::always_inline]] inline void prefetch_pages(std::span<Element> elements) {
+  constexpr std::size_t page_size = 4096;
+  const auto bytes = std::as_bytes(elements).first(std::min(elements.size_bytes(), 8 * page_size));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += page_size) {
+    __builtin_prefetch(&bytes[offset]);
+  }
+  if (!bytes.empty()) {
+    __builtin_prefetch(&bytes.back());
   }
 }
 

@@ -14,6 +14,7 @@ struct ReferenceFrame {
 };
 
 [[gnu::always_inline]] inline void prefetch_frames(const ReferenceFrame* reference, const ReferenceFrame& retained) {
+  prefetch_pages(ByteView(retained.samples));
   if (reference != nullptr && reference != &retained) {
     prefetch_span(ByteView(reference->samples));
   }
@@ -49,6 +50,7 @@ class InterEncoder final : public StreamEncoder {
 
   void prefetch() const override {
     prefetch_object(*this);
+    prefetch_pages(previous_samples_);
     coder_.set_next_reference(previous_samples_);
   }
 
