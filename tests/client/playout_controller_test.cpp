@@ -195,6 +195,8 @@ TEST_F(Playout, a_busy_edge_gets_no_work_for_past_losses) {
     EXPECT_NE(protection.should_repeat_inputs, is_edge_busy);
     EXPECT_NE(protection.should_repeat_requests, is_edge_busy);
   }
+  conditions.link.time_since_loss = 100ms;
+  EXPECT_GE(run_for({}).protection.parity_count, 2);
 }
 
 TEST_F(Playout, the_budget_bounds_lead_and_state_lag) {

@@ -31,6 +31,16 @@ TEST_P(IndependentLoss, freezes_no_handover_when_it_starts_suddenly) {
   expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 60);
 }
 
+TEST_P(IndependentLoss, is_repaired_at_edges_that_stall_briefly) {
+  Scenario scenario = create_riders(40);
+  scenario.link.loss_percent = GetParam();
+  scenario.warmup_s = 2;
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    scenario.node_stalls.push_back({FaultTarget::edge_site, index, 0.5, 10, 2, 0.015});
+  }
+  EXPECT_LE(run_scenario(scenario, get_creatures_game()).get_figure("missed_refreshes_percent"), 0.05);
+}
+
 INSTANTIATE_TEST_SUITE_P(Percent, IndependentLoss, testing::Values(1, 2, 5));
 
 TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {

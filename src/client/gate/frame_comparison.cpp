@@ -26,7 +26,7 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
     result.scores = {scores.mean_luma_difference, scores.cell_luma_difference_max, scores.cell_chroma_difference_max};
     result.is_match = scores.meets_thresholds(*lossy_thresholds);
   } else {
-    result.is_match = true;
+    result.is_match = source.signature.empty() || twin.signature.empty();
   }
   if (result.is_match && should_prepare_transition) {
     const bool is_lossy = lossy_thresholds != nullptr;

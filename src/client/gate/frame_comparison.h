@@ -16,7 +16,7 @@ struct ComparisonSettings {
 struct ComparisonResult {
   /// Empty if the frames have different states or poses, or lack their signatures. A signature has no SSIM.
   std::optional<SimilarityScores> scores;
-  /// Also true without scores, if only the signatures are missing or the source's state is the older one.
+  /// Also true without scores, if only the signatures are missing or the source has stalled.
   bool is_match = false;
   /// Set if it was requested, the frames match, and the switch will not flicker.
   std::optional<Transition> transition;

@@ -12,6 +12,8 @@ constexpr double residual_share = 1e-4;
 constexpr double handover_residual_share = 1e-6;
 /// A resend that fits into the slack repairs all but about one in this many of those.
 constexpr double resend_gain = 10;
+/// A busy edge protects against losses only for this long after the last one.
+constexpr Duration busy_edge_loss_memory = 2s;
 
 /// Returns the least parity count, from 1, with which at most lost_frame_share_max of the frames are lost.
 int get_parity_count(double data_shard_count, double loss_share, double lost_frame_share_max) {
@@ -32,10 +34,10 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
                                const RequestTiming& timing) {
   const LinkEstimate& link = conditions.link;
   const ByteBudget& budget = conditions.budget;
-  const bool is_edge_busy = conditions.is_edge_busy;
-  const double loss_share =
-      std::max(is_edge_busy ? 0 : link.loss_share, conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
-  const bool has_bursts = link.has_loss_bursts && !is_edge_busy;
+  const bool should_ignore_losses = conditions.is_edge_busy && link.time_since_loss > busy_edge_loss_memory;
+  const double loss_share = std::max(should_ignore_losses ? 0 : link.loss_share,
+                                     conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
+  const bool has_bursts = link.has_loss_bursts && !should_ignore_losses;
   const Duration overdue_time = timing.overdue_time + budget.transmission_time;
   const Duration resend_time = overdue_time + conditions.round_trip;
   // The pacing rate includes resends, so they cannot prolong a queue.
@@ -60,19 +62,19 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
   const bool has_unrepaired_loss =
       should_resend ? conditions.is_codec_lossless && timing.has_unbounded_gaps : link.loss_share >= lossy_loss_share;
   const bool should_chain =
-      !has_unrepaired_loss || is_edge_busy || link.is_congested() || budget.spare_shard_count <= 0;
+      !has_unrepaired_loss || should_ignore_losses || link.is_congested() || budget.spare_shard_count <= 0;
   // On a clean link, an overdue frame is more likely late than lost, so a long slack goes to waiting for it.
   const bool is_lossy = has_bursts || loss_share >= lossy_loss_share;
   const Duration spare_time = std::min(timing.slack - resend_time - overdue_time, overdue_time + tick_period / 2);
-  return {
-      .parity_count = static_cast<std::uint8_t>(source_parity_count),
-      .twin_parity_count =
-          static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count - source_parity_count, 0, parity_count)),
-      .overdue_time =
-          should_resend ? std::optional(is_lossy ? overdue_time : std::max(overdue_time, spare_time)) : std::nullopt,
-      .should_repeat_inputs = should_resend && is_lossy,
-      .should_repeat_requests = loss_share >= lossy_loss_share && !is_edge_busy && timing.pose_lead < 2 * tick_period,
-      .unacknowledged_tick_count_max = static_cast<std::uint8_t>(should_chain ? ticks_per_second : 0)};
+  return {.parity_count = static_cast<std::uint8_t>(source_parity_count),
+          .twin_parity_count =
+              static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count - source_parity_count, 0, parity_count)),
+          .overdue_time = should_resend ? std::optional(is_lossy ? overdue_time : std::max(overdue_time, spare_time))
+                                        : std::nullopt,
+          .should_repeat_inputs = should_resend && is_lossy,
+          .should_repeat_requests =
+              loss_share >= lossy_loss_share && !should_ignore_losses && timing.pose_lead < 2 * tick_period,
+          .unacknowledged_tick_count_max = static_cast<std::uint8_t>(should_chain ? ticks_per_second : 0)};
 }
 
 }  // namespace twinrender

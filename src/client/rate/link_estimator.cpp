@@ -57,6 +57,7 @@ void LinkEstimator::record_round_trip(Duration excess_round_trip) {
 
 void LinkEstimator::record_losses(TimePoint now, std::uint64_t loss_count, int parity_count) {
   lost_datagram_count_ += loss_count;
+  loss_time_ = loss_count > 0 ? now : loss_time_;
   if (loss_count > 1) {
     burst_time_ = now;
     ++recent_burst_count_;
@@ -100,6 +101,7 @@ const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
   estimate_.needs_pairs = !estimate_.is_settled || delayed_frame_count_ > 1 ||
                           from_seconds(estimate_.ns_per_byte * estimate_.frame_size_max / 1e9) > queue_time_min;
   recent_burst_count_ = now - burst_time_ < evidence_lifetime ? recent_burst_count_ : 0;
+  estimate_.time_since_loss = now - loss_time_;
   estimate_.has_loss_bursts = recent_burst_count_ > 0;
   estimate_.has_frequent_bursts = recent_burst_count_ > 3;
   return estimate_;

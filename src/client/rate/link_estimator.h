@@ -26,6 +26,7 @@ struct LinkEstimate {
 
   /// A burst counts as one loss, since parity is weak against it.
   double loss_share = 0;
+  Duration time_since_loss = Duration::max();
   /// Several datagrams have recently been lost in one tick, and more often than two streams do in one blackout.
   bool has_loss_bursts = false;
   bool has_frequent_bursts = false;
@@ -78,6 +79,7 @@ class LinkEstimator {
   double queue_ns_per_byte_ = 0;
   TimePoint queue_end_time_ = distant_past;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
+  TimePoint loss_time_ = distant_past;
   TimePoint burst_time_ = distant_past;
   std::uint64_t recent_burst_count_ = 0;
   int burst_count_ = 0;  ///< In LinkEstimate::mean_burst_length.

@@ -107,7 +107,7 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
     budget_.bitrate_kbit_per_s =
         static_cast<std::uint32_t>(std::max(get_bitrate_kbit_per_s(link, stream_count), bitrate_min_kbit_per_s_));
     budget_.signature_percent =
-        static_cast<std::uint8_t>(std::min(100 * signature_share * usable_size / (2 * signature_size_), 100.0));
+        static_cast<std::uint8_t>(100 * std::clamp(signature_share * usable_size / (2 * signature_size_), 0.1, 1.0));
   }
 
   double send_size = (has_large_frames ? utilization_max : 1) * get_capacity(link);
