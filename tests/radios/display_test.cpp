@@ -145,19 +145,28 @@ TEST(Clocks, drift_of_every_node_freezes_no_handover) {
 }
 
 TEST(Clocks, wall_clock_steps_during_an_overlap_change_nothing) {
-  const auto run_with_step = [](Duration step) {
-    SimulatedCluster cluster(create_riders(1), get_tiny_game());
+  const auto run_with_steps = [](Duration edge_step, Duration logic_step) {
+    FrameLog log;
+    SimulatedCluster cluster(create_riders(1), get_tiny_game(), {.history = &log});
     EXPECT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
-    for (const Duration change : {step, -2 * step}) {
-      std::ranges::for_each(cluster.get_sites(), [&](const auto& site) { site->step_wall_clock(change); });
-      std::ranges::for_each(cluster.get_logic_nodes(), [&](const auto& node) { node->step_wall_clock(change); });
+    for (const int factor : {1, -2}) {
+      std::ranges::for_each(cluster.get_sites(), [&](const auto& site) { site->step_wall_clock(factor * edge_step); });
+      std::ranges::for_each(cluster.get_logic_nodes(),
+                            [&](const auto& node) { node->step_wall_clock(factor * logic_step); });
       cluster.advance_time(100ms);
     }
     cluster.run_to_end();
     expect_handovers_without_freeze(cluster.evaluate_run(), 1);
-    return cluster.get_context().trace.get_hash();
+    std::vector<std::tuple<std::int64_t, std::int64_t, Tick, Tick, StreamEpoch>> frames;
+    std::ranges::transform(log.get_frames(), std::back_inserter(frames), [](const FrameRecord& frame) {
+      return std::tuple(frame.display_us, frame.pose_us, frame.tick, frame.state_tick, frame.stream_epoch);
+    });
+    return std::pair(cluster.get_context().trace.get_hash(), frames);
   };
-  EXPECT_EQ(run_with_step(60s), run_with_step(0s));
+  const auto [expected_trace_hash, expected_frames] = run_with_steps(0s, 0s);
+  EXPECT_EQ(run_with_steps(60s, 0s).first, expected_trace_hash);
+  // Voters compare their monotonic clocks after a step, and the trace hash covers those messages.
+  EXPECT_EQ(run_with_steps(60s, 60s).second, expected_frames);
 }
 
 TEST(Counters, handover_crosses_every_power_of_two_with_reordering) {
