@@ -42,3 +42,6 @@ longer log replaced both correct ones, and 96 applied inputs became 0.
 
 A shorter log without a common position, whose terms fit, cannot be told from a lagging voter's. It is replaced whole and
 contributes nothing. Refusing it would stop ordinary upgrades, since voters take their snapshots at different times.
+
+Wrong guess: that such a log is always replaced. A review found that a voter with an earlier snapshot can lead and extend it
+where the terms agree. The short log is now compared with that voter's.

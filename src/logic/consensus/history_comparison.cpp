@@ -52,21 +52,28 @@ HistoryComparison compare_histories(const std::map<NodeId, IdentityReply>& repli
   }
   const IdentityReply& best =
       std::ranges::max_element(logs, {}, [](const auto& entry) { return entry.second.position.get_rank(); })->second;
+  // Any log that overlaps best may become the leader's, and would extend a log that reaches its earlier snapshot.
+  const IdentityReply& earliest =
+      std::ranges::min_element(logs, {}, [&](const auto& entry) {
+        return std::pair(!find_last_common_index(entry.second, best), entry.second.term_ends.front().index);
+      })->second;
   std::vector<NodeId> lagging_ids;
   for (const auto& [id, log] : logs) {
-    const std::optional<LogIndex> index = find_last_common_index(log, best);
+    const IdentityReply& reference =
+        !find_last_common_index(log, best) && can_precede_snapshot(log, best) ? earliest : best;
+    const std::optional<LogIndex> index = find_last_common_index(log, reference);
     if (&log == &best) {
       result.matching_ids.push_back(id);
     } else if (!index) {
-      (can_precede_snapshot(log, best) ? lagging_ids : result.conflicting_ids).push_back(id);
+      (can_precede_snapshot(log, reference) ? lagging_ids : result.conflicting_ids).push_back(id);
     } else if (*index < log.position.commit_index) {
       result.conflicting_ids.push_back(id);
     } else {
       result.hash_indexes.push_back(*index);
       const auto hash = find_state_hash(log, *index);
-      const auto best_hash = find_state_hash(best, *index);
-      result.is_complete = result.is_complete && hash && best_hash;
-      (hash == best_hash ? result.matching_ids : result.conflicting_ids).push_back(id);
+      const auto reference_hash = find_state_hash(reference, *index);
+      result.is_complete = result.is_complete && hash && reference_hash;
+      (hash == reference_hash ? result.matching_ids : result.conflicting_ids).push_back(id);
     }
   }
   // Without a majority, the most up-to-date log is another cluster's, or a disk has lost the entries that it committed.
