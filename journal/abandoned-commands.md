@@ -31,6 +31,11 @@ its original tick, which is why the promise does not count an outage.
 | Each node writes a file | It races with compaction, misses a node that copies a snapshot, and nothing deletes it. Not built. |
 | **The replicated state retains it until the command has saved it** | Snapshots double meanwhile. Its hash is part of the state hash, so a diverged leader cannot serve its own. |
 
+With 40,000 sessions (8.0 MB), applying the restore's last entry stalls every logic node for 83 ms at the median of five runs
+(72 to 84), against 75 ms without retention (72 to 136), on one EPYC core. Until the release, a fetch costs 3 ms and a
+snapshot's first part 11 ms instead of 0.6. Loading the backup dominates, and would reach the election timeout at about 60,000
+sessions. A restore interrupts play anyway, so the world is not saved in parts.
+
 With the leader cut off for 30 s and the command interrupted, all 448 acknowledged taps now stay in the world.
 
 ## Cold copies

@@ -63,6 +63,15 @@ The simulator also found that such a node kept its estimate of the tick clock. T
 for 5 s. The node now discards it. That alone left 1 of 1,200 seeds failing, because a peer had adopted the estimate during the
 suspicion, so a suspect node also sends none.
 
+A leader and a follower that lose equal time, within 250 ms, refute each other's suspicion. In 1 of 40,000 runs that leader
+continued 2.7 s behind, and no frame came until the next election, 8.7 s later. There were two causes:
+
+- The leader ignored the third voter's tick clock. While it is suspect, it now advances to a peer's reading.
+- Since followers exchange generations, they also passed the old estimate back and forth, so it never expired. Ordinary drift
+  could accumulate in the same way. A follower that hears its leader now ignores other readings of that epoch.
+
+If every running voter loses equal time, no reading is left. Frames resumed 4.1 s after a simulated suspension of 10 s.
+
 Still open by reasoning: the reverted leader restarts before it hears a voter, and its log is the longest.
 
 | Removed alone | Tests that fail |

@@ -28,6 +28,10 @@ had passed its old value.
 - **Only a majority's.** Nodes pass on the tick of any disagreement. After 1 s none feeds, and the leader seals nothing,
   so no session expires and the log does not grow. The wrong world was displayed for 1.5 s, predicted frames included.
 
+In 2 of 40,000 simulator runs, two voters diverged in turn at the same input, seconds apart. The leader counted the ended
+process's hash, and committed one that halts every correct replica at every replay. It now counts only voters that it has heard
+within 100 ms, and no hash beyond a voter's latest checkpoint. Making the simulator's divergences differ would have hidden that.
+
 Every client that played during a divergence gets the correction event, also at a site with a healthy feed. Telling them
 apart would need a hash history on each node and edge, which is lost in the restart that repairs the node.
 
@@ -49,6 +53,10 @@ before the report had committed; now a report accompanies the inputs, and the se
 33 ticks the log passed the edges before they reconnected, under the same term and so the same clock epoch, and they kept
 a clock that was 0.5 s ahead; now an epoch has 16 random bits. In 1 of 8,000 later seeds, an edge that had been cut off from the
 discarded history reconnected first, and its input went into a reused tick; now inputs wait 0.5 s after a cold restart.
+
+In 1 of 40,000 runs, the restored log acknowledged an input again, and then a delayed frame showed it at its discarded tick. The
+client had checked only frames newer than its last acknowledgement. It now checks older ones too, and ends the session as it
+does in the other order of arrival.
 
 ## Sites and incarnations
 

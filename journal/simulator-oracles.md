@@ -79,3 +79,5 @@ instance fails. Of 200 seeds on 3 voters, 28 abandon a command and 24 reach an u
 The first version of these oracles failed 6 of 2,800 runs. Five took the independent removal of a learner for the effect of an
 abandoned command. In the sixth, a partial partition kept the third voter from a diverged leader. That dispute is undecided,
 and so an outage, although the two healthy voters could exchange messages. Passing leadership on would shorten it; not built.
+That correction also excused the time in which a diverged leader is paused and cut off, although the others elect a new one.
+It now counts only running leaders.
