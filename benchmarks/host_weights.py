@@ -13,36 +13,40 @@ import time
 import zlib
 from pathlib import Path
 
-SLEEP_S = 0.002
-# A shorter delay of a wake-up is ordinary scheduling.
-STALL_MIN_S = 0.005
-# A stall misses refreshes at any load, whereas a slow core only needs less load. Stalls during 10% of the time halve
-# the speed.
-STALL_PENALTY = 10
+# The cores are about 60% busy, as in the city. Virtual machines that share a processor lose time only under load.
+SLEEP_S = 0.0004
+# Stolen time comes in stalls, which miss refreshes at any load, whereas a slow core only needs less load. A stolen
+# share of 10% halves the speed.
+STEAL_PENALTY = 10
 EMPTY_SHARE_MAX = 0.1
-WEIGHT_MIN = 0.1
+# A lower weight would move too much load to the other hosts.
+WEIGHT_MIN = 0.5
 
 
 def measure_core(duration_s: float) -> float:
-    """Alternates work and sleep as an edge does. Returns the work items per second, less the penalty for stalls."""
+    """Alternates work and sleep as an edge does. Returns the work items per busy second."""
     data = bytes(random.Random(0).choices(range(16), k=20_000))
     work_times_s = []
-    stalled_s = 0.0
     end_time = time.monotonic() + duration_s
     while (start_time := time.monotonic()) < end_time:
         zlib.compress(data)
         work_times_s.append(time.monotonic() - start_time)
         time.sleep(SLEEP_S)
-        delay_s = time.monotonic() - start_time - SLEEP_S
-        stalled_s += delay_s if delay_s >= STALL_MIN_S else 0
-    return 1 / statistics.median(work_times_s) / (1 + STALL_PENALTY * stalled_s / duration_s)
+    return 1 / statistics.mean(work_times_s)
+
+
+def read_stolen_time_s() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def print_speed(arguments: argparse.Namespace) -> None:
     core_count = len(os.sched_getaffinity(0))
+    initial_stolen_s = read_stolen_time_s()
     with multiprocessing.Pool(core_count) as pool:
         speed = sum(pool.map(measure_core, [arguments.duration] * core_count, chunksize=1))
-    csv.writer(sys.stdout).writerow([arguments.name, arguments.address, round(speed)])
+    stolen_share = (read_stolen_time_s() - initial_stolen_s) / (arguments.duration * core_count)
+    csv.writer(sys.stdout).writerow([arguments.name, arguments.address,
+                                     round(speed / (1 + STEAL_PENALTY * stolen_share))])
 
 
 def print_host_list(arguments: argparse.Namespace) -> None:
@@ -63,7 +67,7 @@ def print_host_list(arguments: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    measure = commands.add_parser("measure", help="print this host's name, address and speed")
+    measure = commands.add_parser("measure", help="print this host's speed; run it on all hosts at once")
     measure.add_argument("name")
     measure.add_argument("address")
     measure.add_argument("--duration", type=float, default=10, help="seconds")
