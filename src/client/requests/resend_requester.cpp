@@ -21,8 +21,9 @@ TimePoint ResendRequester::get_resend_time(TimePoint now, const Stream& stream, 
   if (is_queued || tick <= context_.timeline.get_tick_at_deadline(now + stream.get_round_trip())) {
     return never;
   }
+  const LinkEstimate& link = context_.link.get_estimate();
   // While the downlink still delivers earlier frames, this one is delayed rather than lost.
-  return std::max({overdue_start_time + context_.link.get_estimate().excess_delay, newest->time + tick_period,
+  return std::max({overdue_start_time + (link.needs_pairs ? link.excess_delay : Duration{}), newest->time + tick_period,
                    stream.get_receive_time() + context_.rate.get_budget().transmission_time});
 }
 
