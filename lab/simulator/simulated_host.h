@@ -8,18 +8,20 @@
 
 namespace twinrender {
 
-/// The CPU quota and the network interface of a simulated edge. Like a throttled virtual machine or a shaped link, it
-/// does not tell the edge its limits. Times are virtual.
+/// The CPU quota and the network interface of a simulated edge. Times are virtual.
 class SimulatedHost {
  public:
   static constexpr double unlimited = std::numeric_limits<double>::infinity();
 
-  /// With is_stated, the edge can read the quota, as that of a cgroup.
+  /// With is_stated, the edge can read the limit, like a cgroup's quota or an interface's speed.
   void set_cpu_quota(double core_count, bool is_stated = false) {
     core_count_ = core_count;
     sample_.core_count = is_stated ? core_count : unlimited;
   }
-  void set_link_speed(double bytes_per_s) { link_bytes_per_s_ = bytes_per_s; }
+  void set_link_speed(double bytes_per_s, bool is_stated) {
+    link_bytes_per_s_ = bytes_per_s;
+    sample_.link_bytes_per_s = is_stated ? bytes_per_s : unlimited;
+  }
 
   /// Returns how long the quota then throttles the process.
   [[nodiscard]] Duration use_cpu(Duration now, Duration cpu_time) {

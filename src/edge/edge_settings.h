@@ -29,7 +29,7 @@ struct EdgeSettings {
   Duration poll_interval = default_edge_poll_interval;
   /// Caps the projected share that sessions take of the workers, the CPU quota and the link.
   double utilization_max = 0.9;
-  /// false admits every request, to reproduce an arrival burst's overload. It gains nothing in production.
+  /// false refuses and sheds nobody, to reproduce an arrival burst's overload. It gains nothing in production.
   /// See journal/admission.md.
   bool is_admission_enabled = true;
   /// false admits twins while the feed lags, to reproduce the thrashing of an update flood. It gains nothing in

@@ -40,6 +40,8 @@ struct EdgeView {
   std::uint32_t instance_count = 0;
   std::uint8_t pressure = 0;
   bool is_headroom_claimed = false;  ///< See OverflowClaim.
+  /// The reason why sessions are asked to leave. It is false during a drain.
+  bool is_slow = false;
   /// The send queue grows or overflows, so resends would displace frames.
   bool is_egress_limited = false;
   /// It has recently done so, and the parity that clients ask for after those losses would overload it again.

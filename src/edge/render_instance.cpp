@@ -317,7 +317,7 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .should_leave = record_->should_leave,
                       .bitrate_max_kbit_per_s = context_.bitrate_max_kbit_per_s,
                       .is_edge_late = context_.is_late(now),
-                      .should_evacuate = record_->should_evacuate,
+                      .should_evacuate = record_->should_evacuate || (record_->should_leave && view.is_slow),
                       .frame_rate_max = record_->frame_rate_max,
                       .has_send_backlog = downlink_.has_backlog(),
                       .are_paths_long = context_.are_paths_long};

@@ -14,6 +14,10 @@ constexpr Duration egress_limit_time = 300ms;
 constexpr Duration parity_limit_time = 30s;
 /// A join that overloads the link is revoked up to this long after its admission.
 constexpr Duration join_revocation_time = 2s;
+/// Lower frame rates can absorb a smaller excess over the link's capacity.
+constexpr double join_revocation_ratio = 1.3;
+/// An effect that all players see doubles all their frames at once, so arrivals get only this share of the link.
+constexpr double link_arrival_share = 0.5;
 
 /// Adds amount to credit, then takes its integer part and returns that, up to count_max.
 std::size_t take_due_count(double& credit, double amount, std::size_t count_max) {
@@ -36,7 +40,7 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
           .handover_unavailability = get_unavailability(now, AttemptKind::handover),
           .stalls = site_.view.stalls,
           .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
-          .is_slow = health_.get_slow_cause().has_value()};
+          .is_slow = site_.settings.is_admission_enabled && health_.get_slow_cause().has_value()};
 }
 
 std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,
@@ -154,9 +158,7 @@ void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
     sample.work.missed_tick_count = sample.host.receive_drop_count = 0;
     sample.stall_time = {};
   }
-  if (site_.settings.is_admission_enabled) {
-    health_.record_sample(sample);
-  }
+  health_.record_sample(sample);
   if (site_.lag_monitor.can_render(now)) {
     estimator_.record_sample(sample);
   }
@@ -178,6 +180,10 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
     table.limit_frame_rates(frame_rate_limit_);
   }
   capacity.is_saturated |= frame_rate_limit_.instance_count > 0 || health_.is_failing();
+  const auto count = static_cast<double>(table.get_size());
+  const double link_count = link_arrival_share * estimator_.get_link_instance_count_max();
+  capacity.peak_cost_instance_count_max =
+      static_cast<std::uint32_t>(std::min<double>(capacity.peak_cost_instance_count_max, std::max(count, link_count)));
   policy_.set_capacity(capacity);
   const std::size_t excess_count = policy_.get_excess_count();
   if (excess_count > 0) {
@@ -196,7 +202,7 @@ void SiteAdmission::relieve_link(TimePoint now) {
   // The speed of a shaped link shows only once the admitted joins exceed it.
   const double count_max = estimator_.get_link_instance_count_max();
   const auto count = static_cast<double>(site_.table.get_size());
-  if (count > count_max / site_.settings.utilization_max) {
+  if (site_.settings.is_admission_enabled && count > join_revocation_ratio * count_max) {
     site_.table.remove_newest_joins(static_cast<std::size_t>(count - count_max * site_.settings.utilization_max),
                                     now - join_revocation_time);
   }
@@ -204,7 +210,7 @@ void SiteAdmission::relieve_link(TimePoint now) {
 
 void SiteAdmission::evacuate_sessions() {
   InstanceTable& table = site_.table;
-  if (health_.is_evacuating()) {
+  if (site_.settings.is_admission_enabled && health_.is_evacuating()) {
     slow_instance_count_ = std::max(slow_instance_count_, table.get_size());
     const double count = health_.get_evacuation_share() * static_cast<double>(slow_instance_count_);
     table.request_evacuations(take_due_count(evacuation_credit_, count, table.get_size()));
@@ -216,6 +222,7 @@ void SiteAdmission::evacuate_sessions() {
 void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.pressure = drain_rate_ ? shedding_pressure : policy_.get_pressure();
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
+  view.is_slow = !drain_rate_ && health_.get_slow_cause();
   view.is_egress_limited = now - egress_failure_time_ < egress_limit_time;
   view.is_parity_disabled = now - egress_failure_time_ < parity_limit_time;
 }

@@ -18,8 +18,11 @@ class CapacityEstimation : public testing::Test {
       host.probe_time =
           std::chrono::round<Duration>(sample_interval * (is_probe_served ? estimator.get_probe_load() : 0));
       host.cpu_time = busy_time + host.probe_time;
-      estimator.record_sample(
-          {sample_interval, {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size}, host});
+      estimator.record_sample({sample_interval,
+                               {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size},
+                               host,
+                               0,
+                               missed_tick_count > 0 ? 30ms : 0ms});
     }
   }
 

@@ -67,6 +67,16 @@ class LimitedServer : public testing::Test {
     return cluster->get_site("s1");
   }
 
+  /// The link carries 3 times the residents' traffic.
+  void limit_link(bool is_stated) {
+    game = &get_creatures_game();
+    SimulatedEdge& server = run_until_onset(onset_time - 1500ms);
+    const std::uint64_t initial_byte_count = server.get_statistics().sent_byte_count;
+    cluster->advance_time(1s);
+    const std::uint64_t bytes_per_s = server.get_statistics().sent_byte_count - initial_byte_count;
+    server.get_host().set_link_speed(3 * static_cast<double>(bytes_per_s), is_stated);
+  }
+
   void stall_periodically(Duration stall_time, Duration period, Duration duration) {
     for (auto count = duration / period; count > 0; --count) {
       cluster->get_site("s1").stall(stall_time);
@@ -77,7 +87,8 @@ class LimitedServer : public testing::Test {
   void finish_run() {
     cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
     statistics = cluster->get_site("s1").get_statistics();
-    EXPECT_EQ(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }), 0);
+    EXPECT_LE(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }),
+              recovery_count_max);
     RecordProperty("handover_count", std::to_string(cluster->get_player_counters().completed_handover_count));
     RecordProperty("instance_count", std::to_string(statistics.instance_count));
   }
@@ -109,6 +120,7 @@ class LimitedServer : public testing::Test {
   }
 
   const Game* game = &get_tiny_game();
+  std::size_t recovery_count_max = 0;
   Scenario scenario;
   GapRecorder gaps;
   std::optional<SimulatedCluster> cluster;
@@ -130,6 +142,25 @@ TEST_F(LimitedServer, admits_only_what_its_cpu_quota_allows) {
   check_residents_are_unaffected();
   EXPECT_EQ(statistics.capacity_limit, "cpu");
   EXPECT_GE(statistics.instance_count, resident_count * 0.8 * 0.3 / 0.2);
+}
+
+TEST_F(LimitedServer, admits_only_what_its_interface_carries) {
+  create_scenario(1, 0.1);
+  add_arrivals(60, 0);
+  limit_link(true);
+  check_residents_are_unaffected();
+  EXPECT_EQ(statistics.capacity_limit, "egress");
+}
+
+TEST_F(LimitedServer, revokes_the_joins_of_a_herd_that_exceed_a_shaped_link) {
+  create_scenario(1, 0.1);
+  add_arrivals(160, 0);
+  // A revoked join returns as a recovery, if the link has room.
+  recovery_count_max = resident_count;
+  gaps.start_time = settled_time;
+  limit_link(false);
+  check_residents_are_unaffected();
+  EXPECT_LE(statistics.instance_count, 3 * resident_count);
 }
 
 TEST_F(LimitedServer, hands_over_enough_players_within_3_s_of_a_cpu_limit) {
@@ -221,8 +252,7 @@ TEST_F(LimitedServer, keeps_a_picture_for_all_with_a_third_of_its_core) {
 }
 
 TEST_F(LimitedServer, restores_the_frame_rates_when_its_core_returns) {
-  create_scenario(1, 0.66, 14);
-  gaps.start_time = onset_time + 8s;
+  create_scenario(1, 0.66, 10);
   SimulatedEdge& server = run_until_onset();
   server.set_cpu_share(0.5);
   cluster->advance_time(1500ms);

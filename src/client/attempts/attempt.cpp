@@ -19,7 +19,7 @@ Attempt::Attempt(TimePoint now, const ClientContext& context, AttemptKind kind, 
     request.source_epoch = source->get_stream_epoch();
     request.source_pressure = source->get_status().pressure;
     summary.source_site_id = source->get_site().id;
-    if (source->get_status().should_leave) {
+    if (source->get_status().should_leave && !source->get_status().should_evacuate) {
       summary.reason = AttemptReason::source_draining;
     } else if (source->has_slow_feed()) {
       summary.reason = AttemptReason::source_lagging;

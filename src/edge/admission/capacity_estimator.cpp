@@ -1,6 +1,7 @@
 #include "edge/admission/capacity_estimator.h"
 
 #include <numeric>
+#include <utility>
 
 #include "edge/admission/health_monitor.h"
 #include "protocol/datagram.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr MeasuredSupply::Settings cpu_supply_settings{500ms, MeasuredSupply::doubling_age};
 /// A link delivers at its full speed between two samples that both find a queue.
 constexpr MeasuredSupply::Settings egress_supply_settings{0s, 2s};
+/// Exceeds the time slices of a few processes that share a core.
+constexpr Duration throttling_stall_time_min = 20ms;
 constexpr double handshake_load_min = 0.02;
 constexpr double handshake_load_max = 0.3;
 
@@ -40,9 +43,12 @@ void CapacityEstimator::record_sample(const LoadSample& sample) {
     return to_seconds(std::max(time - host.handshake_time, Duration{}));
   };
   worker_time_.record_usage(sample.interval, work, {exclude_handshakes(work.busy_time), worker_count_});
-  cpu_time_.record_usage(
-      sample.interval, work,
-      {exclude_handshakes(host.cpu_time - host.probe_time), host.core_count, failure && failure != SlowCause::egress});
+  // Without such stalls, the workers are busy throughout, and their time shows the shortage and also its end.
+  const bool is_throttled = std::max(std::exchange(previous_stall_time_, sample.stall_time), sample.stall_time) >=
+                                throttling_stall_time_min &&
+                            failure && failure != SlowCause::egress;
+  cpu_time_.record_usage(sample.interval, work,
+                         {exclude_handshakes(host.cpu_time - host.probe_time), host.core_count, is_throttled});
   cpu_probe_.record_sample(sample, cpu_time_.get_load(), cpu_time_.get_measured_supply());
   const std::uint64_t offered_byte_count = work.sent_byte_count + sample.previous_queued_byte_count;
   const std::uint64_t delivered_byte_count =
@@ -71,21 +77,21 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
       .limit_name = "max_sessions"};
   for (const auto& [name, resource] :
        {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_}, std::pair{"egress", &egress_}}) {
-    const std::uint32_t peak_count = limit_instance_count(resource->get_peak_cost_instance_count_max());
-    // A lower frame rate saves few bytes, so on the link even recoveries must fit at the peak cost.
-    if (const std::uint32_t count = std::min(limit_instance_count(resource->get_instance_count_max()),
-                                             resource == &egress_ ? peak_count : configured_count);
-        count < estimate.instance_count_max) {
-      estimate.instance_count_max = count;
+    const double peak_count = resource->get_peak_cost_instance_count_max();
+    double count = resource->get_instance_count_max();
+    if (resource == &egress_) {
+      // An overflowing queue loses the frames of all sessions, so on the link everything must fit at the peak cost.
+      count = std::min(count, peak_count);
+    }
+    if (limit_instance_count(count) < estimate.instance_count_max) {
+      estimate.instance_count_max = limit_instance_count(count);
       estimate.is_measured = true;
       estimate.limit_name = name;
     }
-    estimate.peak_cost_instance_count_max = std::min(estimate.peak_cost_instance_count_max, peak_count);
-    if (is_enabled_) {
-      estimate.overload_instance_count_max =
-          std::min(estimate.overload_instance_count_max,
-                   resource->get_instance_count_max() * std::midpoint(1.0, 1 / utilization_max_));
-    }
+    estimate.peak_cost_instance_count_max =
+        std::min(estimate.peak_cost_instance_count_max, limit_instance_count(peak_count));
+    estimate.overload_instance_count_max =
+        std::min(estimate.overload_instance_count_max, count * std::midpoint(1.0, 1 / utilization_max_));
     estimate.is_saturated |= resource->is_saturated();
   }
   return estimate;

@@ -47,6 +47,7 @@ class CapacityEstimator {
   ResourceEstimator worker_time_;
   ResourceEstimator cpu_time_;
   CpuProbe cpu_probe_;
+  Duration previous_stall_time_{};
   ResourceEstimator egress_;
 };
 

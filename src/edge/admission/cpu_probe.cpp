@@ -14,6 +14,9 @@ constexpr Duration stall_threshold_max = 15ms;
 /// the sessions have left of the quota's current period.
 constexpr double received_ratio_min = 1.06;
 constexpr double step_ratio = 1.03;
+/// After this many successful steps in a row, the limit has probably ended, and all three ratios grow by this factor.
+constexpr int slow_step_count = 4;
+constexpr double fast_step_factor = 1.15;
 constexpr Duration step_time = 300ms;
 /// Each further failed step lengthens the pause by pause_time_min.
 constexpr Duration pause_time_min = 500ms;
@@ -33,8 +36,12 @@ void CpuProbe::record_sample(const LoadSample& sample, double session_load, Meas
     return;
   }
   const double received_load = to_seconds(std::exchange(cpu_time_, {})) / to_seconds(std::exchange(elapsed_time_, {}));
+  const auto get_base_load = [&] {
+    return supply.get_value() * (success_count_ < slow_step_count ? 1 : fast_step_factor);
+  };
   if (std::exchange(load_, std::nullopt)) {
-    if (has_stalled || received_load < received_ratio_min * supply.get_value()) {
+    if (has_stalled || received_load < received_ratio_min * get_base_load()) {
+      success_count_ = 0;
       failure_count_ = std::min(failure_count_ + 1, failure_count_max);
       // On a host without other stalls, the step has confirmed the supply, which therefore does not grow with its age.
       if (!has_stalled || usual_stall_time_ <= stall_threshold_min) {
@@ -42,13 +49,14 @@ void CpuProbe::record_sample(const LoadSample& sample, double session_load, Meas
       }
       return;
     }
-    supply.set_value(step_ratio * supply.get_value());
+    supply.set_value(step_ratio * get_base_load());
+    ++success_count_;
     failure_count_ = 0;
   }
-  const double load = load_ratio * supply.get_value() - session_load;
+  const double load = load_ratio * get_base_load() - session_load;
   // At a low load, or near the stated supply, the measured one does not limit admission.
   if (session_load < low_load_share * supply.get_value() || session_load + load > sample.host.core_count) {
-    failure_count_ = 0;
+    failure_count_ = success_count_ = 0;
   } else if (!has_stalled && load <= 1 - low_load_share) {
     load_ = std::max(load, 0.0);
   }

@@ -19,7 +19,9 @@ class CpuProbe {
   Duration elapsed_time_{};
   Duration cpu_time_{};
   Duration usual_stall_time_{};
+  /// Of consecutive steps.
   int failure_count_ = 0;
+  int success_count_ = 0;
   /// Absent in a pause.
   std::optional<double> load_;
 };

@@ -7,8 +7,11 @@ namespace {
 constexpr Duration shedding_timeout = 700ms;
 constexpr double leaving_share_min = 0.25;
 /// The weights of one sample in the moving average.
-constexpr double failing_sample_weight = 0.5;
+constexpr double fast_sample_weight = 0.5;
 constexpr double sample_weight = 0.05;
+/// A capacity that exceeds the applied one by this ratio for this long is no noise, so the average follows it fast.
+constexpr double surplus_ratio = 1.1;
+constexpr Duration surplus_time_min = 400ms;
 constexpr double hysteresis_share = 0.02;
 /// A limited instance renders every second tick, or if that is not enough, up to every sixth.
 constexpr int tick_step_max = 6;
@@ -28,8 +31,9 @@ FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDema
       return {};
     }
   }
+  surplus_time_ = site.capacity > surplus_ratio * applied_capacity_ ? surplus_time_ + interval : Duration{};
   mean_capacity_ = std::lerp(mean_capacity_.value_or(site.capacity), site.capacity,
-                             site.is_failing ? failing_sample_weight : sample_weight);
+                             site.is_failing || surplus_time_ >= surplus_time_min ? fast_sample_weight : sample_weight);
   if (*mean_capacity_ >= demand) {
     *this = {};
     return {};

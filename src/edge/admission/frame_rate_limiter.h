@@ -33,6 +33,7 @@ class FrameRateLimiter {
   std::optional<double> mean_capacity_;
   /// Follows mean_capacity_ with a hysteresis, so that a session's frame rate rarely changes.
   double applied_capacity_ = 0;
+  Duration surplus_time_{};
   int tick_step_ = 0;
 };
 
