@@ -45,3 +45,9 @@ contributes nothing. Refusing it would stop ordinary upgrades, since voters take
 
 Wrong guess: that such a log is always replaced. A review found that a voter with an earlier snapshot can lead and extend it
 where the terms agree. The short log is now compared with that voter's.
+
+## The migration's rule
+
+To migrate, each log must yield the same state as the most up-to-date one at their last common entry. A log that ends
+before that one's snapshot is replaced, if a majority does match. Otherwise **every voter exits with status 2**, changes
+nothing and names the two groups, since only you know which is right. Move the wrong directories away and start all again.

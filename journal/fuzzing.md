@@ -76,3 +76,19 @@ At that commit, all 619 tests passed under ASan and UBSan, and the 178 tests of 
 - `requests` and `status` start behind cpp-httplib, which parses HTTP and decodes the query string.
 - `connection` does not wait for an emulated delay, so most delayed messages are never delivered.
 - Summaries are parsed but not evaluated.
+
+## Targets
+
+| Target | Input |
+| --- | --- |
+| `uplink`, `downlink` | Handshakes and stream messages between real clients and edges, altered before or after encryption. Another session must keep its frames. |
+| `feed_request`, `feed_response`, `peer` | The messages of real edges and logic nodes |
+| `decoders` | Frame codecs, shard assembly, TLS framing, and every message's syntax |
+| `cell_edits` | The changes of a cell in a feed update |
+| `game` | Commands with the bundled game's payloads, and poses for its renderer |
+| `storage` | Log segments and snapshots, with valid or invalid checksums |
+| `scenario`, `configuration` | TOML and CSV files, host lists, key files, credentials and address text |
+| `connection` | The plaintext of an authenticated TLS connection: hello, link emulation and other frames. A connection must not open under a node id that its certificate or its dialer rules out. |
+| `requests` | The bodies of admin commands, applied to a logic node, and the dashboard's tap body and query value |
+| `status` | A node's status JSON, and the dashboard's view of it |
+| `history`, `results` | History tables, summaries and host results |

@@ -92,3 +92,17 @@ compound fault: a minority lags, one voter rolls back, and the rest are cut off.
 | --- | --- | --- |
 | `old_disk_skips_gate` | 69 | 51 |
 | `no_rejoin_gate` | 108 | 110 |
+
+## The resulting rules
+
+Before each vote or acknowledgement, a node records its disk's state in `/dev/shm/twinrender-UID/`. The packaged unit sets
+`RemoveIPC=no` to keep that record. At the next start, the disk is intact if all of these hold:
+
+- The machine has not rebooted, and the directory holds at least the recorded state.
+- The record has the latest generation that the other voters know. A start without it, such as under another user or on
+  another machine, tells them a new one.
+- The monotonic clock has lost no time, as it does when a virtual machine returns to a memory snapshot: neither the wall
+  clock nor a voter's clock has jumped by 250 ms against it.
+
+A running node that sees such a jump pauses for one round trip. It continues if the monotonic clocks of a majority show
+that it lost no time, so a step of the wall clock stops nothing. Otherwise it takes the gate as after a reboot.

@@ -137,3 +137,23 @@ Options that we rejected on paper:
   price of overlapping is that a commit notice can overtake its entry, so a node now remembers the notice.
 
 Routes drift when learners stall: with 15 nodes on 10 cores, one follower served up to four learners and another none.
+
+## Failover times and relaying in version 0.2.0
+
+A follower starts an election 130 ms after it last heard the leader, plus 15 ms for each voter ahead of it. The round trip
+between voters must therefore stay well below 100 ms. A leader transfers leadership if its disk has completed nothing for
+200 ms (up to 4 s on a slow disk), or if commits take over 150 ms and a follower reaches a faster majority.
+
+Simulated time in ms until every other node applies new entries, with five voters, one learner, 0.5 to 5 ms one-way delay
+and 1 to 12 ms per sync: `TWINRENDER_SEED_COUNT=5000 build/release/bin/consensus_test --gtest_filter='*Failover*'`.
+
+| Fault | p50 | p99 | Maximum |
+| --- | --- | --- | --- |
+| Leader killed or paused | 192 | 213 | 305 |
+| Leader can send but not receive | 317 | 371 | 385 |
+| Leadership transfer | 62 | 83 | 99 |
+| All nodes rebooted (without the time to read the log) | 226 | 246 | 255 |
+
+With two or more learners, the followers relay the log to them. One copy is 25 Mbit/s for 40,000 players with a crowd of
+5,000. A learner that accepts nothing for 100 ms gets another route. The source of a snapshot copy retains up to 1 GiB
+of later entries until the copy has been idle for 30 s, so a slow copy finishes.
