@@ -87,7 +87,8 @@ void PresentationTimeline::correct_delay(Duration tolerance) {
 void PresentationTimeline::choose_delay(Duration required_delay, Duration reach_margin) {
   reach_margin_ = reach_margin;
   target_delay_ = std::clamp(required_delay + reach_margin + delay_headroom, default_delay, delay_max);
-  is_target_pending_ = target_delay_ > default_delay;
+  // Locking to the nearest refresh may take half a tick from the delay.
+  is_target_pending_ = required_delay + reach_margin + delay_headroom > default_delay - tick_period / 2;
   required_delays_.reset();
 }
 

@@ -64,7 +64,7 @@ class PresentationTimeline {
   WindowedExtremum<Duration, std::greater<>> required_delays_{5s};
   Duration reach_margin_{};
   Duration target_delay_ = default_delay;
-  bool is_target_pending_ = false;  ///< choose_delay() has raised target_delay_ since the last refresh.
+  bool is_target_pending_ = false;  ///< The next refresh raises the delay to at least target_delay_.
   WindowedExtremum<Duration, std::greater<>> latch_times_{1s};
   Duration latch_time_{};
   std::optional<TimePoint> last_display_time_;

@@ -98,8 +98,10 @@ const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
   estimate_.has_stopped = silence_ns_per_byte > ns_per_byte;
   estimate_.ns_per_byte = std::max(ns_per_byte, silence_ns_per_byte);
   estimate_.is_settled = frame_count_ >= settling_frame_count;
-  estimate_.needs_pairs = !estimate_.is_settled || delayed_frame_count_ > 1 ||
-                          from_seconds(estimate_.ns_per_byte * estimate_.frame_size_max / 1e9) > queue_time_min;
+  const bool is_link_narrow = from_seconds(estimate_.ns_per_byte * estimate_.frame_size_max / 1e9) > queue_time_min;
+  // A known queue shows the capacity by itself, and may have no room for more packets.
+  estimate_.needs_pairs =
+      !estimate_.is_congested() && (!estimate_.is_settled || delayed_frame_count_ > 1 || is_link_narrow);
   recent_burst_count_ = now - burst_time_ < evidence_lifetime ? recent_burst_count_ : 0;
   estimate_.time_since_loss = now - loss_time_;
   estimate_.has_loss_bursts = recent_burst_count_ > 0;
