@@ -62,6 +62,15 @@ void DecodeQueue::discard_through(Tick tick) {
 }
 
 std::shared_ptr<DecodedFrame> DecodeQueue::take_spare_frame() {
+  if (due_tick_ != std::numeric_limits<Tick>::max()) {
+    // A picture that is decoded at its refresh is usually released in the same call, so a thread's clients share one.
+    thread_local std::shared_ptr<DecodedFrame> shared_frame;
+    if (shared_frame.use_count() != 1) {
+      shared_frame = std::make_shared<DecodedFrame>();
+    }
+    shared_frame->pixels.resize(frame_size_);
+    return shared_frame;
+  }
   // References are only dropped under the lock, so the count is exact.
   const auto spare = std::ranges::find_if(spare_frames_, [](const auto& frame) { return frame.use_count() == 1; });
   if (spare == spare_frames_.end()) {
