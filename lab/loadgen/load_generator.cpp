@@ -92,6 +92,10 @@ class WorkerThread {
       recorder_->finish();
     }
     HistorySummary summary = checker_.finish();
+    if (worker_->get_shed_count_max() > 0) {
+      summary.violations.add(Promise::history, "an overloaded load generator thread suspended up to {} players",
+                             worker_->get_shed_count_max());
+    }
     summary.load_generator = std::move(statistics);
     return summary;
   }

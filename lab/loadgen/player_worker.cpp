@@ -72,6 +72,7 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
     if (const TimePoint now = Clock::now();
         limiter_.record_pass(now, now - poll_time, now - step_time, players_.size() - finished_count_)) {
       shed_count = shed_players(now);
+      shed_count_max_ = std::max(shed_count_max_, shed_count);
     }
     {
       const std::scoped_lock lock(progress_mutex_);

@@ -45,6 +45,8 @@ class PlayerWorker {
 
   /// Returns once every player has left. A stop request makes them leave at once.
   [[nodiscard]] LoadGeneratorStatistics play_scenario(const std::stop_token& stop_token);
+  /// Returns the most players that were suspended at once. Requires that play_scenario() has returned.
+  [[nodiscard]] std::size_t get_shed_count_max() const { return shed_count_max_; }
   /// Thread-safe.
   [[nodiscard]] WorkerProgress take_progress();
 
@@ -86,6 +88,7 @@ class PlayerWorker {
   TimerWheel timers_;
   std::vector<std::uint32_t> due_slot_indexes_;
   PlayerLimiter limiter_;
+  std::size_t shed_count_max_ = 0;
   LoadGeneratorStatistics statistics_;
   Duration lag_max_{};
 
