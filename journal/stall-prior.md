@@ -88,3 +88,14 @@ on paper:
 
 A radio whose stalls are over 5 s apart still counts once, and again after each 10 s and 25 m without one, at most once a
 minute. Three of them near boundaries, without as many elsewhere, can lengthen a small city's profile until that decays.
+
+The first version ignored every gap in a session's first 5 s. After a cluster's start all sessions are that young, so the
+boundaries were learned at 15 s in place of 8 s. Now a young session counts until its site knows a boundary profile. Simulated,
+with blackouts of 40 ms, 5 s of warm-up and one seed each:
+
+| Frozen handovers | 7415513 | Young sessions never count | They count until there is a profile |
+| --- | --- | --- | --- |
+| Rush hour, 300 players, 30 s | 0 | 11 of 96 | 0 of 93 |
+| A crowd and trams, 360 players, 36 s | | 60 of 295 | 6 of 294 |
+
+With that rule, one stalling radio among 400 leaves the others' tap p99 at 137 ms, and 8 of 40 their median pose age at 35 ms.

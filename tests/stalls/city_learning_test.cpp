@@ -46,6 +46,16 @@ TEST(CityLearning, bridges_each_players_first_blackout_at_a_boundary) {
   EXPECT_GE(cluster.get_site("s3").get_node().get_stalls().get_stalls().boundary_gaps.get_gap(), 60ms);
 }
 
+TEST(CityLearning, a_new_city_learns_from_its_first_three_episodes) {
+  Scenario scenario = create_procession(street_site_spacing_m / 2);
+  scenario.link.handover_blackout_ms = 60;
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  const StallAggregator& stalls = cluster.get_site("s3").get_node().get_stalls();
+  ASSERT_TRUE(cluster.run_until([&] { return !stalls.get_stalls().boundary_gaps.is_empty(); }, 20s));
+  // The third episode starts at 9 s. The edge's report and the log's answer take up to 1 s each.
+  EXPECT_LE(to_seconds(cluster.get_time()), 11.5);
+}
+
 TEST(CityLearning, bridges_a_blackout_zone_for_players_from_another_site) {
   Scenario scenario = create_procession(street_site_spacing_m / 2 + 70);
   scenario.blackout_zones = {{.center = {street_site_spacing_m / 2 + 120, 0}, .radius_m = 50, .blackout_ms = 60}};

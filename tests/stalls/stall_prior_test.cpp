@@ -108,6 +108,7 @@ TEST(StallPrior, history_is_clean_only_without_a_similar_gap_recently_or_nearby)
     player.prior.record_gap(player.now, gap);
     return player.prior.take_report(player.now).value().has_clean_history;
   };
+  player.prior.set_site_stalls("s1", {.boundary_gaps = gaps});
   EXPECT_FALSE(has_clean_history(0, 0, 2s, 25ms)) << "the session is too young";
   EXPECT_TRUE(has_clean_history(0, 0, 4s, 100ms)) << "the previous gap is much shorter";
   EXPECT_FALSE(has_clean_history(0, 0, 60s, 110ms)) << "the previous gap is nearby";
