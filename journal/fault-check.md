@@ -366,3 +366,61 @@ impairments failed the freeze, at 17 to 133 ms. The load generator's lag p99 was
 A second reader found that commit safe, with two remainders. Two delayed messages of a crashed leader, or of two crashed
 peers, can still pass the clock's check, which costs time only. The session checker's allowance is wider than necessary
 for a copy taken during an outage, and has no unit test; the copied logs' highest tick would be the exact bound.
+
+## The figures that the manual gave for version 0.1.0
+
+The figures are gaps between new frames at the client, from `twinrender run --history` on an AMD EPYC virtual
+machine, with the reference link and the logic data in memory (tmpfs). "City" is 2,000 players in Melbourne's rush hour
+on 15 sites, 3 voters and 26 cores. The other runs have 50 to 1,400 players and at least 7 cores.
+Most are of release 0.1.0.
+
+### Edges
+
+| Fault | What the player sees | Measured |
+| --- | --- | --- |
+| The serving edge is killed, paused or cut off | One gap, then a cut to a sibling or neighbour | Simulated: p99 217 ms |
+| Nine adjacent sites and the logic leader fail together | The same | Simulated: p99 283 ms |
+| A whole district loses the logic tier | Predicted frames, then a cut to a site outside the district | Simulated: within 1 s with 5 sites, and 2 s with 25 |
+| A handover's destination fails | Nothing. The handover is cancelled. | City: p99 handover freeze 0 |
+| The edge pauses for up to 200 ms | A gap as long as the pause | |
+| The only site fails for 1 s | A gap until it returns | Up to 1,550 ms |
+| A second edge starts with a live site's id | Nothing. It exits. | |
+| `drain` | Ordinary handovers | 723 handovers, p99 freeze 0 |
+| Random overlapping faults of edges and logic nodes | Each replacement site that also fails adds up to 0.5 s | Simulated, 10,000 seeds: at most 1,717 ms |
+
+### Logic tier
+
+| Fault | What the player sees | Measured |
+| --- | --- | --- |
+| The leader is killed, paused or cut off | No gap. Frames are predicted and taps wait until the election ends. | City, 5 leader and 5 follower faults in 35 s: no missed refresh, or 0.02% on a host that stole two cores |
+| The leader's disk blocks | No gap. It transfers leadership after about 200 ms. | Longest freeze 0 |
+| A voter's process restarts on an intact disk while another voter is dead | No gap beyond the restart itself | A leader killed 50 ms after a follower's restart: no missed refresh |
+| A voter starts on another cluster's data | Nothing. That node exits. | |
+| A replica diverges, or lacks the active rules | Its world for up to 0.3 s, until it [halts](../docs/feed.md#one-world), and an event. Without a majority against it, 1.8 s and an outage. | |
+| The world is restored | `session_rolled_back`, if an input or the join is lost | |
+| A follower fails, or returns with an old or empty disk | No gap. Its edges change feeds while it catches up. | The city's run above |
+| A follower that relays the log, or a learner, fails | No gap. Frames are predicted until the learner has another route, or the edge another feed node. | City with 5 voters and 4 learners, 13 faults in 30 s: at most 0.002% missed |
+| A node fails while it writes a snapshot | Nothing more than at another time | 200 players, 10 faults with every node always writing one: p99 handover freeze 0 |
+| The leader fails during a flood of inputs | No gap. Inputs may be [deferred](../docs/feed.md#overload) while the backlog drains. | City, 40 taps per player and second: p99 handover freeze 0, no input lost |
+| All feed nodes of an edge fail | Predicted frames, then a cut without the gate to a site that has a feed | 205 such cuts: one gap, of 217 ms |
+| The quorum is lost, or the whole tier is killed | 0.5 s of predicted frames, then a frozen picture. Inputs queue at the client. | City, killed for 0.2, 1 and 8 s: gaps of up to 0.15, 0.90 and 7.92 s |
+
+Sessions do not expire while the logic tier is down.
+
+### Radio
+
+| Fault | What the player sees | Measured |
+| --- | --- | --- |
+| The link drops everything | A gap until it returns | Frames resume within 300 ms after outages of 0.3 to 40 s, or 0.8 s if the link returns with 35% loss |
+| The path to a handover's destination loses about 20% or more, and the source's does not | Nothing. The handover is cancelled with `twin_lossy`. | |
+| The application crashes and restarts with its token | The session resumes. Unacknowledged inputs of the old process were applied at most once. | |
+| Only the serving site is unreachable | A recovery to another site | 150 ms |
+| 5% loss during edge and leader faults | Recoveries take slightly longer | p99 217 ms; p99 handover freeze 0 |
+
+[Radio links](../docs/radio-links.md) covers loss and jitter without faults.
+
+| Condition | Result |
+| --- | --- |
+| Radio gaps are not learned yet, or exceed the latency budget | Handovers freeze: with a 5 s warm-up, the p99 was 17 ms with stalls, 50 ms with blackouts or burst loss, and 117 ms on a recorded 5G link. See [radio links](../docs/radio-links.md#limits). |
+| A radio loses more than half of its datagrams | A recovery may exceed 2 s. Simulated, 2,000 players each: at most 1.13 s at 50%, and 3 players above 2 s at 60%. |
+| A machine runs out of CPU | Refreshes are missed. Clients take discarded datagrams for radio loss and ask for more parity and resends, which prolongs the overload. With the city using about 8.5 of 12 cores, a 0.4 s pause of all edges cleared in 1 to 4 s. A logic node's start takes about 0.15 s of CPU, so leave a core free for it. |

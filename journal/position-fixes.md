@@ -30,3 +30,14 @@ The cost: a real jump faster than 50 m/s is followed after up to 8 s, which coun
 
 In a simulated rush hour with 200 players, 30% stale and 20% missing fixes and 5% outliers of 3 km gave 162 handovers instead
 of 161, none of them overdue or a return.
+
+## The resulting behavior
+
+| Fix | Effect |
+| --- | --- |
+| Over 1,000 km from every site, such as (0, 0) | Ignored once any other has come. As the first, it starts the join after 1.1 s. |
+| A cached first fix from another district | The player joins there, and hands over after three real fixes. |
+| Wild, or missing | The player stays. |
+| A jump that a vehicle can make, as through a tunnel | Followed after three fixes that agree, and at least 0.9 s |
+| A jump faster than 50 m/s | Followed once it has lasted up to 8 s |
+| One fix repeated exactly, away from the track | Followed after 15 s |

@@ -67,3 +67,88 @@ Seeds 1 to 200 on 3 voters:
 
 Wrong guess: the failure of a recovery's destination was added to make late attach records frequent. It left the
 detection rate of `no_epoch_check` at 1% (1 of 100 seeds before, 2 of 200 after), and found the bugs above instead.
+
+## Coverage in version 0.2.0
+
+A seed draws 3 or 4 sites on a ring, 6 to 10 players who ride around it, and up to two learners. Frames are 16x8 pixels.
+In 30% of the seeds, the entry size limit may fall to 32 bytes, so that the leader queues and defers inputs.
+Some players join and leave during the faults, and some sites hold only 1 to 4 instances. For 13 s, 3 to 14 faults of a
+few kinds overlap, each lasting from 15 ms to 10 s.
+
+| Where | Faults |
+| --- | --- |
+| Logic node | Process crash or power loss, both with torn writes; pause, isolation, planned restart, restart of the tier, a diverging replica, with or without a majority against it |
+| Disk | Slow (5 to 50 ms), stalled (100 to 600 ms), blocked on the leader, full, corrupt, old (also with a stale record), empty, of another cluster |
+| Operator | Removal and return of a learner, replacement of one or all voters, a rules rollout, a restore of a backup or of a cold copy, a command abandoned at any step |
+| Server network | Two-way, one-way and partial partitions, loss, duplication, reordering, connection resets, 70 to 300 ms per snapshot chunk |
+| Edge | Crash, pause, isolation, one-way partition, throttled feed and drain, at random or aimed at a handover phase; failure of a recovery's destination; wall clock steps; a second edge with a live site's id |
+| Player | Radio outage, suspension, address change, exit without a release, restart with the old process dead or running, burst loss, jitter, duplicated and replayed datagrams |
+| Clocks | Offsets, drift of up to 200 ppm, steps, lost time |
+
+Faults stay within these limits: fewer than half of the voters have lost data at once, one site with room for all
+players is healthy, a site is healthy while it has a duplicate, one replica diverges at a time, and the operator runs
+one procedure at a time. The summary counts the rare events that the seeds reached.
+
+### Checks
+
+| When | Check |
+| --- | --- |
+| Always | The promises of [definitions.md](../docs/definitions.md) on inputs, frames, order, the gate and capacity |
+| Always | Logic nodes have equal state hashes at equal ticks, and so do a session's twins |
+| Always | The inputs that reach the game's rules are each process's inputs, once and in order, at the acknowledged ticks |
+| Always | A process ends with the right reason if, and only if, another replaced it or a restore took its session or an input that it knew to be applied. It displays nothing of the world after that. |
+| Always | A diverged node applies at most 2 s of entries. An abandoned command has no effect after 2 s. A node on a foreign disk never serves. No other node halts or exits. |
+| Always | Each entity is migrated once per rules version, and the directory never names a duplicate edge |
+| Always | The log holds at most two instances of a session, and never revives an ended one |
+| Outside outages | A first frame and a recovery each come within 2 s. An input is acknowledged if 2 s without an outage follow it. |
+| After the faults | Every procedure finishes, every remaining player completes a gated handover, and every voter catches up |
+| After the players leave | No edge holds an instance or a reservation, and the log holds no instance |
+
+One seed has too few handovers for a 99th percentile, so a freeze does not fail it. The summary counts the handovers with
+a freeze over all seeds. `--scenario` does check the freeze limit.
+
+An **outage** follows from the injected faults:
+
+- A player's radio is cut, or its application is suspended.
+- No majority of usable voters can all exchange messages. A voter is usable if it runs, is not paused, can write,
+  and holds neither foreign data nor a diverged state. It counts from the restart of its process. Only after a power
+  loss or a loss of data must it first catch up, or reach every other voter.
+
+Frames must resume within 2 s of an outage's end, or within 5 s if a voter was down during it. A leader failover, a slow
+disk, a lossy network, a rollout, the restore of a backup and any edge fault are not outages.
+
+### Results
+
+`twinrender simulate --seed 30001 --seeds 3000 --voters N`, on one AMD EPYC virtual machine:
+
+| Voters | Failed seeds | Handovers | With a freeze | Quorum losses | Longest gap after an edge fault | CPU per seed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0 of 3,000 | 33,273 | 440 | 3,120 | 1,100 ms | 0.15 s |
+| 5 | 0 of 3,000 | 33,545 | 479 | 2,499 | 1,117 ms | 0.18 s |
+
+The freezes include handovers during radio loss and logic faults. The 20,016 seeds from 200001 on also pass on 3 and on 5
+voters.
+
+### Planted bugs
+
+The tests run 100 seeds for each voter count, and check that each `--plant` value is detected. `lab/simulator/` plants
+them from outside the product.
+
+| Bug | Planted by |
+| --- | --- |
+| `no_input_deduplication` | Giving a resent input the session's next sequence |
+| `acknowledge_before_commit` | Confirming the entries that a partition drops |
+| `no_rejoin_gate` | Answering a restarted node's gate at once, with an empty log |
+| `old_disk_skips_gate` | An intact-disk record that confirms any disk |
+| `switch_to_older_tick` | Repeating the last tick in a new stream's first frame, between the client and the checks |
+| `no_lease_expiry` | Leases of 24 h |
+
+### The model
+
+| Part | Model |
+| --- | --- |
+| Peer messages | 0.2 ms plus jitter; they may be lost, duplicated and reordered |
+| Feed connections | In order, after `backhaul_ms`. They stall during a partition, close after 2 s without contact, and reopen within about 0.4 s. |
+| Edge worker | Wakes every 4 ms. A frame occupies it for the game's `expected_frame_cost_us` plus the site's `render_extra_cost` and `render_serial_cost`. |
+| Radio | The load generator's emulated link |
+| Not modelled | CPU time of logic nodes and clients, threads, TLS, kernel buffers |
