@@ -31,6 +31,11 @@ instant, its median was 383 ms and its p99 533: 208 ms until the request, 21 unt
 and 63 until its display. The third row also sends the first distant probe with the near ones. Its price is a
 short-lived instance on another server after a stall of over 110 ms.
 
+On a starved machine, one refused player asked nobody for 1 s. Traces of other such runs showed searches that waited
+for one reply after another. A status now stays usable during its refresh, and after 150 ms a recovery takes the servers
+that have replied. With 15 ms of jitter and nearly full neighbours, four runs had a p99 of 717 to 850 ms before, 683 to 800 ms
+with the first change, and 650 to 767 ms with both.
+
 ## Shared lag
 
 A witness that is at least half as far behind as the source shows that the lag is shared. The player then stays until

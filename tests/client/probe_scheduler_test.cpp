@@ -99,6 +99,14 @@ TEST_F(ProbeSchedulerTest, waits_for_a_site_again_when_the_link_returns) {
   EXPECT_FALSE(scheduler.is_reply_pending(now, 1, 50ms));
 }
 
+TEST_F(ProbeSchedulerTest, nobody_waits_for_the_refresh_of_a_status) {
+  send_reply(1, now);
+  count_probes(status_lifetime + round_trip, 1, 1);
+  EXPECT_FALSE(scheduler.is_reply_pending(now, 0, silence_timeout));
+  EXPECT_TRUE(scheduler.get_candidate(0).has_fresh_status(now));
+  EXPECT_FALSE(scheduler.get_candidate(0).has_fresh_status(now + reply_timeout));
+}
+
 TEST_F(ProbeSchedulerTest, a_new_ranking_keeps_the_statuses) {
   send_reply(2, now);
   scheduler.set_sites(create_sites({"b", "e"}), last_tag);

@@ -32,7 +32,7 @@ class SiteSearchTest : public testing::Test {
     const auto send_request = [&](TimePoint time, const Candidate& server, const HandshakeRequest& request) {
       ++probe_count;
       has_claimed_overflow = has_claimed_overflow || request.overflow;
-      if (statuses.contains(server.site.id)) {
+      if (statuses.contains(server.site.id) && time >= link_return_time) {
         replies.push_back({{.tag = server.tag, .send_time = time.time_since_epoch()}, statuses[server.site.id]});
       }
     };
@@ -41,6 +41,7 @@ class SiteSearchTest : public testing::Test {
     for (const TimePoint end_time = now + 1s; now < end_time; now += 5ms) {
       for (const HandshakeReply& reply : std::exchange(replies, {})) {
         search.handle_reply(now, reply);
+        last_reply_time = now;
       }
       search.send_probes(now);
       if (const Candidate* server = search.choose_site(now, criteria)) {
@@ -60,6 +61,8 @@ class SiteSearchTest : public testing::Test {
   }
 
   TimePoint now{100s};
+  TimePoint link_return_time;
+  TimePoint last_reply_time;
   SiteList servers;
   /// A server without a status is silent.
   std::map<std::string, SiteStatus> statuses;
@@ -91,6 +94,15 @@ TEST_F(SiteSearchTest, spreads_as_far_as_the_players_of_all_silent_sites_need) {
   EXPECT_EQ(count_recoveries_at("1-", 10), 200);
   statuses.erase("1-0");
   EXPECT_NEAR(count_recoveries_at("2-", 10), 100, 25);
+}
+
+TEST_F(SiteSearchTest, an_overdue_recovery_takes_the_first_server_that_replies) {
+  add_sites(30, 1);
+  std::erase_if(statuses, [](const auto& entry) { return entry.first != "0-0" && entry.first != "29-0"; });
+  statuses["0-0"].recovery_spare_count = 0;
+  link_return_time = now + 500ms;
+  EXPECT_EQ(search_server(AttemptKind::recovery), "29-0");
+  EXPECT_EQ(now - last_reply_time, 0ms);
 }
 
 TEST_F(SiteSearchTest, prefers_a_healthy_sibling_then_a_healthy_neighbor_then_the_nearest_slow_server) {

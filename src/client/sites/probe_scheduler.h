@@ -7,7 +7,10 @@
 
 namespace twinrender {
 
-/// An older status no longer tells whether a site is alive, and is probed for again.
+/// How long a client without frames waits for a site's reply or for its next datagram, besides the round trip.
+inline constexpr Duration reply_timeout = 150ms;
+/// An older status is probed for again. It stays fresh for reply_timeout more, since a choice among many servers would
+/// otherwise always wait for one of them.
 inline constexpr Duration status_lifetime = 400ms;
 /// The least interval between the transmissions of an unanswered probe or attach request, after the first round trip.
 inline constexpr Duration retransmission_interval = 10ms;
@@ -29,7 +32,9 @@ struct Candidate {
   TimePoint status_time = distant_past;
   Duration round_trip{};
 
-  [[nodiscard]] bool has_fresh_status(TimePoint now) const { return now - status_time < status_lifetime; }
+  [[nodiscard]] bool has_fresh_status(TimePoint now) const {
+    return now - status_time < status_lifetime + reply_timeout;
+  }
 };
 
 /// Decides which of a list of ranked sites to probe when. A site is probed once per status_lifetime. Retransmissions

@@ -205,10 +205,16 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
   const std::uint64_t total_demand_count = demand_count * std::max<std::uint64_t>(silent_server_count, 1);
   absl::InlinedVector<SiteOffer, scope_size_min> offers;
   std::uint64_t spare_count = 0;
+  // In a wide scope some reply is nearly always pending, so a recovery soon settles for the servers that have replied.
+  const bool is_overdue = kind_ == AttemptKind::recovery && now - start_time_ >= reply_timeout;
+  bool has_pending_reply = false;
   for (auto sample = samples_.begin(); sample != samples_.end() && spare_count < total_demand_count; ++sample) {
     SiteOffer offer = get_offer(now, *sample, criteria);
     const bool is_slow = offer.server != nullptr && offer.server->status->is_slow;
-    if (is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size)) {
+    has_pending_reply =
+        has_pending_reply ||
+        is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size);
+    if (has_pending_reply && !is_overdue) {
       return nullptr;
     }
     if (offer.server != nullptr && !(is_slow && has_healthy_neighbor(now, *offer.server, criteria))) {
@@ -217,8 +223,11 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
       offers.push_back(offer);
     }
   }
-  if (spare_count < demand_count && can_widen_scope(now)) {
+  if (spare_count < demand_count && !has_pending_reply && can_widen_scope(now)) {
     widen_scope(now);
+    has_pending_reply = true;
+  }
+  if (has_pending_reply && (!is_overdue || spare_count == 0)) {
     return nullptr;
   }
   if (spare_count == 0) {

@@ -8,9 +8,6 @@
 
 namespace twinrender {
 
-/// How long a client without frames waits for a site's reply or for its next datagram, besides the round trip.
-inline constexpr Duration reply_timeout = 150ms;
-
 /// What a SiteSearch uses of its client.
 struct SearchEnvironment {
   const SiteSelector& selector;
