@@ -39,7 +39,8 @@ with the first change, and 650 to 767 ms with both.
 ## Shared lag
 
 A witness that is at least half as far behind as the source shows that the lag is shared. The player then stays until
-it has had no frame for 1 s. A new clock epoch, which a restart of the logic tier sets, keeps it for 2.5 s.
+it has had no frame for 1.15 s, the most that leaves time for a second attempt within 2 s. It was 1 s for the figures
+below, until a change of the feed made the first case lose its picture for just over 1 s. A new clock epoch, which a restart of the logic tier sets, keeps it for 2.5 s.
 
 - With 10 of a site's 12 feeds at 76% to 85% of their rate for 2.5 s, or edges that resume over 2 s, nobody switches.
 - With the crowd's 16 feeds at 150 to 350 kbit/s for 12 s, the picture stops, and the promise of 2 s forces the players out:

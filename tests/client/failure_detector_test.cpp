@@ -107,7 +107,7 @@ TEST_F(FailureDetectorTest, a_slow_feed_fails_only_if_it_trails_far_behind_the_w
   EXPECT_NE(run_with_lag(250ms), std::nullopt);
 }
 
-TEST_F(FailureDetectorTest, a_shared_lag_fails_the_source_only_after_a_second_without_frames) {
+TEST_F(FailureDetectorTest, a_shared_lag_fails_the_source_only_after_1150_ms_without_frames) {
   const auto run_with_lag = [&](Duration lag) {
     source.feed_delay = lag;
     return run_until_failure(5s, [&] {
@@ -117,7 +117,7 @@ TEST_F(FailureDetectorTest, a_shared_lag_fails_the_source_only_after_a_second_wi
     });
   };
   EXPECT_EQ(run_with_lag(450ms), std::nullopt);
-  EXPECT_EQ(run_with_lag(600ms), 1s - 1ms);
+  EXPECT_EQ(run_with_lag(600ms), 1150ms - 1ms);
 }
 
 }  // namespace

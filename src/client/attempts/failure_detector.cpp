@@ -14,6 +14,8 @@ constexpr Duration reconnect_spread_max = 1s;
 /// How long the evidence of a shared lag holds. After a restart of the logic tier, it leaves as much again for the
 /// election and a recovery within the limit of 5 s.
 constexpr Duration shared_lag_duration = 2500ms;
+/// The limit of 2 s, less a recovery of 400 ms and one that fails after 450 ms.
+constexpr Duration shared_lag_gap_max = 1150ms;
 /// Bounds what a queue on the downlink adds to the timeout.
 constexpr Duration timeout_extension_max = 600ms;
 
@@ -93,7 +95,7 @@ TimePoint FailureDetector::get_lag_tolerance_end_time(TimePoint now) const {
   }
   // A feed that has stopped, as in a district's partition, is left sooner than one that is only slow.
   return std::max(restart_end_time_,
-                  std::min(progress_time_ + reconnect_spread_max / 2, rendering_time_ + reconnect_spread_max));
+                  std::min(progress_time_ + reconnect_spread_max / 2, rendering_time_ + shared_lag_gap_max));
 }
 
 }  // namespace twinrender
