@@ -1,5 +1,6 @@
 #include "logic/logic_node.h"
 
+#include "logic/catch_up_pacer.h"
 #include "logic/consensus/membership.h"
 #include "logic/feed/feed_server.h"
 #include "logic/load_controller.h"
@@ -46,6 +47,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   friend class LogicNode;
 
   void apply_entry(TimePoint now, ByteView encoding) override {
+    pacer_.record_entry(now, encoding.size());
     const TickEvents* events = replica_.apply_entry(encoding);
     if (events == nullptr) {
       return;
@@ -89,7 +91,11 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                             static_cast<std::uint16_t>(extend_hash(0, settings_.consensus.random_seed)));
   }
 
-  void send_to_peer(const Member& peer, Bytes message) override { send(peer, EnvelopeKind::consensus, message); }
+  void send_to_peer(const Member& peer, Bytes message) override {
+    if (pacer_.admit_message(now_, peer, message)) {
+      send(peer, EnvelopeKind::consensus, message);
+    }
+  }
 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
@@ -224,6 +230,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       clock_.enforce_floor(now_, get_leader_epoch(), floor.generation_offset,
                            floor.tick + prediction_tick_count_max + 1);
     }
+    for (const auto& [peer, message] : pacer_.take_due_messages(now_)) {
+      send(peer, EnvelopeKind::consensus, message);
+    }
     if (now_ >= get_seal_deadline()) {
       seal_entry();
     }
@@ -320,6 +329,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   ReplicaReports reports_;
   LogicClock clock_;
   FeedServer feed_;
+  CatchUpPacer pacer_;
   LogicStatistics statistics_;
 
   /// Present from the time at which this node is the ready leader of leader_term_ until it stops leading.
@@ -374,7 +384,7 @@ void LogicNode::handle_timeout(TimePoint now) {
 
 TimePoint LogicNode::get_deadline() const {
   const Implementation& node = *implementation_;
-  return std::min({node.consensus_.get_deadline(), node.get_seal_deadline(),
+  return std::min({node.consensus_.get_deadline(), node.get_seal_deadline(), node.pacer_.get_deadline(),
                    node.find_forwarding_target() != nullptr ? node.forwarding_time_ : never});
 }
 

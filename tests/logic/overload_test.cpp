@@ -87,6 +87,21 @@ TEST_F(OverloadTest, leader_keeps_its_ticks_and_shares_the_capacity_among_sessio
   }
 }
 
+TEST_F(OverloadTest, follower_catches_up_without_delaying_commits) {
+  // The live log takes 54 of the link's 160 Mbit/s.
+  peer_time_per_byte = 50ns;
+  senders.erase(senders.upper_bound(session_count / 2), senders.end());
+  LogicNode& leader = *nodes[find_leader()]->logic;
+  Node& follower = *nodes[node_count - find_leader()];
+  follower.is_isolated = true;
+  run_ticks(90, 1);
+  follower.is_isolated = false;
+  std::ignore = leader.take_commit_latencies();
+  run_ticks(120, 1);
+  EXPECT_LT(std::ranges::max(leader.take_commit_latencies()) / 1ms, 50);
+  EXPECT_LE(leader.get_statistics().applied_tick - follower.logic->get_statistics().applied_tick, 2U);
+}
+
 TEST_F(OverloadTest, attach_passes_the_queued_inputs) {
   run_ticks(120, 3);
   client.submit_command(make_join(session_count + 1, boot_id));

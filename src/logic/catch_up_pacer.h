@@ -1,0 +1,45 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "logic/consensus/consensus.h"
+
+namespace twinrender {
+
+/// Limits what a node sends to its peers beyond the live log, so that a peer that catches up does not fill the node's
+/// link. Consensus awaits replies before it sends more, which bounds the queues.
+class CatchUpPacer {
+ public:
+  /// What all peers together get per entry beyond the entry itself: 47 Mbit/s.
+  static constexpr std::size_t shared_size_per_entry = 96U << 10U;
+  /// A peer may exceed its share by this many bytes, or by burst_entry_count entries if that is more.
+  static constexpr std::size_t burst_size_min = 256U << 10U;
+  static constexpr std::size_t burst_entry_count = 8;
+  /// Pacing ends this long after the last entry, since the next commit may need the peer that catches up.
+  static constexpr Duration entry_timeout = 50ms;
+
+  /// Records that an entry of entry_size bytes has committed.
+  void record_entry(TimePoint now, std::size_t entry_size);
+  /// Returns true if message may leave now. Otherwise it queues a copy.
+  [[nodiscard]] bool admit_message(TimePoint now, const Member& peer, ByteView message);
+  /// Returns the queued messages that may leave now, in each peer's order.
+  [[nodiscard]] std::vector<std::pair<Member, Bytes>> take_due_messages(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const { return queued_message_count_ > 0 ? pacing_end_time_ : never; }
+
+ private:
+  struct Peer {
+    /// The bytes sent beyond the peer's share.
+    std::size_t excess_size = 0;
+    std::list<std::pair<Member, Bytes>> queue;
+  };
+
+  [[nodiscard]] bool try_charge_peer(TimePoint now, Peer& peer, std::size_t size) const;
+
+  std::map<NodeId, Peer> peers_;
+  std::size_t queued_message_count_ = 0;
+  std::size_t burst_size_ = burst_size_min;
+  TimePoint pacing_end_time_ = distant_past;
+};
+
+}  // namespace twinrender

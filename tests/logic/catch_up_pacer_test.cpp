@@ -1,0 +1,62 @@
+#include "logic/catch_up_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace twinrender {
+namespace {
+
+constexpr NodeId peer_count = 12;
+
+TEST(CatchUpPacer, never_delays_live_entries) {
+  for (const std::size_t entry_size : {100U, 50'000U, 1'000'000U}) {
+    CatchUpPacer pacer;
+    const Bytes message(entry_size + 200);
+    for (TimePoint now; now < TimePoint(10s); now += tick_period) {
+      for (NodeId id = 1; id <= peer_count; ++id) {
+        ASSERT_TRUE(pacer.admit_message(now, {id}, message)) << "entry_size=" << entry_size;
+      }
+      if (now > TimePoint(3 * tick_period)) {
+        pacer.record_entry(now, entry_size);
+      }
+    }
+  }
+}
+
+TEST(CatchUpPacer, peers_share_one_rate_until_commits_stop) {
+  constexpr std::size_t entry_size = 10'000;
+  constexpr std::size_t message_size = 20'000;
+  constexpr std::uint8_t message_count = 100;
+  CatchUpPacer pacer;
+  TimePoint now;
+  pacer.record_entry(now, entry_size);
+  std::map<NodeId, std::size_t> sent_counts;
+  for (NodeId id = 1; id <= peer_count; ++id) {
+    for (std::uint8_t index = 0; index < message_count; ++index) {
+      sent_counts[id] += pacer.admit_message(now, {id}, Bytes(message_size, index)) ? 1 : 0;
+    }
+  }
+  const auto send_due_messages = [&] {
+    for (const auto& [peer, message] : pacer.take_due_messages(now)) {
+      EXPECT_EQ(message.front(), sent_counts[peer.id]++);
+    }
+  };
+  for (TickCount tick = 0; tick < ticks_per_second; ++tick) {
+    pacer.record_entry(now += tick_period, entry_size);
+    send_due_messages();
+    EXPECT_TRUE(pacer.admit_message(now, {peer_count + 1}, Bytes(entry_size)));
+  }
+  constexpr std::size_t expected_count =
+      (CatchUpPacer::burst_size_min +
+       ticks_per_second * (entry_size + CatchUpPacer::shared_size_per_entry / peer_count)) /
+      message_size;
+  for (const auto& [id, count] : sent_counts) {
+    EXPECT_NEAR(count, expected_count, 1) << "id=" << id;
+  }
+  ASSERT_EQ(pacer.get_deadline(), now += CatchUpPacer::entry_timeout);
+  send_due_messages();
+  EXPECT_EQ(sent_counts[peer_count], message_count);
+  EXPECT_EQ(pacer.get_deadline(), never);
+}
+
+}  // namespace
+}  // namespace twinrender
