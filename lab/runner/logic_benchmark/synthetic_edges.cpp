@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "daemon/keys.h"
+#include "protocol/seeded_random.h"
 
 namespace twinrender {
 namespace {
@@ -10,8 +11,9 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr TickCount ping_interval = ticks_per_second / 4;
-/// The earliest that a real edge sends its batch before a seal.
-constexpr Duration command_lead_time = 7ms;
+constexpr TickCount acknowledgement_interval = 3;
+/// From a tick's first batch to its seal. The second follows half a tick later.
+constexpr Duration command_lead_time = 3 * tick_period / 4;
 
 }  // namespace
 
@@ -62,17 +64,24 @@ DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) 
     }
     local_node_.io_context.run_until(send_time);
     for (Edge& edge : edges_) {
-      send_request(edge, phase < BenchmarkPhase::warm_up ? tick : tick - startup_tick_count, phase);
+      send_first_batch(edge, phase < BenchmarkPhase::warm_up ? tick : tick - startup_tick_count, phase);
       if (phase == BenchmarkPhase::measure) {
         statistics_.send_delay.add((Clock::now() - send_time) / benchmark_time_unit);
       }
       local_node_.io_context.poll();
     }
+    local_node_.io_context.run_until(send_time + tick_period / 2);
+    for (const Edge& edge : edges_) {
+      if (!edge.second_batch.empty()) {
+        send_request(edge, edge.second_batch, false);
+        local_node_.io_context.poll();
+      }
+    }
   }
   return statistics_;
 }
 
-void SyntheticEdges::send_request(Edge& edge, Tick tick, BenchmarkPhase phase) {
+void SyntheticEdges::send_first_batch(Edge& edge, Tick tick, BenchmarkPhase phase) {
   Bytes commands;
   if (phase == BenchmarkPhase::join) {
     city_.append_joins(edge.index, tick, commands);
@@ -80,12 +89,28 @@ void SyntheticEdges::send_request(Edge& edge, Tick tick, BenchmarkPhase phase) {
     const CommandCounts counts = city_.append_commands(edge.index, tick, commands, edge.deferred_share);
     statistics_.commands.add(phase == BenchmarkPhase::measure ? counts : CommandCounts{});
   }
+  // Each command falls into either half of the tick with equal probability, and their order is kept.
+  SeededRandom random(edge.index, tick);
+  std::vector<std::size_t> offsets{0};
+  std::size_t first_count = 0;
+  std::ignore = visit_records<Command>(commands, [&](const Command&, ByteView encoding) {
+    offsets.push_back(offsets.back() + encoding.size());
+    first_count += random() % 2;
+  });
+  edge.second_batch.assign(commands.begin() + offsets[first_count], commands.end());
+  const bool should_ping = (tick + edge.index) % ping_interval == 0;
+  if (first_count > 0 || should_ping || (tick + edge.index) % acknowledgement_interval == 0) {
+    send_request(edge, ByteView(commands).first(offsets[first_count]), should_ping);
+  }
+}
+
+void SyntheticEdges::send_request(const Edge& edge, ByteView commands, bool should_ping) const {
   FeedRequest request{.view_range_cm = view_range_cm_,
                       .boot_id = edge.index,
                       .subscription_id = 1,
                       .received_update_count = edge.received_update_count,
                       .commands = commands};
-  if ((tick + edge.index) % ping_interval == 0) {
+  if (should_ping) {
     request.ping_time = Clock::now().time_since_epoch();
   }
   if (Connection* connection = edge.dialer->find_connection()) {

@@ -32,8 +32,9 @@ struct DriverStatistics {
   void merge(const DriverStatistics& other);
 };
 
-/// Edges that share a thread. Like a real edge, each has a TLS connection to its feed node, sends one command batch per
-/// tick, pings, and decodes and acknowledges updates. It tracks only its sessions' sequences, and has no standby.
+/// Edges that share a thread. Like a real edge, each has a TLS connection to its feed node, sends up to two command
+/// batches per tick, pings, and decodes and acknowledges updates. It tracks only its sessions' sequences, and has no
+/// standby.
 class SyntheticEdges {
  public:
   SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
@@ -49,9 +50,11 @@ class SyntheticEdges {
     std::shared_ptr<Dialer> dialer;
     std::uint64_t received_update_count = 0;
     DeferredShare deferred_share = 0;
+    Bytes second_batch;  ///< Of the current tick.
   };
 
-  void send_request(Edge& edge, Tick tick, BenchmarkPhase phase);
+  void send_first_batch(Edge& edge, Tick tick, BenchmarkPhase phase);
+  void send_request(const Edge& edge, ByteView commands, bool should_ping) const;
   void handle_message(Edge& edge, ByteView message);
 
   std::int32_t view_range_cm_;
