@@ -64,6 +64,27 @@ TEST_F(RelayTest, learner_that_no_follower_reaches_gets_the_log_from_the_leader)
   EXPECT_LE(measure_learner_lag(cluster, 5s), 1U);
 }
 
+TEST(Replication, learners_that_restart_together_return_to_their_followers) {
+  constexpr std::size_t entry_size = 20'000;
+  for (Duration downtime = 700ms; downtime <= 1200ms; downtime += 100ms) {
+    TestCluster cluster({.voter_count = voter_count, .learner_count = learner_count, .entry_size = entry_size});
+    cluster.run_for(500ms);
+    for (NodeId id = first_learner_id; id <= voter_count + learner_count; ++id) {
+      cluster.stop_node(id);
+    }
+    cluster.run_for(downtime);
+    for (NodeId id = first_learner_id; id <= voter_count + learner_count; ++id) {
+      cluster.start_node(id);
+    }
+    cluster.run_for(500ms);
+    const NodeId leader_id = cluster.get_leader_id();
+    const std::uint64_t byte_count = cluster.get_node(leader_id).sent_byte_count;
+    EXPECT_LE(measure_learner_lag(cluster, 10 * tick_period), 1U);
+    const std::uint64_t copy_count = (cluster.get_node(leader_id).sent_byte_count - byte_count) / (10 * entry_size);
+    EXPECT_LE(copy_count, voter_count) << "downtime_ms=" << downtime / 1ms;
+  }
+}
+
 TEST_F(RelayTest, leader_ignores_the_lag_of_the_slowest_quarter_of_the_learners) {
   const Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
   for (NodeId slow_count = 1; slow_count <= 4; ++slow_count) {

@@ -1,6 +1,7 @@
 #include "logic/consensus/relay_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace twinrender {
 namespace {
@@ -43,6 +44,12 @@ NodeId RelaySelector::select_relay(TimePoint now, NodeId peer_id) {
 void RelaySelector::confirm_route(TimePoint now, NodeId peer_id) {
   if (const auto route = routes_.find(peer_id); route != routes_.end()) {
     route->second.confirmation_time = now;
+    // If every route has failed, the learner itself was down. Learners that restart together would otherwise all stay
+    // on the same step of the rotation, which may be the leader.
+    if (std::cmp_greater_equal(route->second.failure_count,
+                               std::ranges::count(log_.get_latest_members(), true, &Member::is_voter))) {
+      route->second.failure_count = 0;
+    }
   }
 }
 
