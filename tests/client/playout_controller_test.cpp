@@ -104,6 +104,8 @@ TEST_F(Playout, only_long_typical_gaps_exceed_the_limits_on_input_latency) {
   EXPECT_LE(get_input_latency(run_for({})), 144ms);
   conditions.is_near_handover = false;
   EXPECT_GT(record_gaps({100}).slack, 100ms);
+  record_gaps({30, 30, 30, 30});
+  EXPECT_LE(get_input_latency(run_for(1s)), 122ms);
 }
 
 TEST_F(Playout, a_slow_decoder_takes_none_of_the_slack) {

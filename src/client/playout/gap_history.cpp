@@ -72,8 +72,10 @@ GapForecast GapHistory::compute_forecast() const {
   if (gaps_.size() < 2) {
     return {};
   }
-  std::vector<Gap> tail(std::min(gaps_.size(), tail_gap_count));
-  std::ranges::partial_sort_copy(gaps_, tail, std::greater{}, &Gap::length, &Gap::length);
+  std::vector<Gap> tail = gaps_;
+  std::ranges::sort(tail, std::greater{}, &Gap::length);
+  const Duration typical_length = tail.size() > 3 ? tail[std::max<std::size_t>(tail.size() / 2, 3)].length : Duration{};
+  tail.resize(std::min(tail.size(), tail_gap_count));
   const Duration second_length = tail[1].length;
   const Duration threshold = tail.back().length;
   Duration excess_sum{};
@@ -96,8 +98,7 @@ GapForecast GapHistory::compute_forecast() const {
   // The lead that two gaps have earned shifts the requests against the next ones, which then look up to a tick longer.
   const bool is_longest_recurring = gaps_.size() > 2 && tail[0].length <= second_length + tick_period + phase_scale;
   const Duration recurring_length = tail[std::max<std::size_t>(exceedance_count, is_longest_recurring ? 0 : 1)].length;
-  return {recurring_length, tail.size() > 3 ? tail[3].length : Duration{},
-          std::max(recurring_length, extrapolate_length(rare_gap_interval)),
+  return {recurring_length, typical_length, std::max(recurring_length, extrapolate_length(rare_gap_interval)),
           std::max(second_length, extrapolate_length(extreme_gap_interval)), is_unbounded};
 }
 

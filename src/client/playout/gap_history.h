@@ -10,7 +10,7 @@ namespace twinrender {
 struct GapForecast {
   /// Few recent gaps were longer, and at least one was as long: one gap alone is no evidence of another.
   Duration recurring_length{};
-  /// At least four recent gaps were this long, or it is 0.
+  /// At least four recent gaps, and most of them, were this long, or it is 0.
   Duration typical_length{};
   /// These two extrapolate the tail: to one longer gap in a quarter of an hour, and to one in a few hours.
   Duration rare_length{};

@@ -56,7 +56,9 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
                                      get_site_stalls(other_site_id).radio_gap_ms);
   const auto add_local_gaps = [&](const GapProfile& profile) {
     gap = std::max(gap, profile.get_gap(gap_max));
-    typical_gap_ms_ = std::max(typical_gap_ms_, profile.quantiles_ms[1]);
+    // The stalls of loaded hosts lengthen the tail, but not the median.
+    typical_gap_ms_ =
+        std::max(typical_gap_ms_, std::min<int>(profile.quantiles_ms[1], profile.quantiles_ms[0] * 7 / 5));
   };
   for (const SiteStalls& stalls : {get_site_stalls(site_id), get_site_stalls(other_site_id)}) {
     gap = std::max(gap, stalls.site_gaps.get_gap(gap_max));

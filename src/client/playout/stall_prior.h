@@ -17,7 +17,8 @@ class StallPrior {
   /// two sites. It is 0 on a clean link. Either id may be empty.
   [[nodiscard]] Duration get_expected_gap(TimePoint now, Duration gap_max, std::string_view site_id,
                                           std::string_view other_site_id = {});
-  /// Returns the p90 of the gaps at the boundary or the hotspots that the last get_expected_gap() has found, or 0.
+  /// Returns about the p90 of the gaps at the boundary or the hotspots that the last get_expected_gap() has found, or
+  /// 0.
   [[nodiscard]] Duration get_typical_gap() const { return typical_gap_ms_ * 1ms; }
 
   /// Call it at the end of a gap on the displayed stream. gap is how much later than usual its latest frame arrived.
@@ -49,7 +50,7 @@ class StallPrior {
   TimePoint location_time_ = distant_past;
   bool is_near_boundary_ = false;
   std::vector<GapProfile> nearby_hotspot_gaps_;
-  std::uint8_t typical_gap_ms_ = 0;
+  int typical_gap_ms_ = 0;
 
   std::string serving_site_id_;
   /// Since then the session has had neither a gap nor another site.
