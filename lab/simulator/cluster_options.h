@@ -15,7 +15,6 @@ struct ClusterOptions {
   /// Each clock's drift is drawn from this range around 0.
   double clock_drift_ppm_max = 20;
   Tick first_tick = 1;
-  bool is_feed_skip_enabled = true;  ///< See LogicSettings.
   std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
   std::uint32_t entry_size_limit_min = LogicSettings{}.entry_size_limit_min;
   /// The invariants of the logic tier are checked at multiples of this. Each check reads the whole state.

@@ -131,7 +131,6 @@ void SimulatedCluster::add_logic_node(NodeId id, bool should_bootstrap) {
                                        .should_bootstrap = should_bootstrap,
                                        .snapshot_interval_entry_count = options_.snapshot_interval_entry_count},
                          .first_tick = options_.first_tick,
-                         .is_feed_skip_enabled = options_.is_feed_skip_enabled,
                          .entry_size_limit_min = options_.entry_size_limit_min};
   const NodeClock clock = draw_clock();
   logic_nodes_.push_back(

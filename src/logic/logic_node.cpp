@@ -38,7 +38,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         peers_(peers),
         now_(now),
         replica_(game),
-        feed_(state_, clock_.get_clock(), edges, settings.is_feed_skip_enabled),
+        feed_(state_, clock_.get_clock(), edges),
         consensus_(now, settings.consensus, disk, *this, *this) {
     finish_event();
   }

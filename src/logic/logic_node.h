@@ -13,9 +13,6 @@ struct LogicSettings {
   ConsensusSettings consensus;
   /// The tick of a new cluster's first entry.
   Tick first_tick = 1;
-  /// false sends a lagging edge every tick, however far behind it is, to reproduce an update flood's backlog. It gains
-  /// nothing in production. See journal/update-flood.md.
-  bool is_feed_skip_enabled = true;
   /// The least size limit of an entry, in bytes. The limit starts at four times this. The default holds 180,000 inputs
   /// per second of the bundled game, and takes 31 Mbit/s for each follower.
   std::uint32_t entry_size_limit_min = 64U << 10U;

@@ -46,10 +46,10 @@ TEST_P(ThrottledFeed, moves_only_its_own_players_and_at_most_three_times_in_30_s
 INSTANTIATE_TEST_SUITE_P(FeedShares, ThrottledFeed, testing::Values(0.1, 0.5, 0.8, 0.9));
 
 /// Returns the longest lag of a single site, whose players cannot leave, during 15 s at half of its feed rate.
-Duration measure_throttled_lag(bool is_feed_skip_enabled) {
+Duration measure_throttled_lag() {
   Scenario scenario = create_crowd(20);
   scenario.sites.resize(1);
-  SimulatedCluster cluster(scenario, get_tiny_game(), {.is_feed_skip_enabled = is_feed_skip_enabled});
+  SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(3s);
   cluster.get_site("s1").throttle_feed(measure_feed_kbit_per_s(cluster) / 2);
   // The edge's own feed_lag would be too low, because its tick clock comes over the throttled link too.
@@ -63,14 +63,13 @@ Duration measure_throttled_lag(bool is_feed_skip_enabled) {
     cluster.advance_time(100ms);
     lag_max = std::max(lag_max, get_state_age() - initial_age);
   }
-  testing::Test::RecordProperty(fmt::format("lag_ms_with_skip_{}", is_feed_skip_enabled),
-                                std::to_string(lag_max / 1ms));
   return lag_max;
 }
 
 TEST(UpdateFlood, skipping_to_a_snapshot_bounds_the_lag) {
-  EXPECT_GT(measure_throttled_lag(false), 5s);
-  EXPECT_LT(measure_throttled_lag(true), 1500ms);
+  const Duration lag = measure_throttled_lag();
+  EXPECT_GT(lag, 400ms);
+  EXPECT_LT(lag, 1500ms);
 }
 
 /// Ten players ride into the cell of s2, whose feed is 200 ms late. Returns their attempts.

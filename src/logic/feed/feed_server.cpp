@@ -2,8 +2,8 @@
 
 namespace twinrender {
 
-FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, bool is_skip_enabled)
-    : state_(state), clock_(clock), sender_(sender), is_skip_enabled_(is_skip_enabled), builder_(state) {}
+FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender)
+    : state_(state), clock_(clock), sender_(sender), builder_(state) {}
 
 bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request) {
   if (request.protocol_version != feed_protocol_version ||
@@ -141,8 +141,8 @@ void FeedServer::send_update(ConnectionId connection_id, Bytes message) {
   connection.unacknowledged_byte_count += message.size();
   statistics_.byte_count += message.size();
   sender_.send_message(connection_id, std::move(message));
-  if (is_skip_enabled_ && (connection.unacknowledged_sizes.size() >= unacknowledged_update_count_max ||
-                           connection.unacknowledged_byte_count >= unacknowledged_byte_count_max)) {
+  if (connection.unacknowledged_sizes.size() >= unacknowledged_update_count_max ||
+      connection.unacknowledged_byte_count >= unacknowledged_byte_count_max) {
     stop_stream(connection);
   }
 }

@@ -27,8 +27,7 @@ struct FeedServerStatistics {
 /// A logic node's side of the feed: the edges' connections, their subscriptions and flow control.
 class FeedServer {
  public:
-  /// See LogicSettings::is_feed_skip_enabled.
-  FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, bool is_skip_enabled = true);
+  FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender);
 
   /// Handles everything in request except its commands. Returns false if request is malformed.
   [[nodiscard]] bool handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request);
@@ -70,7 +69,6 @@ class FeedServer {
   const LogicState& state_;
   const TickClock& clock_;
   MessageSender& sender_;
-  bool is_skip_enabled_;
   UpdateBuilder builder_;
   std::map<ConnectionId, Connection> connections_;
   ClusterId cluster_id_ = 0;
