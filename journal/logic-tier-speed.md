@@ -50,8 +50,8 @@ paper; not measured). Updates are written before the snapshot starts, instead of
 
 ## Messages
 
-A command matters only at the next seal, so an edge sends one batch per tick, at the last poll that leaves 3 ms for
-forwarding.
+A command matters only at the next seal, so an edge sent one batch per tick, at the last poll that left 3 ms for
+forwarding. [Tap latency](tap-latency.md) tells why that was replaced.
 
 | | Every poll | Once per tick |
 | --- | --- | --- |

@@ -11,7 +11,7 @@ reproduced with a feed that is too slow for its crowd. All figures are simulated
 
 | Protection | Test | Without | With |
 | --- | --- | --- | --- |
-| Skip to a snapshot after 30 unacknowledged updates (`is_feed_skip_enabled`) | Half the needed rate for 15 s: largest lag | 5,533 ms | 1,283 ms |
+| Skip to a snapshot after 30 unacknowledged updates (its switch has since been removed) | Half the needed rate for 15 s: largest lag | 5,533 ms | 1,283 ms |
 | Refuse twins while lagging (`is_lag_refusal_enabled`) | Ten riders enter a cell whose feed is 200 ms late: attempts, missed refreshes, p99 tap latency | 10, 97, 245 ms | 0, 0, 94 ms |
 | Back off from a lagging site for 32 s | The same without the refusal: attempts | 30 | 10 |
 
