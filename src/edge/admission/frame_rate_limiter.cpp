@@ -10,8 +10,10 @@ constexpr double leaving_share_min = 0.25;
 constexpr double fast_sample_weight = 0.5;
 constexpr double sample_weight = 0.05;
 /// A capacity that exceeds the applied one by this ratio for this long is no noise, so the average follows it fast.
-constexpr double surplus_ratio = 1.1;
-constexpr Duration surplus_time_min = 400ms;
+constexpr double surplus_ratio = 1.15;
+constexpr Duration surplus_time_min = 700ms;
+/// Up to this long after a limit has ended, it returns without another attempt to shed.
+constexpr Duration unlimited_time_max = 3s;
 constexpr double hysteresis_share = 0.02;
 /// A limited instance renders every second tick, or if that is not enough, up to every sixth.
 constexpr int tick_step_max = 6;
@@ -35,9 +37,14 @@ FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDema
   mean_capacity_ = std::lerp(mean_capacity_.value_or(site.capacity), site.capacity,
                              site.is_failing || surplus_time_ >= surplus_time_min ? fast_sample_weight : sample_weight);
   if (*mean_capacity_ >= demand) {
-    *this = {};
+    mean_capacity_ = std::min(*mean_capacity_, surplus_ratio * demand);
+    applied_capacity_ = demand;
+    if ((unlimited_time_ += interval) > unlimited_time_max) {
+      *this = {};
+    }
     return {};
   }
+  unlimited_time_ = {};
   if (std::abs(*mean_capacity_ - applied_capacity_) > hysteresis_share * applied_capacity_) {
     applied_capacity_ = *mean_capacity_;
   }

@@ -29,11 +29,12 @@ class FrameRateLimiter {
  private:
   /// How long the site has been above its capacity with hardly any instance leaving.
   Duration blocked_time_{};
-  /// The moving average of the capacity. It is absent while no instance is limited.
+  /// The moving average of the capacity. It is absent unless an instance has recently been limited.
   std::optional<double> mean_capacity_;
   /// Follows mean_capacity_ with a hysteresis, so that a session's frame rate rarely changes.
   double applied_capacity_ = 0;
   Duration surplus_time_{};
+  Duration unlimited_time_{};
   int tick_step_ = 0;
 };
 
