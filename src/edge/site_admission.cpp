@@ -11,7 +11,7 @@ constexpr Duration session_admission_interval = 50ms;
 constexpr Duration feed_settling_time = 1s;
 constexpr Duration egress_limit_time = 300ms;
 /// Outlasts the clients' memory of a loss.
-constexpr Duration parity_limit_time = 30s;
+constexpr Duration egress_failure_memory = 30s;
 /// A join that overloads the link is revoked up to this long after its admission.
 constexpr Duration join_revocation_time = 2s;
 /// Lower frame rates can absorb a smaller excess over the link's capacity.
@@ -169,7 +169,7 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
   record_sample(now, sample);
   evacuate_sessions();
   if (find_delivery_failure(sample) == SlowCause::egress) {
-    relieve_link(now);
+    handle_egress_failure(now);
   }
   CapacityEstimate capacity = estimator_.get_estimate();
   const bool was_limited = frame_rate_limit_.instance_count > 0;
@@ -180,10 +180,7 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
     table.limit_frame_rates(frame_rate_limit_);
   }
   capacity.is_saturated |= frame_rate_limit_.instance_count > 0 || health_.is_failing();
-  const auto count = static_cast<double>(table.get_size());
-  const double link_count = link_arrival_share * estimator_.get_link_instance_count_max();
-  capacity.peak_cost_instance_count_max =
-      static_cast<std::uint32_t>(std::min<double>(capacity.peak_cost_instance_count_max, std::max(count, link_count)));
+  reserve_link_slack(now, capacity);
   policy_.set_capacity(capacity);
   const std::size_t excess_count = policy_.get_excess_count();
   if (excess_count > 0) {
@@ -197,13 +194,26 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
   }
 }
 
-void SiteAdmission::relieve_link(TimePoint now) {
+void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const {
+  // The slack stops arrivals, and sheds nobody.
+  const double count_max = std::max(static_cast<double>(site_.table.get_size()),
+                                    link_arrival_share * estimator_.get_link_instance_count_max());
+  const auto apply_limit = [&](std::uint32_t& count) {
+    count = static_cast<std::uint32_t>(std::min<double>(count, count_max));
+  };
+  apply_limit(capacity.peak_cost_instance_count_max);
+  if (now - egress_failure_time_ < egress_failure_memory) {
+    apply_limit(capacity.instance_count_max);
+  }
+}
+
+void SiteAdmission::handle_egress_failure(TimePoint now) {
   egress_failure_time_ = now;
   // The speed of a shaped link shows only once the admitted joins exceed it.
   const double count_max = estimator_.get_link_instance_count_max();
   const auto count = static_cast<double>(site_.table.get_size());
   if (site_.settings.is_admission_enabled && count > join_revocation_ratio * count_max) {
-    site_.table.remove_newest_joins(static_cast<std::size_t>(count - count_max * site_.settings.utilization_max),
+    site_.table.remove_newest_joins(static_cast<std::size_t>(count - link_arrival_share * count_max),
                                     now - join_revocation_time);
   }
 }
@@ -224,7 +234,7 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
   view.is_slow = !drain_rate_ && health_.get_slow_cause();
   view.is_egress_limited = now - egress_failure_time_ < egress_limit_time;
-  view.is_parity_disabled = now - egress_failure_time_ < parity_limit_time;
+  view.is_parity_disabled = now - egress_failure_time_ < egress_failure_memory;
 }
 
 void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {

@@ -64,7 +64,8 @@ class SiteAdmission final : public AdmissionHandler {
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,
                                        AttachRequest request, Reservation reservation);
   void record_sample(TimePoint now, LoadSample sample);
-  void relieve_link(TimePoint now);
+  void reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const;
+  void handle_egress_failure(TimePoint now);
   void evacuate_sessions();
 
   Site site_;
