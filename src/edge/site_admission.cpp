@@ -160,7 +160,7 @@ void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
   }
   health_.record_sample(sample);
   if (site_.lag_monitor.can_render(now)) {
-    estimator_.record_sample(sample);
+    estimator_.record_sample(sample, health_.has_heavy_loss());
   }
 }
 

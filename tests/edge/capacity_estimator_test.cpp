@@ -22,7 +22,8 @@ class CapacityEstimation : public testing::Test {
                                {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size},
                                host,
                                0,
-                               missed_tick_count > 0 ? 30ms : 0ms});
+                               missed_tick_count > 0 ? 30ms : 0ms},
+                              missed_tick_count > 0);
     }
   }
 
@@ -62,7 +63,7 @@ TEST_F(CapacityEstimation, ignores_a_stall_of_two_samples) {
 
 TEST_F(CapacityEstimation, keeps_the_capacity_through_an_interval_without_frames) {
   record_load(1s, 100, 100us);
-  estimator.record_sample({5s, {.busy_time = 100ms}});
+  estimator.record_sample({5s, {.busy_time = 100ms}}, false);
   EXPECT_EQ(get_capacity(), 158U);
 }
 

@@ -54,27 +54,28 @@ TEST_F(ServerHealth, tolerates_rare_long_pauses) {
   EXPECT_EQ(monitor.get_slow_period_count(), 0U);
 }
 
-TEST_F(ServerHealth, evacuates_all_sessions_within_2_s_if_frames_are_late_every_100_ms) {
-  record_periods(20, 100ms, create_sample(25ms, 30));
+TEST_F(ServerHealth, evacuates_all_sessions_within_2_s_if_a_fifth_of_the_ticks_is_lost) {
+  record_periods(20, 100ms, create_sample(25ms, 140));
   EXPECT_EQ(monitor.get_slow_cause(), SlowCause::late_frames);
   EXPECT_GE(evacuated_share, 1);
 }
 
-TEST_F(ServerHealth, evacuates_nobody_if_the_lateness_ends_soon) {
-  record_periods(5, 1s, create_sample(35ms, 30));
+TEST_F(ServerHealth, evacuates_nobody_for_occasional_lateness) {
+  record_periods(120, 500ms, create_sample(35ms, 30));
   EXPECT_TRUE(monitor.get_slow_cause());
   wait_until_healthy();
   EXPECT_EQ(evacuated_share, 0);
 }
 
-TEST_F(ServerHealth, evacuates_gradually_if_occasional_lateness_lasts) {
-  record_periods(25, 1s, create_sample(35ms, 30));
+TEST_F(ServerHealth, evacuates_gradually_if_a_moderate_loss_lasts) {
+  record_periods(220, 100ms, create_sample(35ms, 30));
   EXPECT_NEAR(evacuated_share, 0.5, 0.1);
 }
 
 TEST_F(ServerHealth, stays_slow_without_sessions_while_it_stalls) {
   record_periods(3000, 100ms, {.interval = sample_interval, .stall_time = 25ms});
   EXPECT_EQ(monitor.get_slow_cause(), SlowCause::stalls);
+  EXPECT_GE(evacuated_share, 1);
   EXPECT_EQ(monitor.get_slow_period_count(), 1U);
 }
 

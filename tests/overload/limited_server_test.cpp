@@ -87,7 +87,11 @@ class LimitedServer : public testing::Test {
   void finish_run() {
     cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
     statistics = cluster->get_site("s1").get_statistics();
-    EXPECT_LE(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }),
+    EXPECT_LE(count_attempts(*cluster,
+                             [](const auto& attempt) {
+                               return attempt.kind == AttemptKind::recovery &&
+                                      attempt.outcome != AttemptOutcome::refused;
+                             }),
               recovery_count_max);
     RecordProperty("handover_count", std::to_string(cluster->get_player_counters().completed_handover_count));
     RecordProperty("instance_count", std::to_string(statistics.instance_count));

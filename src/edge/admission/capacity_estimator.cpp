@@ -34,7 +34,7 @@ CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GamePro
                 cpu_supply_settings),
       egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max, egress_supply_settings) {}
 
-void CapacityEstimator::record_sample(const LoadSample& sample) {
+void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_loss) {
   const HostSample& host = sample.host;
   const WorkTotals& work = sample.work;
   const std::optional<SlowCause> failure = find_delivery_failure(sample);
@@ -48,7 +48,10 @@ void CapacityEstimator::record_sample(const LoadSample& sample) {
                                 throttling_stall_time_min &&
                             failure && failure != SlowCause::egress;
   cpu_time_.record_usage(sample.interval, work,
-                         {exclude_handshakes(host.cpu_time - host.probe_time), host.core_count, is_throttled});
+                         {.amount = exclude_handshakes(host.cpu_time - host.probe_time),
+                          .nominal_supply = host.core_count,
+                          .is_exhausted = is_throttled,
+                          .is_conclusive = has_heavy_loss});
   cpu_probe_.record_sample(sample, cpu_time_.get_load(), cpu_time_.get_measured_supply());
   const std::uint64_t offered_byte_count = work.sent_byte_count + sample.previous_queued_byte_count;
   const std::uint64_t delivered_byte_count =

@@ -28,7 +28,8 @@ class CapacityEstimator {
  public:
   CapacityEstimator(const EdgeSettings& settings, const GameProfile& profile);
 
-  void record_sample(const LoadSample& sample);
+  /// has_heavy_loss is that of HealthMonitor.
+  void record_sample(const LoadSample& sample, bool has_heavy_loss);
   [[nodiscard]] CapacityEstimate get_estimate() const;
   /// Returns the instances that the link carries at the least recent frame size, which excludes a burst of keyframes.
   [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_least_cost_instance_count_max(); }

@@ -18,11 +18,22 @@ constexpr Duration failing_time_max = 1700ms;
 constexpr double failure_evacuation_share = 0.5;
 /// Failures are consecutive if they are at most this far apart.
 constexpr Duration failure_gap_max = 300ms;
-/// A server that has been slow for hold_time_min, and still has a high score, evacuates at least this fast.
+/// For a server that is still slow after hold_time_min, if it loses over lasting_loss_share_max or nothing at all.
 constexpr double lasting_evacuation_share_per_s = 0.05;
 /// The minimum exceeds the 10 s within which a handover back counts as a return.
 constexpr Duration hold_time_min = 12s;
 constexpr Duration hold_time_max = 16 * hold_time_min;
+constexpr double lasting_loss_share_max = 0.03;
+
+/// Returns the share of the ticks or of the bytes that the server has lost.
+double compute_loss_share(const LoadSample& sample) {
+  const auto divide_counts = [](std::uint64_t lost_count, std::uint64_t total_count) {
+    return static_cast<double>(lost_count) / static_cast<double>(std::max({lost_count, total_count, std::uint64_t{1}}));
+  };
+  const WorkTotals& work = sample.work;
+  return std::max(divide_counts(work.missed_tick_count, work.missed_tick_count + work.tick_count),
+                  divide_counts(sample.host.overflow_byte_count, work.sent_byte_count));
+}
 
 }  // namespace
 
@@ -54,6 +65,9 @@ void HealthMonitor::record_sample(const LoadSample& sample) {
   const double weight = failure ? 1 : sample.stall_time >= stall_time_min ? stall_ratio : 0;
   const double decay = to_seconds(score_time_constant) / to_seconds(score_time_constant + sample.interval);
   score_ = std::min(score_ * decay + weight, score_max);
+  const double loss_share = compute_loss_share(sample);
+  lasting_loss_share_ = std::lerp(loss_share, lasting_loss_share_, decay);
+  recent_loss_share_ = std::lerp(loss_share, recent_loss_share_, 1 / (1 + to_seconds(sample.interval)));
   time_since_failure_ += sample.interval;
   is_failing_ = failure && time_since_failure_ <= failure_gap_max;
   if (failure) {
@@ -76,8 +90,11 @@ void HealthMonitor::record_sample(const LoadSample& sample) {
     slow_cause_.reset();
   }
   slow_time_ = slow_cause_ ? slow_time_ + sample.interval : Duration{};
-  evacuation_share_ = is_failing_ && failing_time_ >= failing_time_max ? failure_evacuation_share : 0;
-  if (is_evacuating() && slow_time_ > hold_time_min) {
+  evacuation_share_ =
+      is_failing_ && has_heavy_loss() && failing_time_ >= failing_time_max ? failure_evacuation_share : 0;
+  // Occasional lateness would freeze most handovers, which costs the players more than staying.
+  const bool should_move = lasting_loss_share_ > lasting_loss_share_max || time_since_failure_ > score_time_constant;
+  if (is_evacuating() && slow_time_ > hold_time_min && should_move) {
     evacuation_share_ += lasting_evacuation_share_per_s * to_seconds(sample.interval);
   }
 }

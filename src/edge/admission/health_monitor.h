@@ -36,6 +36,8 @@ class HealthMonitor {
   [[nodiscard]] std::uint64_t get_slow_period_count() const { return slow_period_count_; }
   /// True if the latest sample has a delivery failure, and another recent one has too.
   [[nodiscard]] bool is_failing() const { return is_failing_; }
+  /// True if over a tenth of the last second's ticks or bytes were lost.
+  [[nodiscard]] bool has_heavy_loss() const { return recent_loss_share_ > 0.1; }
   /// Ends before the slow period does.
   [[nodiscard]] bool is_evacuating() const { return score_ >= slow_score; }
   /// Returns the share of the sessions that the latest sample makes leave, so an evacuation ends with the lateness.
@@ -43,6 +45,9 @@ class HealthMonitor {
 
  private:
   double score_ = 0;
+  /// Moving averages over 1 s and 10 s.
+  double recent_loss_share_ = 0;
+  double lasting_loss_share_ = 0;
   Duration time_since_failure_ = 1h;
   /// The length of the latest series of consecutive failures.
   Duration failing_time_{};

@@ -25,7 +25,7 @@ void MeasuredSupply::record_usage(Duration interval, const ResourceUsage& usage,
     series_ = {};
     load_before_series_ = previous_load;
   }
-  if (series_.time >= settings_.series_time_min && series_.amount > 0) {
+  if (usage.is_conclusive && series_.time >= settings_.series_time_min && series_.amount > 0) {
     set_value(series_.amount / to_seconds(series_.time));
     current_doubling_age_ =
         supply_ < outage_load_share * load_before_series_ ? settings_.outage_doubling_age : doubling_age;

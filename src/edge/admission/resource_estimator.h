@@ -21,6 +21,8 @@ struct ResourceUsage {
   bool is_exhausted = false;
   /// Differs from amount if the resource has a queue.
   double delivered_amount = amount;
+  /// False while the loss is so light that a series of failures may be a coincidence.
+  bool is_conclusive = true;
 };
 
 /// The load that a resource delivered while it was exhausted. It reveals limits that the host does not state.
