@@ -108,6 +108,16 @@ TEST_F(Playout, only_long_typical_gaps_exceed_the_limits_on_input_latency) {
   EXPECT_LE(get_input_latency(run_for(1s)), 122ms);
 }
 
+TEST_F(Playout, recurring_pauses_of_an_edge_earn_slack_only_within_those_limits) {
+  conditions.input_delay = 30ms;
+  for (int count = 0; count < 10; ++count) {
+    run_for(1s);
+    controller.record_gap(now, 100ms, false, true);
+  }
+  EXPECT_GT(run_for({}).slack, 55ms);
+  EXPECT_LT(run_for({}).slack, 70ms);
+}
+
 TEST_F(Playout, a_slow_decoder_takes_none_of_the_slack) {
   for (int count = 0; count < 1000; ++count) {
     controller.record_decode_time(6ms);

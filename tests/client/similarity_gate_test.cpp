@@ -62,6 +62,8 @@ TEST_F(SimilarityGateTest, a_lossy_pair_without_signatures_continues_a_run_but_d
     compare_lossy_ticks(1, compute_signature(format, pixels));
   }
   EXPECT_TRUE(gate.is_open(tick));
+  compare_lossy_ticks(1, {});
+  EXPECT_FALSE(gate.is_open(tick));
 }
 
 TEST_F(SimilarityGateTest, a_source_frame_of_an_older_state_neither_counts_nor_opens_nor_restarts) {

@@ -28,7 +28,7 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
   } else {
     result.is_match = source.signature.empty() || twin.signature.empty();
   }
-  if (result.is_match && should_prepare_transition) {
+  if (result.is_match && result.scores && should_prepare_transition) {
     const bool is_lossy = lossy_thresholds != nullptr;
     result.transition.emplace(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0);
     if (result.transition->predict_flicker() > (is_lossy ? lossy_predicted_flicker_max : visible_flicker)) {

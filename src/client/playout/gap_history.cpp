@@ -28,13 +28,13 @@ constexpr Duration extreme_gap_interval = 4h;
 
 }  // namespace
 
-void GapHistory::record_gap(TimePoint now, Duration length, bool has_loss_bursts) {
+void GapHistory::record_gap(TimePoint now, Duration length, bool has_loss_bursts, bool is_edge_pause) {
   update_forecast(now);
   has_loss_bursts_ = has_loss_bursts;
   if (gaps_.size() == gap_count_max) {
     gaps_.erase(gaps_.begin());
   }
-  gaps_.push_back({now, length});
+  gaps_.push_back({now, length, is_edge_pause});
   forecast_ = compute_forecast();
   expiry_time_ = get_expiry_time();
 }
@@ -68,14 +68,20 @@ bool GapHistory::is_random_process() const {
   return gaps_.size() >= random_gap_count_min && mean_interval < quiet_time_min / 2 && short_interval_count >= 2;
 }
 
+Duration GapHistory::compute_typical_length() const {
+  std::vector<Duration> lengths(gaps_.size());
+  std::ranges::transform(gaps_, lengths.begin(),
+                         [](const Gap& gap) { return gap.is_edge_pause ? Duration{} : gap.length; });
+  std::ranges::sort(lengths, std::greater{});
+  return lengths.size() > 3 ? lengths[std::max<std::size_t>(lengths.size() / 2, 3)] : Duration{};
+}
+
 GapForecast GapHistory::compute_forecast() const {
   if (gaps_.size() < 2) {
     return {};
   }
-  std::vector<Gap> tail = gaps_;
-  std::ranges::sort(tail, std::greater{}, &Gap::length);
-  const Duration typical_length = tail.size() > 3 ? tail[std::max<std::size_t>(tail.size() / 2, 3)].length : Duration{};
-  tail.resize(std::min(tail.size(), tail_gap_count));
+  std::vector<Gap> tail(std::min(gaps_.size(), tail_gap_count));
+  std::ranges::partial_sort_copy(gaps_, tail, std::greater{}, &Gap::length, &Gap::length);
   const Duration second_length = tail[1].length;
   const Duration threshold = tail.back().length;
   Duration excess_sum{};
@@ -98,7 +104,7 @@ GapForecast GapHistory::compute_forecast() const {
   // The lead that two gaps have earned shifts the requests against the next ones, which then look up to a tick longer.
   const bool is_longest_recurring = gaps_.size() > 2 && tail[0].length <= second_length + tick_period + phase_scale;
   const Duration recurring_length = tail[std::max<std::size_t>(exceedance_count, is_longest_recurring ? 0 : 1)].length;
-  return {recurring_length, typical_length, std::max(recurring_length, extrapolate_length(rare_gap_interval)),
+  return {recurring_length, compute_typical_length(), std::max(recurring_length, extrapolate_length(rare_gap_interval)),
           std::max(second_length, extrapolate_length(extreme_gap_interval)), is_unbounded};
 }
 

@@ -10,7 +10,7 @@ namespace twinrender {
 struct GapForecast {
   /// Few recent gaps were longer, and at least one was as long: one gap alone is no evidence of another.
   Duration recurring_length{};
-  /// At least four recent gaps, and most of them, were this long, or it is 0.
+  /// At least four recent gaps, and most of them, were this long and no pause of an edge. Otherwise it is 0.
   Duration typical_length{};
   /// These two extrapolate the tail: to one longer gap in a quarter of an hour, and to one in a few hours.
   Duration rare_length{};
@@ -23,7 +23,7 @@ struct GapForecast {
 /// exponential distribution to the longest ones. A periodic stall has almost no tail, and loss bursts have a long one.
 class GapHistory {
  public:
-  void record_gap(TimePoint now, Duration length, bool has_loss_bursts);
+  void record_gap(TimePoint now, Duration length, bool has_loss_bursts, bool is_edge_pause);
   /// Forgets the gaps that have aged, and returns the forecast from the others.
   const GapForecast& update_forecast(TimePoint now);
 
@@ -31,11 +31,13 @@ class GapHistory {
   struct Gap {
     TimePoint time;
     Duration length{};
+    bool is_edge_pause = false;
   };
 
   [[nodiscard]] TimePoint get_expiry_time() const;
   /// True if the gaps are frequent and not periodic.
   [[nodiscard]] bool is_random_process() const;
+  [[nodiscard]] Duration compute_typical_length() const;
   [[nodiscard]] GapForecast compute_forecast() const;
 
   std::vector<Gap> gaps_;  ///< Oldest first.

@@ -23,7 +23,7 @@ constexpr Duration path_margin = 20ms;
 /// Slack against rare delays keeps the mean time from an input to its display within these, away from a handover and
 /// near one, so that 99% of the inputs take at most 150 ms.
 constexpr Duration input_latency_max = 120ms;
-constexpr Duration handover_input_latency_max = 140ms;
+constexpr Duration handover_input_latency_max = 136ms;
 /// No usual path bridges longer gaps within those limits. If they are typical, only the latency budget applies.
 constexpr Duration short_gap_max = 70ms;
 /// Covers the jitter between two gaps of one cause. It also keeps the state lag from alternating between two values.
@@ -76,9 +76,9 @@ Duration get_required_delay(const LinkEstimate& link, Duration state_transit_tim
   return state_transit_time + feed_margin + get_downlink_margin(link);
 }
 
-void PlayoutController::record_gap(TimePoint now, Duration length, bool has_loss_bursts) {
+void PlayoutController::record_gap(TimePoint now, Duration length, bool has_loss_bursts, bool is_edge_pause) {
   if (length <= base_slack + tuning_.latency_budget) {
-    gaps_.record_gap(now, length, has_loss_bursts);
+    gaps_.record_gap(now, length, has_loss_bursts, is_edge_pause);
   }
 }
 

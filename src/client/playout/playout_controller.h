@@ -60,7 +60,7 @@ class PlayoutController {
  public:
   explicit PlayoutController(const ClientTuning& tuning) : tuning_(tuning) {}
 
-  void record_gap(TimePoint now, Duration length, bool has_loss_bursts);
+  void record_gap(TimePoint now, Duration length, bool has_loss_bursts, bool is_edge_pause = false);
   void record_decode_time(Duration decode_time);
 
   /// Lead is added at once and given back gradually, so call it at least once per tick.

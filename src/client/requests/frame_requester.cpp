@@ -61,7 +61,7 @@ void FrameRequester::record_gaps(TimePoint now) {
     return;
   }
   while (const std::optional<Gap> gap = gap_meter_.measure_gap(now, context_, *source, requests_)) {
-    context_.playout.record_gap(now, gap->length, context_.link.get_estimate().has_loss_bursts);
+    context_.playout.record_gap(now, gap->length, context_.link.get_estimate().has_loss_bursts, gap->is_edge_pause);
     if (!gap->is_edge_pause) {
       context_.stalls.record_gap(now, gap->length);
     }
