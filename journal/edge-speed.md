@@ -89,3 +89,42 @@ generator threads fall behind, and their standing queue makes every frame late.
 
 The hosts differ by more than that change gains. With 5,000 players, alternating on one host, it gave 513 (489 to 535)
 against 493 (483 to 531), which is within the noise. Only the simultaneous pairs resolve it.
+
+## With the inter-frame codec
+
+The codec had raised a frame from 24.3 to 31.4 µs at the edge, against a roofline of 15.4 µs with warm caches. The target
+was 1.3 times the sessions per core. **We reached 1.13**: 477 (463 to 493) against 424 (419 to 442), in seven alternating
+runs. Two earlier comparisons of three runs each gave 1.17, before and after the changes to prefetching below. Meanwhile
+the edge gained a state hash per frame (0.8 µs), a second socket and more measurements for admission.
+
+Gains are from simultaneous pairs of one edge with 135 sessions on a busy machine, where a frame took 32 to 55 µs. One
+pair scatters by about 3%.
+
+| Change | Own gain at the edge | Kept |
+| --- | --- | --- |
+| Coding only the inexact blocks, without a residual buffer | Micro-benchmark: encoding 2.8 to 2.2 µs, decoding 1.7 to 1.5 µs | Yes |
+| One ground table instead of four, and shifting the history while it is blended | Within the micro-benchmark's noise; 0.6 µs less in backdrop and exposure | Yes |
+| Batches of up to 64 frames instead of 8 | Not measured alone; a prototype with 32 gained 3% | Yes |
+| Paced prefetches, loads for long spans, and preloading the replica | 9%, 4% | Yes |
+| Starting a frame's address translations together | 2%, 2% | Yes |
+| Prefetching the sprites' images | None: the stall moved | No |
+| `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 3 to 5% | No |
+| mimalloc | 1%, 7%; with its large pages 6 to 8% | No |
+| jemalloc with huge pages | 6%, in an overloaded pair | No |
+| Waking every 8 ms | None in three runs of 2,000 players, which all failed the guard on predicted frames | No |
+
+The allocators' gains showed only on a loaded machine, and not in three runs on an idle one. Large pages also need an
+environment variable at the start of the process, and a studio's server chooses its own allocator.
+
+**Long bursts of prefetches are dropped.** We had assumed that they only stall. Each cell is the time in ns to request
+cold cache lines, plus the time to use them 3 µs later, with 4 KB pages:
+
+| Lines | No request | Prefetches | Loads |
+| --- | --- | --- | --- |
+| 16 | 27 + 779 | 453 + 39 | 742 + 39 |
+| 48 | 27 + 1,083 | 458 + 316 | 951 + 66 |
+| 144 | 33 + 2,279 | 888 + 823 | 1,744 + 130 |
+
+Prefetches at intervals of about 10 ns were not dropped. About 430 ns of a first access is its address translation, or 200
+ns with huge pages. A frame reads about 28 KB of its session's state, and the shared tables are cold after each sleep. The
+profile remains flat: the kernel has 32%, and no function more than 4.3%. Kernel bypass is untried.

@@ -48,3 +48,42 @@ in another.
 Shedding bounds the lag, but on these cores an overloaded thread did not return to normal. The default is therefore one
 thread per 300 players, as far as there are cores. Discarded datagrams, socket drops and lag appear in every progress
 line, and a run with high lag is spoiled.
+
+## In the connected city
+
+A late generator made its frames late, and an overloaded one kept 25 to 45% of its peak goodput. The following replaces the
+clock reading, the discarding of downlink datagrams and the thread count above.
+
+- **A datagram enters the link at its kernel receive time**, and no client runs past the time at which the sockets were
+  read. The generator's lag now delays only the uplink and the decodes.
+- **A relay's hold time, up to 2 ms, counts towards the emulated downlink delay.** A datagram still never arrives before
+  its bundle. Both changes make the conditions milder than those of earlier figures.
+- **A small frame is decoded at its refresh.** Its reference is checked and acknowledged on arrival. Late decodes therefore
+  include the decoding time itself.
+- Longer bundling was not built. Two hosts that share m players get about 1 + (m − 1) × window / 16.7 ms datagrams per
+  bundle, and the city had about one.
+
+| Change | Own gain, in simultaneous pairs on a busy machine |
+| --- | --- |
+| Decoding at the refresh | 11% in a prototype; 20% together with the receive times, in an overloaded pair |
+| Not preloading the client's rings, and overlapping the due players' first cache misses | 6% |
+| One picture for a thread's clients | 2%, 2% |
+| Loads in place of long bursts of prefetches | None |
+
+Together, and with 222 instead of 143 players per thread, a core plays 522 (511 to 537) players against 433 (424 to 460).
+That is 1.21 times, and **misses the target of 1.25**. On a machine of 4 cores that it shares with edges, one thread for 208
+players saturated, so such a generator gets two.
+
+**Overload.** One generator thread played 300 to 1,020 players, in steps of 120. Each row is one run.
+
+| Players beyond the thread's limit | Lowest goodput after the peak |
+| --- | --- |
+| Stay suspended; the limit falls by 15% and rises by 2% per step | 66% |
+| Rotate every 0.5 s | 42%, 44% |
+| Take turns of 1.25 s | 58% |
+| Take turns of 1.5 s, at an even rate | 17% |
+| **Stay suspended; the limit starts after 1.5 s and follows the busy share** | **94%** |
+
+Turns were meant to keep every gap below 2 s. But a player who resumes causes a burst of work, and suspended players keep
+their instances, so the edges' estimated capacity fell and they began to shed. A run with suspended players no longer has
+its scenario's workload, and violates `history`.
