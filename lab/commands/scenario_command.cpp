@@ -66,7 +66,9 @@ void run_generate(const CLI::App& command, GenerateArguments& arguments) {
       throw InputError(fmt::format("{} does not apply to the {} preset", flag, arguments.preset_name));
     }
   };
-  check_flag("--churn", preset != Preset::arrival_burst && preset != Preset::boundary);
+  for (const char* flag : {"--churn", "--handovers-per-s"}) {
+    check_flag(flag, preset != Preset::arrival_burst && preset != Preset::boundary);
+  }
   check_flag("--suburbs", preset == Preset::rush_hour || preset == Preset::crowd_event);
   check_flag("--event-players", preset == Preset::crowd_event);
   check_flag("--cpu-limited", preset == Preset::arrival_burst);
@@ -121,6 +123,11 @@ void add_generate_command(CLI::App& parent) {
       ->check(make_range(0, logic_learner_count_max));
   command->add_option("--suburbs", options.suburb_count, "Divide the city into suburbs that no vehicle leaves")
       ->check(make_range(1, site_count_max));
+  command
+      ->add_option("--handovers-per-s", options.handovers_per_s,
+                   "Add vehicles up to this rate; by default 0.013 per player")
+      ->check(make_range(1, player_count_max))
+      ->excludes("--suburbs");
   command->add_option("--churn", options.churn_session_s, "Replace players constantly; the mean session length")
       ->check(make_seconds_validator(5));
   command

@@ -29,6 +29,8 @@ struct GeneratorOptions {
 
   /// Presets with rush-hour traffic: the mean session length, after which a new player replaces the old one.
   std::optional<double> churn_session_s;
+  /// Presets with rush-hour traffic: vehicles are added until the players make this many handovers per second.
+  std::optional<std::uint32_t> handovers_per_s;
   /// crowd-event: how many of the players attend.
   std::optional<std::size_t> event_player_count;
   /// arrival-burst: whether CPU limits the site instead of max_sessions, and its ScenarioSite::render_extra_cost then.

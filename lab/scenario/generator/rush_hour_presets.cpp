@@ -38,7 +38,8 @@ constexpr auto fault_sequence = std::to_array<std::pair<FaultAction, FaultTarget
 
 RushHourOptions make_rush_hour_options(const GeneratorOptions& options) {
   return {.player_count = *options.player_count,
-          .handovers_per_s = handovers_per_player_s * *options.player_count,
+          .handovers_per_s =
+              options.handovers_per_s ? *options.handovers_per_s : handovers_per_player_s * *options.player_count,
           .churn_session_s = options.churn_session_s};
 }
 
