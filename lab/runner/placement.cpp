@@ -10,16 +10,28 @@ namespace {
 constexpr std::size_t sample_count = 16;
 /// For a host of role edge and weight 1.
 constexpr double servers_per_edge_host = 4;
-/// The CPU load of a server without players, in sessions. A simulated player costs about one session.
+/// Loads are in sessions of an edge. A stream between two hosts loads the network of both. On virtual machines its
+/// packets cost more CPU time than its frames.
 constexpr double idle_server_load = 5;
+constexpr double player_load = 1;
+constexpr double remote_stream_load = 2.5;
 
-/// A number of sessions or streams at each of the run's evenly spaced samples.
+/// A value for each of the run's evenly spaced samples.
 using Load = std::array<double, sample_count>;
 /// A player's server at each sample.
 using Itinerary = std::array<std::optional<std::size_t>, sample_count>;
 
-double compute_dot_product(const Load& first, const Load& second) {
-  return std::inner_product(first.begin(), first.end(), second.begin(), 0.0);
+/// The eighth power makes the peak loads decide.
+double compute_cost(double load, double weight) {
+  const double square = load / weight * (load / weight);
+  return weight * square * square * square * square;
+}
+
+/// Returns the player's server, unless it has none or several.
+std::optional<std::size_t> find_only_server(const Itinerary& itinerary) {
+  const std::optional<std::size_t> server_index = std::ranges::max(itinerary);
+  const auto is_other = [&](const std::optional<std::size_t>& index) { return index && index != server_index; };
+  return std::ranges::any_of(itinerary, is_other) ? std::nullopt : server_index;
 }
 
 std::vector<Itinerary> sample_itineraries(const Scenario& scenario, const ServerForecast& forecast) {
@@ -33,74 +45,58 @@ std::vector<Itinerary> sample_itineraries(const Scenario& scenario, const Server
   return itineraries;
 }
 
-/// Returns the indexes of keys, that of the highest key first.
-std::vector<std::size_t> rank_descending(std::span<const double> keys) {
-  std::vector<std::size_t> indexes(keys.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::stable_sort(indexes, std::greater{}, [&](std::size_t index) { return keys[index]; });
-  return indexes;
-}
-
-/// Greedily minimizes the sum, over hosts and samples, of the squared CPU and network loads divided by the weight.
+/// Greedily minimizes the sum of compute_cost() over hosts and samples.
 class LoadBalancer {
  public:
   LoadBalancer(std::span<const Host> hosts, std::vector<Itinerary> itineraries)
       : hosts_(hosts),
         district_hosts_(select_hosts(hosts, HostRole::district)),
         itineraries_(std::move(itineraries)),
-        cpu_loads_(hosts.size()),
-        network_loads_(hosts.size()) {}
+        host_loads_(hosts.size()) {}
 
-  std::vector<std::size_t> assign_servers(std::span<const ScenarioSite> servers) {
-    std::vector<Load> loads(servers.size());
+  /// Assigns the largest server first. Its load includes the players who never leave it.
+  std::vector<std::size_t> assign_servers(std::size_t server_count) {
+    Load idle_load{};
+    idle_load.fill(idle_server_load);
+    std::vector<Load> loads(server_count, idle_load);
     for (const Itinerary& itinerary : itineraries_) {
+      const double load = 1 + (find_only_server(itinerary) ? player_load : remote_stream_load);
       for (std::size_t sample = 0; sample < sample_count; ++sample) {
         if (const std::optional<std::size_t> server_index = itinerary[sample]) {
-          ++loads[*server_index][sample];
+          loads[*server_index][sample] += load;
         }
       }
     }
-    std::vector<double> sizes(loads.size());
-    std::ranges::transform(loads, loads, sizes.begin(), compute_dot_product);
-    const std::vector<std::size_t> order = rank_descending(sizes);
+    std::vector<std::size_t> order(server_count);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, std::greater{}, [&](std::size_t index) { return std::ranges::max(loads[index]); });
     const std::map<std::size_t, std::size_t> edge_hosts = choose_edge_hosts(order);
-    std::vector<std::size_t> server_hosts(servers.size());
-    for (const std::size_t server_index : order) {
-      Load cpu_load = loads[server_index];
-      std::ranges::for_each(cpu_load, [](double& value) { value += idle_server_load; });
-      const auto get_cost = [&](std::size_t host_index) {
-        return (2 * compute_dot_product(cpu_loads_[host_index], cpu_load) + compute_dot_product(cpu_load, cpu_load)) /
-               hosts_[host_index].weight;
-      };
-      const std::size_t host_index = edge_hosts.contains(server_index)
-                                         ? edge_hosts.at(server_index)
-                                         : std::ranges::min(district_hosts_, {}, get_cost);
-      server_hosts[server_index] = host_index;
-      for (std::size_t sample = 0; sample < sample_count; ++sample) {
-        cpu_loads_[host_index][sample] += cpu_load[sample];
-        // Every stream crosses the network until its player is assigned to this host.
-        network_loads_[host_index][sample] += loads[server_index][sample];
-      }
+    std::vector<std::size_t> server_hosts(server_count);
+    for (const std::size_t index : order) {
+      server_hosts[index] =
+          edge_hosts.contains(index)
+              ? edge_hosts.at(index)
+              : assign_load([&](std::size_t /*host_index*/, std::size_t sample) { return loads[index][sample]; });
     }
     return server_hosts;
   }
 
-  /// Call it after assign_servers(). The players who stay longest on one server choose first, since they save the most
-  /// traffic by running on its host.
+  /// Call it after assign_servers().
   std::vector<std::size_t> assign_players(std::span<const std::size_t> server_hosts) {
-    std::vector<double> longest_stays(itineraries_.size());
-    std::ranges::transform(itineraries_, longest_stays.begin(), [](const Itinerary& itinerary) {
-      std::ptrdiff_t count_max = 0;
-      for (const std::optional<std::size_t>& server_index : itinerary) {
-        count_max = std::max(count_max, server_index ? std::ranges::count(itinerary, server_index) : 0);
+    std::vector<std::size_t> player_hosts;
+    for (const Itinerary& itinerary : itineraries_) {
+      const std::optional<std::size_t> only_server = find_only_server(itinerary);
+      if (itinerary == Itinerary{}) {
+        player_hosts.push_back(district_hosts_[player_hosts.size() % district_hosts_.size()]);
+      } else if (only_server && hosts_[server_hosts[*only_server]].role == HostRole::district) {
+        player_hosts.push_back(server_hosts[*only_server]);
+      } else {
+        player_hosts.push_back(assign_load([&](std::size_t host_index, std::size_t sample) {
+          const std::optional<std::size_t> server_index = itinerary[sample];
+          return server_index ? player_load + (server_hosts[*server_index] == host_index ? -1 : 1) * remote_stream_load
+                              : 0;
+        }));
       }
-      return static_cast<double>(count_max);
-    });
-    std::vector<std::size_t> player_hosts(itineraries_.size());
-    for (const std::size_t player_index : rank_descending(longest_stays)) {
-      player_hosts[player_index] = longest_stays[player_index] > 0
-                                       ? assign_player(itineraries_[player_index], server_hosts)
-                                       : district_hosts_[player_index % district_hosts_.size()];
     }
     return player_hosts;
   }
@@ -120,36 +116,28 @@ class LoadBalancer {
     return edge_hosts;
   }
 
-  std::size_t assign_player(const Itinerary& itinerary, std::span<const std::size_t> server_hosts) {
-    // Calls visit(sample, change of the host's network load) for each sample at which the player is playing.
-    const auto visit_samples = [&](std::size_t host_index, const auto& visit) {
-      for (std::size_t sample = 0; sample < sample_count; ++sample) {
-        if (const std::optional<std::size_t> server_index = itinerary[sample]) {
-          visit(sample, server_hosts[*server_index] == host_index ? -1.0 : 1.0);
-        }
-      }
-    };
+  /// Adds get_load(host_index, sample) to the district host where it costs least, and returns that host.
+  std::size_t assign_load(const auto& get_load) {
     std::pair<double, std::size_t> best{std::numeric_limits<double>::infinity(), 0};
     for (const std::size_t host_index : district_hosts_) {
+      const Load& load = host_loads_[host_index];
+      const double weight = hosts_[host_index].weight;
       double cost = 0;
-      visit_samples(host_index, [&](std::size_t sample, double change) {
-        cost += cpu_loads_[host_index][sample] + change * network_loads_[host_index][sample] + 1;
-      });
-      best = std::min(best, {cost / hosts_[host_index].weight, host_index});
+      for (std::size_t sample = 0; sample < sample_count; ++sample) {
+        cost += compute_cost(load[sample] + get_load(host_index, sample), weight) - compute_cost(load[sample], weight);
+      }
+      best = std::min(best, {cost, host_index});
     }
-    visit_samples(best.second, [&](std::size_t sample, double change) {
-      ++cpu_loads_[best.second][sample];
-      network_loads_[best.second][sample] += change;
-    });
+    for (std::size_t sample = 0; sample < sample_count; ++sample) {
+      host_loads_[best.second][sample] += get_load(best.second, sample);
+    }
     return best.second;
   }
 
   std::span<const Host> hosts_;
   std::vector<std::size_t> district_hosts_;
   std::vector<Itinerary> itineraries_;
-  /// By host index.
-  std::vector<Load> cpu_loads_;
-  std::vector<Load> network_loads_;
+  std::vector<Load> host_loads_;
 };
 
 /// Returns the host of the server that most players leave, or reach, soon after the fault's time. It skips the hosts of
@@ -206,7 +194,7 @@ Placement compute_placement(const Scenario& scenario, std::span<const Host> host
 
   const ServerForecast forecast(scenario);
   LoadBalancer balancer(hosts, sample_itineraries(scenario, forecast));
-  placement.site_hosts = balancer.assign_servers(scenario.sites);
+  placement.site_hosts = balancer.assign_servers(scenario.sites.size());
   placement.player_hosts = balancer.assign_players(placement.site_hosts);
   for (std::size_t fault_index = 0; fault_index < scenario.faults.size(); ++fault_index) {
     const Fault& fault = scenario.faults[fault_index];
