@@ -17,7 +17,6 @@ ARRIVAL_LOAD_SHARE = 0.85
 TRAM_PLAYER_COUNT = 50
 FAULT_DURATION_S = 10
 CPU_PERCENT = 75
-OVERLAPS_PER_KILL = 12
 
 Position = tuple[float, float]
 Server = dict[str, str]
@@ -72,7 +71,7 @@ def format_fault(at_s: float, action: str, target: str, duration_s: float = FAUL
 def format_faults(arguments: argparse.Namespace, sites: Sites) -> str:
     peak_s = arguments.duration / 2
     text = "".join(format_fault(peak_s, "kill", "edge:handover_destination" if index % 2 else "edge:handover_source")
-                   + f"overlap_count = {OVERLAPS_PER_KILL}\n" for index in range(arguments.faulty_servers))
+                   for index in range(arguments.faulty_servers))
     # The sites are in order of their distance from the event, so this district lies halfway to the city's edge.
     center = list(sites)[len(sites) // 4]
     by_distance = sorted(sites, key=lambda site: math.dist(site, center))

@@ -38,7 +38,7 @@ std::optional<ResolvedTarget> resolve_fault_target(const Scenario& scenario, std
       return ResolvedTarget{format_logic_target(scenario, fault.target_index), {fault.target_index}};
     case FaultTarget::handover_source:
     case FaultTarget::handover_destination: {
-      const auto site_index = cluster.find_overlap_site_index(fault);
+      const auto site_index = cluster.find_overlap_site_index(fault.target == FaultTarget::handover_source);
       return site_index ? std::optional(create_site_target(scenario, *site_index)) : std::nullopt;
     }
     case FaultTarget::logic_leader:

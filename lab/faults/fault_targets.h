@@ -12,8 +12,8 @@ class ClusterObserver {
 
   [[nodiscard]] virtual std::optional<std::size_t> find_leader_index() = 0;
   [[nodiscard]] virtual bool has_active_fault(std::size_t logic_index) = 0;
-  /// Returns the source or the destination site of an overlap in progress, as fault.target says.
-  [[nodiscard]] virtual std::optional<std::size_t> find_overlap_site_index(const Fault& fault) = 0;
+  /// Returns the source or the destination site of an overlap in progress.
+  [[nodiscard]] virtual std::optional<std::size_t> find_overlap_site_index(bool is_source) = 0;
 };
 
 struct ResolvedTarget {

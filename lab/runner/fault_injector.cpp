@@ -173,11 +173,9 @@ bool FaultInjector::has_active_fault(std::size_t logic_index) {
   return logic_nodes_.contains(logic_index) && logic_nodes_.at(logic_index).has_active_fault();
 }
 
-std::optional<std::size_t> FaultInjector::find_overlap_site_index(const Fault& fault) {
-  const bool is_source = fault.target == FaultTarget::handover_source;
+std::optional<std::size_t> FaultInjector::find_overlap_site_index(bool is_source) {
   std::optional<std::size_t> busiest_index;
-  std::uint64_t overlap_count_max =
-      clock_.get_time_s() < fault.at_s + Fault::overlap_count_timeout_s ? fault.overlap_count - 1 : 0;
+  std::uint64_t overlap_count_max = 0;
   for (auto& [site_index, edge] : edges_) {
     const EdgeStatistics statistics = edge.find_status(&AdminClient::get_edge_status).value_or(EdgeStatus{}).statistics;
     const std::uint64_t overlap_count =

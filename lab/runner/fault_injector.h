@@ -51,7 +51,7 @@ class FaultInjector final : private ClusterObserver {
   [[nodiscard]] std::optional<Target> find_target(std::size_t fault_index);
   [[nodiscard]] std::optional<std::size_t> find_leader_index() override;
   [[nodiscard]] bool has_active_fault(std::size_t logic_index) override;
-  [[nodiscard]] std::optional<std::size_t> find_overlap_site_index(const Fault& fault) override;
+  [[nodiscard]] std::optional<std::size_t> find_overlap_site_index(bool is_source) override;
   [[nodiscard]] std::filesystem::path get_disk_copy_path(std::size_t fault_index, const NodeFaults& node) const;
 
   const Scenario& scenario_;

@@ -87,9 +87,6 @@ Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierI
   if (fault.action == FaultAction::throttle_feed) {
     fault.feed_kbit_per_s = reader.get_real("feed_kbit_per_s", 1, 1e8);
   }
-  if (targets_edge && fault.target != FaultTarget::edge_site) {
-    fault.overlap_count = reader.find_integer("overlap_count", 1, session_count_max).value_or(fault.overlap_count);
-  }
   if (fault.action == FaultAction::limit_cpu) {
     fault.cpu_percent = reader.get_real("cpu_percent", 1, 1000);
   }

@@ -151,10 +151,6 @@ struct Fault {
   std::optional<double> duration_s;
   double feed_kbit_per_s = 0;
   double cpu_percent = 0;
-  /// For handover_source and handover_destination, the overlaps that `run` waits for during overlap_count_timeout_s.
-  std::uint32_t overlap_count = 1;
-
-  static constexpr double overlap_count_timeout_s = 5;
 };
 
 /// A node pauses for duration_s at start_s and then once per period_s, until end_s. It is no fault, so it excuses no

@@ -65,9 +65,8 @@ class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, 
     return !node.is_responsive() || node.is_isolated();
   }
 
-  std::optional<std::size_t> find_overlap_site_index(const Fault& fault) override {
-    const SimulatedEdge* edge =
-        find_handover_site(cluster_, HandoverPhase::warming, fault.target == FaultTarget::handover_source);
+  std::optional<std::size_t> find_overlap_site_index(bool is_source) override {
+    const SimulatedEdge* edge = find_handover_site(cluster_, HandoverPhase::warming, is_source);
     const auto& sites = cluster_.get_sites();
     const auto site = std::ranges::find(sites, edge, &std::unique_ptr<SimulatedEdge>::get);
     return site != sites.end() ? std::optional<std::size_t>(site - sites.begin()) : std::nullopt;

@@ -77,7 +77,7 @@ link_events = [{start_s = 1, end_s = 2, players = ["p1", "p2"], loss_percent = 1
 faults = [
   {at_s = 12, action = "drain", target = "edge:a:b, <c>", duration_s = 5},
   {at_s = 13, action = "restart_old_disk", target = "logic:3"},
-  {at_s = 14, action = "restart_empty_disk", target = "edge:handover_source", overlap_count = 10},
+  {at_s = 14, action = "restart_empty_disk", target = "edge:handover_source"},
   {at_s = 15, action = "limit_cpu", target = "edge:s1", cpu_percent = 75},
 ])");
   EXPECT_EQ(scenario.link.jitter_ms, 2);
@@ -93,12 +93,11 @@ faults = [
   EXPECT_FALSE(event.site_indexes);
   EXPECT_THAT(event.overrides, ElementsAre(std::pair(&LinkParameters::loss_percent, 100.0)));
   using testing::FieldsAre;
-  EXPECT_THAT(
-      scenario.faults,
-      ElementsAre(FieldsAre(12, FaultAction::drain, FaultTarget::edge_site, 1, 5.0, 0, 0, 1),
-                  FieldsAre(13, FaultAction::restart_old_disk, FaultTarget::logic_node, 2, std::nullopt, 0, 0, 1),
-                  FieldsAre(14, FaultAction::kill, FaultTarget::handover_source, 0, std::nullopt, 0, 0, 10),
-                  FieldsAre(15, FaultAction::limit_cpu, FaultTarget::edge_site, 0, std::nullopt, 0, 75, 1)));
+  EXPECT_THAT(scenario.faults,
+              ElementsAre(FieldsAre(12, FaultAction::drain, FaultTarget::edge_site, 1, 5.0, 0, 0),
+                          FieldsAre(13, FaultAction::restart_old_disk, FaultTarget::logic_node, 2, std::nullopt, 0, 0),
+                          FieldsAre(14, FaultAction::kill, FaultTarget::handover_source, 0, std::nullopt, 0, 0),
+                          FieldsAre(15, FaultAction::limit_cpu, FaultTarget::edge_site, 0, std::nullopt, 0, 75)));
 }
 
 TEST_F(LoadScenarioTest, toml_errors_name_the_line_and_cause) {
