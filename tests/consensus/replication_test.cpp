@@ -90,7 +90,8 @@ TEST_F(RelayTest, leader_ignores_the_lag_of_the_slowest_quarter_of_the_learners)
   for (NodeId slow_count = 1; slow_count <= 4; ++slow_count) {
     cluster.get_node(voter_count + slow_count).disk.set_latency(200ms, 200ms);
     cluster.run_for(1s);
-    EXPECT_EQ(leader.get_learner_lag(cluster.get_time()) > 10, slow_count == 4) << "slow_count=" << slow_count;
+    EXPECT_EQ(leader.get_learner_lag(cluster.get_time(), 0.25) > 10, slow_count == 4) << "slow_count=" << slow_count;
+    EXPECT_GT(leader.get_learner_lag(cluster.get_time(), 0), 10);
   }
 }
 

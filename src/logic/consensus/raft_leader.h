@@ -33,7 +33,7 @@ class RaftLeader {
   /// See ConsensusStatus::is_membership_settled.
   [[nodiscard]] bool is_membership_settled() const;
   /// See Consensus::get_learner_lag().
-  [[nodiscard]] LogIndex get_learner_lag(TimePoint now) const;
+  [[nodiscard]] LogIndex get_learner_lag(TimePoint now, double ignored_share) const;
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
   std::optional<std::string> add_member(TimePoint now, const Member& member);
   std::optional<std::string> remove_member(TimePoint now, NodeId id);
