@@ -68,7 +68,7 @@ TEST_F(ServerHealth, evacuates_nobody_for_occasional_lateness) {
 }
 
 TEST_F(ServerHealth, evacuates_gradually_if_a_moderate_loss_lasts) {
-  record_periods(220, 100ms, create_sample(35ms, 30));
+  record_periods(220, 100ms, create_sample(0ms, 30));
   EXPECT_NEAR(evacuated_share, 0.5, 0.1);
 }
 

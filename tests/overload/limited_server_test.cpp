@@ -198,6 +198,14 @@ TEST_F(LimitedServer, is_evacuated_while_it_stalls_and_returns_afterwards) {
   EXPECT_EQ(statistics.instance_count, resident_count);
 }
 
+TEST_F(LimitedServer, is_evacuated_within_3_s_if_it_is_stopped_for_a_quarter_of_the_time) {
+  create_scenario(2, 0.2, 10);
+  run_until_onset();
+  stall_periodically(25ms, 100ms, 6s);
+  check_residents_are_unaffected();
+  EXPECT_EQ(statistics.instance_count, 0U);
+}
+
 TEST_F(LimitedServer, is_not_slow_if_the_slack_covers_its_occasional_stalls) {
   create_scenario(2, 0.2, 24);
   run_until_onset();

@@ -13,8 +13,6 @@ namespace {
 constexpr MeasuredSupply::Settings cpu_supply_settings{500ms, MeasuredSupply::doubling_age};
 /// A link delivers at its full speed between two samples that both find a queue.
 constexpr MeasuredSupply::Settings egress_supply_settings{0s, 2s};
-/// Exceeds the time slices of a few processes that share a core.
-constexpr Duration throttling_stall_time_min = 20ms;
 constexpr double handshake_load_min = 0.02;
 constexpr double handshake_load_max = 0.3;
 

@@ -39,7 +39,8 @@ FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDema
   if (*mean_capacity_ >= demand) {
     mean_capacity_ = std::min(*mean_capacity_, surplus_ratio * demand);
     applied_capacity_ = demand;
-    if ((unlimited_time_ += interval) > unlimited_time_max) {
+    unlimited_time_ += interval;
+    if (unlimited_time_ > unlimited_time_max) {
       *this = {};
     }
     return {};

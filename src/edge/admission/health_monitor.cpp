@@ -24,6 +24,8 @@ constexpr double lasting_evacuation_share_per_s = 0.05;
 constexpr Duration hold_time_min = 12s;
 constexpr Duration hold_time_max = 16 * hold_time_min;
 constexpr double lasting_loss_share_max = 0.03;
+/// A stall every 100 ms reaches this after 1.4 s.
+constexpr double stalls_per_s_max = 8;
 
 /// Returns the share of the ticks or of the bytes that the server has lost.
 double compute_loss_share(const LoadSample& sample) {
@@ -92,6 +94,12 @@ void HealthMonitor::record_sample(const LoadSample& sample) {
   slow_time_ = slow_cause_ ? slow_time_ + sample.interval : Duration{};
   evacuation_share_ =
       is_failing_ && has_heavy_loss() && failing_time_ >= failing_time_max ? failure_evacuation_share : 0;
+  // The slack covers most of such stalls, so no shortage is measured, and nothing else would move the players.
+  const bool has_stalled = sample.stall_time >= throttling_stall_time_min;
+  stalls_per_s_ = stalls_per_s_ / (1 + to_seconds(sample.interval)) + (has_stalled ? 1 : 0);
+  if (has_stalled && stalls_per_s_ > stalls_per_s_max && !has_heavy_loss()) {
+    evacuation_share_ = failure_evacuation_share;
+  }
   // Occasional lateness would freeze most handovers, which costs the players more than staying.
   const bool should_move = lasting_loss_share_ > lasting_loss_share_max || time_since_failure_ > score_time_constant;
   if (is_evacuating() && slow_time_ > hold_time_min && should_move) {

@@ -17,6 +17,9 @@ enum class SlowCause : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, 4> slow_cause_names{"egress", "receive_drops", "late_frames", "stalls"};
 
+/// Exceeds the time slices of a few processes that share a core.
+inline constexpr Duration throttling_stall_time_min = 20ms;
+
 /// Returns why the server has lost or delayed frames during sample, or nothing if it has not.
 [[nodiscard]] std::optional<SlowCause> find_delivery_failure(const LoadSample& sample);
 
@@ -48,6 +51,8 @@ class HealthMonitor {
   /// Moving averages over 1 s and 10 s.
   double recent_loss_share_ = 0;
   double lasting_loss_share_ = 0;
+  /// Of the stalls of at least throttling_stall_time_min, over 1 s.
+  double stalls_per_s_ = 0;
   Duration time_since_failure_ = 1h;
   /// The length of the latest series of consecutive failures.
   Duration failing_time_{};
