@@ -61,3 +61,22 @@ Periodic snapshots were the wrong guess: with 40,000 sessions, only the last par
 
 The smaller feed exposed two costs that grow with the lag. On a link with half the needed rate, the largest lag was 3,350
 ms. It fell to 2,367 ms without failover pings behind queued updates, and to 1,383 ms with compact unconfirmed ticks.
+
+## The resulting rules
+
+The world is a grid of cells of half the view range. An edge holds the 5x5 cells around each of its avatars. A cell with
+more than twice the entities that a session sees is *crowded*: of its 8x8 tiles, the edge gets only those that can hold
+one of its sessions' nearest entities, and keeps them for 1 to 2 s. An edge's feed therefore grows with its sessions and
+with a crowd's density, and not with the crowd's extent; a crowd within about 100 m goes whole to each of its servers. A change carries only its changed bytes (`src/world/cell_edits.h`).
+
+An edge connects to all its feed nodes and subscribes on one. It belongs to the cluster of most of them, or of most that
+answer within 250 ms, and only nodes of that cluster or of one restored from its backup serve it.
+
+| Condition | Reaction | `cause` of `feed_node_changed` |
+| --- | --- | --- |
+| The subscription ends | Subscribe on a node that answers pings. After a start, wait 150 ms for the preferred one. | `disconnected`, `malformed_update` |
+| A tick is 40 ms late, or a pong 60 ms | Ping every 15 ms instead of 250 ms. Also take ticks from a node that does better in two pongs, and change to it if the condition lasts 250 ms or recurs within 1 s. | `late`, `unresponsive` |
+| The preferred node has been healthy for 5 to 10 s | Return to it without a gap. | `preferred_recovered` |
+| Fewer than two configured nodes advance | Connect to up to two other members, and try the next one after 1 s. | |
+
+While the feed stays unhealthy, subscriptions are eight times the last snapshot's duration apart, from 0.1 to 8 s.

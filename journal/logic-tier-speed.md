@@ -136,3 +136,42 @@ tick, and writes a record early if it is about to change, directly into the file
 With 188 edges at load 2.5, `perf` put 28% of a learner's time in the kernel, 14% in OpenSSL, about 10% in building updates
 and most of the rest in applying the log. No function exceeded 6%, so we changed nothing. The next step is to move TLS and
 sockets to other threads.
+
+## The load controller's rules
+
+When edges offer more than the tier can commit, inputs wait and ticks continue. No input is lost, since a client keeps
+each until it is acknowledged. The leader adjusts two limits at every seal (`src/logic/load_controller.h`). Both travel
+in the entry, so a new leader starts from its predecessor's.
+
+| Limit | Effect | Adjustment |
+| --- | --- | --- |
+| Entry size | Attaches, detaches and the other commands go first. Inputs get the rest, at least a quarter, and the excess waits in order of arrival. | It starts at 256 KiB, and stays at two to three times the load, from 64 KiB to 2 MiB. It falls by up to 8% per tick while the tier is congested. |
+| Deferred share | In each tick, edges forward no inputs of this share of the sessions. A hash of session and tick selects them, so all wait equally. | It rises from 0 when four entries are queued, until the offered inputs fit the entry size. It is 0 again about 1 s after the backlog ends. |
+
+The tier is congested if any of these holds.
+
+- At four consecutive seals, the oldest uncommitted entry is older than 42 ms.
+- At four consecutive seals, more than a quarter (rounded up) of the learners that reply trail by five entries or more.
+- The leader has skipped about three of the last 20 ticks.
+
+The slowest learners and a minority of the voters do not slow the leader, so they can fall behind, and their edges then
+change to another node. A cluster whose commits always take over 50 ms stays at 64 KiB, which is 180,000 inputs per second
+of the bundled game. Below 31 Mbit/s per follower, even that size queues up.
+
+## Queue limits
+
+| Limit | Value | Beyond it |
+| --- | --- | --- |
+| Unacknowledged updates per edge | 30, or 16 MiB | The edge gets nothing until it has drained, then a snapshot. |
+| Round trip between edge and node | 250 ms | The node counts as unresponsive. |
+| Unconfirmed inputs per session | 256 | The input is malformed. |
+| Commands queued on the leader | 8 times the entry size limit, and at most 2 MiB | An input is dropped. Above half of it, each session may queue only one. |
+| Other commands than inputs, per entry | The entry size limit | The command is dropped. |
+| Inputs that a node forwards per tick | 3 times the entry size limit | The input is dropped. |
+| Entry, and a node's forwarding queue | 2.25 MiB | The command is dropped. |
+| An edge's commands per batch | 1 MiB | The command is dropped. |
+| A node's traffic to peers that catch up, while the log commits | The log's rate for each, and 47 Mbit/s for all | Their messages wait. |
+| Uncommitted entries | 60 | The leader seals nothing. |
+| Session without activity | 7,200 entries (120 s), checked every 64 | The session closes. |
+| Tombstone | 3,600 entries (60 s) | It is discarded. |
+| Sites | 10,000 | The registration has no effect. |

@@ -99,3 +99,26 @@ with blackouts of 40 ms, 5 s of warm-up and one seed each:
 | A crowd and trams, 360 players, 36 s | | 60 of 295 | 6 of 294 |
 
 With that rule, one stalling radio among 400 leaves the others' tap p99 at 137 ms, and 8 of 40 their median pose age at 35 ms.
+
+## The resulting rules
+
+A client reports each gap, and its presence every 2 s, with its position to about 11 m. Session ids, positions and hotspots
+stay in the edge's memory, and a restart forgets them. The log gets only gap lengths and exposure, once per second and edge.
+Clients get the results in handshake replies and in `SiteUpdate`: longer gaps at once, other changes within 10 s.
+
+| Cause | Learned by | Least rate | Memory | Clients expect |
+| --- | --- | --- | --- | --- |
+| Cell boundaries | The log, from all edges | 1 per 200 s near a boundary | 128 s | p99.5, from 1 s before the nearest site may change |
+| Hotspot, a circle of 25 m | One edge, up to 8 | 1 per 100 s inside it | 17 min | p99.5, from 1 s before it |
+| Pauses of an edge | That edge, also while it is empty | 1 per 50 s | 32 s | p99.5, on its streams |
+| Most radios of an edge | That edge | 1 per 50 s and player | 32 s | 8 ms less than the median session's, until 10 s without a gap of their own |
+
+Memory is the time constant of the evidence. If p99.5 exceeds a client's latency budget, it takes p90 or the median. It
+widens boundaries and hotspots by the error of its positions, about 15 m.
+
+- Gaps must occur in three episodes of 3 s (two for a hotspot), and the busiest 3 s do not count, so one event teaches nothing.
+- Gaps at boundaries and hotspots must be three times as frequent as gaps of the same length elsewhere.
+- Positions ignore a gap within 10 s or 25 m of a similar one or, once boundaries are known, in a session's first 5 s. A
+  session counts once per hotspot, and once per minute for boundaries.
+- A hotspot needs gaps of half the concurrent sessions there, and of at least four on one server. Only that server's
+  players are warned.
