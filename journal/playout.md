@@ -1,5 +1,7 @@
 # The playout controller
 
+[Stable playout](stable-playout.md) has since changed the rounding of the lead, the parity and the limits on slack.
+
 ## Problem
 
 Any stall of over 15 ms on a frame's path was a freeze, and a slower site cost repeated refreshes. The design study

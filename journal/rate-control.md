@@ -76,3 +76,42 @@ ones grow when they are sparse.
   for up to 600 ms when the bandwidth falls.
 - A spike on the path to one site only looks like that site's death, and causes a recovery.
 - A link without room for two streams postpones handovers, also those of a draining site.
+
+## One estimate and one budget
+
+With H.264, the handover itself overloaded a link of a few Mbit/s: two signatures of 1,304 bytes per tick were missing
+from the budget, a frame's shards left at once, and the codec left nothing for parity or resends. `LinkEstimator` now
+publishes one estimate, and `RateController` divides the capacity: 65% of the usable bytes for images, up to 18% for
+signatures, and half for each stream from before the twin starts. This replaces the lower confidence bound above.
+
+- **Pairs by packet number.** Taking only shards that arrived one after the other favours small spacings. Every pair of
+  adjacent packets now counts, with its sign, so a burst's total is exact under reordering.
+- **An empty shard makes the pair** where a frame is one datagram. Without parity, a delay spike had looked like a queue
+  and cut the frame rate to 9. Counting rises of the delay repaired that, but would take another flow's queue for its own. Pairs stop
+  once a queue is known, since they overflowed one of six packets.
+- **The edge paces**, and stamps each shard when it leaves. Its wait had counted as a longer path.
+- **A resend has only the missing shards.**
+
+Frozen of about 25 handovers, and missed refreshes, at 640x360 px behind a queue of 8 packets. Each row has several changes.
+
+| Step | 1.5 Mbit/s | 2.5 | 5 | 8 |
+| --- | --- | --- | --- | --- |
+| Budget, pacing, signatures in runs of 7 frames | 1 completed, 3.7% | 0, 0.42% | 2, 0.07% | 3, 0.08% |
+| Resends without waiting for an idle link; bursts of 2 at 90% | 2 completed, 1.9% | 3, 0.13% | 0, 0 | 0, 0 |
+| Signatures on evenly spread frames; round trips without the pacer's wait | 12 completed, 0 | 0, 0 | | |
+| The blend's block offsets up to 10 levels, not 6 | 24 completed, 0 | | | |
+
+The last row had a flicker of 1.37, so it was dropped, and 640x360 px **misses** the completion guard at 1.5 Mbit/s.
+
+At 384x216 px, all twelve links of `benchmarks/video_links.py` completed all of 209 to 212 handovers, none frozen, with a tap p99 of
+142 to 162 ms. Then a pair without signatures could still precede the switch; with that forbidden, 1.5 Mbit/s completed 25 of 25.
+On real processes, on four cores of a busy machine, 2.5 Mbit/s froze 6 of 213, for a p99 of **33 ms**. The load generator
+lagged by 8 ms at p99.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 3 Mbit/s on 20 Mbit/s with a queue of 8: missed refreshes | 14 to 33% | 0 |
+| 400 kbit/s on 1.5 Mbit/s | Freezes of up to 1,367 ms | No missed refresh |
+| A scene cut after a still picture, now encoded again as a keyframe | 195 ms of the bitrate | 85 ms |
+
+The recorded drives were not repeated. The restructuring added about 190 lines, and `src/client` still has about 220 constants.

@@ -134,16 +134,16 @@ TEST_F(Stability, twice_the_capacity_keeps_the_goodput) {
     cluster.reset();
     log = {};
     start_cluster();
-    const EdgeLoad load = measure_load(5, scenario.duration_s - 0.1);
-    return load;
+    return measure_load(5, scenario.duration_s - 0.1);
   };
-  for (const bool is_enabled : {true}) {
-    is_admission_enabled = is_enabled;
-    const EdgeLoad peak = measure_overload(resident_count * 5 / 4);
-    const EdgeLoad overload = measure_overload(resident_count * 5 / 2);
-    EXPECT_GE(overload.frames_per_s, 0.95 * peak.frames_per_s) << is_enabled;
-    EXPECT_LE(overload.bytes_per_frame, 1.05 * peak.bytes_per_frame) << is_enabled;
-  }
+  is_admission_enabled = true;
+  const EdgeLoad peak = measure_overload(resident_count * 5 / 4);
+  const EdgeLoad overload = measure_overload(resident_count * 5 / 2);
+  EXPECT_GE(overload.frames_per_s, 0.95 * peak.frames_per_s);
+  EXPECT_LE(overload.bytes_per_frame, 1.05 * peak.bytes_per_frame);
+  // Without admission, the inputs of the excess sessions take CPU time, and sparse frames are larger.
+  is_admission_enabled = false;
+  EXPECT_GE(measure_overload(resident_count * 5 / 2).frames_per_s, 0.8 * peak.frames_per_s);
 }
 
 }  // namespace
