@@ -160,8 +160,41 @@ shedding one headroom below the peak's limit, and those sessions came back after
 that. The chosen row costs 1.7 more handovers in one column, and saves a constant. It has not been measured on real
 processes. A stall of 80 ms on a quiet site no longer changes the capacity (791, against 788 to 752).
 
-Another resource, such as a CPU quota or egress bandwidth, is one more term of the minimum in
-`CapacityEstimator::get_instance_count_max`. The policy sees only instance counts.
+Ten real runs of the preset at that stage missed 0 to 0.039% of the refreshes, and filled the site to 69 to 77% with extra
+drawing and 78 to 87% with the serial cost. The peak was 88 to 100%.
+
+## Quotas, links and herds
+
+An edge was unstable at 89%, so the capacity now fills 90% of a resource, and optional arrivals stop at 86%. That value
+was not compared with others on real processes. The workers' time, the process's CPU time and the egress each have one
+`ResourceEstimator`. [Slow servers](slow-servers.md) covers limits that the host does not state.
+
+Real processes, `benchmarks/overload.py`, on a machine whose other cores were compiling. The cost of a frame varied by a
+factor of two. The right column has the runs of the last three builds.
+
+| Experiment | Before | After |
+| --- | --- | --- |
+| `herd`, missed | 5.4% | 0.022%, 0.130%, 0.017% |
+| `quota`, missed | 90% | 0.027%, 0.189% |
+| `full-shared-core`, unaffected | 0 | 24%, 22%, 30% |
+| `full-quota`, unaffected | | 25%, 9%, 24% |
+| `full-quota-cheap`, unaffected | 0 | 17%, 16% |
+| `full-third-core`, capacity, from about 690 | 53 to 151, mostly below 100 | 126, 188 |
+
+| Change | Reason, and its gain where it was measured alone |
+| --- | --- |
+| A socket for handshakes, read within half of the spare CPU time | A fixed 128 requests per poll exhausted a quota of 30%: residents missed 0.46%, and 0.008% with the share (one run each). A handshake costs about 20 µs, little of it in cryptography. |
+| A pass renders for 2 ms, however long reading took | With a third of a core, a worker read for most of each pass and rendered one batch, which inflated the cost per frame. |
+| Lowered sessions yield to the others | On a shared core, 0 and then 27% were unaffected, with other changes in that build. |
+| Omitted ticks are skipped at once | 30 frames per second for all had saved only 30% of the CPU time. |
+| 20 or 15 frames per second before more than 75% are lowered | At the default cost, halving cannot save a quarter while a fifth of the sessions stay unaffected. |
+| No resends or parity while the link overflows | They multiplied the bytes by up to ten. `shaped-ramp` missed 38%, and 2.3% with this and a stricter rule for revoking joins. |
+| Arrivals get half of a link | An effect that all players see enlarges all frames 2.5 times for 0.5 s. A stated link missed 5.8% at 86% and 0 at 45% (simulated, on a larger link); 0.93% and 0.13 to 0.17% (real). |
+| Joins of the last 2 s are revoked above 1.3 times a link's capacity | Frames at 30 per second are 1.5 times as large, so lower rates cannot absorb a herd: residents missed 86%, with resends and parity still on. Revoking at any excess caused 46 recoveries that filled the link again. |
+| One worker per core by default | One per 400 sessions shed 4,374 sessions on mostly idle machines. |
+
+A shaper without a stated speed shows no queue until it is about 97% full, so residents lose refreshes when it is first
+found. A slow start would avoid that, and would delay a crowd's joins beyond 2 s.
 
 ## Wrong guesses
 
@@ -174,7 +207,8 @@ Another resource, such as a CPU quota or egress bandwidth, is one more term of t
 
 ## Limits
 
-- 90% fill with at most 95% busy has been shown only in virtual time. It needs a core of steady speed.
+- On a shared core the estimate fluctuates, and between 18 and 58 of 80 sessions were lowered within 10 s.
+- The cost is per frame and the demand per instance, so instances of paused clients make a site shed too early.
 - A cost above every recent peak still overloads the site for a moment.
 - Preemption by other processes counts as cost once it lasts 150 ms. One starved run fell to 52% fill.
 - Below a capacity of 38 the headroom is one instance, which drains, exchanges and recoveries share. Two such sites that a

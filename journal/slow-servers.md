@@ -1,0 +1,53 @@
+# Slow servers
+
+## Problem
+
+In a connected city of 40,000 players, eight of 200 hosts had 77% of the frozen handovers. Five of them lost 19 to 36% of
+their CPU time to other tenants, and other hosts were the worst ones in the next run. All hosts stall for 10 to 30 ms now
+and then, which the slack covers. Their servers were 15 to 25% busy, so admission saw no problem.
+
+## Design
+
+The server judges the effect on its frames, which is the same for stolen time, a shared core, a quota and a stopped
+process. Its answers are ordered by their cost to players: divert arrivals, shed the excess, evacuate, lower frame rates.
+[Overload](../docs/overload.md#slow-servers) has the thresholds.
+
+## What was tried
+
+| Version | Result | Change |
+| --- | --- | --- |
+| Evacuate at a rate that follows a decaying score | A quota of 75% moved 26 of 40 players, where 14 had to go (simulated) | Evacuate only while frames fail: 18 |
+| Each late sample of a slow server evacuates 2 to 15% | City: 36 of 41 evacuations froze, since the stall that starts one lies in its freeze window | Shed the measured excess first, and evacuate after 1.7 s of failures |
+| Evacuate gradually after 12 s of mild slowness | City on overloaded hosts: 786 slow periods and 4,352 departures, about half of all frozen handovers | Both shedding and evacuation need a loss of 10%, or a lasting one of 3%. The gain in a city was not measured alone. |
+| That loss threshold alone | A process that is stopped for 25 ms of every 100 kept its players, who missed 1.07% | Eight long stalls per second also evacuate: 0% |
+| A stall of length L counts (L / 50 ms)³ | A pause of 60 ms per second, which the lead bridges, kept all arrivals away | Covered stalls count by their share of the time |
+| Lateness always counts | City: a restart of the logic tier made 440 of 746 servers slow and lowered the frame rates of 200. 17% of the refreshes were missed afterwards. | It counts only with a current feed, and no cost is sampled without frames. The next restart caused no collapse, with other fixes in the same build. |
+| Lower frame rates at once, then shed | City: the twins of one limited server followed its low rate, and their handovers took up to 2.9 s. Its players missed 18%, also because they probed dead sites first. | Lower only after shedding has failed, and never in a handover |
+| The gate resets at every pair with different states | After each stall the source renders one frame from an older state, so 3 of 40 players never left, and a quota moved all 40 (simulated) | Such a pair is neutral: 0 stay, and 17 move |
+
+## Returning from a quota that the process cannot read
+
+The CPU time that a server gets while it is throttled becomes its supply. Once enough players have left, it looks
+healthy, and only more load can show whether the limit has ended. Simulated, 40 players, 75% for 120 s:
+
+| The supply rises | Handovers | Missed after 3 s |
+| --- | --- | --- |
+| With its age, doubling in 60 s, so that returning players test it (with the first evacuation rule) | 77 | 0.128% |
+| By a busy loop of 15% more, which stops at a stall of 10 ms | 24 | 0.018% |
+| By a busy loop of 10% more, which stops at 4 ms (chosen) | 20 | 0 |
+
+At first, any series of late frames set a supply. After 2 s beside two busy loops, frame rates then stayed low for 22 s.
+A shared core already shows in the workers' wall-clock time, so only stalls of 20 ms now infer a supply, and the probe
+accelerates after four successes. Together with a faster average of the capacity, that run missed 0.004% afterwards.
+
+## Limits
+
+- A handover that leaves a throttled server usually counts as frozen, since the throttling lies in its window. Waiting
+  0.5 s at a lowered frame rate would avoid that and cost the players more refreshes, so it was not built.
+- On real processes a quota of 75% moves 54 to 70 of 70 players. The cost of a frame rises as sessions leave, since
+  wake-ups and the feed do not shrink with them.
+- In a simulated crowd with nearly full neighbours and one limited server, 125 handovers were cancelled for their
+  similarity. The stand-in renderer adapts its exposure per rendered frame, so a source that omits ticks probably trails
+  its twin. That cause has not been isolated.
+- At a quota of 25%, clients take the server for silent and leave by ungated recoveries.
+- Only worker 0 measures stalls and probes the supply.
