@@ -108,6 +108,9 @@ At 384x216 px, all twelve links of `benchmarks/video_links.py` completed all of 
 On real processes, on four cores of a busy machine, 2.5 Mbit/s froze 6 of 213, for a p99 of **33 ms**. The load generator
 lagged by 8 ms at p99.
 
+At 640x360 px, one run of 25 handovers on 8 Mbit/s had a flicker p99 of 1.23. At 1280x720 px on the reference link, none of 209
+simulated handovers froze, with a tap p99 of 144 ms: the rendering time makes the path long.
+
 | Case | Before | After |
 | --- | --- | --- |
 | 3 Mbit/s on 20 Mbit/s with a queue of 8: missed refreshes | 14 to 33% | 0 |
