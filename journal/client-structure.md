@@ -69,3 +69,20 @@ input sequence. It therefore sends no input before its first frame.
 The first rollback check compared frames only with acknowledgements. Random seeds found a frame that showed an input whose
 acknowledgement a restore then lost, so the input was applied again. The client now also compares each state and
 acknowledgement with its last two frame states.
+
+## The attempts' states and deadlines
+
+`AttemptStateMachine` owns the client's streams and runs one attempt at a time. Each state has one deadline, and a
+failure returns to `Idle` with the source still serving.
+
+| State | Waits for | Deadline |
+| --- | --- | --- |
+| `Idle` | A closer site, or a source that drains, lags or is slow | 100 ms |
+| `Probing` | The status of up to 4 servers | 450 ms |
+| `Requesting` | Admission under a new stream epoch. The site reserves a session and submits `attach`. | 450 ms, or 150 ms without a healthy source, plus a round trip |
+| `Matching` | 6 consecutive frames of the twin that pass [the similarity gate](../docs/gate.md), on a path about as good as the source's | 3 s |
+| `Replacing` | The twin's first frame, because no source works | 450 ms plus a round trip |
+| `Resuming` | The repetition of a join that [replaces another incarnation](../docs/protocol.md#handshake) | The site's retry delay |
+
+**Penalties.** Each failure or evacuation doubles the time that a player avoids a server, from 2 s (6 s if lossy or
+slow, 30 s if lagging) to 64 s. After a failure, a player starts at most three handovers in 30 s.

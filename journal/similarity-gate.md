@@ -8,7 +8,7 @@ tolerance that accepts a healthy twin and rejects a faulty one, and the switch m
 ## Gates
 
 The design study chose the thresholds with a floating-point model renderer. We kept them unchanged and repeated the study
-with the C++ renderer (`gate_experiment`: 600 seeds in 3 surroundings; the full tables are in docs/gate.md).
+with the C++ renderer (`gate_experiment`: 600 seeds in 3 surroundings; the full tables are [below](#measurements)).
 
 Faulty twins accepted, % (design study / repeated):
 
@@ -55,3 +55,79 @@ F = 0.33 / 1.08, above 1 in 1.8% of switches, and the blend 0.24 / 0.34.
 That is below the budget of 15 µs, so it has no run-time dispatch. The design study measured libyuv's SSIM at 59 µs and
 found that it ignores the last 4 rows and columns; it serves as the test oracle, one window at a time. A whole transition
 costs about 250 µs, once per handover, and was not optimized.
+
+## The stand-in renderer
+
+| Local state | Behavior | How a twin obtains it |
+| --- | --- | --- |
+| Auto-exposure | Time constant of 30 ticks; depends on the view direction | Replays the poses of the last 120 ticks |
+| Particles | Last 30 ticks | The avatar's 4 latest taps, then 12 live ticks |
+| Luma history | 75% retained, clamped to 15 levels around the new frame | Renders a few frames |
+| Gamma | Within 0.5%, from the site id | Never; the blend hides it |
+
+`RendererSettings::defect` selects a faulty renderer:
+
+| Defect | Effect | Visible |
+| --- | --- | --- |
+| `missing_sprite` | Omits the nearest entity in view | While an entity is in view |
+| `missed_tap` | Draws no sparks | For 30 ticks after a tap |
+| `one_tick_behind` | Outputs the previous frame | Always, since the reticle is animated |
+| `exposure` | Adds 5% of linear light | Always |
+| `chroma` | Adds 24 levels of V in 8x8 px | Always |
+| `half_resolution` | Averages 2x2 px | Always |
+| `pixel_noise` | Adds -1, 0 or 1 to each luma sample | Never; the gate must accept it |
+
+## Measurements
+
+`build/release/bin/gate_experiment` prints these tables in about 2 minutes. They do not depend on hardware. It runs two
+renderers without a network, for 600 seeds in each of three surroundings: a street, a tram with 40 riders, and a crowd in
+which the player taps 8 times a second. Heads turn at up to 90°/s, and are stationary in a quarter of the seeds.
+
+### A. A cold twin by age in ticks: median / worst 5%
+
+| | Worst window SSIM | Mean luma difference | Worst block luma difference |
+| --- | --- | --- | --- |
+| age 1 | 0.876 / 0.368 | 27.0 / 37.7 | 48.0 / 68.9 |
+| age 15 | 0.972 / 0.945 | 16.7 / 23.5 | 29.0 / 41.0 |
+| age 30 | 0.989 / 0.980 | 10.0 / 14.2 | 17.8 / 25.0 |
+| age 60 | 0.996 / 0.993 | 3.6 / 5.2 | 6.2 / 9.0 |
+| age 90 | 0.997 / 0.996 | 1.3 / 2.1 | 2.4 / 3.8 |
+| age 120 | 0.997 / 0.996 | 0.5 / 1.1 | 1.0 / 2.0 |
+
+### B. Twins accepted within 20 ticks of a tap, %
+
+| | missing_sprite | missed_tap | one_tick_behind | exposure | chroma | half_resolution | pixel_noise | healthy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean luma only | 99.2 | 95.4 | 100.0 | 0.0 | 100.0 | 100.0 | 100.0 | 100.0 |
+| Window SSIM only | 0.1 | 0.0 | 0.0 | 100.0 | 100.0 | 0.0 | 100.0 | 100.0 |
+| Difference limits only | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 100.0 | 100.0 | 100.0 |
+| Default, 1 frame | 0.4 | 0.1 | 4.9 | 0.0 | 0.0 | 0.0 | 100.0 | 100.0 |
+| Default, 3 frames | 0.1 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 100.0 | 100.0 |
+| Default, 6 frames | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 100.0 | 100.0 |
+
+### C. Flicker at the switch
+
+| | F p50 / p99 | F > 1, % | Predicted F p50 / p99 |
+| --- | --- | --- | --- |
+| Cold twin, no gate, hard cut | 27.05 / 42.19 | 100.0 | 27.05 / 42.19 |
+| Cold twin, no gate, blend | 5.20 / 8.62 | 100.0 | 5.04 / 8.07 |
+| Cold twin, window SSIM only, hard cut | 18.30 / 21.13 | 100.0 | 18.30 / 21.13 |
+| Cold twin, window SSIM only, blend | 3.42 / 4.36 | 100.0 | 3.35 / 3.89 |
+| Cold twin, default gate, hard cut | 1.21 / 1.46 | 95.3 | 1.21 / 1.46 |
+| Cold twin, default gate, blend | 0.32 / 0.47 | 0.0 | 0.31 / 0.42 |
+| Warm twin, default gate, hard cut | 0.33 / 1.08 | 1.8 | 0.33 / 1.08 |
+| Warm twin, default gate, blend | 0.24 / 0.34 | 0.0 | 0.24 / 0.33 |
+
+### D. Rendered frames until the gate opens, by ticks of warm-up: p50 / p99
+
+The game uses replay 120, live 12.
+
+| | street | tram | crowd |
+| --- | --- | --- | --- |
+| Replay 0, live 0 | 92 / 122 | 92 / 120 | 92 / 121 |
+| Replay 0, live 60 | 32 / 62 | 32 / 60 | 32 / 61 |
+| Replay 60, live 12 | 21 / 49 | 21 / 49 | 21 / 49 |
+| Replay 120, live 0 | 7 / 11 | 8 / 11 | 9 / 25 |
+| Replay 120, live 6 | 7 / 10 | 8 / 10 | 9 / 19 |
+| Replay 120, live 12 | 7 / 10 | 8 / 10 | 8 / 13 |
+| Replay 120, live 24 | 7 / 10 | 8 / 9 | 8 / 10 |

@@ -118,7 +118,7 @@ missed 2 refreshes, and now misses none: the client skips a slower site whose pr
 ## The whole system
 
 The `boundary` preset with 300 players confirms the selector's figures with real handovers, both simulated and on real
-processes; [the overload page](../docs/overload.md) has them. Prediction and hysteresis have equal returns and
+processes; [the last section](#the-boundary-preset-with-version-010) has them. Prediction and hysteresis have equal returns and
 pose age there, and overdue shares within 0.8 points. On a starved machine one player who stays made two handovers in 30 s: the first attempt was
 cancelled, the player took the next best site, and then corrected that, which the dwell allows on purpose.
 
@@ -127,3 +127,25 @@ cancelled, the player took the next best site, and then corrected that, which th
 Each player caches its 16 nearest sites, and scans the shared list again only when an uncached site could have become the
 nearest. With 750 sites, `selection_benchmark` gives 73 ns per call at 1 m/s, 176 ns at 10 m/s and 352 ns at 30 m/s, scans
 included, on one core of a busy AMD EPYC.
+
+## The boundary preset with version 0.1.0
+
+```sh
+twinrender scenario generate boundary --players 300 --output boundary   # then set client.selection_policy
+```
+
+Of the 300 players, 225 stay on a boundary for 90 s. Each cell is simulated / real. The real run of `undamped`
+was starved (14 ms).
+
+| | `predictive` | `hysteresis` | `undamped` |
+| --- | --- | --- | --- |
+| Handovers of those who stay | 176 / 176 | 182 / 191 | 10,377 / 8,337 |
+| Most of one such player in 30 s | 1 / 1 | 1 / 1 | 21 / 20 |
+| Returns | 0 / 0 | 0 / 0 | 96% / 95% |
+| Overdue | 0 / 0 | 0 / 0.8% | 0 / 0.1% |
+| Pose age, p99 | 35 / 37 ms | 35 / 37 ms | 37 / 82 ms |
+| Cancellations for `state_mismatch` | 0 / 0 | 0 / 0 | 0 / 0 |
+| Serving site's largest excess distance at the end, with 250 m outliers | 37 / 47 m | 36 / 42 m | 230 / 238 m |
+
+Both damped policies have a p99 freeze of 0. On a busier machine (lag 4.6 and 6.0 ms) they missed 0.49% and 0.87% of
+their refreshes. At 25 m of noise, trams among sites 30 m apart and vehicles that reverse abruptly are 7% to 14% overdue.

@@ -10,7 +10,7 @@ and then, which the slack covers. Their servers were 15 to 25% busy, so admissio
 
 The server judges the effect on its frames, which is the same for stolen time, a shared core, a quota and a stopped
 process. Its answers are ordered by their cost to players: divert arrivals, shed the excess, evacuate, lower frame rates.
-[Overload](../docs/overload.md#slow-servers) has the thresholds.
+[The last section](#the-resulting-rules) has the thresholds.
 
 ## What was tried
 
@@ -51,3 +51,15 @@ accelerates after four successes. Together with a faster average of the capacity
   its twin. That cause has not been isolated.
 - At a quota of 25%, clients take the server for silent and leave by ungated recoveries.
 - Only worker 0 measures stalls and probes the supply.
+
+## The resulting rules
+
+A 50 ms sample fails if over 2% of its frames were too late, or a socket queue grew or overflowed. Lateness during a feed
+outage does not count.
+
+| Evidence | Behavior |
+| --- | --- |
+| About four failed samples in 10 s, or stalls for 14% of the time | A `slow_*` [condition](../docs/operations.md). Arrivals prefer a healthy sibling or close neighbour. |
+| Over 10% lost for 1.7 s, or 8 stalls of 20 ms per second | All players are asked to leave (`source_slow`). |
+| Still slow after 12 s, with over 3% lost or nothing | 5% leave per second. |
+| Healthy for 12 s | It returns. Each relapse doubles that time, up to 192 s. |

@@ -9,7 +9,7 @@ costs latency on every clean link, and needs an operator who knows the radio.
 
 ## Design
 
-[The manual](../docs/feed.md#stalls) has the rules. One class of integer statistics, `GapStatistics`, serves all four
+[The last section](#the-resulting-rules) has the rules. One class of integer statistics, `GapStatistics`, serves all four
 causes. It counts, for each length, the gaps that are at least that long, so every test applies per length: short loss
 bursts everywhere do not hide long blackouts at boundaries, and one long hiccup does not lengthen a short recurring gap.
 

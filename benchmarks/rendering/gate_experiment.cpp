@@ -1,4 +1,4 @@
-// Prints the tables of docs/gate.md as Markdown. Every seed runs in each of the three surroundings.
+// Prints the tables of journal/similarity-gate.md as Markdown. Every seed runs in each of the three surroundings.
 #include <fmt/format.h>
 
 #include <numeric>

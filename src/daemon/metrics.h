@@ -1,4 +1,4 @@
-// The Prometheus metrics. docs/operations.md lists them. No label holds a node's or client's name.
+// The Prometheus metrics. No label holds a node's or client's name.
 #pragma once
 
 #include <prometheus/counter.h>
