@@ -44,7 +44,7 @@ class SiteSearchTest : public testing::Test {
         last_reply_time = now;
       }
       search.send_probes(now);
-      if (const Candidate* server = search.choose_site(now, criteria)) {
+      if (const Candidate* server = now >= first_choice_time ? search.choose_site(now, criteria) : nullptr) {
         return server->site.id;
       }
       refusal = refusal ? refusal : search.find_refusal(now);
@@ -62,6 +62,8 @@ class SiteSearchTest : public testing::Test {
 
   TimePoint now{100s};
   TimePoint link_return_time;
+  /// A search only probes while its source is suspect.
+  TimePoint first_choice_time;
   TimePoint last_reply_time;
   SiteList servers;
   /// A server without a status is silent.
@@ -103,6 +105,16 @@ TEST_F(SiteSearchTest, an_overdue_recovery_takes_the_first_server_that_replies) 
   link_return_time = now + 500ms;
   EXPECT_EQ(search_server(AttemptKind::recovery), "29-0");
   EXPECT_EQ(now - last_reply_time, 0ms);
+}
+
+TEST_F(SiteSearchTest, an_overdue_recovery_returns_no_candidate_from_before_it_widened_its_scope) {
+  add_sites(5, 1);
+  for (auto& [id, status] : statuses) {
+    status.recovery_spare_count = id == "3-0" ? 1 : 0;
+  }
+  statuses["4-0"].recovery_spare_count = 1000;
+  first_choice_time = now + reply_timeout;
+  EXPECT_EQ(search_server(AttemptKind::recovery, {.demand_count = 1000}), "4-0");
 }
 
 TEST_F(SiteSearchTest, prefers_a_healthy_sibling_then_a_healthy_neighbor_then_the_nearest_slow_server) {

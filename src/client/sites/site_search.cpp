@@ -224,8 +224,9 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
     }
   }
   if (spare_count < demand_count && !has_pending_reply && can_widen_scope(now)) {
+    // This invalidates the candidates that offers points to, so the next call chooses.
     widen_scope(now);
-    has_pending_reply = true;
+    return nullptr;
   }
   if (has_pending_reply && (!is_overdue || spare_count == 0)) {
     return nullptr;
