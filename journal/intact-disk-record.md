@@ -48,6 +48,11 @@ A memory snapshot restores the generation too, and usually the running process, 
 | **Suspect a step, and let the voters' monotonic clocks refute it** | Chosen. A step costs one round trip and no election: new entries apply within 4 ticks in 30 of 30 seeds. |
 | **Also suspect a voter's clock that jumps ahead** | Added, since NTP corrects the wall clock only later. Each peer message gains 8 bytes. |
 
+Only a voter whose clock offset is known can refute a suspicion, and a new voter's offset was first measured up to 1 s after
+its promotion. In 2 of 40,008 runs, a wall clock stepped in that second beside a paused voter, and no frame came until the
+pause ended, after 2.85 and 3.5 s. A change of membership now starts the exchange at once. If that exchange is lost, the
+window of 1 s remains.
+
 A suspended machine whose monotonic clock stops looks the same as a reverted one, and takes the full gate.
 
 Wrong guess: that a reverted leader is harmless until it hears a voter. A review reproduced that it appends other entries at

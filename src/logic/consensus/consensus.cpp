@@ -204,6 +204,11 @@ class Consensus::Implementation {
     if (is_in_raft()) {
       participant.value().flush_outputs(now);
     }
+    // A new voter cannot refute a suspicion of lost time until the offset of its clock is known.
+    if (const LogIndex index = context.log.get_membership_at(context.log.get_last_index()).index;
+        std::exchange(membership_index_, index) != index) {
+      gossip_time_ = now;
+    }
     if (now >= gossip_time_ && (participant || context.lost_time_detector.is_suspect())) {
       send_gossip(now);
     }
@@ -285,6 +290,7 @@ class Consensus::Implementation {
   bool is_applying_ = false;
   OutdatedAppendQueue outdated_appends_;
   TimePoint gossip_time_ = distant_past;
+  LogIndex membership_index_ = 0;
 };
 
 Consensus::Consensus(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,
