@@ -49,6 +49,8 @@ below, until a change of the feed made the first case lose its picture for just 
   A site with a lagging or penalized server now comes last.
 - With every feed that slow, no choice helps. Backing off after a replacement that never renders cut the cancelled ones from
   2,326 to 1,073, measured together with the wait.
+- The 2.5 s after a restart first covered a feed that had resumed and was then cut off. In 1 of 40,008 runs, an input
+  stayed unacknowledged for over 2 s. Once the feed has resumed, only the rule for a shared lag applies.
 - The source's own reply to a probe first counted as a second lagging server.
 
 ## Probes

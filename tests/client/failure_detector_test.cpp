@@ -29,6 +29,12 @@ class FailureDetectorTest : public testing::Test {
     source.state_tick = static_cast<Tick>(count_ticks(now.time_since_epoch() - lag));
   }
   void record_current_witness() { detector.record_witness(now, get_current_tick(), get_current_tick()); }
+  std::optional<Duration> run_with_stalled_feed() {
+    return run_until_failure(5s, [&] {
+      deliver_status();
+      record_current_witness();
+    });
+  }
 
   TimePoint now{100s};
   FailureDetector detector;
@@ -118,6 +124,21 @@ TEST_F(FailureDetectorTest, a_shared_lag_fails_the_source_only_after_1150_ms_wit
   };
   EXPECT_EQ(run_with_lag(450ms), std::nullopt);
   EXPECT_EQ(run_with_lag(600ms), 1150ms - 1ms);
+}
+
+TEST_F(FailureDetectorTest, a_logic_restart_excuses_a_feed_that_has_not_resumed) {
+  source.clock_epoch = 1;
+  ASSERT_EQ(assess_health(), SourceHealth::healthy);
+  source.clock_epoch = 2;
+  EXPECT_EQ(run_with_stalled_feed(), 2500ms);
+}
+
+TEST_F(FailureDetectorTest, a_feed_that_resumes_after_a_logic_restart_and_stalls_fails_within_a_second) {
+  source.clock_epoch = 1;
+  ASSERT_EQ(assess_health(), SourceHealth::healthy);
+  source.clock_epoch = 2;
+  ASSERT_EQ(run_until_failure(300ms, [&] { deliver_state({}); }), std::nullopt);
+  EXPECT_LT(run_with_stalled_feed().value_or(Duration::max()), 1s);
 }
 
 }  // namespace

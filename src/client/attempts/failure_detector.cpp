@@ -63,13 +63,18 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
 
 SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& source, Tick current_tick) {
   const bool is_stale = is_state_stale(source.state_tick, current_tick);
-  if (std::exchange(source_state_tick_, source.state_tick) != source.state_tick || !is_stale) {
+  const bool has_advanced = std::exchange(source_state_tick_, source.state_tick) != source.state_tick;
+  if (has_advanced || !is_stale) {
     progress_time_ = now;
   }
   if (source.state_tick + prediction_tick_count_max >= current_tick) {
     rendering_time_ = now;
   }
   is_source_behind_ = is_stale || source.feed_delay > slow_feed_delay;
+  if (has_advanced && !is_source_behind_) {
+    // The feed has resumed, so a restart of the logic tier excuses a later lag only as a shared one.
+    shared_lag_end_time_ = std::max(shared_lag_end_time_, std::exchange(restart_end_time_, distant_past));
+  }
   if (!is_source_behind_ || (lead_ && source.state_tick >= lead_->witness_state_tick)) {
     lead_.reset();
   }
