@@ -112,6 +112,7 @@ def generate_scenario(arguments: argparse.Namespace, generator_options: list[str
     subprocess.run([arguments.program, "scenario", "generate", preset, "--output", directory,
                     f"--players={arguments.players}", f"--duration={arguments.duration}", "--logic-voters=5",
                     f"--logic-learners={arguments.logic_learners}",
+                    f"--handovers-per-s={arguments.handovers_per_s}",
                     f"--players-per-server={arguments.players_per_server}", *generator_options], check=True)
     set_key(directory / "scenario.toml", "warmup_s", WARMUP_S)
     return directory / "scenario.toml"
@@ -124,6 +125,7 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--players", type=int, default=40_000)
     parser.add_argument("--players-per-server", type=int, default=90)
+    parser.add_argument("--handovers-per-s", type=int, default=250)
     parser.add_argument("--logic-learners", type=int, default=12)
     parser.add_argument("--duration", type=int, default=120, help=f"seconds, with {WARMUP_S} of warm-up")
     parser.add_argument("--faulty-servers", type=int, default=10, help="killed, and as many limited in CPU time")

@@ -30,9 +30,9 @@ HostCounters read_host_counters(const std::filesystem::path& proc_directory) {
   for (std::ifstream interfaces(proc_directory / "net/dev"); std::getline(interfaces >> std::ws, line);) {
     // The name is followed by eight columns for each direction, which start with the byte count.
     const std::vector<double> columns = parse_numbers(line.substr(line.find(':') + 1), 9);
-    if (!line.starts_with("lo:") && columns[0] + columns[8] > counters.received_byte_count + counters.sent_byte_count) {
-      counters.received_byte_count = columns[0];
-      counters.sent_byte_count = columns[8];
+    if (!line.starts_with("lo:")) {
+      counters.received_byte_count = std::max(counters.received_byte_count, columns[0]);
+      counters.sent_byte_count = std::max(counters.sent_byte_count, columns[8]);
     }
   }
   return counters;

@@ -13,7 +13,7 @@ struct HostCounters {
   double busy_tick_count = 0;
   double stolen_tick_count = 0;
   double idle_tick_count = 0;
-  /// Of the busiest interface besides loopback. A sum would count a tunnel's traffic twice.
+  /// Of each direction's busiest interface besides loopback. A sum would count a tunnel's traffic twice.
   double sent_byte_count = 0;
   double received_byte_count = 0;
 };

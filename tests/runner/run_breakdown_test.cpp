@@ -66,8 +66,8 @@ TEST(HostMeter, reports_the_mean_and_the_peak_of_the_busiest_interface) {
   write_text_file(directory.get_path() / "net/dev",
                   "Inter-|   Receive |  Transmit\n face |bytes    packets|bytes    packets\n"
                   "    lo: 9000000 1 0 0 0 0 0 0 9000000 1 0 0 0 0 0 0\n"
-                  "  eth0:1000000 1 0 0 0 0 0 0 3000000 1 0 0 0 0 0 0\n"
-                  "  tun0: 900000 1 0 0 0 0 0 0 2900000 1 0 0 0 0 0 0\n");
+                  "  eth0:10000 1 0 0 0 0 0 0 3000000 1 0 0 0 0 0 0\n"
+                  "  tun0: 1000000 1 0 0 0 0 0 0 2900000 1 0 0 0 0 0 0\n");
   HostMeter meter;
   meter.add_sample(0, {});
   EXPECT_THAT(meter.get_usage(), testing::IsEmpty());

@@ -69,6 +69,11 @@ TEST_F(GeneratorTest, players_per_server_divides_each_site_by_its_peak_and_keeps
               testing::ThrowsMessage<InputError>(testing::HasSubstr("--players-per-server 1 needs")));
 }
 
+TEST_F(GeneratorTest, handovers_per_s_replaces_the_default_rate) {
+  const Scenario scenario = generate_scenario({.handovers_per_s = 13});
+  EXPECT_NEAR(play_scenario(scenario).handover_count / (scenario.duration_s - scenario.warmup_s), 16, 3);
+}
+
 TEST_F(GeneratorTest, rush_hour_reaches_the_handover_rate_within_the_guards) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     const Scenario scenario = generate_and_load({.seed = seed});
