@@ -96,3 +96,90 @@ patches, with frames subsampled to 64x36 and a fixed extra lead. The freeze wind
 | Small frames, one parity shard, 30 ms more lead, two runs | 0, 0 | 117, 83 ms | 0.02%, 0.02% | 134, 137 ms |
 
 Neither fewer bytes nor more lead sufficed alone.
+
+## Prototypes on the second release
+
+40,000 players, about 250 site changes per second, 70 s, 5 voters and 6 learners. Only rows of one machine set compare. Times
+are in milliseconds. None of these runs was repeated.
+
+| Machines | Build | Freeze p99 / p99.9 | Frozen | Missed | Tap p99 | Bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 173 of 2 to 8 cores | ff23b87 | 100 / 217 | | 2.0% | 902 | |
+| | 7415513 | 533 / 1,333 | | 8.2% | 2,157 | 1,827 |
+| 256 of 4 cores, 388 edges | ff23b87 | 50 / 67 | 13.5% | 0.48% | 146 | |
+| | 7415513 | 67 / 133 | 11.7% | 0.055% | 200 | 1,557 |
+| | With 3 workers per edge | 183 / 350 | 6.0% | 0.14% | 206 | 1,490 |
+| | And 35 ms of handover lead | 117 / 350 | 4.7% | 0.078% | 202 | 1,603 |
+| | 3 workers, blackouts of 26 to 88 ms | 150 / 333 | 6.7% | 0.20% | 212 | 1,570 |
+| 211 of 4 cores | 536 servers, placed by traffic | 200 / 950 | 8.4% | 0.18% | 211 | 1,436 |
+| | And a lateness flag, no parity on clean links, decoding when due | 83 / 433 | 10.2% | 0.21% | 153 | 833 |
+| | And 20 ms more slack | 100 / 567 | 2.8% | 0.059% | 139 | 793 |
+| | And less load on slow machines, twice | 0 / 67, 17 / 183 | 0.86%, 1.10% | 0.027%, 0.032% | 139, 144 | 790, 815 |
+| | With the event and six faults | 1,167 / 2,567 | 25% | 3.1% | 6,337 | 1,214 |
+
+They showed five limits: a site outgrows a machine, placement ignored the network, slack shrank on longer paths, a few machines
+are slow, and the event floods the feed.
+
+## Several servers per site, on three sets of machines
+
+4 cores each, 5 voters and 12 learners on their own machines, 732 to 783 servers. The first set ran 72 s and the second 120 s.
+[The benchmarks](../docs/benchmarks.md#the-connected-city) have the third. A further start of 230 machines failed.
+
+The harness is milder than that of the runs above. A load generator's lag no longer delays a frame's arrival, up to 2 ms of
+bundling count toward the emulated downlink, and decoding happens at the refresh.
+
+| Set, build | Scenario | District hosts | Handovers/s | Freeze p99 / p99.9 | Frozen | Missed | Tap p99 | Frames between hosts | Main cause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, fbf6cc8 | Rush hour | 192 | 540 | 50 / 1,150 | 2.74% | 0.111% | 191 | 47% | Nodes started at time 0; one generator thread |
+| | Faults | 192 | 679 | 150 / 383 | 26.35% | 2.246% | 4,138 | 27% | After the tier's restart, 440 servers took themselves for slow |
+| | Rush hour | 192 | 528 | 0 / 50 | 0.57% | 0.021% | 189 | 25% | Stalls of hosts raised the lead without limit |
+| 2, e4557b5 | Faults | 185 | 597 | 183 / 450 | 21.14% | 0.614% | 4,272 | 40% | Hosts out of CPU; 6,035 evacuations |
+| | Event | 185 | 554 | 133 / 450 | 12.64% | 0.413% | 212 | 36% | The same; 4,352 evacuations |
+| | Rush hour, equal weights | 205 | 272 | 33 / 367 | 2.03% | 0.041% | 172 | 22% | Hosts with bursts of over 40% stolen time |
+| | Rush hour | 185 | 270 | 17 / 200 | 1.22% | 0.055% | 148 | 21% | One host, 41% stolen, had a third |
+| 2, with one load | Faults | 185 | 292 | 117 / 183 | 5.96% | 0.104% | 3,976 | 23% | 1,825 evacuations; 3,210 ungated switches after the restart |
+| | Rush hour | 185 | 271 | 50 / 350 | 2.25% | 0.058% | 141 | 20% | Three hosts, 19 to 36% stolen |
+
+The runs with the event or faults also broke the recovery promise for 3 to 57 gaps, and those of the second set left inputs of 1
+to 30 players unacknowledged.
+
+**The workload changed.** The generator's default of 0.013 handovers per player and second is twice the city's 250. At that
+rate the second set ran out of CPU, so later runs use `--handovers-per-s 250`. The higher rate has not been shown to pass.
+
+### Placement
+
+A tunnel took about 0.8 of a host's 4 cores for about 105 remote streams, so one end of a remote stream costs about 2.5 sessions.
+Bundles held about one datagram, since few players share a pair of hosts.
+
+| Design | Result |
+| --- | --- |
+| Players on random hosts, through an error in the forecast | 8 machines: 84% of the frames remote, 300 Mbit/s per host, 64 of 669 handovers frozen |
+| Players on the host of their first candidate | 8 machines: 20% remote, 70 Mbit/s, 0 of 680 frozen |
+| Servers balanced by sessions, players by squared CPU and traffic | City: traffic per host 54 Mbit/s at the median, 85 at p90 |
+| One load that includes remote streams, to the eighth power | City: 55 and 78. Kept. Stolen time hid any gain in the freeze. |
+
+### Weights
+
+| Measure | Correlation |
+| --- | --- |
+| A light loop's speed and late wake-ups, 10 s | −0.05 with a host's late frames |
+| A loop at 60% load on all hosts at once, with stolen time | 0.00 with its stolen time in the city |
+| Stolen time in the previous run. Kept. | 0.41 to 0.77 with the next run's, and 0.32 to 0.38 with its late frames |
+
+Weights have not been shown to help. Bad hosts change within minutes, and omitting a tenth loads the others more. A priority equal
+to the tunnel's, on half of the hosts, changed nothing.
+
+### Other trials
+
+- **Evacuation** from a host that is slow as a whole makes it slower: its players' streams move from loopback to the tunnel. Each
+  such handover also counts as frozen. Raising the threshold cut them to 3 to 387 per rush hour.
+- **A kill that waits for 12 overlaps** worked at 5,000 players, but at 250 handovers per second no server reached the count. The
+  kills now come at the peak, when the city has about 130 overlaps by its rate. 11 of them involved a killed server.
+- **Waiting for every learner** for 10 s after a cold restart cut the ungated switches from 3,210 to 0, in one run each, on
+  different sets. In the third set's run, the leader's power was cut at 102 s instead of at the peak.
+
+### What remains
+
+In the two worst complete rush hours, the players of three hosts had about 65% of the frozen handovers. A simulated device shares
+its host's stolen time, so the next step is to give players hosts without servers or with more spare CPU. With 40 ms blackouts,
+the radio alone froze 1.3% of the handovers, probably because the limit on input latency leaves little slack beyond the blackout.

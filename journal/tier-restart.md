@@ -39,3 +39,10 @@ prove each reference unique against the joins in flight. We did not build it.
 Two runs with compression and the pacer, in which two saturated followers fed 348 edges each, had 7 and 13 elections, and
 their driver fell behind as well. Four later runs with one of the two changes had none, like five with neither. The machine was
 shared, and we did not find the cause.
+
+## The backlog outran the slowest learners
+
+In the city, all nodes were ready 2.7 s after their start. The inputs of the outage then filled every entry, and the size limit
+ignores the slowest quarter of the learners. 257 edges changed their feed node for lateness, and 3,210 players switched without
+the gate. We inferred that those learners fell behind. Every learner now counts for 10 s after a cold restart, and the next run
+had no such switch. The backlog still takes several seconds, and a player who leaves in that time has unacknowledged inputs.
