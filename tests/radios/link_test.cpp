@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "client/playout/playout_controller.h"
 #include "history/expect_guards.h"
 #include "radio_fixture.h"
 
@@ -170,6 +171,10 @@ TEST(PathDelay, change_just_before_a_request_causes_no_freeze_after_it) {
     cluster.run_to_end();
     const Evaluation evaluation = cluster.evaluate_run();
     EXPECT_THAT(evaluation.violations.get_violated_promises(), testing::IsSubsetOf({Promise::freeze}));
+    // The freeze is at most the round trip's step less the slack that the edge's poll leaves, in whole refreshes.
+    const Duration excess_delay = 2 * (new_delay_ms - old_delay_ms) * 1ms - (base_slack - default_edge_poll_interval);
+    const double missed_count_max = std::max(0.0, std::ceil(to_seconds(excess_delay) * ticks_per_second));
+    EXPECT_LE(evaluation.get_figure("freeze_max_ms"), std::ceil(missed_count_max * 1000 / ticks_per_second));
     EXPECT_EQ(evaluation.get_figure("handover_count"), 20);
     EXPECT_EQ(evaluation.get_figure("handover_cancelled_count"), 0);
     EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
