@@ -88,9 +88,9 @@ class LimitedServer : public testing::Test {
     cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
     statistics = cluster->get_site("s1").get_statistics();
     EXPECT_LE(count_attempts(*cluster,
-                             [](const auto& attempt) {
+                             [this](const auto& attempt) {
                                return attempt.kind == AttemptKind::recovery &&
-                                      attempt.outcome != AttemptOutcome::refused;
+                                      (recovery_count_max == 0 || attempt.outcome != AttemptOutcome::refused);
                              }),
               recovery_count_max);
     RecordProperty("handover_count", std::to_string(cluster->get_player_counters().completed_handover_count));

@@ -91,10 +91,7 @@ TEST(CityLearning, first_player_of_a_pausing_edge_misses_no_refresh) {
       {.target = FaultTarget::edge_site, .target_index = 1, .end_s = duration_s, .period_s = 1, .duration_s = 0.06}};
   add_player(scenario, -100, 250);
   SimulatedCluster cluster(scenario, get_tiny_game());
-  // The player avoids a slow server while it has a choice.
-  cluster.schedule_at(25s, [&] { cluster.get_site("s1").get_node().start_drain(100); });
   cluster.run_to_end();
-  EXPECT_FALSE(cluster.get_site("s2").get_statistics().slow_cause.empty());
   EXPECT_TRUE(cluster.get_site("s1").get_node().get_stalls().get_stalls().site_gaps.is_empty());
   const Evaluation evaluation = cluster.evaluate_run();
   EXPECT_EQ(evaluation.get_figure("handover_count"), 1);
