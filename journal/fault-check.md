@@ -268,7 +268,7 @@ were read and found right. Real runs keep the stricter rule, and held it with tw
 
 ## The check after the inter-frame codec
 
-This is the latest check. A model that had written none of the code wrote 52 scenarios, a third history checker, a game
+A model that had written none of the code wrote 52 scenarios, a third history checker, a game
 whose frames show the taps that its rules applied, and a client that uses only the installed C API. Six mutations of a
 passing history each failed all three checkers. Causes are model-labelled.
 
@@ -424,3 +424,54 @@ Sessions do not expire while the logic tier is down.
 | Radio gaps are not learned yet, or exceed the latency budget | Handovers freeze: with a 5 s warm-up, the p99 was 17 ms with stalls, 50 ms with blackouts or burst loss, and 117 ms on a recorded 5G link. See [radio links](../docs/radio-links.md#limits). |
 | A radio loses more than half of its datagrams | A recovery may exceed 2 s. Simulated, 2,000 players each: at most 1.13 s at 50%, and 3 players above 2 s at 60%. |
 | A machine runs out of CPU | Refreshes are missed. Clients take discarded datagrams for radio loss and ask for more parity and resends, which prolongs the overload. With the city using about 8.5 of 12 cores, a 0.4 s pause of all edges cleared in 1 to 4 s. A logic node's start takes about 0.15 s of CPU, so leave a core free for it. |
+
+## The check with several servers per site
+
+This is the latest check. A model that had written none of the code wrote 12 scenarios; between the rounds it changed two rules
+of the [stall prior](stall-prior.md). Causes are model-labelled. A scenario has 320 to 360 players, 13 servers at 6 sites, three
+trams, and 36 s with 5 s of warm-up. Six have a crowd of 80 to 120 that taps 8 times a second. Each ran once per round on real
+processes, with `--history`, on virtual machines with 8 cores.
+
+`twinrender check` and the second implementation checked the first six [promises](#promises), and old and empty disks by digest.
+They agreed in every verdict and figure. **No run lost or reordered an acknowledged input, moved a tick backwards, or broke the
+gate or a capacity.** The cells are frozen handovers, and bold ones broke the freeze limit.
+
+| Scenario | ac7861a | 6f14e2a, new seed | Longest gap at an edge fault, second round |
+| --- | --- | --- | --- |
+| No fault | 0 of 397 | 0 of 406 | |
+| Kill, pause and isolation of sources and destinations | 0 of 400 | 0 of 436 | 233 ms |
+| A whole site killed, two isolated | 0 of 516 | 0 of 599 | 233 ms |
+| Kills and short pauses, 38 sessions per server at most | 0 of 441 | 0 of 451 | 217 ms |
+| A site's drain with two kills, and a radio outage | 0 of 681 | 0 of 599 | 217 ms |
+| CPU limits of 75, 50 and 25% | **37 of 315** | 0 of 307 | 383 ms |
+| Five leader faults | 0 of 312 | 0 of 286 | |
+| Old and empty disks | 0 of 439 | 0 of 421 | |
+| The same and restarts beside a dead voter of five | **37 of 383** | 0 of 431 | |
+| The tier killed twice and paused | **5 of 5** | 0 of 317 | |
+| Blackouts of 40 ms | **44 of 271** | **47 of 315** | |
+| The same with edge, leader and tier faults | **64 of 281** | **35 of 306** | 367 ms |
+
+- **Blackouts still fail with 5 s of warm-up**, at a p99 of 33 ms. The listed worst freezes of the second round came between 5
+  and 12 s, which fits the three episodes that a new city needs to learn its boundaries.
+- The first round's tier restarts also broke the limits on joins and acknowledgements: six late joiners were refused to the end,
+  and 42% of the refreshes were missed. The load generator lagged by 200 ms before the first fault. Whether the edges would have
+  recovered on that host is unknown, and the second round's host was healthy.
+- The first run beside a dead voter had a lag p99 of 8 ms, and its freezes were mostly late edges.
+- Under the CPU limits, 77 and 78 players switched without the gate. Gaps on a limited server count as recoveries in a real
+  run, but as freezes in a simulated one: a build between the rounds froze 69 of 375 simulated handovers.
+
+An earlier round of 745c3b3 on four cores of a busy machine was starved, with a lag p99 of 9 to 107 ms. All 12 runs broke the
+freeze limit, and one had five gaps of 2 to 3 s. Safety held, and the checkers agreed.
+
+Of the tests that changed since 7415513, these are looser:
+
+| Test | Change |
+| --- | --- |
+| `PathDelay.every_pair_of_paths` | No limit on predicted frames beyond the reference delay. It gained limits on missed refreshes and view error. |
+| `ArrivalBurst`, `LoadedSite` | A site must fill to 85.5% in place of 90%, since `utilization_max` fell to 0.9. |
+| `FailureDetectorTest` | A silent source fails later, by design. |
+
+`PathDelay.change_just_before_a_request` now bounds the freeze by the step less the slack. With the whole slack of 26 ms, the step
+from 3 to 15 ms exceeded that bound by one refresh, so it deducts the edge's poll interval.
+
+Not checked: membership changes, power loss on real disks, and runs across hosts.
