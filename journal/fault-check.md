@@ -460,6 +460,11 @@ gate or a capacity.** The cells are frozen handovers, and bold ones broke the fr
 - Under the CPU limits, 77 and 78 players switched without the gate. Gaps on a limited server count as recoveries in a real
   run, but as freezes in a simulated one: a build between the rounds froze 69 of 375 simulated handovers.
 
+A third round, on 83071a2 with another seed, **held every promise in 7 of 12**, and all but the freeze limit in the rest. The
+checkers agreed again. The blackouts froze 18 of 270 and 45 of 282 handovers, at a p99 of 33 ms. The CPU limits (4 of 331), the
+faults during overlaps (6 of 376) and the site's failure (7 of 513) had a p99 of 17 ms, mostly from late edges. Those three had the
+round's highest lag, 5 to 8 ms at p99, so stalls of their hosts are suspected. The longest gap under a CPU limit was 550 ms.
+
 An earlier round of 745c3b3 on four cores of a busy machine was starved, with a lag p99 of 9 to 107 ms. All 12 runs broke the
 freeze limit, and one had five gaps of 2 to 3 s. Safety held, and the checkers agreed.
 
