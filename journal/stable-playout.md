@@ -74,3 +74,41 @@ against 865. Before its frame rate limiter applied there, it kept 38%.
 
 A step from 3 to 30 ms one way adds 54 ms to a round trip with 25 ms of slack, and freezes for 33 ms. Bridging it needs a lead
 of 62 ms, which exceeds the guard on pose age.
+
+## The radio conditions under stolen time
+
+2,000 players on real processes, seed 7, on 83071a2. The first six ran two at a time. [The manual](../docs/radio-links.md#figures)
+has the later runs, which were made one at a time.
+
+| Condition | Stolen | Handovers, of about 1,550 due | Freeze p99 | Missed |
+| --- | --- | --- | --- | --- |
+| 40 ms blackouts | 20% | 829 | 50 ms | 1.5% |
+| Bursts of 20 ms | 20% | 1,243 | 133 ms | 1.1% |
+| Bursts of 4 | 25% | 1,509 | 100 ms | 1.2% |
+| Backhauls | 25% | 613 | 17 ms | 0.7% |
+| An 80 ms stall | 27% | 37 | 83 ms | 5.0% |
+| Pausing edges | 27% | 0 | | 4.5% |
+| Pausing edges | 10% | 1,932 | 17 ms | 0.13% |
+
+Handovers stop because every server is slow. A slow destination counts as 800 m farther away, but a source counts so only once
+it evacuates. The stream's status should tell the client that its source is slow too; that is not built.
+
+### In the simulator
+
+Simulated rush hours with about 250 handovers each, in milliseconds:
+
+```sh
+benchmarks/radio_conditions.py build/release/bin/twinrender result --simulate --players 300 --seeds 1
+```
+
+| Condition | Freeze p99 / p99.9 | Missed refreshes | Tap latency p99 | View error p99 | Bytes per frame |
+| --- | --- | --- | --- | --- | --- |
+| Reference link | 0 / 0 | 0.0007% | 91 | 0.2° | 792 |
+| 40 ms blackout at each boundary | 0 / 0 | 0.0004% | 133 | 0.4° | 836 |
+| The same on longer paths | 0 / 17 | 0.003% | 144 | 0.6° | 817 |
+| Blackouts of 26 to 88 ms | 0 / 0 | 0.0007% | 168 | 0.7° | 830 |
+| 12 ms one way, 2% loss in bursts of 4 | 0 / 0 | 0.004% | 191 | 2.2° | 1,730 |
+| The same in bursts of 20 ms | 0 / 17 | 0.025% | 194 | 2.2° | 1,862 |
+| Backhauls of 2 to 28 ms | 0 / 0 | 0.0005% | 125 | 0.2° | 799 |
+| An 80 ms stall every second | 0 / 0 | 0.029% | 194 | 1.3° | 782 |
+| Edges pause 40 ms every 2 s | 0 / 0 | 0.005% | 133 | 0.7° | 772 |
