@@ -118,17 +118,23 @@ def run_condition(arguments: argparse.Namespace, name: str, seed: int) -> tuple[
     return [name, str(seed), *cells], list_misses(CONDITIONS[name], report)
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
+    """Returns a parser of the arguments that every caller of play_scenario() has."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("program", type=Path, help="the twinrender program")
-    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("output_directory", type=Path, help="a new directory")
+    parser.add_argument("--simulate", action="store_true", help="use virtual time instead of real processes")
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent runs; real processes disturb each other")
+    parser.add_argument("--keep-history", action="store_true", help="write the history tables of each run")
+    return parser
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_argument_parser(__doc__)
     parser.add_argument("--players", type=int, default=2000)
     parser.add_argument("--duration", type=int, default=80, help=f"seconds, with {WARMUP_S} of warm-up")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--conditions", nargs="+", choices=CONDITIONS, default=list(CONDITIONS))
-    parser.add_argument("--simulate", action="store_true", help="use virtual time instead of real processes")
-    parser.add_argument("--jobs", type=int, default=1, help="concurrent runs; real processes disturb each other")
-    parser.add_argument("--keep-history", action="store_true", help="write the history tables of each run")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                         help="a scenario key in TOML, such as client.latency_budget_ms=50")
     return parser.parse_args()

@@ -7,14 +7,13 @@ Exits with 1 unless every run keeps its promises, completes 99% of its handovers
 import argparse
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from radio_conditions import play_scenario, print_table
+from radio_conditions import create_argument_parser, play_scenario, print_table
 from video_handovers import H264_LIMITS, count_frozen_handovers, find_misses, write_street
 
 COLUMNS = {"Handovers": "handover_count", "Completed %": "handover_completed_percent", "Overdue %": "overdue_percent",
            "Frozen": "frozen_count", "Freeze p99": "freeze_p99_ms", "Missed %": "missed_refreshes_percent",
-           "Tap p99": "tap_latency_p99_ms", "Bytes": "bytes_per_frame"}
+           "Flicker p99": "flicker_p99", "Tap p99": "tap_latency_p99_ms", "Bytes": "bytes_per_frame"}
 
 
 def run_link(arguments: argparse.Namespace, kbit_per_s: int, queue_packets: int) -> tuple[list[str], list[str]]:
@@ -30,17 +29,12 @@ def run_link(arguments: argparse.Namespace, kbit_per_s: int, queue_packets: int)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program", type=Path, help="the twinrender program")
-    parser.add_argument("output_directory", type=Path, help="a new directory")
+    parser = create_argument_parser(__doc__)
     parser.add_argument("--players", type=int, default=32, help="each hands over every 10 s")
     parser.add_argument("--duration", type=int, default=75, help="seconds")
     parser.add_argument("--frame-scale", type=int, default=5, help="5 is 640x360 px")
     parser.add_argument("--rates", type=int, nargs="+", default=[1500, 2500, 5000, 8000], help="kbit/s")
     parser.add_argument("--queues", type=int, nargs="+", default=[8, 32, 256], help="packets")
-    parser.add_argument("--simulate", action="store_true", help="use virtual time instead of real processes")
-    parser.add_argument("--jobs", type=int, default=1, help="concurrent runs; real processes disturb each other")
-    parser.add_argument("--keep-history", action="store_true", help="write the history tables of each run")
     arguments = parser.parse_args()
     header = ["Simulated kbit/s" if arguments.simulate else "kbit/s", "Queue", *COLUMNS, "Missed limits"]
     with ThreadPoolExecutor(arguments.jobs) as executor:
