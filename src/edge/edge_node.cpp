@@ -86,6 +86,9 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
 }
 
 void EdgeNode::run_maintenance(TimePoint now) {
+  for (const auto& [session_id, freeze] : exchange_.network_freezes.take_all()) {
+    site_admission_.record_network_freeze(session_id, freeze);
+  }
   site_admission_.regulate_load(now, load_sampler_.take_sample(now - std::exchange(maintenance_time_, now)));
   lag_monitor_.sample_lag(now);
   table_.reconcile_instances(now, view_);

@@ -208,6 +208,9 @@ void RenderInstance::report_freeze(TimePoint now, Freeze freeze) {
   freeze_end_time_ += freeze.missed_refresh_count * tick_period;
   if (freeze.missed_refresh_count > 0) {
     context_.exchange.reported_freezes.push(freeze);
+    if (freeze.cause == FreezeCause::network || freeze.cause == FreezeCause::reference_lost) {
+      context_.exchange.network_freezes.push({get_identity().session_id, freeze.missed_refresh_count * tick_period});
+    }
   }
 }
 
@@ -320,7 +323,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .should_evacuate = record_->should_evacuate || (record_->should_leave && view.is_slow),
                       .frame_rate_max = record_->frame_rate_max,
                       .has_send_backlog = downlink_.has_backlog(),
-                      .are_paths_long = context_.are_paths_long};
+                      .are_paths_long = context_.are_paths_long,
+                      .lateness_ms = view.lateness_ms};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

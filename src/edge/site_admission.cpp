@@ -40,7 +40,14 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
           .handover_unavailability = get_unavailability(now, AttemptKind::handover),
           .stalls = site_.view.stalls,
           .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
-          .is_slow = site_.settings.is_admission_enabled && health_.get_slow_cause().has_value()};
+          .lateness_ms = get_lateness_ms()};
+}
+
+std::uint16_t SiteAdmission::get_lateness_ms() const {
+  if (!site_.settings.is_admission_enabled) {
+    return 0;
+  }
+  return health_.get_slow_cause() ? lateness_max_ms : lateness_.get_lateness_ms();
 }
 
 std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,
@@ -159,6 +166,7 @@ void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
     sample.stall_time = {};
   }
   health_.record_sample(sample);
+  lateness_.record_sample(sample, site_.table.get_size());
   if (site_.lag_monitor.can_render(now)) {
     estimator_.record_sample(sample, health_.has_heavy_loss());
   }
@@ -233,6 +241,7 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.pressure = drain_rate_ ? shedding_pressure : policy_.get_pressure();
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
   view.is_slow = !drain_rate_ && health_.get_slow_cause();
+  view.lateness_ms = get_lateness_ms();
   view.is_egress_limited = now - egress_failure_time_ < egress_limit_time;
   view.is_parity_disabled = now - egress_failure_time_ < egress_failure_memory;
 }

@@ -3,6 +3,7 @@
 #include "edge/admission/admission_policy.h"
 #include "edge/admission/frame_rate_limiter.h"
 #include "edge/admission/health_monitor.h"
+#include "edge/admission/lateness_meter.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
 #include "edge/instance_table.h"
@@ -40,6 +41,7 @@ class SiteAdmission final : public AdmissionHandler {
   /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions. If
   /// those cannot leave and frames are late, it lowers frame rates.
   void regulate_load(TimePoint now, const LoadSample& sample);
+  void record_network_freeze(SessionId session_id, Duration freeze) { lateness_.record_freeze(session_id, freeze); }
   void start_drain(double sessions_per_s) { drain_rate_ = sessions_per_s; }
   void cancel_drain() { drain_rate_.reset(); }
   void set_migrations_paused(bool is_paused) { are_migrations_paused_ = is_paused; }
@@ -56,6 +58,7 @@ class SiteAdmission final : public AdmissionHandler {
 
  private:
   [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind) const;
+  [[nodiscard]] std::uint16_t get_lateness_ms() const;
   /// Checks everything but the capacity.
   [[nodiscard]] std::optional<Refusal> find_refusal(TimePoint now, SessionId session_id,
                                                     const AttachRequest& request) const;
@@ -72,6 +75,7 @@ class SiteAdmission final : public AdmissionHandler {
   CapacityEstimator estimator_;
   AdmissionPolicy policy_;
   HealthMonitor health_;
+  LatenessMeter lateness_;
   TimePoint feed_lag_time_ = distant_past;
   FrameRateLimiter frame_rate_limiter_;
   FrameRateLimit frame_rate_limit_;

@@ -56,6 +56,8 @@ class WorkerExchange {
   Mailbox<ReportedAttempt> reported_attempts{8192};
   Mailbox<ReportedStall> reported_stalls{8192};
   Mailbox<Freeze> reported_freezes{65'536};
+  /// Those of reported_freezes that the server's network may have caused.
+  Mailbox<std::pair<SessionId, Duration>> network_freezes{8192};
   Mailbox<RendererFailure> renderer_failures{8};
 
  private:

@@ -83,6 +83,11 @@ struct StreamFormat {
 /// Returns 0 for the empty name of a game that does not name its codec.
 [[nodiscard]] std::uint32_t compute_codec_id(std::string_view codec_name);
 
+/// Up to this SiteStatus::lateness_ms, arrivals prefer a server's siblings, but no other site.
+inline constexpr std::uint16_t site_lateness_tolerance_ms = 150;
+/// The SiteStatus::lateness_ms of a server that has a slow_* condition.
+inline constexpr std::uint16_t lateness_max_ms = 1000;
+
 struct SiteStatus {
   AddressCookie cookie;
   TickClockReading clock;
@@ -96,12 +101,14 @@ struct SiteStatus {
   std::optional<AttemptReason> handover_unavailability;
   SiteStalls stalls;
   StreamFormat stream_format;
-  /// The server stalls, loses CPU time or delivers late. It still admits, for clients that have no healthy choice.
-  bool is_slow = false;
+  /// By how much the server has delayed many sessions' frames, summed over about 20 s. A server admits whatever its
+  /// lateness, for clients that have no better choice.
+  std::uint16_t lateness_ms = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
-          self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format, self.is_slow);
+          self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format,
+          Compact(self.lateness_ms));
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/sites/lateness_penalty.h"
 #include "protocol/seeded_random.h"
 
 namespace twinrender {
@@ -119,17 +120,17 @@ TEST_F(SiteSearchTest, an_overdue_recovery_returns_no_candidate_from_before_it_w
 
 TEST_F(SiteSearchTest, prefers_a_healthy_sibling_then_a_healthy_neighbor_then_the_nearest_slow_server) {
   add_sites(2, 2);
-  statuses["0-0"].is_slow = true;
+  statuses["0-0"].lateness_ms = lateness_max_ms;
   EXPECT_EQ(count_recoveries_at("0-1", 1), 200);
-  statuses["0-1"].is_slow = statuses["1-0"].is_slow = true;
+  statuses["0-1"].lateness_ms = statuses["1-0"].lateness_ms = lateness_max_ms;
   EXPECT_EQ(search_server(AttemptKind::join), "1-1");
-  statuses["1-1"].is_slow = true;
+  statuses["1-1"].lateness_ms = lateness_max_ms;
   EXPECT_THAT(search_server(AttemptKind::join), StartsWith("0-"));
 }
 
 TEST_F(SiteSearchTest, prefers_a_slow_server_to_a_distant_one) {
-  add_sites(2, 1, slow_server_penalty_m + 100);
-  statuses["0-0"].is_slow = true;
+  add_sites(2, 1, get_lateness_penalty_m(lateness_max_ms) + 100);
+  statuses["0-0"].lateness_ms = lateness_max_ms;
   EXPECT_EQ(search_server(AttemptKind::join), "0-0");
 }
 

@@ -27,9 +27,9 @@ struct FakeServer {
 class AttemptStateMachineTest : public testing::Test, public DatagramSender {
  protected:
   AttemptStateMachineTest() {
-    servers["a2"].status.is_slow = true;
+    servers["a2"].status.lateness_ms = lateness_max_ms;
     run_for(3s);
-    servers["a2"].status.is_slow = false;
+    servers["a2"].status.lateness_ms = 0;
     EXPECT_THAT(take_results(), ElementsAre("join a completed first_instance"));
   }
 
@@ -105,7 +105,9 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
   }
 
   void set_slow(const std::string& server_id, bool is_slow) {
-    servers[server_id].status.is_slow = servers[server_id].stream_status.should_evacuate = is_slow;
+    FakeServer& server = servers[server_id];
+    server.status.lateness_ms = server.stream_status.lateness_ms = is_slow ? lateness_max_ms : 0;
+    server.stream_status.should_evacuate = is_slow;
   }
 
   /// Returns how long it takes until server_id serves the player.
@@ -175,10 +177,29 @@ TEST_F(AttemptStateMachineTest, recovers_on_a_sibling_but_not_while_every_server
 
 TEST_F(AttemptStateMachineTest, evacuates_to_a_sibling_and_stays_there) {
   set_slow("a", true);
-  EXPECT_LT(run_until_served_by("a2"), 200ms);
+  EXPECT_LT(run_until_served_by("a2"), freeze_window_lead + 200ms);
   set_slow("a", false);
   run_for(60s);
   EXPECT_THAT(take_results(), ElementsAre("handover a2 completed source_slow"));
+}
+
+TEST_F(AttemptStateMachineTest, announces_an_evacuation_and_omits_it_if_the_server_recovers_meanwhile) {
+  set_slow("a", true);
+  run_for(freeze_window_lead - selection_interval);
+  EXPECT_TRUE(attempts.is_near_handover());
+  set_slow("a", false);
+  run_for(5s);
+  EXPECT_THAT(take_results(), IsEmpty());
+}
+
+TEST_F(AttemptStateMachineTest, does_not_evacuate_while_its_own_device_stalls) {
+  set_slow("a", true);
+  for (int index = 0; index < 20; ++index) {
+    now += 60ms;
+    run_for(200ms);
+  }
+  EXPECT_THAT(take_results(), IsEmpty());
+  EXPECT_LT(run_until_served_by("a2"), 2s);
 }
 
 TEST_F(AttemptStateMachineTest, evacuates_to_a_neighbor_and_returns_later_after_each_repetition) {
@@ -204,14 +225,26 @@ TEST_F(AttemptStateMachineTest, stays_with_few_probes_if_only_a_distant_site_is_
 }
 
 TEST_F(AttemptStateMachineTest, enters_a_slow_site_only_if_the_source_is_distant_or_drains) {
-  servers["b"].status.is_slow = servers["c"].status.is_slow = true;
+  servers["b"].status.lateness_ms = servers["c"].status.lateness_ms = lateness_max_ms;
   position = sites[2].position;
   run_for(10s);
   EXPECT_THAT(take_results(), IsEmpty());
   position = sites[3].position;
   EXPECT_LT(run_until_served_by("c"), 20s);
-  servers["a"].status.is_slow = servers["a2"].status.is_slow = servers["c"].stream_status.should_leave = true;
+  servers["a"].status.lateness_ms = servers["a2"].status.lateness_ms = lateness_max_ms;
+  servers["c"].stream_status.should_leave = true;
   EXPECT_LT(run_until_served_by("b"), 2s);
+}
+
+TEST_F(AttemptStateMachineTest, follows_the_nearest_site_if_every_server_is_slow) {
+  for (const SiteDescriptor& site : sites) {
+    set_slow(site.id, true);
+    servers[site.id].stream_status.should_evacuate = site.id == "b";
+  }
+  position = sites[2].position;
+  EXPECT_LT(run_until_served_by("b"), 5s);
+  position = sites[3].position;
+  EXPECT_LT(run_until_served_by("c"), 5s);
 }
 
 TEST_F(AttemptStateMachineTest, a_paused_display_starts_no_handover_and_penalizes_no_site) {

@@ -10,7 +10,6 @@ namespace {
 
 using namespace attempt_state;
 
-constexpr Duration selection_interval = 100ms;
 /// The timeout of a state that waits for one step. It outlasts a leader failover, during which no attach commits, and
 /// lets a fourth site succeed within 2 s.
 constexpr Duration step_timeout = 450ms;
@@ -19,11 +18,8 @@ constexpr Duration matching_timeout = get_tick_duration(180);
 constexpr float loss_share_excess_max = 0.12F;
 /// Outlasts the effect of one loss burst.
 constexpr Duration lossy_twin_timeout = 1s;
-/// The window of an attempt's freeze, before its request and after its switch. See docs/definitions.md.
-constexpr Duration freeze_window_lead = 500ms;
+/// An attempt's freeze counts until this long after its switch. See docs/definitions.md.
 constexpr Duration settling_time = 1s;
-/// A player who has left the cell this long ago without a proposal stands near the boundary.
-constexpr Duration expectation_timeout = 5s;
 /// Outlasts a 200 ms stall of a virtual machine. A replacement is requested earlier, so that it is ready by then.
 constexpr Duration ungated_switch_silence_min = 230ms;
 /// Above failure_penalty, so that a recovery tries servers with older failures first.
@@ -32,13 +28,6 @@ constexpr Duration renderer_failure_penalty = 8s;
 bool has_renderer_failed(const Stream& stream) {
   const std::optional<StreamEnd>& end = stream.get_end();
   return end && end->reason == AttemptReason::renderer_failed;
-}
-
-Departure get_departure(const Stream& source, bool is_lag_shared) {
-  if (source.get_status().should_leave || (source.has_slow_feed() && !is_lag_shared)) {
-    return Departure::forced;
-  }
-  return source.get_status().should_evacuate ? Departure::evacuation : Departure::none;
 }
 
 SearchEnvironment create_search_environment(ClientContext& context) {
@@ -116,6 +105,7 @@ void AttemptStateMachine::advance_state(TimePoint now) {
   if (is_closed()) {
     return;
   }
+  planner_.record_wakeup(now);
   if (settling_ && now >= settling_->deadline) {
     finish_settling();
     if (health_ == SourceHealth::healthy && !source_->get_end()) {
@@ -196,28 +186,23 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
     return;
   }
   state.deadline = settling_ ? std::min(now + selection_interval, settling_->deadline) : now + selection_interval;
-  const Departure departure = get_departure(*source_, detector_.is_lag_shared(now));
-  if (const std::optional<SiteDescriptor> site = select_destination_site(now, departure)) {
-    state_ =
-        Probing{now + step_timeout, departure,
-                DestinationProbe(now, context_.selector, site->position, context_.settings.credentials.token.session_id,
-                                 source_->get_round_trip(), context_.last_handshake_tag)};
+  if (const std::optional<HandoverPlan> plan = planner_.plan_handover(now, get_handover_conditions(now))) {
+    state_ = Probing{
+        now + step_timeout, plan->departure,
+        DestinationProbe(now, context_.selector, plan->site_position, context_.settings.credentials.token.session_id,
+                         source_->get_round_trip(), context_.last_handshake_tag)};
   }
 }
 
-std::optional<SiteDescriptor> AttemptStateMachine::select_destination_site(TimePoint now, Departure departure) {
-  const bool may_leave =
-      !is_display_paused(now) && (departure == Departure::forced || context_.rate.get_budget().can_carry_twin);
-  std::optional<SiteDescriptor> site =
-      may_leave && !settling_ ? context_.selector.propose_handover(now, departure) : std::nullopt;
-  const bool is_leaving_cell = (site && departure == Departure::none) || context_.selector.is_leaving_cell(now);
-  if (!is_leaving_cell) {
-    expectation_start_time_ = now + selection_interval;
-  } else if (site && now - expectation_start_time_ >= expectation_timeout) {
-    expectation_start_time_ = now;
-  }
-  is_handover_expected_ = may_leave && is_leaving_cell && now - expectation_start_time_ < expectation_timeout;
-  return departure != Departure::none || now - expectation_start_time_ >= freeze_window_lead ? site : std::nullopt;
+HandoverConditions AttemptStateMachine::get_handover_conditions(TimePoint now) const {
+  const StreamStatus& status = source_->get_status();
+  return {.should_leave = status.should_leave,
+          .should_evacuate = status.should_evacuate,
+          .lateness_ms = status.lateness_ms,
+          .is_feed_slow = source_->has_slow_feed() && !detector_.is_lag_shared(now),
+          .can_carry_twin = context_.rate.get_budget().can_carry_twin,
+          .is_display_paused = is_display_paused(now),
+          .is_settling = settling_ != nullptr};
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
@@ -226,11 +211,11 @@ void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
       state.departure != Departure::none && state.probe.is_site_silent(now, reply_timeout + source_->get_round_trip());
   if (!state.probe.is_complete(now) && now < state.deadline && !is_site_silent) {
     state.probe.send_probes(now, [&](const Candidate& server) { send_handshake(now, context_, server, {}); });
-  } else if (get_departure(*source_, detector_.is_lag_shared(now)) < state.departure) {
+  } else if (planner_.get_departure(now, get_handover_conditions(now)) < state.departure) {
     state_ = Idle{now + selection_interval};
   } else if (const Candidate* destination = state.probe.choose_destination(now, context_.selector)) {
     start_attempt(now, AttemptKind::handover, *destination);
-  } else if (is_site_silent) {
+  } else if (is_site_silent || state.departure == Departure::forced) {
     state_ = Idle{};
   } else {
     // When all nearby servers are slow, their players must not add many probes to their load.
@@ -430,7 +415,8 @@ bool AttemptStateMachine::is_twin_lossy() const {
 }
 
 bool AttemptStateMachine::is_near_handover() const {
-  return source_ && (is_handover_expected_ || attempt_ || (settling_ && settling_->summary.kind != AttemptKind::join));
+  return source_ &&
+         (planner_.is_handover_announced() || attempt_ || (settling_ && settling_->summary.kind != AttemptKind::join));
 }
 
 bool AttemptStateMachine::is_display_paused(TimePoint now) const {

@@ -4,6 +4,7 @@
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
+#include "client/attempts/handover_planner.h"
 #include "client/attempts/replacement_backoff.h"
 #include "client/sites/site_search.h"
 
@@ -67,8 +68,7 @@ class AttemptStateMachine {
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
   [[nodiscard]] bool is_display_paused(TimePoint now) const;
   void record_probe_result(TimePoint now, const Candidate& server);
-  /// Returns the destination once a handover is due, and has been expected since the start of its freeze window.
-  [[nodiscard]] std::optional<SiteDescriptor> select_destination_site(TimePoint now, Departure departure);
+  [[nodiscard]] HandoverConditions get_handover_conditions(TimePoint now) const;
 
   // Each of these may replace state_, which ends the lifetime of its argument.
   void advance_from(TimePoint now, attempt_state::Idle& state);
@@ -111,6 +111,7 @@ class AttemptStateMachine {
   std::unique_ptr<Attempt> attempt_;
   std::unique_ptr<SettlingSwitch> settling_;
   std::unique_ptr<SiteSearch> search_;
+  HandoverPlanner planner_{context_.selector};
   FailureDetector detector_;
   ReplacementBackoff replacement_backoff_;
   SourceHealth health_ = SourceHealth::silent;
@@ -119,8 +120,6 @@ class AttemptStateMachine {
   TimePoint next_join_refusal_time_ = distant_past;
   /// The freezes that may precede the next attempt within its window, by end time, with decreasing lengths.
   std::vector<std::pair<TimePoint, Duration>> recent_freezes_;
-  bool is_handover_expected_ = false;
-  TimePoint expectation_start_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;
 };
 

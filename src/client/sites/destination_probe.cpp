@@ -1,14 +1,17 @@
 #include "client/sites/destination_probe.h"
 
+#include "client/sites/lateness_penalty.h"
 #include "client/sites/server_choice.h"
 
 namespace twinrender {
 
 DestinationProbe::DestinationProbe(TimePoint now, const SiteSelector& selector, GeoPosition site_position,
                                    SessionId session_id, Duration expected_round_trip, std::uint32_t& last_tag)
-    : scheduler_(expected_round_trip), start_time_(now), session_id_(session_id) {
+    : scheduler_(expected_round_trip),
+      start_time_(now),
+      session_id_(session_id),
+      expected_lateness_ms_(selector.get_site_lateness_ms(now, site_position)) {
   SiteList servers = selector.rank_servers(now, site_position, session_id);
-  may_be_slow_ = selector.is_site_slow(now, site_position, servers.size());
   std::erase_if(servers, [&](const SiteDescriptor& server) { return !selector.can_be_destination(now, server.id); });
   servers.resize(std::min(servers.size(), server_sample_size));
   scheduler_.set_sites(std::move(servers), last_tag);
@@ -36,14 +39,11 @@ const Candidate* DestinationProbe::choose_destination(TimePoint now, SiteSelecto
   }
   if (!available.empty()) {
     const Candidate& destination = choose_server(available, session_id_, AttemptKind::handover);
-    if (!destination.status->is_slow || may_be_slow_) {
+    if (get_lateness_penalty_m(destination.status->lateness_ms, expected_lateness_ms_) == 0) {
       selector.record_round_trip(destination.site.id, destination.round_trip);
       return &destination;
     }
-  }
-  // Those of them that are not slow are full.
-  for (const Candidate* server : available) {
-    selector.record_slow_server(now, server->site.id);
+    selector.record_lateness(now, destination.site.id, destination.status->lateness_ms);
   }
   for (const Candidate* server : unavailable) {
     selector.record_refusal(now, server->site.id, failure_penalty);

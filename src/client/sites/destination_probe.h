@@ -32,8 +32,8 @@ class DestinationProbe {
   ProbeScheduler scheduler_;
   TimePoint start_time_;
   SessionId session_id_;
-  /// The selector has proposed the site although it is known to be slow.
-  bool may_be_slow_;
+  /// What the selector knew when it proposed the site. It decides again if the site is far later.
+  std::uint16_t expected_lateness_ms_;
 };
 
 }  // namespace twinrender

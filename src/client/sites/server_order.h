@@ -8,8 +8,8 @@
 namespace twinrender {
 
 /// Weighted rendezvous hashing. Of one site's servers, a session probes those with the lowest ranks, and takes the one
-/// with the lowest ratio of rank to spare capacity. Ranks are distributed exponentially, so each server's share of the
-/// sessions is proportional to its spare capacity.
+/// with the lowest ratio of rank to weight. Ranks are distributed exponentially, so each server's share of the
+/// sessions is proportional to its weight.
 [[nodiscard]] inline double compute_server_rank(SessionId session_id, std::string_view server_id) {
   SeededRandom random(session_id.get_value());
   for (const char character : server_id) {

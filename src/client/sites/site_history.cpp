@@ -38,10 +38,9 @@ SiteSummary SiteHistory::summarize_site(TimePoint now, GeoPosition site_position
     site_delay_min = std::min(site_delay_min, delay);
     summary.departure_time = std::max(summary.departure_time, record.departure_time);
     summary.retry_time = std::max(summary.retry_time, record.get_retry_time());
-    if (now < record.get_retry_time()) {
-      ++summary.unavailable_server_count;
-    } else if (now < record.slow_end_time) {
-      ++summary.slow_server_count;
+    summary.unavailable_server_count += now < record.get_retry_time() ? 1 : 0;
+    if (now < record.lateness_end_time) {
+      summary.lateness_ms = std::max(summary.lateness_ms, record.lateness_ms);
     }
   }
   summary.excess_delay = site_delay_min == Duration::max() ? Duration{} : site_delay_min - delay_min;

@@ -19,7 +19,9 @@ struct ServerRecord {
   SitePenalty penalty;
   TimePoint penalty_end_time = distant_past;
   TimePoint refusal_end_time = distant_past;
-  TimePoint slow_end_time = distant_past;  ///< When its SiteStatus::is_slow expires.
+  /// Its SiteStatus::lateness_ms when it was the best server of its site, and when that expires.
+  std::uint16_t lateness_ms = 0;
+  TimePoint lateness_end_time = distant_past;
   /// The probed round trip, less the share that distance explains.
   std::optional<Duration> unexplained_delay;
 
@@ -33,7 +35,7 @@ struct SiteSummary {
   TimePoint departure_time = distant_past;
   TimePoint retry_time = distant_past;
   std::size_t unavailable_server_count = 0;
-  std::size_t slow_server_count = 0;  ///< Without the unavailable ones.
+  std::uint16_t lateness_ms = 0;  ///< Of its best server, or 0 if unknown.
   /// How far the site's lowest unexplained delay exceeds the lowest of any site, which is the radio's own.
   Duration excess_delay{};
 };

@@ -5,6 +5,7 @@
 #include <numbers>
 #include <ranges>
 
+#include "client/sites/lateness_penalty.h"
 #include "client/sites/server_choice.h"
 #include "client/sites/state_age.h"
 
@@ -171,11 +172,12 @@ SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sam
 
 bool SiteSearch::has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const {
   const SiteSelector& selector = environment_.selector;
-  const double distance_max_m = selector.get_site_distance_m(server.site.position) + slow_server_penalty_m;
+  const double distance_m = selector.get_site_distance_m(server.site.position);
   return std::ranges::any_of(samples_, [&](const SiteSample& sample) {
     const Candidate* other = get_offer(now, sample, criteria).server;
-    return other != nullptr && !other->status->is_slow &&
-           selector.get_site_distance_m(other->site.position) < distance_max_m;
+    const double penalty_m =
+        other != nullptr ? get_lateness_penalty_m(server.status->lateness_ms, other->status->lateness_ms) : 0;
+    return penalty_m > 0 && selector.get_site_distance_m(other->site.position) < distance_m + penalty_m;
   });
 }
 
@@ -210,7 +212,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
   bool has_pending_reply = false;
   for (auto sample = samples_.begin(); sample != samples_.end() && spare_count < total_demand_count; ++sample) {
     SiteOffer offer = get_offer(now, *sample, criteria);
-    const bool is_slow = offer.server != nullptr && offer.server->status->is_slow;
+    const bool is_slow = offer.server != nullptr && get_lateness_penalty_m(offer.server->status->lateness_ms) > 0;
     has_pending_reply =
         has_pending_reply ||
         is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size);

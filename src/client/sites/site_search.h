@@ -77,7 +77,7 @@ class SiteSearch {
 
   void rank_sites(TimePoint now);
   [[nodiscard]] SiteOffer get_offer(TimePoint now, const SiteSample& sample, const SearchCriteria& criteria) const;
-  /// True if a site in the scope offers a server that is not slow and less than slow_server_penalty_m farther away.
+  /// True if a site in the scope offers a server that get_lateness_penalty_m() ranks ahead of server.
   [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const;
   [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, Tick state_tick_min) const;
   /// Probes one site beyond the scope, to tell a district's failure from an outage of the radio or the logic tier.

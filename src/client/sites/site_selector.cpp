@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "client/sites/lateness_penalty.h"
 #include "client/sites/server_order.h"
 
 namespace twinrender {
@@ -36,6 +37,16 @@ constexpr double origin_distance_max_m = 20'000;
 double get_delay_penalty_m(const SiteSummary& site) {
   return std::clamp(static_cast<double>((site.excess_delay - excess_delay_tolerance) / round_trip_per_m), 0.0,
                     delay_penalty_max_m);
+}
+
+/// Returns what a destination's lateness adds to its distance.
+double get_lateness_cost_m(Departure departure, int lateness_ms, int source_lateness_ms) {
+  if (departure == Departure::evacuation) {
+    const double source_penalty_m = get_lateness_penalty_m(source_lateness_ms, lateness_ms);
+    return source_penalty_m > 0 ? -source_penalty_m : std::numeric_limits<double>::infinity();
+  }
+  // A source that the player must leave is no alternative.
+  return get_lateness_penalty_m(lateness_ms, departure == Departure::forced ? 0 : source_lateness_ms);
 }
 
 }  // namespace
@@ -118,7 +129,7 @@ void SiteSelector::record_switch(TimePoint now, const std::string& server_id) {
     }
   }
   if (ServerRecord* record = touch_record(server_id)) {
-    record->penalty_end_time = record->refusal_end_time = record->slow_end_time = distant_past;
+    record->penalty_end_time = record->refusal_end_time = record->lateness_end_time = distant_past;
   }
 }
 
@@ -134,9 +145,10 @@ void SiteSelector::record_refusal(TimePoint now, const std::string& server_id, D
   }
 }
 
-void SiteSelector::record_slow_server(TimePoint now, const std::string& server_id) {
+void SiteSelector::record_lateness(TimePoint now, const std::string& server_id, std::uint16_t lateness_ms) {
   if (ServerRecord* record = touch_record(server_id)) {
-    record->slow_end_time = now + history_.add_jitter(failure_penalty);
+    record->lateness_ms = lateness_ms;
+    record->lateness_end_time = now + history_.add_jitter(failure_penalty);
   }
 }
 
@@ -157,7 +169,8 @@ TimePoint SiteSelector::get_penalty_end_time(const std::string& server_id) const
   return record != nullptr ? record->penalty_end_time : distant_past;
 }
 
-std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Departure departure) {
+std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Departure departure,
+                                                             std::uint16_t source_lateness_ms) const {
   departure = serving_site_position_ ? departure : Departure::forced;
   if (!projection_ || !serving_server_id_ || !limiter_.is_attempt_allowed(now, departure != Departure::none)) {
     return std::nullopt;
@@ -167,8 +180,7 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
       policy_ == SelectionPolicy::undamped ? 0 : margin_base_m + margin_noise_ratio * filter_.get_noise_m();
   const auto get_cost_max_m = [&](PlanePosition position) {
     return departure == Departure::forced ? std::numeric_limits<double>::infinity()
-                                          : get_distance_m(position, *serving_site_position_) - margin_m +
-                                                (departure == Departure::evacuation ? slow_server_penalty_m : 0);
+                                          : get_distance_m(position, *serving_site_position_) - margin_m;
   };
   const double switch_cost_max_m = get_cost_max_m(trajectory.at_switch);
   const double horizon_cost_max_m = get_cost_max_m(trajectory.at_horizon);
@@ -179,18 +191,17 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
     const double horizon_distance_m = get_distance_m(nearby_site.position, trajectory.at_horizon);
     const double gain_m = std::min(horizon_cost_max_m - horizon_distance_m,
                                    switch_cost_max_m - get_distance_m(nearby_site.position, trajectory.at_switch));
-    if (gain_m <= 0) {
+    if (gain_m <= get_lateness_cost_m(departure, 0, source_lateness_ms)) {
       continue;
     }
     const SiteDescriptor& site = (*sites_)[nearby_site.index];
     const SiteSummary summary = history_.summarize_site(now, site.position);
-    const double slow_penalty_m =
-        is_site_slow(now, site.position, nearby_site.server_count) ? slow_server_penalty_m : 0;
+    const double lateness_cost_m = get_lateness_cost_m(departure, summary.lateness_ms, source_lateness_ms);
     if (summary.unavailable_server_count >= get_sample_size(nearby_site.position, nearby_site.server_count) ||
-        gain_m <= slow_penalty_m || (departure == Departure::none && is_damped(now, summary))) {
+        gain_m <= lateness_cost_m || (departure == Departure::none && is_damped(now, summary))) {
       continue;
     }
-    const double cost_m = horizon_distance_m + slow_penalty_m + get_delay_penalty_m(summary);
+    const double cost_m = horizon_distance_m + lateness_cost_m + get_delay_penalty_m(summary);
     if (cost_m < best_cost_m) {
       best_cost_m = cost_m;
       best_site = &site;
@@ -204,7 +215,7 @@ SiteList SiteSelector::rank_servers(TimePoint now, GeoPosition site_position, Se
   for (const SiteDescriptor& server : *sites_) {
     if (server.position == site_position) {
       const ServerRecord* record = history_.find_record(server.id);
-      ranking.emplace_back(record != nullptr && now < std::max(record->get_retry_time(), record->slow_end_time),
+      ranking.emplace_back(record != nullptr && now < record->get_retry_time(),
                            compute_server_rank(session_id, server.id), &server);
     }
   }
@@ -220,12 +231,6 @@ SiteList SiteSelector::rank_servers(TimePoint now, GeoPosition site_position, Se
 bool SiteSelector::can_be_destination(TimePoint now, const std::string& server_id) const {
   const ServerRecord* record = history_.find_record(server_id);
   return server_id != serving_server_id_ && (record == nullptr || now >= record->get_retry_time());
-}
-
-bool SiteSelector::is_site_slow(TimePoint now, GeoPosition site_position, std::size_t server_count) const {
-  const SiteSummary summary = history_.summarize_site(now, site_position);
-  return summary.slow_server_count + summary.unavailable_server_count >=
-         get_sample_size(projection_->project(site_position), server_count);
 }
 
 std::size_t SiteSelector::get_sample_size(PlanePosition site_position, std::size_t server_count) const {

@@ -34,9 +34,6 @@ enum class Departure : std::uint8_t {
   forced,
 };
 
-/// A slow server counts as this much farther away, which is 5 ms of round trip.
-inline constexpr double slow_server_penalty_m = 800;
-
 /// Decides when a player should change site, and to which, from noisy positions and the results of earlier attempts.
 /// It identifies servers by id and sites by position, and returns copies, so the list may change between calls.
 class SiteSelector {
@@ -63,8 +60,8 @@ class SiteSelector {
   void record_round_trip(const std::string& server_id, Duration round_trip);
   /// The server is not proposed again before retry_delay, plus jitter, has passed.
   void record_refusal(TimePoint now, const std::string& server_id, Duration retry_delay);
-  /// The server counts as slow for failure_penalty, plus jitter.
-  void record_slow_server(TimePoint now, const std::string& server_id);
+  /// The server is the best of its site, which counts as this late for failure_penalty, plus jitter.
+  void record_lateness(TimePoint now, const std::string& server_id, std::uint16_t lateness_ms);
   /// Records a failed handover, which penalizes the server and counts toward the limit on attempts.
   void record_failure(TimePoint now, const std::string& server_id, Duration penalty_min = failure_penalty);
   /// See SitePenalty. The server is not proposed before its penalty, plus jitter, has passed.
@@ -74,12 +71,13 @@ class SiteSelector {
 
   /// Returns any server of the destination site if a handover should start now. The client calls it every 100 ms while
   /// no attempt runs.
-  [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, Departure departure = Departure::none);
+  [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, Departure departure = Departure::none,
+                                                               std::uint16_t source_lateness_ms = 0) const;
   /// Returns one server for each of up to count_max sites, best first and regardless of penalties, for a join or a
   /// recovery. It is empty before the first position.
   [[nodiscard]] SiteList rank_sites(std::size_t count_max) const;
   /// Returns a site's servers in the order in which to probe them: by compute_server_rank(), but those last that are
-  /// known to be slow or unavailable.
+  /// known to be unavailable.
   [[nodiscard]] SiteList rank_servers(TimePoint now, GeoPosition site_position, SessionId session_id) const;
   /// True if both servers are known and belong to one site.
   [[nodiscard]] bool are_siblings(const std::string& server_id, const std::string& other_server_id) const;
@@ -88,8 +86,10 @@ class SiteSelector {
   [[nodiscard]] bool has_unavailable_server(TimePoint now, GeoPosition site_position) const {
     return history_.summarize_site(now, site_position).unavailable_server_count > 0;
   }
-  /// True if a whole sample of the site's server_count servers is slow or unavailable.
-  [[nodiscard]] bool is_site_slow(TimePoint now, GeoPosition site_position, std::size_t server_count) const;
+  /// Returns 0 unless record_lateness() has recently named one of the site's servers.
+  [[nodiscard]] std::uint16_t get_site_lateness_ms(TimePoint now, GeoPosition site_position) const {
+    return history_.summarize_site(now, site_position).lateness_ms;
+  }
   /// Requires has_position().
   [[nodiscard]] double get_site_distance_m(GeoPosition site_position) const;
   /// True if the player is heading out of the serving site's cell, which precedes a proposal by a second or more.

@@ -3,8 +3,8 @@
 namespace twinrender {
 namespace {
 
-/// A client starts its handover within about 300 ms of the request, if another server has room.
-constexpr Duration shedding_timeout = 700ms;
+/// A client starts its handover within about 800 ms of the request, if another server has room.
+constexpr Duration shedding_timeout = 1200ms;
 constexpr double leaving_share_min = 0.25;
 /// The weights of one sample in the moving average.
 constexpr double fast_sample_weight = 0.5;

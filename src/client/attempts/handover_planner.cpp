@@ -1,0 +1,56 @@
+#include "client/attempts/handover_planner.h"
+
+namespace twinrender {
+namespace {
+
+/// A player who has left the cell this long ago without a proposal stands near the boundary.
+constexpr Duration announcement_timeout = 5s;
+
+}  // namespace
+
+void HandoverPlanner::record_wakeup(TimePoint now) {
+  if (now - std::exchange(wakeup_time_, now) > silence_timeout) {
+    device_stall_time_ = now;
+  }
+}
+
+Departure HandoverPlanner::get_departure(TimePoint now, const HandoverConditions& conditions) const {
+  if (conditions.should_leave || conditions.is_feed_slow) {
+    return Departure::forced;
+  }
+  // A device that stalls would freeze on any server.
+  const bool is_device_late = now - device_stall_time_ < freeze_window_lead;
+  return conditions.should_evacuate && !is_device_late ? Departure::evacuation : Departure::none;
+}
+
+std::optional<HandoverPlan> HandoverPlanner::find_destination(TimePoint now, Departure departure,
+                                                              std::uint16_t source_lateness_ms) const {
+  const std::optional<SiteDescriptor> site = selector_.propose_handover(now, departure, source_lateness_ms);
+  return site ? std::optional(HandoverPlan{site->position, departure}) : std::nullopt;
+}
+
+std::optional<HandoverPlan> HandoverPlanner::plan_handover(TimePoint now, const HandoverConditions& conditions) {
+  const Departure departure = get_departure(now, conditions);
+  const bool is_forced = departure == Departure::forced;
+  const bool may_leave = !conditions.is_display_paused && (is_forced || conditions.can_carry_twin);
+  std::optional<HandoverPlan> plan;
+  if (may_leave) {
+    // A closer site comes before an evacuation, which may search for a healthy server without end.
+    plan = find_destination(now, is_forced ? departure : Departure::none, conditions.lateness_ms);
+    if (!plan && departure == Departure::evacuation) {
+      plan = find_destination(now, departure, conditions.lateness_ms);
+    }
+  }
+  const bool is_leaving = plan || selector_.is_leaving_cell(now);
+  if (!is_leaving) {
+    announcement_time_ = now + selection_interval;
+  } else if (plan && now - announcement_time_ >= announcement_timeout) {
+    announcement_time_ = now;
+  }
+  is_handover_announced_ = may_leave && is_leaving && now - announcement_time_ < announcement_timeout;
+  // A slow feed may soon be too old for the gate.
+  const bool is_due = conditions.is_feed_slow || now - announcement_time_ >= freeze_window_lead;
+  return is_due && !conditions.is_settling ? plan : std::nullopt;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/sites/probe_scheduler.h"
+#include "client/sites/site_selector.h"
+
+namespace twinrender {
+
+inline constexpr Duration selection_interval = 100ms;
+/// An attempt's freeze counts from this long before its request. See docs/definitions.md.
+inline constexpr Duration freeze_window_lead = 500ms;
+
+/// What decides, besides the position, whether a player leaves its source.
+struct HandoverConditions {
+  // See StreamStatus.
+  bool should_leave = false;
+  bool should_evacuate = false;
+  std::uint16_t lateness_ms = 0;
+
+  bool is_feed_slow = false;  ///< The source's feed is slow, and other servers' feeds are not known to be.
+  bool can_carry_twin = true;
+  bool is_display_paused = false;
+  bool is_settling = false;  ///< The previous switch's freeze is still being measured.
+};
+
+struct HandoverPlan {
+  GeoPosition site_position;
+  Departure departure{};
+};
+
+/// Decides when a handover starts, and announces it first, so that its slack is in place throughout its freeze window.
+class HandoverPlanner {
+ public:
+  explicit HandoverPlanner(const SiteSelector& selector) : selector_(selector) {}
+
+  /// Call it at least every second tick. A longer interval is a stall of the device.
+  void record_wakeup(TimePoint now);
+  /// Returns the handover to start now, if any. Call it once per selection_interval while no attempt runs.
+  [[nodiscard]] std::optional<HandoverPlan> plan_handover(TimePoint now, const HandoverConditions& conditions);
+  [[nodiscard]] Departure get_departure(TimePoint now, const HandoverConditions& conditions) const;
+  [[nodiscard]] bool is_handover_announced() const { return is_handover_announced_; }
+
+ private:
+  [[nodiscard]] std::optional<HandoverPlan> find_destination(TimePoint now, Departure departure,
+                                                             std::uint16_t source_lateness_ms) const;
+
+  const SiteSelector& selector_;
+  bool is_handover_announced_ = false;
+  TimePoint announcement_time_ = distant_past;
+  TimePoint wakeup_time_ = distant_past;
+  TimePoint device_stall_time_ = distant_past;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,81 @@
+// Riders among servers whose hosts or networks stall too rarely for a slow_* condition.
+#include "sites_support.h"
+
+namespace twinrender {
+namespace {
+
+constexpr int rider_count = 60;
+
+/// The riders cross from s1 to s2 one after another, between 10 s and 30 s.
+Scenario create_crossing(const std::vector<std::size_t>& server_counts) {
+  Scenario scenario = create_server_street(server_counts, 200, 34);
+  for (int index = 0; index < rider_count; ++index) {
+    const double start_s = 5 + 20.0 * index / rider_count;
+    ScenarioPlayer& rider = add_player(scenario, 0, 0);
+    rider.waypoints = {{start_s, {100, 0}}, {start_s + 8, {220, 0}}, {scenario.duration_s, {220, 0}}};
+    rider.taps.clear();
+  }
+  return scenario;
+}
+
+/// Stalls the server for 20 to 120 ms, every 3 s on average.
+void stall_randomly(SimulatedCluster& cluster, const std::string& server_id, SeededRandom& random) {
+  for (Duration time{}; time < from_seconds(cluster.get_scenario().duration_s);
+       time += from_seconds(random.draw_exponential(3))) {
+    cluster.schedule_at(time, [&cluster, server_id, stall_time = from_seconds(random.draw_uniform(0.02, 0.12))] {
+      cluster.get_site(server_id).stall(stall_time);
+    });
+  }
+}
+
+std::size_t count_arrivals(const SimulatedCluster& cluster, const std::string& server_id) {
+  const std::size_t count = count_attempts(cluster, [&](const HandoverRecord& attempt) {
+    return attempt.kind == AttemptKind::handover && attempt.destination_site_id == server_id;
+  });
+  testing::Test::RecordProperty(server_id, std::to_string(count));
+  return count;
+}
+
+TEST(StallingServers, a_sibling_takes_the_arrivals_of_randomly_and_periodically_stalled_servers) {
+  SimulatedCluster cluster = start_cluster(create_crossing({1, 3}));
+  SeededRandom random(1);
+  stall_randomly(cluster, "s2-1", random);
+  for (Duration time{}; time < 34s; time += 4s) {
+    cluster.schedule_at(time, [&] { cluster.get_site("s2-2").stall(120ms); });
+  }
+  const Evaluation evaluation = finish_run(cluster);
+  EXPECT_GE(count_arrivals(cluster, "s2-3"), 0.95 * rider_count);
+  EXPECT_EQ(record_figure(evaluation, "frozen_handover_count"), 0);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), rider_count);
+  EXPECT_EQ(evaluation.get_figure("overdue_percent"), 0);
+}
+
+TEST(StallingServers, a_sibling_takes_the_arrivals_of_a_server_whose_network_stalls) {
+  Scenario scenario = create_crossing({1, 2});
+  add_players(scenario, 16, 300, 300);
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.set_datagram_filter(
+      [&](const RadioDatagram& datagram) { return datagram.site_index != 1 || cluster.get_time() % 3s < 2900ms; });
+  const Evaluation evaluation = finish_run(cluster);
+  EXPECT_GE(count_arrivals(cluster, "s2-2"), 0.95 * rider_count);
+  EXPECT_EQ(record_figure(evaluation, "frozen_handover_count"), 0);
+}
+
+TEST(StallingServers, stalls_of_all_servers_neither_delay_nor_add_handovers) {
+  SimulatedCluster cluster = start_cluster(create_crossing({4, 4}));
+  SeededRandom random(1);
+  for (const ScenarioSite& server : cluster.get_scenario().sites) {
+    stall_randomly(cluster, server.id, random);
+  }
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  record_figure(evaluation, "frozen_handover_count");
+  EXPECT_EQ(evaluation.get_figure("handover_count"), rider_count);
+  EXPECT_EQ(evaluation.get_figure("overdue_percent"), 0);
+  for (const char* server_id : {"s2-1", "s2-2", "s2-3", "s2-4"}) {
+    EXPECT_LE(count_arrivals(cluster, server_id), 0.75 * rider_count);
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
