@@ -9,7 +9,7 @@
 namespace twinrender {
 
 /// Rises only with a change that appending fields cannot express.
-inline constexpr std::uint16_t client_protocol_version = 4;
+inline constexpr std::uint16_t client_protocol_version = 5;
 
 /// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 192;
