@@ -18,6 +18,9 @@ constexpr Duration stall_duration_max = 250ms;
 constexpr Duration recovery_duration = 1s;
 /// After a start of the edge or of the logic tier, the preferred node gets this much longer to answer than another.
 constexpr Duration preferred_answer_timeout = 150ms;
+/// An edge without a first subscription has no players. If no node answers at once, the tier is starting too, and the
+/// timeout grows to twice the time until that answer, up to this.
+constexpr Duration initial_answer_timeout_max = 3s;
 
 /// Candidates start at least this many snapshot durations apart, so that snapshots do not fill a throttled link.
 constexpr int backoff_factor = 8;
@@ -27,6 +30,10 @@ constexpr Duration candidate_timeout_min = 500ms;
 
 /// The edge returns to its preferred node when that has been healthy for one to two times this.
 constexpr Duration return_delay_min = 5s;
+/// The delay grows by this factor, up to return_delay_max, if the node stalls again within return_delay_max of a
+/// return.
+constexpr int return_delay_factor = 4;
+constexpr Duration return_delay_max = 80s;
 /// A pong is as old as the ping interval, so a healthy standby's applied tick trails by up to this many ticks.
 constexpr TickCount standby_lag_max = count_ticks(standby_ping_interval) + 5;
 
@@ -63,6 +70,7 @@ std::optional<ConnectionId> FeedNodeSelector::find_most_advanced(TimePoint now, 
 }
 
 void FeedNodeSelector::poll(TimePoint now) {
+  start_time_ = std::min(start_time_, now);
   if (is_active_healthy(now)) {
     unhealthy_start_time_ = never;
   } else {
@@ -111,7 +119,8 @@ bool FeedNodeSelector::should_return_to_preferred(TimePoint now) {
       preferred->get_applied_tick() + standby_lag_max < connections_[*active_id_]->get_delivered_tick()) {
     preferred_unhealthy_time_ = now;
   }
-  return now - preferred_unhealthy_time_ >= return_delay_min + Duration(search_offset_ % return_delay_min.count());
+  const Duration delay = std::max(return_delay_, return_delay_min);
+  return now - preferred_unhealthy_time_ >= delay + Duration(search_offset_ % delay.count());
 }
 
 std::optional<ConnectionId> FeedNodeSelector::choose_replacement(TimePoint now) const {
@@ -121,7 +130,10 @@ std::optional<ConnectionId> FeedNodeSelector::choose_replacement(TimePoint now) 
       return false;
     }
     if (!active_id_) {
-      return id == preferred_id_ || now - standby.get_first_pong_time() >= preferred_answer_timeout;
+      const Duration initial_timeout = promotion_count_ == 0 ? 2 * (standby.get_first_pong_time() - start_time_) : 0s;
+      return id == preferred_id_ ||
+             now - standby.get_first_pong_time() >=
+                 std::clamp(initial_timeout, preferred_answer_timeout, initial_answer_timeout_max);
     }
     // After a stall of this edge or of the whole tier, one pong may overtake the active node's messages. Two do not.
     const FeedConnection::Answer& answer = standby.get_earlier_answer();
@@ -155,10 +167,21 @@ void FeedNodeSelector::handle_update(TimePoint now, ConnectionId connection_id) 
     snapshot_duration_ = now - candidate_start_time_;
   }
   if (should_promote_candidate(now)) {
+    update_return_delay(now);
     ++promotion_count_;
     last_change_reason_ = pending_reason_;
     end_subscription(active_id_);
     std::swap(active_id_, candidate_id_);
+  }
+}
+
+void FeedNodeSelector::update_return_delay(TimePoint now) {
+  if (pending_reason_ == FeedChangeReason::preferred_recovered) {
+    return_time_ = now;
+  } else if (active_id_ == preferred_id_) {
+    return_delay_ = now - return_time_ < return_delay_max
+                        ? std::clamp(return_delay_factor * return_delay_, return_delay_min, return_delay_max)
+                        : return_delay_min;
   }
 }
 

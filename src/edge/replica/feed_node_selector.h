@@ -47,6 +47,8 @@ class FeedNodeSelector {
   [[nodiscard]] bool should_promote_candidate(TimePoint now) const;
   [[nodiscard]] std::optional<ConnectionId> choose_replacement(TimePoint now) const;
   [[nodiscard]] std::optional<ConnectionId> find_most_advanced(TimePoint now, const auto& is_eligible) const;
+  /// Call it before the candidate replaces the active node.
+  void update_return_delay(TimePoint now);
   void start_candidate(TimePoint now, ConnectionId id);
   void end_subscription(std::optional<ConnectionId>& id);
 
@@ -67,6 +69,9 @@ class FeedNodeSelector {
   TimePoint unhealthy_start_time_ = never;
   TimePoint last_unhealthy_time_ = distant_past;
   TimePoint preferred_unhealthy_time_ = distant_past;
+  TimePoint start_time_ = never;
+  TimePoint return_time_ = distant_past;
+  Duration return_delay_{};  ///< 0 until the edge has left the preferred node for a stall.
   FeedChangeReason pending_reason_{};
   FeedChangeReason last_change_reason_{};
   std::uint64_t promotion_count_ = 0;
