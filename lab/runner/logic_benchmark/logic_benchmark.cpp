@@ -38,6 +38,11 @@ CitySize scale_city(const LogicBenchmarkSettings& settings) {
   };
   CitySize size{scale_count(required_city.player_count), scale_count(required_city.site_count),
                 scale_count(required_city.crowd_player_count)};
+  if (settings.crowd_player_count > size.player_count / 2) {
+    throw InputError(fmt::format("--crowd={} exceeds half of the {} sessions of this load", settings.crowd_player_count,
+                                 size.player_count));
+  }
+  size.crowd_player_count = settings.crowd_player_count != 0 ? settings.crowd_player_count : size.crowd_player_count;
   if (settings.edge_count > size.site_count) {
     throw InputError(fmt::format("--edges={} exceeds the {} sites of this load", settings.edge_count, size.site_count));
   }

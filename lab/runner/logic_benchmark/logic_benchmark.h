@@ -11,6 +11,8 @@ namespace twinrender {
 struct LogicBenchmarkSettings {
   /// A multiple of 40,000 sessions at 300 sites, with 400 handovers per second and a crowd of 5,000.
   double load = 1;
+  /// 0 for the multiple of 5,000.
+  std::size_t crowd_player_count = 0;
   double duration_s = 30;
   std::size_t voter_count = 5;
   std::size_t learner_count = 0;
