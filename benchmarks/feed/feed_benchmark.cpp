@@ -103,15 +103,18 @@ void run_logic_tick(benchmark::State& state) {
   Sequencer sequencer(city.logic);
   for ([[maybe_unused]] auto iteration : state) {
     const Bytes commands = city.generate_commands();
+    Bytes entry;
     measure_stage(state, "sequence_us", [&] {
       sequencer.retire_entry(city.logic.get_tick());
       std::ignore = visit_commands(
           commands, [&](const InputPreview& inputs) { sequencer.prefetch_sessions(inputs.session_ids); },
           [&](const Command& command, ByteView encoding) { sequencer.add_command(command, encoding); });
-      add_average(state, "entry_bytes", sequencer.seal_entry({}, {.tick = city.logic.get_tick() + 1}).size());
+      entry = sequencer.seal_entry({}, {.tick = city.logic.get_tick() + 1});
     });
+    add_average(state, "entry_bytes", entry.size());
     const TickEvents* events = nullptr;
-    measure_stage(state, "apply_us", [&] { events = &city.apply_commands(commands); });
+    measure_stage(state, "apply_us",
+                  [&] { events = &city.logic.apply_entry(decode_message<TickEntry>(entry).value()); });
     measure_stage(state, "feed_us", [&] {
       city.builder.add_tick(*events);
       add_average(state, "feed_bytes", take_updates());

@@ -9,13 +9,16 @@ void CatchUpPacer::record_entry(TimePoint now, std::size_t entry_size) {
   burst_size_ = std::max(burst_size_min, burst_entry_count * entry_size);
   std::vector<Peer*> peers;
   peers.reserve(peers_.size());
+  std::size_t unused_size = peer_egress_per_entry_max;
   for (auto& [id, peer] : peers_) {
-    peer.excess_size -= std::min(peer.excess_size, entry_size);
+    const std::size_t live_size = std::min(peer.excess_size, entry_size);
+    peer.excess_size -= live_size;
+    unused_size -= std::min(unused_size, live_size);
     peers.push_back(&peer);
   }
   // The share that a peer does not need goes to those with a larger excess_size.
   std::ranges::stable_sort(peers, {}, &Peer::excess_size);
-  std::size_t shared_size = shared_size_per_entry;
+  std::size_t shared_size = std::clamp(unused_size, shared_size_per_entry / 4, shared_size_per_entry);
   for (std::size_t peer_count = peers.size(); Peer * peer : peers) {
     const std::size_t size = std::min(peer->excess_size, shared_size / peer_count--);
     peer->excess_size -= size;

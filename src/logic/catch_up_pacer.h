@@ -7,11 +7,15 @@
 
 namespace twinrender {
 
+/// A backlog of inputs or entries raises what a node sends its peers up to this many bytes per entry: 165 Mbit/s.
+inline constexpr std::size_t peer_egress_per_entry_max = 336U << 10U;
+
 /// Limits what a node sends to its peers beyond the live log, so that a peer that catches up does not fill the node's
 /// link. Consensus awaits replies before it sends more, which bounds the queues.
 class CatchUpPacer {
  public:
-  /// What all peers together get per entry beyond the entry itself: 47 Mbit/s.
+  /// What all peers together get per entry beyond the entry itself: 47 Mbit/s, and down to a quarter of that where the
+  /// sum would exceed peer_egress_per_entry_max.
   static constexpr std::size_t shared_size_per_entry = 96U << 10U;
   /// A peer may exceed its share by this many bytes, or by burst_entry_count entries if that is more.
   static constexpr std::size_t burst_size_min = 256U << 10U;

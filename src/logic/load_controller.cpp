@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "logic/catch_up_pacer.h"
+
 namespace twinrender {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr Duration timely_commit_delay = 3 * tick_period / 2;
 constexpr Duration timely_seal_delay = tick_period / 2;
 /// A learner gets an entry one hop later than a follower, and is busier.
 constexpr std::int64_t learner_lag_allowance = 2;
+/// The slowest learners cause no congestion, since their edges can change to other nodes.
+constexpr double counted_learner_share = 0.75;
 /// A short stall of a thread or a disk is no congestion: a delay must last, and skipped ticks must recur.
 constexpr TickCount delayed_tick_count_max = 3;
 constexpr double skip_rate_max = 0.12;
@@ -29,13 +33,32 @@ constexpr double near_limit_share = 0.7;
 /// Congested ticks that are further apart belong to different congestions.
 constexpr TickCount congestion_gap_tick_count = 6;
 
+/// Only a congestion lowers the limit below this multiple of the mean entry size.
+constexpr double guaranteed_size_factor = 2;
+/// Much longer than a drain, which therefore barely raises the mean.
+constexpr double mean_size_tick_count = 30 * ticks_per_second;
+
 /// Deferral starts when this many full entries are queued.
 constexpr double queued_entry_count_max = 4;
 /// It then aims at this many, and corrects a difference over this many ticks.
 constexpr double queued_entry_count_target = 1.5;
 constexpr double correction_tick_count = 8;
+/// Without a least target, a full queue would lower the admitted share without bound, and entries would then stay
+/// empty.
+constexpr double target_entry_share_min = 0.25;
 constexpr double offered_ratio_min = 1.0 / 16;
 constexpr double offered_ratio_max = 2;
+
+std::int64_t get_counted_learner_lag(std::span<const std::uint64_t> lags) {
+  const auto learner_count = static_cast<std::size_t>(static_cast<double>(lags.size()) * counted_learner_share);
+  return learner_count == 0 ? 0 : static_cast<std::int64_t>(lags[learner_count - 1]);
+}
+
+/// A learner beyond the prediction bound supplies no edge with frames, so nobody gains from waiting for it.
+std::int64_t get_slowest_learner_lag(std::span<const std::uint64_t> lags) {
+  const auto end = std::ranges::upper_bound(lags, prediction_tick_count_max);
+  return end == lags.begin() ? 0 : static_cast<std::int64_t>(*std::prev(end));
+}
 
 }  // namespace
 
@@ -43,21 +66,42 @@ LoadController::LoadController(std::size_t size_limit_min, const LoadLimits& lim
     : size_limit_min_(static_cast<double>(size_limit_min)),
       size_limit_(std::max<double>(limits.entry_size, size_limit_min_)),
       admitted_share_(1 - limits.deferred_share / deferred_share_scale),
+      mean_entry_size_(limits.mean_entry_size != 0 ? limits.mean_entry_size : size_limit_ / guaranteed_size_factor),
       ticks_since_congestion_(congestion_memory_tick_count) {}
 
 void LoadController::add_sample(const LoadSample& sample) {
-  update_size_limit(sample);
+  if (!sample.are_inputs_held) {
+    const double ceiling = std::max(guaranteed_size_factor * mean_entry_size_, compute_surplus_limit(sample));
+    update_size_limit(sample);
+    size_limit_ = std::clamp<double>(std::min(size_limit_, ceiling), size_limit_min_, entry_input_size_max);
+    previous_entry_size_ = std::min(size_limit_, static_cast<double>(sample.queued_size));
+    mean_entry_size_ += (previous_entry_size_ - mean_entry_size_) / mean_size_tick_count;
+  }
   update_admitted_share(sample);
 }
 
 LoadLimits LoadController::get_limits() const {
   return {static_cast<std::uint32_t>(size_limit_),
-          static_cast<DeferredShare>((1 - admitted_share_) * deferred_share_scale)};
+          static_cast<DeferredShare>((1 - admitted_share_) * deferred_share_scale),
+          static_cast<std::uint32_t>(std::ceil(mean_entry_size_))};
+}
+
+double LoadController::compute_surplus_limit(const LoadSample& sample) const {
+  const std::int64_t lag = get_slowest_learner_lag(sample.learner_lags) - sample.commit_delay / tick_period;
+  double limit = size_limit_;
+  if (lag != learner_lag_allowance) {
+    limit *= lag < learner_lag_allowance ? size_increase : size_decrease;
+  }
+  if (sample.replicated_size > peer_egress_per_entry_max / 2 && previous_entry_size_ > 0) {
+    limit =
+        std::min(limit, previous_entry_size_ * peer_egress_per_entry_max / static_cast<double>(sample.replicated_size));
+  }
+  return limit;
 }
 
 void LoadController::update_size_limit(const LoadSample& sample) {
   const Duration learner_delay =
-      get_tick_duration(static_cast<std::int64_t>(sample.learner_lag) - learner_lag_allowance);
+      get_tick_duration(get_counted_learner_lag(sample.learner_lags) - learner_lag_allowance);
   const Duration delay = std::max(sample.commit_delay, learner_delay);
   delayed_tick_count_ = delay > congested_commit_delay ? delayed_tick_count_ + 1 : 0;
   const bool has_skipped_tick = sample.seal_delay >= tick_period;
@@ -73,7 +117,6 @@ void LoadController::update_size_limit(const LoadSample& sample) {
   } else if (queued_size < size_limit_ / 3) {
     size_limit_ *= unused_size_decay;
   }
-  size_limit_ = std::clamp<double>(size_limit_, size_limit_min_, entry_input_size_max);
 }
 
 void LoadController::decrease_size_limit(Duration delay) {
@@ -96,7 +139,8 @@ void LoadController::update_admitted_share(const LoadSample& sample) {
     return;
   }
   const double target_size =
-      size_limit_ * (1 + (queued_entry_count_target - queued_entry_count) / correction_tick_count);
+      size_limit_ *
+      std::max(target_entry_share_min, 1 + (queued_entry_count_target - queued_entry_count) / correction_tick_count);
   const double ratio =
       std::clamp(target_size / static_cast<double>(sample.offered_size + 1), offered_ratio_min, offered_ratio_max);
   // A change takes about four ticks to return from the edges, so each tick applies a quarter of it.

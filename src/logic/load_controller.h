@@ -7,15 +7,20 @@ namespace twinrender {
 
 /// What a leader observes when it seals a tick.
 struct LoadSample {
-  Duration seal_delay{};          ///< Since the scheduled time of the first tick that was not sealed.
-  Duration commit_delay{};        ///< The age of the oldest uncommitted entry, or 0.
-  std::uint64_t learner_lag = 0;  ///< See Consensus::get_learner_lag().
-  std::size_t offered_size = 0;   ///< Of the new inputs since the previous sample, the dropped ones included.
-  std::size_t queued_size = 0;    ///< Of the commands that wait for an entry.
+  Duration seal_delay{};                    ///< Since the scheduled time of the first tick that was not sealed.
+  Duration commit_delay{};                  ///< The age of the oldest uncommitted entry, or 0.
+  std::vector<std::uint64_t> learner_lags;  ///< See Consensus::list_learner_lags().
+  std::size_t offered_size = 0;             ///< Of the new inputs since the previous sample, the dropped ones included.
+  std::size_t queued_size = 0;              ///< Of the commands that wait for an entry.
+  std::size_t replicated_size = 0;          ///< Of the previous entry's encoding, times the number of followers.
+  bool are_inputs_held = false;             ///< The next entry takes no inputs, so it says nothing about the capacity.
 };
 
 /// Keeps a leader's load within what its thread, its links, a majority and most learners can process. One loop fits the
 /// entry size limit to their delays. Another makes the edges defer inputs until the offered ones fit that limit.
+///
+/// Entries above twice their mean size drain a backlog. That surplus is further limited to what the slowest learner and
+/// peer_egress_per_entry_max permit, so a slow learner can prolong a drain but cannot throttle the ordinary load.
 class LoadController {
  public:
   /// limits are those of the last applied entry, so a new leader continues where its predecessor stopped.
@@ -26,6 +31,7 @@ class LoadController {
 
  private:
   void update_size_limit(const LoadSample& sample);
+  [[nodiscard]] double compute_surplus_limit(const LoadSample& sample) const;
   void decrease_size_limit(Duration delay);
   [[nodiscard]] bool is_near_congested_limit() const;
   void update_admitted_share(const LoadSample& sample);
@@ -33,6 +39,8 @@ class LoadController {
   double size_limit_min_;
   double size_limit_;
   double admitted_share_;
+  double mean_entry_size_;
+  double previous_entry_size_ = 0;
   Tick ticks_since_congestion_;
   TickCount delayed_tick_count_ = 0;
   double skip_rate_ = 0;  ///< A moving average of the seals that skip a tick.

@@ -23,11 +23,6 @@ constexpr std::size_t forwarded_entry_count_max = 3;
 constexpr std::uint32_t initial_size_limit_factor = 4;
 /// A leader seals nothing while this many of its entries are uncommitted.
 constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
-/// The slowest learners do not slow the leader, since their edges can change to other nodes.
-constexpr double ignored_learner_share = 0.25;
-/// For this long after a cold restart, every learner counts. The inputs of the outage fill each entry to its limit,
-/// which would otherwise rise until the ignored learners fall behind. See journal/tier-restart.md.
-constexpr TickCount restart_backlog_tick_count = 10 * ticks_per_second;
 /// After a cold restart, edges reconnect within this time and report whether the log is an older copy.
 constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
 constexpr std::size_t commit_latency_count_max = 4096;
@@ -261,7 +256,6 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     operator_requests_.emplace(state_);
     if (last_sealed_tick_ != 0 && clock_.get_clock().get_epoch() == get_leader_epoch()) {
       sequencer_->hold_inputs_through(restart_tick + reconnection_tick_count);
-      restart_backlog_end_tick_ = restart_tick + restart_backlog_tick_count;
     }
     load_controller_.emplace(settings_.entry_size_limit_min, get_applied_limits());
     sequencer_->set_limits(load_controller_->get_limits());
@@ -270,15 +264,17 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   /// Seals the current tick. The ticks that were missed become an empty range.
   void seal_entry() {
-    const double ignored_share = last_sealed_tick_ < restart_backlog_end_tick_ ? 0 : ignored_learner_share;
-    load_controller_->add_sample({.seal_delay = now_ - get_seal_deadline(),
-                                  .commit_delay = sequencer_->get_commit_delay(now_),
-                                  .learner_lag = consensus_.get_learner_lag(now_, ignored_share),
-                                  .offered_size = sequencer_->take_offered_size(),
-                                  .queued_size = sequencer_->get_queued_size()});
-    sequencer_->set_limits(load_controller_->get_limits());
+    const Duration seal_delay = now_ - get_seal_deadline();
     const TickClockReading reading = clock_.get_clock().read(now_);
     last_sealed_tick_ = count_ticks(reading.tick_time);
+    load_controller_->add_sample({.seal_delay = seal_delay,
+                                  .commit_delay = sequencer_->get_commit_delay(now_),
+                                  .learner_lags = consensus_.list_learner_lags(now_),
+                                  .offered_size = sequencer_->take_offered_size(),
+                                  .queued_size = sequencer_->get_queued_size(),
+                                  .replicated_size = std::exchange(replicated_size_, 0),
+                                  .are_inputs_held = sequencer_->are_inputs_held(last_sealed_tick_)});
+    sequencer_->set_limits(load_controller_->get_limits());
     if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
       return;
     }
@@ -298,7 +294,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                            .clock_epoch = reading.epoch,
                            .rules_version = sealed_rules_version_,
                            .checkpoint = checkpoint};
-    if (!consensus_.submit_entry(now_, sequencer_->seal_entry(now_, header))) {
+    Bytes entry = sequencer_->seal_entry(now_, header);
+    replicated_size_ = entry.size() * (std::ranges::count(members, true, &Member::is_voter) - 1);
+    if (!consensus_.submit_entry(now_, std::move(entry))) {
       sequencer_->discard_last_entry();
     } else if (checkpoint) {
       sealed_checkpoint_tick_ = checkpoint->tick;
@@ -343,7 +341,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::optional<Sequencer> sequencer_;
   std::optional<OperatorRequests> operator_requests_;
   std::optional<LoadController> load_controller_;
-  Tick restart_backlog_end_tick_ = 0;
+  std::size_t replicated_size_ = 0;  ///< See LoadSample.
   std::uint64_t leader_term_ = 0;
   Tick last_sealed_tick_ = 0;
   RulesVersion sealed_rules_version_ = 0;

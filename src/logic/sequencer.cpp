@@ -1,5 +1,7 @@
 #include "logic/sequencer.h"
 
+#include "logic/indexed_inputs.h"
+
 namespace twinrender {
 namespace {
 
@@ -24,6 +26,7 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   const auto* attach = std::get_if<AttachCommand>(&command);
   if (attach == nullptr || try_record_attach(*attach)) {
     other_records_.insert(other_records_.end(), encoding.begin(), encoding.end());
+    session_changes_.add_command(command);
   }
   return true;
 }
@@ -45,7 +48,10 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
   if (get_queued_size() + encoding.size() > (has_queued_input ? queue_size_max / 2 : queue_size_max)) {
     return false;
   }
-  queued_inputs_.push_back({command.session_id, encoding.size()});
+  queued_inputs_.push_back({command.session_id, command.sequence, command.incarnation_number,
+                            static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence),
+                            static_cast<std::uint32_t>(command.payload.size()),
+                            static_cast<std::uint32_t>(encoding.size())});
   if (record == nullptr) {
     record = &inputs_.insert({.id = command.session_id});
   }
@@ -73,35 +79,74 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
       EntryRecord{.tick = header.tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
   const std::size_t size_limit = limits_.entry_size;
   const std::size_t remaining_size = size_limit - std::min(size_limit, other_records_.size());
-  const std::size_t input_size =
-      dequeue_inputs(header.tick > held_tick_ ? std::max(remaining_size, size_limit / input_share_divisor) : 0, entry);
+  const std::vector<QueuedInput> inputs = dequeue_inputs(
+      are_inputs_held(header.tick) ? 0 : std::max(remaining_size, size_limit / input_share_divisor), entry);
   // The inputs come first, so that a close does not precede its session's last input.
-  other_records_.insert(other_records_.begin(), input_records_.begin(), input_records_.begin() + input_size);
-  input_records_.erase(input_records_.begin(), input_records_.begin() + input_size);
-  Bytes encoding;
-  encoding.reserve(sizeof(TickEntry) + other_records_.size());
-  header.commands = other_records_;
-  header.limits = limits_;
-  WireWriter{encoding}(header);
+  Bytes commands;
+  Bytes indexed_inputs;
+  encode_inputs(inputs, entry, commands, indexed_inputs);
+  commands.insert(commands.end(), other_records_.begin(), other_records_.end());
   other_records_.clear();
-  return encoding;
+  session_changes_.seal_entry();
+  header.commands = commands;
+  header.indexed_inputs = indexed_inputs;
+  header.limits = limits_;
+  return encode_message(header);
 }
 
-std::size_t Sequencer::dequeue_inputs(std::size_t size_limit, EntryRecord& entry) {
-  std::size_t size = 0;
-  for (; size < size_limit && !queued_inputs_.empty(); queued_inputs_.pop_front()) {
-    size += queued_inputs_.front().size;
-    entry.input_session_ids.push_back(queued_inputs_.front().session_id);
-    ++dequeued_input_count_;
+std::vector<Sequencer::QueuedInput> Sequencer::dequeue_inputs(std::size_t size_limit, EntryRecord& entry) {
+  std::vector<QueuedInput> inputs;
+  for (std::size_t size = 0; size < size_limit && !queued_inputs_.empty(); queued_inputs_.pop_front()) {
+    size += inputs.emplace_back(queued_inputs_.front()).size;
+    entry.input_session_ids.push_back(inputs.back().session_id);
   }
-  entry.last_input_number = dequeued_input_count_;
-  return size;
+  entry.last_input_number = dequeued_input_count_ += inputs.size();
+  return inputs;
+}
+
+void Sequencer::encode_inputs(std::span<const QueuedInput> inputs, const EntryRecord& entry, Bytes& commands,
+                              Bytes& indexed_inputs) {
+  const SessionTable& sessions = state_.get_sessions();
+  // Sorting shortens the indexes' differences. Its direction alternates, so that no session always precedes another.
+  const std::uint32_t direction_mask = entry.tick % 2 == 0 ? 0 : ~0U;
+  std::vector<IndexedInput> stable_inputs;
+  std::vector<std::uint64_t> sort_keys;
+  stable_inputs.reserve(inputs.size());
+  sort_keys.reserve(inputs.size());
+  std::size_t offset = 0;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    if (index % command_batch_size == 0) {
+      sessions.prefetch_sessions(
+          std::span(entry.input_session_ids).subspan(index, std::min(command_batch_size, inputs.size() - index)));
+    }
+    const QueuedInput& input = inputs[index];
+    const ByteView record = ByteView(input_records_).subspan(std::exchange(offset, offset + input.size), input.size);
+    const Session* session = sessions.find(input.session_id);
+    if (session == nullptr || session->incarnation_number != input.incarnation_number ||
+        input.sequence <= session->inputs.input_sequence || !session_changes_.is_session_stable(state_, *session)) {
+      commands.insert(commands.end(), record.begin(), record.end());
+      continue;
+    }
+    const std::uint32_t session_index = sessions.get_index(*session);
+    sort_keys.push_back(std::uint64_t{session_index ^ direction_mask} << 32U | stable_inputs.size());
+    stable_inputs.push_back({session_index, static_cast<std::uint8_t>(input.sequence.get_value()),
+                             input.unconfirmed_count, record.last(input.payload_size)});
+  }
+  std::ranges::sort(sort_keys);
+  indexed_inputs.reserve(offset);
+  for (IndexedInputCodec codec; const std::uint64_t key : sort_keys) {
+    codec.append_input(stable_inputs[static_cast<std::uint32_t>(key)], indexed_inputs);
+  }
+  input_records_.erase(input_records_.begin(), input_records_.begin() + offset);
 }
 
 void Sequencer::discard_last_entry() {
   // A queued input may follow a discarded one of its session.
   std::ignore = dequeue_inputs(input_records_.size(), sealed_entries_.back());
   input_records_.clear();
+  session_changes_.discard_last_entry();
+  // Repeats of the inputs that remain in flight are accepted again, and only a whole sequence identifies them.
+  session_changes_.invalidate_all_sessions();
   erase_records(sealed_entries_.back());
   sealed_entries_.pop_back();
 }
@@ -111,6 +156,7 @@ std::optional<TimePoint> Sequencer::retire_entry(Tick tick) {
   for (; !sealed_entries_.empty() && sealed_entries_.front().tick <= tick; sealed_entries_.pop_front()) {
     seal_time = sealed_entries_.front().seal_time;
     erase_records(sealed_entries_.front());
+    session_changes_.retire_entry();
   }
   return seal_time;
 }

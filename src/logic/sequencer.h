@@ -2,12 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "logic/state/logic_state.h"
+#include "logic/pending_session_changes.h"
 
 namespace twinrender {
 
 /// Collects the commands of one leader's term into entries, without the repeats that are applied or in flight.
-/// Inputs that exceed an entry's size limit wait for later entries, in order of arrival.
+/// Inputs that exceed an entry's size limit wait for later entries, in order of arrival. All sizes are those of
+/// Command records, although an entry holds most inputs as the shorter IndexedInput.
 class Sequencer {
  public:
   /// state must have applied every entry of earlier terms, and receive no entries but this sequencer's.
@@ -21,6 +22,7 @@ class Sequencer {
   void set_limits(const LoadLimits& limits) { limits_ = limits; }
   /// Makes inputs wait for an entry after tick.
   void hold_inputs_through(Tick tick) { held_tick_ = std::max(held_tick_, tick); }
+  [[nodiscard]] bool are_inputs_held(Tick tick) const { return tick <= held_tick_; }
   /// Takes a valid command and its encoding. Returns false if too many commands are queued.
   bool add_command(const Command& command, ByteView encoding);
   /// Completes header with the queued commands and the limits, and returns its encoding. The entry is in flight until
@@ -53,7 +55,11 @@ class Sequencer {
 
   struct QueuedInput {
     SessionId session_id = 0;
-    std::size_t size = 0;
+    InputSequence sequence = 0;
+    IncarnationNumber incarnation_number = 0;
+    std::uint16_t unconfirmed_count = 0;
+    std::uint32_t payload_size = 0;
+    std::uint32_t size = 0;  ///< Of the Command record, which ends with the payload.
   };
 
   /// A session's last input that is queued or in flight.
@@ -67,7 +73,10 @@ class Sequencer {
   bool add_input(const InputCommand& command, ByteView encoding);
   [[nodiscard]] bool try_record_attach(const AttachCommand& command);
   /// Removes inputs from the queue until they reach size_limit. Their records remain in input_records_.
-  [[nodiscard]] std::size_t dequeue_inputs(std::size_t size_limit, EntryRecord& entry);
+  [[nodiscard]] std::vector<QueuedInput> dequeue_inputs(std::size_t size_limit, EntryRecord& entry);
+  /// Moves the records of the dequeued inputs to commands, or to indexed_inputs where that encoding is valid.
+  void encode_inputs(std::span<const QueuedInput> inputs, const EntryRecord& entry, Bytes& commands,
+                     Bytes& indexed_inputs);
   void erase_records(const EntryRecord& entry);
 
   const LogicState& state_;
@@ -83,6 +92,7 @@ class Sequencer {
   std::vector<AttachKey> queued_attaches_;
   std::deque<EntryRecord> sealed_entries_;
   IdTable<InputRecord> inputs_;
+  PendingSessionChanges session_changes_;
   absl::flat_hash_set<AttachKey> attaches_;
 };
 

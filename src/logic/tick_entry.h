@@ -4,7 +4,7 @@
 
 namespace twinrender {
 
-inline constexpr std::uint8_t tick_entry_version = 4;
+inline constexpr std::uint8_t tick_entry_version = 5;
 
 /// Bounds the inputs of an entry, and those that wait for one.
 inline constexpr std::size_t entry_input_size_max = 2U << 20U;
@@ -13,10 +13,13 @@ inline constexpr std::size_t entry_size_max = entry_input_size_max + (256U << 10
 
 /// A leader's reaction to its load. It affects no replicated state.
 struct LoadLimits {
-  std::uint32_t entry_size = entry_input_size_max;  ///< The bytes of commands that an entry takes.
+  std::uint32_t entry_size = entry_input_size_max;  ///< The bytes of Command records that an entry takes.
   DeferredShare deferred_share = 0;
+  std::uint32_t mean_entry_size = 0;  ///< A moving average of those bytes, or 0 if it is unknown.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.entry_size, self.deferred_share); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.entry_size, self.deferred_share, self.mean_entry_size);
+  }
 };
 
 /// GameLogic::get_rules_version().
@@ -42,9 +45,11 @@ struct TickEntry {
   RulesVersion rules_version = 1;
   /// Of an earlier entry. A replica that computed another hash halts.
   std::optional<Checkpoint> checkpoint;
+  ByteView indexed_inputs;  ///< See IndexedInputCodec. They apply before commands.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.version, self.tick, self.clock_epoch, self.commands, self.limits, self.rules_version, self.checkpoint);
+    visit(self.version, self.tick, self.clock_epoch, self.commands, self.limits, self.rules_version, self.checkpoint,
+          self.indexed_inputs);
   }
 };
 

@@ -85,13 +85,16 @@ TEST(Replication, learners_that_restart_together_return_to_their_followers) {
   }
 }
 
-TEST_F(RelayTest, leader_ignores_the_lag_of_the_slowest_quarter_of_the_learners) {
+TEST_F(RelayTest, leader_lists_the_lags_of_the_learners_in_ascending_order) {
   const Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
   for (NodeId slow_count = 1; slow_count <= 4; ++slow_count) {
     cluster.get_node(voter_count + slow_count).disk.set_latency(200ms, 200ms);
     cluster.run_for(1s);
-    EXPECT_EQ(leader.get_learner_lag(cluster.get_time(), 0.25) > 10, slow_count == 4) << "slow_count=" << slow_count;
-    EXPECT_GT(leader.get_learner_lag(cluster.get_time(), 0), 10);
+    const std::vector<std::uint64_t> lags = leader.list_learner_lags(cluster.get_time());
+    ASSERT_EQ(lags.size(), learner_count);
+    EXPECT_TRUE(std::ranges::is_sorted(lags));
+    EXPECT_LE(lags[learner_count - slow_count - 1], 10U) << "slow_count=" << slow_count;
+    EXPECT_GT(lags[learner_count - slow_count], 10U) << "slow_count=" << slow_count;
   }
 }
 

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
+#include "logic/catch_up_pacer.h"
+
 namespace twinrender {
 namespace {
 
@@ -26,7 +30,7 @@ TEST(LoadController, unused_size_limit_decays_to_three_times_the_load) {
 }
 
 TEST(LoadController, each_kind_of_delay_lowers_the_size_limit_to_its_minimum) {
-  for (const LoadSample& sample : {LoadSample{.seal_delay = 20ms}, {.commit_delay = 50ms}, {.learner_lag = 5}}) {
+  for (const LoadSample& sample : {LoadSample{.seal_delay = 20ms}, {.commit_delay = 50ms}, {.learner_lags = {5, 5}}}) {
     EXPECT_EQ(repeat_sample({10'000}, sample, 180).entry_size, size_limit_min);
   }
 }
@@ -51,6 +55,92 @@ TEST(LoadController, deferral_ends_about_one_second_after_the_overload) {
   const LoadLimits limits = repeat_sample({}, {.offered_size = 100'000'000, .queued_size = 100'000'000}, 60);
   EXPECT_EQ(limits.deferred_share, deferred_share_scale - 1);
   EXPECT_EQ(repeat_sample(limits, {}, 70).deferred_share, 0);
+}
+
+/// A fluid model of a leader that starts with the inputs of an outage. Sizes are bytes of Command records.
+struct BacklogModel {
+  static constexpr double size_per_tick = 48'000;
+  static constexpr double outage_tick_count = 240;
+  static constexpr int hold_tick_count = 30;
+
+  /// Runs until the backlog is below that of a few ticks.
+  void drain_backlog() {
+    LoadController controller(size_limit_min, {.entry_size = static_cast<std::uint32_t>(2.5 * size_per_tick),
+                                               .mean_entry_size = static_cast<std::uint32_t>(size_per_tick)});
+    // A deferred share takes four ticks to return from the edges.
+    std::deque<double> admitted_shares(4, 1);
+    double backlog_size = outage_tick_count * size_per_tick;
+    double queued_size = 0;
+    double entry_size = 0;
+    double learner_lag = 0;
+    for (drain_tick_count = -hold_tick_count;
+         backlog_size + queued_size > 10 * size_per_tick && drain_tick_count < 1000; ++drain_tick_count) {
+      backlog_size += size_per_tick;
+      const double offered_size = backlog_size * admitted_shares.front();
+      const double accepted_size =
+          std::clamp(8.0 * controller.get_limits().entry_size - queued_size, 0.0, offered_size);
+      backlog_size -= accepted_size;
+      queued_size += accepted_size;
+      controller.add_sample({.learner_lags = {0, 0, 0, static_cast<std::uint64_t>(learner_lag)},
+                             .offered_size = static_cast<std::size_t>(offered_size),
+                             .queued_size = static_cast<std::size_t>(queued_size),
+                             .replicated_size = static_cast<std::size_t>(replication_factor * entry_size),
+                             .are_inputs_held = drain_tick_count < 0});
+      const LoadLimits limits = controller.get_limits();
+      admitted_shares.pop_front();
+      admitted_shares.push_back(1 - limits.deferred_share / deferred_share_scale);
+      entry_size = drain_tick_count < 0 ? 0 : std::min<double>(queued_size, limits.entry_size);
+      queued_size -= entry_size;
+      learner_lag = std::max(learner_lag_min, learner_lag + entry_size / (learner_capacity_factor * size_per_tick) - 1);
+      learner_lag_max = std::max(learner_lag_max, learner_lag);
+      replicated_size_max = std::max(replicated_size_max, replication_factor * entry_size);
+    }
+  }
+
+  /// What the slowest learner applies per tick, as a multiple of size_per_tick.
+  double learner_capacity_factor = 100;
+  double learner_lag_min = 0;
+  /// Four followers, and an encoding of half the size.
+  double replication_factor = 2;
+
+  int drain_tick_count = 0;
+  double learner_lag_max = 0;
+  double replicated_size_max = 0;
+
+  /// Returns the least drain_tick_count with entries of capacity_factor times size_per_tick.
+  static double compute_tick_count_min(double capacity_factor) {
+    return (outage_tick_count + hold_tick_count) / (capacity_factor - 1);
+  }
+};
+
+TEST(LoadController, backlog_drains_at_the_egress_limit) {
+  BacklogModel model;
+  model.drain_backlog();
+  EXPECT_LT(model.replicated_size_max, 1.01 * peer_egress_per_entry_max);
+  EXPECT_LT(model.drain_tick_count,
+            1.15 * BacklogModel::compute_tick_count_min(peer_egress_per_entry_max / model.replication_factor /
+                                                        BacklogModel::size_per_tick));
+}
+
+TEST(LoadController, backlog_drains_at_the_rate_of_the_slowest_learner) {
+  for (const double capacity_factor : {2.3, 2.6, 3.0}) {
+    BacklogModel model{.learner_capacity_factor = capacity_factor};
+    model.drain_backlog();
+    EXPECT_LT(model.learner_lag_max, 5) << "capacity_factor=" << capacity_factor;
+    EXPECT_LT(model.drain_tick_count, 1.15 * BacklogModel::compute_tick_count_min(capacity_factor));
+  }
+}
+
+TEST(LoadController, learner_with_a_permanent_lag_leaves_twice_the_mean_load) {
+  BacklogModel model{.learner_lag_min = 10};
+  model.drain_backlog();
+  EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(2));
+}
+
+TEST(LoadController, learner_beyond_the_prediction_bound_does_not_prolong_a_drain) {
+  BacklogModel model{.learner_capacity_factor = 0.9};
+  model.drain_backlog();
+  EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(3));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "logic/indexed_inputs.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
@@ -13,14 +14,33 @@ class SequencerTest : public testing::Test, public LogicScript {
 
   bool add_command(const Command& command) { return sequencer.add_command(command, encode_message(command)); }
 
-  /// Offers commands, seals an entry and returns its Command records.
-  Bytes seal_commands(const std::vector<Command>& commands) {
+  Bytes seal_entry(const std::vector<Command>& commands) {
     for (const Command& command : commands) {
       add_command(command);
     }
-    const Bytes entry = sequencer.seal_entry({}, {.tick = ++sealed_tick});
-    const ByteView records = decode_message<TickEntry>(entry)->commands;
-    return {records.begin(), records.end()};
+    return sequencer.seal_entry({}, {.tick = ++sealed_tick});
+  }
+
+  /// Offers commands, seals an entry and returns its content as Command records. Sequences must be below 256.
+  Bytes seal_commands(const std::vector<Command>& commands) {
+    const Bytes encoding = seal_entry(commands);
+    const TickEntry entry = decode_message<TickEntry>(encoding).value();
+    Bytes records;
+    IndexedInputCodec codec;
+    for (WireReader reader(entry.indexed_inputs); !reader.get_remainder().empty();) {
+      const auto [index, sequence, unconfirmed_count, payload] = codec.read_input(reader);
+      WireWriter{records}(Command(InputCommand{state.get_sessions().get_records()[index].id,
+                                               std::uint64_t{sequence},
+                                               std::uint64_t{sequence} - unconfirmed_count,
+                                               {payload.begin(), payload.end()}}));
+    }
+    records.insert(records.end(), entry.commands.begin(), entry.commands.end());
+    return records;
+  }
+
+  void apply_entry(const Bytes& encoding) {
+    state.apply_entry(decode_message<TickEntry>(encoding).value());
+    sequencer.retire_entry(state.get_tick());
   }
 
   Sequencer sequencer{state};
@@ -80,6 +100,112 @@ TEST_F(SequencerTest, one_sessions_flood_leaves_room_for_others) {
   EXPECT_GT(renewal_count, 100'000U);
   EXPECT_LE(seal_commands({}).size(), entry_size_max);
   EXPECT_NE(seal_commands({make_tap(1, sequence, sequence - 1)}), Bytes{});
+}
+
+/// Equal sequences make every session accept an input that names it by a wrong index.
+class IndexedInputTest : public SequencerTest {
+ protected:
+  static constexpr std::uint64_t session_count = 640;
+
+  IndexedInputTest() {
+    std::vector<Command> commands{make_tap(2, 1)};
+    for (SessionId id = 3; id <= session_count; ++id) {
+      commands.insert(commands.end(), {make_join(id, 10), make_tap(id, 1)});
+    }
+    apply_commands(commands);
+    sealed_tick = state.get_tick();
+  }
+
+  /// Seals an input with the session's id as its payload for each session.
+  Bytes seal_all_inputs() {
+    for (SessionId id = 1; id <= session_count; ++id) {
+      add_command(InputCommand{id, 2, 1, encode_message(static_cast<std::uint16_t>(id.get_value()))});
+    }
+    return seal_entry({});
+  }
+
+  /// Returns the number of inputs that the result of seal_all_inputs() applies, each of which must reach its session.
+  std::size_t apply_all_inputs(const Bytes& encoding) {
+    const std::uint64_t previous_count = state.get_applied_input_count();
+    for (const auto& [boot_id, input] : state.apply_entry(decode_message<TickEntry>(encoding).value()).inputs) {
+      EXPECT_EQ(decode_message<std::uint16_t>(input.payload), input.session_id.get_value());
+    }
+    return state.get_applied_input_count() - previous_count;
+  }
+
+  std::size_t apply_all_inputs_behind(const std::vector<Command>& in_flight_commands) {
+    const Bytes in_flight_entry = seal_entry(in_flight_commands);
+    const Bytes entry = seal_all_inputs();
+    apply_entry(in_flight_entry);
+    return apply_all_inputs(entry);
+  }
+};
+
+TEST_F(IndexedInputTest, input_takes_three_bytes_beside_its_payload) {
+  const Bytes entry = seal_all_inputs();
+  EXPECT_LE(entry.size(), sizeof(TickEntry) + session_count * (3 + sizeof(std::uint16_t)));
+  EXPECT_EQ(apply_all_inputs(entry), session_count);
+}
+
+TEST_F(IndexedInputTest, order_of_two_sessions_alternates) {
+  EXPECT_EQ(seal_commands({make_tap(1, 2), make_tap(2, 2)}), encode_commands({make_tap(2, 2), make_tap(1, 2)}));
+  EXPECT_EQ(seal_commands({make_tap(1, 3), make_tap(2, 3)}), encode_commands({make_tap(1, 3), make_tap(2, 3)}));
+}
+
+TEST_F(IndexedInputTest, inputs_reach_their_sessions_after_closes_in_flight) {
+  std::vector<Command> closes;
+  for (SessionId id = 1; id <= 100; ++id) {
+    closes.emplace_back(CloseCommand{id, 1});
+  }
+  EXPECT_EQ(apply_all_inputs_behind(closes), session_count - closes.size());
+}
+
+TEST_F(IndexedInputTest, input_does_not_reach_an_incarnation_that_starts_in_flight) {
+  const AttachCommand resume{.session_id = 5,
+                             .epoch = 2,
+                             .boot_id = 10,
+                             .join_payload = Bytes{},
+                             .incarnation_id = 7,
+                             .replaced_incarnation_id = 0};
+  EXPECT_EQ(apply_all_inputs_behind({resume}), session_count - 1);
+}
+
+TEST_F(IndexedInputTest, inputs_reach_their_sessions_after_expiries_in_flight) {
+  std::vector<Command> renewals;
+  for (SessionId id = session_count / 2; id <= session_count; ++id) {
+    renewals.emplace_back(RenewCommand{id});
+  }
+  apply_empty_entries(session_timeout_entry_count - 3);
+  apply_commands(renewals);
+  apply_empty_entries(2);
+  sealed_tick = state.get_tick();
+  const std::size_t previous_session_count = state.get_sessions().get_session_count();
+  const std::size_t input_count = apply_all_inputs_behind({});
+  EXPECT_LT(input_count, previous_session_count);
+  EXPECT_GE(input_count, state.get_sessions().get_session_count());
+  EXPECT_EQ(find_session(session_count - 7)->inputs.input_sequence, 2U);
+}
+
+TEST_F(IndexedInputTest, inputs_do_not_reach_a_world_that_is_restored_in_flight) {
+  Backup backup = state.create_backup_header();
+  backup.snapshot = state.save_snapshot();
+  EXPECT_EQ(apply_all_inputs_behind(
+                {RestorePartCommand{.restore_id = 1, .step = RestoreStep::replace, .data = encode_backup(backup)}}),
+            0U);
+}
+
+TEST_F(IndexedInputTest, repeat_after_a_discarded_entry_is_not_taken_for_a_later_input) {
+  constexpr std::uint64_t last_sequence = 257;
+  for (InputSequence sequence = 2; sequence <= last_sequence; ++sequence) {
+    add_command(make_tap(1, sequence, sequence - 1));
+  }
+  const Bytes in_flight_entry = seal_entry({});
+  seal_entry({make_tap(1, last_sequence + 1, last_sequence)});
+  sequencer.discard_last_entry();
+  const Bytes entry = seal_entry({make_tap(1, 2, 1)});
+  apply_entry(in_flight_entry);
+  apply_entry(entry);
+  EXPECT_EQ(find_session(1)->inputs.input_sequence, last_sequence);
 }
 
 }  // namespace

@@ -385,9 +385,9 @@ ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
           .is_disk_blocked = node.context.disk_monitor.is_blocked(now)};
 }
 
-std::uint64_t Consensus::get_learner_lag(TimePoint now, double ignored_share) const {
+std::vector<std::uint64_t> Consensus::list_learner_lags(TimePoint now) const {
   const RaftLeader* leader = implementation_->get_ready_leader();
-  return leader != nullptr ? leader->get_learner_lag(now, ignored_share) : 0;
+  return leader != nullptr ? leader->list_learner_lags(now) : std::vector<std::uint64_t>{};
 }
 
 const std::vector<Member>& Consensus::get_members() const {

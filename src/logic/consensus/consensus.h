@@ -132,9 +132,8 @@ class Consensus {
 
   [[nodiscard]] ConsensusStatus get_status() const;
   [[nodiscard]] ConsensusDiagnostics get_diagnostics(TimePoint now) const;
-  /// For a leader, returns the most unacknowledged entries of a learner that replies. The slowest ignored_share of
-  /// these learners, rounded up, does not count.
-  [[nodiscard]] std::uint64_t get_learner_lag(TimePoint now, double ignored_share) const;
+  /// For a leader, returns the number of unacknowledged entries of each learner that replies, in ascending order.
+  [[nodiscard]] std::vector<std::uint64_t> list_learner_lags(TimePoint now) const;
   /// Returns the committed membership.
   [[nodiscard]] const std::vector<Member>& get_members() const;
   /// Returns the voters whose reply the rejoin gate still needs.

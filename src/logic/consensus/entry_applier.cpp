@@ -11,7 +11,7 @@ constexpr std::uint64_t trailing_entry_count_max = 256;
 /// Large entries force a snapshot before the interval ends, which bounds memory, disk use and the time to restart.
 constexpr std::size_t segment_count_limit = 16;
 constexpr std::size_t segment_count_spread = 8;
-constexpr std::size_t applied_size_limit = std::size_t{256} << 10U;
+constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
 
 }  // namespace
 

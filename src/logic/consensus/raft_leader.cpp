@@ -138,7 +138,7 @@ bool RaftLeader::is_membership_settled() const {
          log.get_commit_index() >= settling_index_;
 }
 
-LogIndex RaftLeader::get_learner_lag(TimePoint now, double ignored_share) const {
+std::vector<LogIndex> RaftLeader::list_learner_lags(TimePoint now) const {
   std::vector<LogIndex> lags;
   for (const Member& member : context_.log.get_latest_members()) {
     if (!member.is_voter && is_responsive(now, member.id)) {
@@ -146,8 +146,7 @@ LogIndex RaftLeader::get_learner_lag(TimePoint now, double ignored_share) const 
     }
   }
   std::ranges::sort(lags);
-  const auto counted_learner_count = static_cast<std::size_t>(static_cast<double>(lags.size()) * (1 - ignored_share));
-  return counted_learner_count == 0 ? 0 : lags[counted_learner_count - 1];
+  return lags;
 }
 
 bool RaftLeader::submit_entry(TimePoint now, EntryKind kind, ByteView data) {

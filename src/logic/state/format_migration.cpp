@@ -94,12 +94,15 @@ std::optional<Bytes> migrate_entry(ByteView encoding) {
   WireReader reader(encoding);
   TickEntry entry;
   std::uint8_t version = 0;
-  reader(version, entry.tick, entry.clock_epoch, entry.commands, entry.limits);
-  if (version == 3) {
+  reader(version, entry.tick, entry.clock_epoch, entry.commands, entry.limits.entry_size, entry.limits.deferred_share);
+  if (version >= 3) {
     reader(entry.rules_version, entry.checkpoint);
   }
-  if (!reader.is_valid() || (version != 2 && version != 3)) {
+  if (!reader.is_valid() || version < 2 || version >= tick_entry_version) {
     return std::nullopt;
+  }
+  if (version == 4) {
+    return encode_message(entry);
   }
   return version == 2 ? migrate_commands<Version2Command>(entry) : migrate_commands<Version3Command>(entry);
 }

@@ -1,6 +1,7 @@
 #include "logic/state/logic_state.h"
 
 #include "logic/clock_epoch.h"
+#include "logic/indexed_inputs.h"
 #include "protocol/overloaded.h"
 #include "world/state_hash.h"
 
@@ -50,14 +51,18 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   while (const std::optional<EntityId> id = entities_.take_due_timer()) {
     logic_->handle_timer(entities_, *id);
   }
-  const auto prefetch = [&](const InputPreview& inputs) { prefetch_inputs(inputs); };
+  const bool are_inputs_valid = apply_indexed_inputs(entry.indexed_inputs);
+  const auto prefetch = [&](const InputPreview& inputs) {
+    sessions_.prefetch_sessions(inputs.session_ids);
+    prefetch_entities(inputs);
+  };
   const bool is_valid = visit_commands(entry.commands, prefetch, [&](const Command& command, ByteView encoding) {
     // An input's encoding ends with its payload, and outlives the decoded copy.
     std::visit(Overloaded{[&](const InputCommand& input) { apply_input(input, encoding.last(input.payload.size())); },
                           [&](const auto& other) { apply_command(other); }},
                command);
   });
-  check_invariant(is_valid, "the entry of tick={} holds a malformed command", entry.tick);
+  check_invariant(are_inputs_valid && is_valid, "the entry of tick={} holds a malformed command", entry.tick);
   for (const SessionId session_id : sessions_.find_expired(entry_number_)) {
     close_session(*sessions_.find(session_id));
   }
@@ -68,9 +73,36 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   return events_;
 }
 
-void LogicState::prefetch_inputs(const InputPreview& inputs) const {
+bool LogicState::apply_indexed_inputs(ByteView records) {
+  const std::span<const Session> sessions = sessions_.get_records();
+  IndexedInputCodec codec;
+  for (WireReader reader(records); !reader.get_remainder().empty();) {
+    absl::InlinedVector<IndexedInput, command_batch_size> batch;
+    while (batch.size() < command_batch_size && !reader.get_remainder().empty()) {
+      const IndexedInput& input = batch.emplace_back(codec.read_input(reader));
+      if (!reader.is_valid() || input.session_index >= sessions.size()) {
+        return false;
+      }
+      prefetch_object(sessions[input.session_index]);
+    }
+    InputPreview preview;
+    for (const IndexedInput& input : batch) {
+      preview.session_ids.push_back(sessions[input.session_index].id);
+      preview.payloads.push_back(input.payload);
+    }
+    prefetch_entities(preview);
+    for (const IndexedInput& input : batch) {
+      Session& session = sessions_.get_mutable_record(input.session_index);
+      if (input.sequence_low_byte == static_cast<std::uint8_t>(session.inputs.input_sequence.get_value() + 1)) {
+        apply_next_input(session, input.unconfirmed_count, input.payload);
+      }
+    }
+  }
+  return true;
+}
+
+void LogicState::prefetch_entities(const InputPreview& inputs) const {
   entities_.prefetch_entities(inputs.session_ids);
-  sessions_.prefetch_sessions(inputs.session_ids);
   absl::InlinedVector<EntityId, command_batch_size> target_ids;
   for (std::size_t index = 0; index < inputs.session_ids.size(); ++index) {
     const SessionId session_id = inputs.session_ids[index];
@@ -84,20 +116,22 @@ void LogicState::prefetch_inputs(const InputPreview& inputs) const {
 
 void LogicState::apply_input(const InputCommand& command, ByteView payload) {
   Session* session = sessions_.find(command.session_id);
-  if (session == nullptr || session->incarnation_number != command.incarnation_number ||
-      command.sequence != session->inputs.input_sequence + 1) {
-    return;
+  if (session != nullptr && session->incarnation_number == command.incarnation_number &&
+      command.sequence == session->inputs.input_sequence + 1) {
+    apply_next_input(*session, static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence), payload);
   }
-  const auto unconfirmed_count = static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence);
-  session->inputs.append_input(get_tick(), unconfirmed_count, payload);
-  session->activity_entry_number = entry_number_;
+}
+
+void LogicState::apply_next_input(Session& session, std::uint16_t unconfirmed_count, ByteView payload) {
+  session.inputs.append_input(get_tick(), unconfirmed_count, payload);
+  session.activity_entry_number = entry_number_;
   ++applied_input_count_;
-  for (const Instance& instance : session->instances) {
-    if (&instance == &session->instances.front() || instance.boot_id != session->instances.front().boot_id) {
-      events_.inputs.push_back({instance.boot_id, {session->id, unconfirmed_count, payload}});
+  for (const Instance& instance : session.instances) {
+    if (&instance == &session.instances.front() || instance.boot_id != session.instances.front().boot_id) {
+      events_.inputs.push_back({instance.boot_id, {session.id, unconfirmed_count, payload}});
     }
   }
-  logic_->apply_input(entities_, session->id, payload);
+  logic_->apply_input(entities_, session.id, payload);
 }
 
 void LogicState::end_instances(Session& session, const auto& should_end) {

@@ -56,7 +56,7 @@ class LogicState {
 
   /// Returns a version of the rules that entry needs and this build lacks.
   [[nodiscard]] std::optional<RulesVersion> find_missing_rules(const TickEntry& entry) const;
-  /// Requires that no rules are missing. The result is valid until the next call, and for as long as entry.commands.
+  /// Requires that no rules are missing. The result is valid until the next call, and for as long as entry's views.
   const TickEvents& apply_entry(const TickEntry& entry);
   /// Equal states give equal bytes.
   [[nodiscard]] Bytes save_snapshot() const;
@@ -85,6 +85,7 @@ class LogicState {
   [[nodiscard]] std::span<const ClusterId> get_ancestor_ids() const { return ancestor_ids_; }
   /// Returns 0 before the first entry.
   [[nodiscard]] Tick get_tick() const { return entities_.get_tick(); }
+  [[nodiscard]] std::uint64_t get_entry_number() const { return entry_number_; }
   [[nodiscard]] Tick get_previous_tick() const { return previous_tick_; }
   [[nodiscard]] std::uint64_t get_clock_epoch() const { return clock_epoch_; }
   [[nodiscard]] std::uint64_t get_applied_input_count() const { return applied_input_count_; }
@@ -96,7 +97,10 @@ class LogicState {
 
  private:
   void write_snapshot_header(Bytes& output, bool is_backup) const;
-  void prefetch_inputs(const InputPreview& inputs) const;
+  void prefetch_entities(const InputPreview& inputs) const;
+  /// Returns false if records are malformed or name no session.
+  [[nodiscard]] bool apply_indexed_inputs(ByteView records);
+  void apply_next_input(Session& session, std::uint16_t unconfirmed_count, ByteView payload);
   void apply_input(const InputCommand& command, ByteView payload);
   void apply_command(const AttachCommand& command);
   void apply_command(const DetachCommand& command);

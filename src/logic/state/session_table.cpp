@@ -60,7 +60,7 @@ std::vector<SessionId> SessionTable::find_expired(std::uint64_t entry_number) co
   std::vector<SessionId> session_ids;
   const std::span<const Session> sessions = sessions_.get_records();
   for (std::size_t index = entry_number % expiry_slice_count; index < sessions.size(); index += expiry_slice_count) {
-    if (entry_number - sessions[index].activity_entry_number >= session_timeout_entry_count) {
+    if (sessions[index].is_expired(entry_number)) {
       session_ids.push_back(sessions[index].id);
     }
   }

@@ -41,6 +41,9 @@ struct alignas(table_alignment) Session {
   [[nodiscard]] bool has_instance(const Instance& instance) const {
     return std::ranges::count(instances, instance) > 0;
   }
+  [[nodiscard]] bool is_expired(std::uint64_t entry_number) const {
+    return entry_number - activity_entry_number >= session_timeout_entry_count;
+  }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs, self.incarnation_id,
           self.incarnation_number, self.incarnation_start);
@@ -53,6 +56,10 @@ class SessionTable {
  public:
   [[nodiscard]] const Session* find(SessionId session_id) const { return sessions_.find(session_id); }
   [[nodiscard]] Session* find(SessionId session_id) { return sessions_.find(session_id); }
+  /// Every replica has the same order. open() appends, and close() moves the last session to the vacated index.
+  [[nodiscard]] std::span<const Session> get_records() const { return sessions_.get_records(); }
+  [[nodiscard]] Session& get_mutable_record(std::size_t index) { return sessions_.get_mutable_record(index); }
+  [[nodiscard]] std::uint32_t get_index(const Session& session) const { return &session - get_records().data(); }
   void prefetch_sessions(std::span<const SessionId> session_ids) const;
   /// Returns false if the session has a tombstone, or had one that may have been discarded since request_tick.
   [[nodiscard]] bool can_open(SessionId session_id, Tick request_tick) const;

@@ -29,6 +29,11 @@ class SnapshotTable : private IdTable<Record> {
     return record;
   }
 
+  [[nodiscard]] Record& get_mutable_record(std::size_t index) {
+    save_once(index, early_bytes_);
+    return const_cast<Record&>(get_records()[index]);
+  }
+
   void erase(std::uint64_t id) {
     if (!is_saved_.empty()) {
       std::ignore = find(id);
