@@ -6,4 +6,4 @@ target_link_libraries(twinrender_creatures PRIVATE twinrender_video hwy::hwy)
 target_compile_definitions(twinrender_creatures PRIVATE ${TWINRENDER_HIGHWAY_DEFINITIONS})
 
 add_executable(twinrender main.cpp)
-target_link_libraries(twinrender PRIVATE twinrender_program twinrender_creatures)
+target_link_libraries(twinrender PRIVATE twinrender_program twinrender_creatures twinrender_heap)

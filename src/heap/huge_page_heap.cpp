@@ -1,0 +1,61 @@
+// Puts the heap into transparent huge pages, and keeps their page faults away from the threads that have deadlines.
+// In a virtual machine, a TLB miss takes longer than a cache miss, and the first access to a huge page takes several
+// milliseconds. See journal/edge-speed.md.
+#include <jemalloc/jemalloc.h>
+
+#include <array>
+#include <chrono>
+#include <condition_variable>
+#include <csignal>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+// All threads share one arena, which keeps freed pages and splits any free extent before it takes new pages.
+const char* malloc_conf = "thp:always,metadata_thp:always,narenas:1,dirty_decay_ms:-1,lg_extent_max_active_fit:64";
+
+namespace twinrender {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Holds about 80 new instances of the reference profile.
+constexpr std::size_t reserve_size = 8U << 20U;
+/// Above the sizes that a thread's cache retains.
+constexpr std::size_t block_size = 256U << 10U;
+constexpr std::size_t page_size = 4096;
+constexpr auto refill_interval = 250ms;
+
+/// Leaves the allocator with reserve_size free bytes that are resident.
+void refill_reserve() {
+  std::array<std::unique_ptr<volatile char[]>, reserve_size / block_size> blocks;
+  for (auto& block : blocks) {
+    block.reset(new (std::nothrow) volatile char[block_size]);
+    for (std::size_t offset = 0; block && offset < block_size; offset += page_size) {
+      block[offset] = 0;
+    }
+  }
+}
+
+std::jthread start_refill_thread() noexcept {
+  // The thread inherits the mask, so that it takes no signal that a command waits for.
+  sigset_t signals;
+  sigset_t previous_signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_SETMASK, &signals, &previous_signals);
+  std::jthread thread([](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::condition_variable_any timer;
+    std::unique_lock lock(mutex);
+    while (!timer.wait_for(lock, stop_token, refill_interval, [&] { return stop_token.stop_requested(); })) {
+      refill_reserve();
+    }
+  });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+const std::jthread refill_thread = start_refill_thread();
+
+}  // namespace
+}  // namespace twinrender
