@@ -164,6 +164,14 @@ std::size_t send_separately(int descriptor, msghdr header, const MessageSlot& sl
 }  // namespace
 
 struct UdpSocket::State {
+  void allocate_receive_buffers(std::size_t buffer_size) {
+    receive_buffer = std::make_unique_for_overwrite<std::uint8_t[]>(batch_size * buffer_size);
+    for (std::size_t index = 0; index < batch_size; ++index) {
+      incoming.slots[index].data = {&receive_buffer[index * buffer_size], buffer_size};
+      incoming.prepare_header(index);
+    }
+  }
+
   int descriptor = -1;
   UdpOptions options;
   MessageBatch outgoing;
@@ -185,19 +193,14 @@ struct UdpSocket::State {
 };
 
 UdpSocket::UdpSocket(int family, UdpOptions options) : state_(std::make_unique<State>()) {
-  const std::size_t buffer_size = options.is_offload_enabled ? coalesced_buffer_size : single_buffer_size;
   state_->options = options;
-  state_->receive_buffer = std::make_unique_for_overwrite<std::uint8_t[]>(batch_size * buffer_size);
-  for (std::size_t index = 0; index < batch_size; ++index) {
-    state_->incoming.slots[index].data = {&state_->receive_buffer[index * buffer_size], buffer_size};
-    state_->incoming.prepare_header(index);
-  }
   state_->descriptor =
       check_result(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot open a UDP socket");
 }
 
 UdpSocket::UdpSocket(const Address& bind_address, UdpOptions options)
     : UdpSocket(to_socket_address(bind_address).generic.sa_family, options) {
+  state_->allocate_receive_buffers(options.is_offload_enabled ? coalesced_buffer_size : single_buffer_size);
   if (options.is_offload_enabled) {
     set_option(state_->descriptor, SOL_UDP, UDP_GRO, 1);
   }
@@ -229,6 +232,7 @@ std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bin
   const auto add_socket = [&] {
     const int family = to_socket_address(bind_address).generic.sa_family;
     UdpSocket* socket = sockets.emplace_back(std::unique_ptr<UdpSocket>(new UdpSocket(family, options))).get();
+    socket->state_->allocate_receive_buffers(single_buffer_size);
     // Without these options, Linux reports success for a datagram that the interface's queue has dropped.
     set_option(socket->get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
     if (family == AF_INET6) {
