@@ -19,7 +19,7 @@ constexpr Duration resume_granularity = 200us;
 class EmulatedConnection final : public Connection {
  public:
   EmulatedConnection(const EmulatedNetwork& network, LocalNode& node, auto... arguments)
-      : Connection(node, std::move(arguments)...), network_(network), resume_timer_(node.io_context) {}
+      : Connection(node, std::move(arguments)...), network_(network), resume_timer_(get_executor()) {}
 
   void send_request() {
     if (network_.request_ && has_opened()) {

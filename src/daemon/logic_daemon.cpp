@@ -75,7 +75,11 @@ class LogicDaemon {
         hooks_(extension({cluster, nullptr, local_node_, log_})),
         signals_(local_node_.io_context, SIGTERM, SIGINT, SIGHUP),
         timer_(local_node_.io_context),
-        network_(std::make_shared<LogicNetwork>(local_node_, log_)),
+        edges_(local_node_.io_context, log_, config.realtime_priority,
+               {.handle_message = [this](ConnectionId id,
+                                         ByteView message) { node_.handle_edge_message(Clock::now(), id, message); },
+                .handle_disconnect = [this](ConnectionId id) { node_.handle_edge_disconnect(id); }}),
+        network_(std::make_shared<LogicNetwork>(local_node_, log_, edges_)),
         listener_(local_node_, resolve_address(config.get_bind_address()), network_),
         disk_(config.data_directory,
               [this](DiskCompletion completion) {
@@ -87,7 +91,7 @@ class LogicDaemon {
             config.data_directory,
             [this](const std::string& cause) { log_.log_event("disk_record_unavailable", {{"cause", cause}}); }),
         node_(Clock::now(), make_settings(cluster, config, should_bootstrap, disk_record_), game, disk_, *network_,
-              *network_),
+              edges_),
         backup_service_(local_node_, node_, game, log_),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
     network_->set_receiver(node_);
@@ -288,6 +292,7 @@ class LogicDaemon {
   TimePoint timer_expiry_ = never;
   TimePoint maintenance_time_;
   std::optional<TimePoint> stop_deadline_;
+  EdgeConnections edges_;
   std::shared_ptr<LogicNetwork> network_;
   Listener listener_;
   FileDisk disk_;

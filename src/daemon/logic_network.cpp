@@ -66,28 +66,16 @@ void LogicNetwork::send_to_peer(const Member& peer, Bytes message) {
   }
 }
 
-void LogicNetwork::send_message(ConnectionId connection_id, Bytes message) {
-  if (const auto entry = edge_connections_.find(connection_id); entry != edge_connections_.end()) {
-    // An update must not wait for those of the other edges, or for a snapshot that follows the tick.
-    entry->second->send_message_now(std::move(message));
-  }
-}
-
 void LogicNetwork::handle_open(Connection& connection) {
   if (const NodeId peer_id = connection.get_peer_node_id(); peer_id != 0) {
     peer_connections_[peer_id].push_back(&connection);
   } else {
-    edge_connections_[++last_connection_id_] = &connection;
-    edge_connection_ids_[&connection] = last_connection_id_;
+    edges_.adopt_connection(connection);
   }
 }
 
 void LogicNetwork::handle_message(Connection& connection, ByteView message) {
-  if (const NodeId peer_id = connection.get_peer_node_id(); peer_id != 0) {
-    receiver_->handle_peer_message(Clock::now(), peer_id, message);
-  } else {
-    receiver_->handle_edge_message(Clock::now(), edge_connection_ids_.at(&connection), message);
-  }
+  receiver_->handle_peer_message(Clock::now(), connection.get_peer_node_id(), message);
 }
 
 void LogicNetwork::handle_close(Connection& connection, const std::string& reason) {
@@ -96,13 +84,8 @@ void LogicNetwork::handle_close(Connection& connection, const std::string& reaso
       rejection_log_time_ = now;
       log_.log_event("connection_rejected", {{"address", connection.get_peer_address()}, {"cause", reason}});
     }
-  } else if (connection.get_peer_node_id() != 0) {
-    remove_peer_connection(connection);
   } else {
-    const ConnectionId connection_id = edge_connection_ids_.extract(&connection).mapped();
-    edge_connections_.erase(connection_id);
-    receiver_->handle_edge_disconnect(connection_id);
-    log_.log_event("edge_disconnected", {{"address", connection.get_peer_address()}, {"cause", reason}});
+    remove_peer_connection(connection);
   }
 }
 

@@ -1,19 +1,18 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 
-#include "daemon/event_log.h"
+#include "daemon/edge_connections.h"
 #include "logic/logic_node.h"
 #include "runtime/tls/dialer.h"
 
 namespace twinrender {
 
-/// A logic node's connections: those of edges, and both directions to each peer.
-class LogicNetwork final : public PeerSender, public MessageSender, public ConnectionHandler {
+/// A logic node's connections in both directions to each peer. It passes those of edges on once they have opened.
+class LogicNetwork final : public PeerSender, public ConnectionHandler {
  public:
-  LogicNetwork(LocalNode& local_node, EventLog& log) : local_node_(local_node), log_(log) {}
+  LogicNetwork(LocalNode& local_node, EventLog& log, EdgeConnections& edges)
+      : local_node_(local_node), log_(log), edges_(edges) {}
 
   /// Call it before the event loop runs.
   void set_receiver(LogicNode& receiver) { receiver_ = &receiver; }
@@ -22,7 +21,6 @@ class LogicNetwork final : public PeerSender, public MessageSender, public Conne
   void update_peers(TimePoint now, const std::vector<Member>& members);
 
   void send_to_peer(const Member& peer, Bytes message) override;
-  void send_message(ConnectionId connection_id, Bytes message) override;
 
  private:
   struct OutgoingConnection {
@@ -39,14 +37,12 @@ class LogicNetwork final : public PeerSender, public MessageSender, public Conne
 
   LocalNode& local_node_;
   EventLog& log_;
+  EdgeConnections& edges_;
   LogicNode* receiver_ = nullptr;
   std::map<NodeId, OutgoingConnection> outgoing_connections_;
   /// The open connections to each peer, whichever side dialed. Messages use the last, which is the newest: after a
   /// peer's restart, that works at once while an older one still awaits its timeout.
   std::map<NodeId, std::vector<Connection*>> peer_connections_;
-  absl::flat_hash_map<ConnectionId, Connection*> edge_connections_;
-  absl::flat_hash_map<Connection*, ConnectionId> edge_connection_ids_;
-  ConnectionId last_connection_id_ = 0;
   TimePoint rejection_log_time_ = distant_past;
 };
 

@@ -14,8 +14,10 @@
 namespace twinrender {
 namespace {
 
-/// A node holds commands for this long before it forwards them, so that the leader receives few messages.
-constexpr Duration forwarding_delay = 1ms;
+/// A node forwards commands at most this often, so that the leader receives few messages.
+constexpr Duration forwarding_interval_min = 2ms;
+/// A command waits at least this long, for the other messages of the same burst.
+constexpr Duration forwarding_delay_min = 50us;
 /// Bounds the commands that wait for forwarding, also while there is no leader.
 constexpr std::size_t forwarding_queue_size_max = entry_size_max;
 /// A node forwards at most this many full entries of inputs per tick, which bounds a new leader's first burst.
@@ -196,7 +198,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       return false;
     }
     if (queued_commands_.empty()) {
-      forwarding_time_ = now_ + forwarding_delay;
+      forwarding_time_ = std::max(now_ + forwarding_delay_min, forwarding_time_ + forwarding_interval_min);
     }
     queued_commands_.insert(queued_commands_.end(), encoding.begin(), encoding.end());
     return true;
@@ -349,7 +351,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::vector<Duration> commit_latencies_;
 
   Bytes queued_commands_;
-  TimePoint forwarding_time_ = never;
+  TimePoint forwarding_time_ = distant_past;
   /// The bytes of inputs that may still be queued, and the earliest time at which that is reset.
   std::size_t input_quota_ = 0;
   TimePoint input_quota_time_ = distant_past;

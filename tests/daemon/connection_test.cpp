@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "config/input_file.h"
+#include "daemon/edge_connections.h"
 #include "daemon/keys.h"
 #include "emulation/emulated_connection.h"
 #include "fake_name_service.h"
@@ -25,6 +26,9 @@ struct Recorder final : ConnectionHandler {
   void handle_open(Connection& opened) override {
     connection = &opened;
     ++open_count;
+    if (adopter != nullptr) {
+      adopter->adopt_connection(opened);
+    }
   }
   void handle_message(Connection& /*connection*/, ByteView message) override {
     messages.emplace_back(message.begin(), message.end());
@@ -35,6 +39,7 @@ struct Recorder final : ConnectionHandler {
   }
 
   Connection* connection = nullptr;
+  EdgeConnections* adopter = nullptr;
   int open_count = 0;
   std::vector<Bytes> messages;
   std::vector<std::string> reasons;
@@ -117,6 +122,51 @@ class EmulatedConnectionTest : public ConnectionTest {
  protected:
   std::shared_ptr<EmulatedNetwork> server_network = EmulatedNetwork::attach_node(*server_node);
 };
+
+/// The server passes its connections to an EdgeConnections, and echoes their messages.
+class EdgeConnectionsTest : public EmulatedConnectionTest {
+ protected:
+  EdgeConnectionsTest() { server->adopter = &edges; }
+
+  EventLog log{nlohmann::json::object()};
+  std::vector<ConnectionId> closed_ids;
+  EdgeConnections edges{
+      server_node->io_context,
+      log,
+      0,
+      {[this](ConnectionId id, ByteView message) { edges.send_message(id, {message.begin(), message.end()}); },
+       [this](ConnectionId id) { closed_ids.push_back(id); }}};
+};
+
+TEST_F(EdgeConnectionsTest, messages_keep_their_order_from_the_hello_on_and_beyond_the_queue_limit) {
+  start_client(get_files(edge_role), 0);
+  run_until([&] { return client.connection != nullptr; });
+  std::vector<Bytes> messages{{}};
+  for (std::uint8_t index = 0; index < 50; ++index) {
+    messages.emplace_back(100'000, index);
+  }
+  for (const Bytes& message : messages) {
+    client.connection->send_message_now(message);
+  }
+  client_node->io_context.run_for(100ms);
+  run_until([&] { return client.messages.size() == messages.size(); });
+  EXPECT_EQ(client.messages, messages);
+  EXPECT_EQ(client.open_count, 1);
+  EXPECT_TRUE(server->messages.empty());
+}
+
+TEST_F(EdgeConnectionsTest, each_closed_connection_is_reported_with_its_own_id) {
+  start_client(get_files(edge_role), 0);
+  for (int count = 1; count <= 2; ++count) {
+    run_until([&] { return client.open_count == count && server->open_count == count; });
+    client.connection->close("test");
+    run_until([&] { return std::ssize(closed_ids) == count; });
+    edges.send_message(closed_ids.back(), {1});
+  }
+  EXPECT_NE(closed_ids[0], closed_ids[1]);
+  EXPECT_TRUE(client.messages.empty());
+  EXPECT_TRUE(server->reasons.empty());
+}
 
 TEST_F(ConnectionTest, peers_exchange_a_snapshot_and_small_messages_in_order) {
   start_client(get_files(logic_role), 2);

@@ -210,6 +210,30 @@ TEST_F(FeedClientTest, returns_to_the_preferred_node_without_a_gap) {
   }
 }
 
+TEST_F(FeedClientTest, returns_less_often_to_a_node_that_keeps_stalling) {
+  for (int index = 0; index < 6; ++index) {
+    nodes[0]->downlink.is_blocked = true;
+    run_for(500ms);
+    nodes[0]->downlink.is_blocked = false;
+    run_for(11s);
+  }
+  EXPECT_EQ(client.get_statistics().failover_count - initial.failover_count, 3U);
+}
+
+TEST(FeedClient, waits_for_the_preferred_node_of_a_tier_that_is_starting) {
+  FeedCluster cluster(0s);
+  for (const auto& node : cluster.nodes) {
+    node->uplink.is_blocked = true;
+  }
+  cluster.run_for(1s);
+  cluster.nodes[1]->uplink.is_blocked = false;
+  cluster.run_for(1s);
+  cluster.nodes[0]->uplink.is_blocked = false;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.client.get_active_connection(), 0U);
+  EXPECT_EQ(cluster.client.get_statistics().snapshot_count, 1U);
+}
+
 TEST_F(FeedClientTest, throttled_links_cause_few_failovers_and_no_backlog) {
   for (const auto& node : nodes) {
     node->downlink.time_per_byte = 400us;

@@ -62,14 +62,14 @@ class FeedCluster : private MessageSender {
     Link downlink;
   };
 
-  FeedCluster() : client({boot_id, node_count, 0}, game.get_profile(), *this) {
+  explicit FeedCluster(Duration startup_duration = 3s) : client({boot_id, node_count, 0}, game.get_profile(), *this) {
     for (std::size_t index = 0; index < node_count; ++index) {
       nodes.push_back(std::make_unique<Node>(*this, index + 1));
     }
     for (std::size_t index = 0; index < node_count; ++index) {
       start_node(index, true);
     }
-    run_for(3s);
+    run_for(startup_duration);
   }
 
   void start_node(std::size_t index, bool should_bootstrap = false) {

@@ -51,24 +51,28 @@ Connection::Connection(LocalNode& node, asio::ip::tcp::socket socket, std::uint6
       tls_(node.tls, expected_node_id != 0),
       peer_node_id_(expected_node_id),
       read_buffer_(read_size_min),
-      liveness_timer_(node.io_context),
+      liveness_timer_(get_executor()),
       receive_time_(Clock::now()),
       send_time_(receive_time_) {}
 
 void Connection::start() {
+  configure_socket();
+  handle_read({}, 0);
+}
+
+void Connection::configure_socket() {
   // These fail only if the peer has reset the connection, which the first read then reports.
   std::error_code ignored;
   peer_endpoint_ = socket_.remote_endpoint(ignored);
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
   std::ignore = socket_.non_blocking(true, ignored);
   schedule_liveness_check();
-  handle_read({}, 0);
 }
 
 void Connection::send_message(Bytes message) {
   queue_frame(FrameType::message, std::move(message));
   if (!std::exchange(is_flush_posted_, true)) {
-    asio::post(node_.io_context, [this, self = shared_from_this()] {
+    asio::post(get_executor(), [this, self = shared_from_this()] {
       is_flush_posted_ = false;
       flush();
     });
@@ -87,7 +91,34 @@ void Connection::close(const std::string& reason) {
   std::error_code ignored;
   std::ignore = socket_.close(ignored);
   liveness_timer_.cancel();
-  asio::post(node_.io_context, [this, self = shared_from_this(), reason] { handler_->handle_close(*this, reason); });
+  asio::post(get_executor(), [this, self = shared_from_this(), reason] { handler_->handle_close(*this, reason); });
+}
+
+void Connection::transfer_to(asio::io_context& io_context, std::shared_ptr<ConnectionHandler> handler) {
+  liveness_timer_.cancel();
+  std::error_code error;
+  const int descriptor = socket_.release(error);
+  if (error) {
+    return;
+  }
+  asio::ip::tcp::socket socket(io_context, peer_endpoint_.protocol(), descriptor);
+  // The socket closes if it has not even taken the hello, and the peer then dials again.
+  if (!is_writing_ && send_queue_.get_byte_count() == 0) {
+    successor_ = node_.create_connection(std::move(socket), 0, std::move(handler));
+  }
+}
+
+void Connection::start_successor() {
+  successor_->tls_ = std::move(tls_);
+  successor_->received_plaintext_ = std::move(received_plaintext_);
+  successor_->peer_node_id_ = peer_node_id_;
+  successor_->has_sent_hello_ = successor_->has_opened_ = true;
+  const asio::any_io_executor executor = successor_->get_executor();
+  asio::post(executor, [successor = std::move(successor_)] {
+    successor->configure_socket();
+    successor->handler_->handle_open(*successor);
+    successor->handle_read({}, 0);
+  });
 }
 
 std::string Connection::get_peer_address() const {
@@ -119,6 +150,10 @@ void Connection::handle_read(std::error_code read_error, std::size_t size) {
   } catch (const ConnectionError& error) {
     flush();  // The TLS alert tells the peer the cause.
     close(error.what());
+    return;
+  }
+  if (successor_) {
+    start_successor();
     return;
   }
   if (has_opened_ && size > 0) {

@@ -1,4 +1,4 @@
-// Mutually authenticated message connections between nodes. Everything here runs on one io_context's thread.
+// Mutually authenticated message connections between nodes. Each runs on the thread of its socket's io_context.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -65,6 +65,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_message(Bytes message);
   void send_message_now(Bytes message);
   void close(const std::string& reason);
+  /// Continues an accepted connection as a new Connection on io_context, which begins with handler's handle_open().
+  /// Call it from ConnectionHandler::handle_open(). That handler gets no further call.
+  void transfer_to(asio::io_context& io_context, std::shared_ptr<ConnectionHandler> handler);
 
   /// Whether ConnectionHandler::handle_open() has been called.
   [[nodiscard]] bool has_opened() const { return has_opened_; }
@@ -83,10 +86,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual std::size_t take_send_quota(std::size_t size) { return size; }
 
   [[nodiscard]] bool is_closed() const { return !socket_.is_open(); }
+  [[nodiscard]] asio::any_io_executor get_executor() { return socket_.get_executor(); }
 
  private:
+  void configure_socket();
   void start_read();
   void parse_frames();
+  void start_successor();
   void handle_hello(const ConnectionFrame& frame);
   void schedule_liveness_check();
 
@@ -98,6 +104,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::uint64_t peer_node_id_;
   bool has_sent_hello_ = false;
   bool has_opened_ = false;
+  /// From transfer_to() until the current read has been handled.
+  std::shared_ptr<Connection> successor_;
 
   Bytes read_buffer_;
   Bytes received_plaintext_;
