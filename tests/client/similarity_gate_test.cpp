@@ -15,8 +15,9 @@ class SimilarityGateTest : public testing::Test {
   void compare_ticks(int count, const std::function<void(FrameHeader&, Bytes&)>& change_twin = {}) {
     for (int index = 0; index < count; ++index) {
       ++tick;
-      const FrameHeader source{.tick = tick, .state_tick = tick, .state_hash = tick.get_value() * 7};
+      FrameHeader source{.tick = tick, .state_tick = tick, .state_hash = tick.get_value() * 7};
       FrameHeader twin = source;
+      source.edge_delay_ms = source_delay_ms;
       Bytes twin_pixels = pixels;
       if (change_twin) {
         change_twin(twin, twin_pixels);
@@ -32,6 +33,7 @@ class SimilarityGateTest : public testing::Test {
   SimilarityGate gate;
   Bytes pixels = Bytes(format.get_frame_size());
   Tick tick = 100;
+  std::uint8_t source_delay_ms = 0;
 };
 
 TEST_F(SimilarityGateTest, opens_after_six_matches_and_only_for_the_last_pair) {
@@ -73,6 +75,32 @@ TEST_F(SimilarityGateTest, a_source_frame_of_an_older_state_neither_counts_nor_o
   compare_ticks(1);
   EXPECT_TRUE(gate.is_open(tick));
   EXPECT_EQ(gate.get_match_count(), 7U);
+}
+
+TEST_F(SimilarityGateTest, pairs_that_were_not_compared_never_open_it) {
+  source_delay_ms = 50;
+  compare_ticks(5);
+  compare_ticks(20, [](FrameHeader& header, Bytes&) { header.pose = {{.yaw = 1}, tick_period}; });
+  EXPECT_EQ(gate.get_match_count(), 5U);
+  EXPECT_FALSE(gate.is_open(tick));
+}
+
+TEST_F(SimilarityGateTest, a_stall_of_the_source_does_not_excuse_an_older_state_or_pose_of_the_twin) {
+  source_delay_ms = 50;
+  const std::array<std::function<void(FrameHeader&, Bytes&)>, 3> changes{
+      [](FrameHeader& header, Bytes&) { header.state_tick -= 1; },
+      [](FrameHeader& header, Bytes&) { header.pose = {{.yaw = 1}, -tick_period}; },
+      [](FrameHeader& header, Bytes&) {
+        header.state_tick += 1;
+        header.pose = {{.yaw = 1}, -tick_period};
+      }};
+  for (const auto& change : changes) {
+    compare_ticks(5);
+    compare_ticks(20, change);
+    compare_ticks(1);
+    EXPECT_EQ(gate.get_match_count(), 1U);
+    EXPECT_FALSE(gate.is_open(tick));
+  }
 }
 
 TEST_F(SimilarityGateTest, another_pose_state_tick_or_image_restarts_the_count) {

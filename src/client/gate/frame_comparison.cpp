@@ -5,15 +5,20 @@ namespace {
 
 constexpr float visible_flicker = 1;
 
+/// True if a stall of the source alone explains why the frames have different states or poses. A source that stalls
+/// every few ticks could otherwise never be left.
+bool is_source_at_fault(const FrameHeader& source, const FrameHeader& twin) {
+  const bool is_twin_behind = twin.state_tick < source.state_tick || twin.pose.sample_time < source.pose.sample_time;
+  return !is_twin_behind && (source.edge_delay_ms * 1ms > tick_period || source.state_tick < twin.state_tick);
+}
+
 }  // namespace
 
 ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedFrame& source, const DecodedFrame& twin,
                               bool should_prepare_transition) {
   ComparisonResult result;
   if (source.header.state_tick != twin.header.state_tick || source.header.pose.pose != twin.header.pose.pose) {
-    // A stall of the source explains the difference. One that stalls every few ticks could otherwise never be left.
-    result.is_match =
-        source.header.edge_delay_ms * 1ms > tick_period || source.header.state_tick < twin.header.state_tick;
+    result.is_inconclusive = is_source_at_fault(source.header, twin.header);
     return result;
   }
   const auto* lossy_thresholds = std::get_if<SignatureThresholds>(&settings.thresholds);
@@ -26,9 +31,9 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
     result.scores = {scores.mean_luma_difference, scores.cell_luma_difference_max, scores.cell_chroma_difference_max};
     result.is_match = scores.meets_thresholds(*lossy_thresholds);
   } else {
-    result.is_match = source.signature.empty() || twin.signature.empty();
+    result.is_inconclusive = source.signature.empty() || twin.signature.empty();
   }
-  if (result.is_match && result.scores && should_prepare_transition) {
+  if (result.is_match && should_prepare_transition) {
     const bool is_lossy = lossy_thresholds != nullptr;
     result.transition.emplace(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0);
     if (result.transition->predict_flicker() > (is_lossy ? lossy_predicted_flicker_max : visible_flicker)) {

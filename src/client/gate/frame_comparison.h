@@ -16,8 +16,10 @@ struct ComparisonSettings {
 struct ComparisonResult {
   /// Empty if the frames have different states or poses, or lack their signatures. A signature has no SSIM.
   std::optional<SimilarityScores> scores;
-  /// Also true without scores, if only the signatures are missing or the source has stalled.
+  /// The scores meet every threshold.
   bool is_match = false;
+  /// There are no scores, and the twin is not the cause: the tick has no signature, or the source has stalled.
+  bool is_inconclusive = false;
   /// Set if it was requested, the frames match, and the switch will not flicker.
   std::optional<Transition> transition;
 };

@@ -14,11 +14,11 @@ void SimilarityGate::compare_state(const FrameHeader& source, const FrameHeader&
 void SimilarityGate::add_pair(Tick tick, ComparisonResult result, Tick tick_step_max) {
   transition_.reset();
   last_scores_ = result.scores ? result.scores : last_scores_;
-  if (divergent_tick_ || !result.is_match) {
+  if (divergent_tick_ || !(result.is_match || result.is_inconclusive)) {
     match_count_ = 0;
     return;
   }
-  match_count_ = (tick - matched_tick_ <= tick_step_max ? match_count_ : 0) + (result.scores ? 1 : 0);
+  match_count_ = (tick - matched_tick_ <= tick_step_max ? match_count_ : 0) + (result.is_match ? 1 : 0);
   matched_tick_ = tick;
   if (match_count_ >= required_match_count) {
     transition_ = std::move(result.transition);

@@ -14,7 +14,7 @@ class SimilarityGate {
   /// True if the next matching pair can open the gate.
   [[nodiscard]] bool needs_transition() const { return !divergent_tick_ && match_count_ + 1 >= required_match_count; }
   /// Counts the displayed source frame of tick and the twin's, which met the same deadline. Pairs up to tick_step_max
-  /// apart are consecutive. A match without scores continues the run, but does not count.
+  /// apart are consecutive. An inconclusive pair continues the run, but does not count.
   void add_pair(Tick tick, ComparisonResult result, Tick tick_step_max = 1);
 
   /// True if the displayed frame belongs to the last of enough consecutive matching pairs, and the switch will not
