@@ -45,6 +45,30 @@ F = 0.33 / 1.08, above 1 in 1.8% of switches, and the blend 0.24 / 0.34.
 
 `predict_flicker` works on block means instead of simulating 17 frames. For a warm twin it gives 0.24 / 0.33.
 
+## Pairs that cannot be compared
+
+A pair has no scores if its states or poses differ, or if a lossy stream has no signature for that tick. We suspected that such
+pairs counted toward the six matches, since `is_match` was true for them. They did not, and none could be the pair before the
+switch. But any pair whose source was late kept the count, also when the twin had the older state or pose: five matches, any
+number of a lagging twin's frames and one more match opened the gate. Such a pair now restarts the count. In the three runs
+below, that changed no figure.
+
+## Ticks without a frame
+
+An edge passed only rendered ticks to its renderer. At 30 frames per second, the source's exposure thus had twice the time constant
+of the twin's, which replays every tick. The edge now passes up to 120 skipped ticks to `Renderer::advance` before the next frame.
+The stand-in renderer keeps its luma history through `advance`, as it did through a skipped tick.
+
+Time from the request to the switch in ms, p50 / p90 / maximum. Simulated, the stand-in game, 40 players who leave one edge, one seed:
+
+| Skipped ticks | Healthy source | Lowered frame rate | Stopped for 60 of every 100 ms |
+| --- | --- | --- | --- |
+| Omitted | 423 / 451 / 490 | 459 / 1,189 / 1,389 | 475 / 1,289 / 2,523, 3 cancelled |
+| **With the next frame's pose** | 423 / 451 / 490 | 441 / 476 / 642 | 485 / 1,491 / 2,174, 3 cancelled |
+| With their own requested poses | 423 / 451 / 490 | 426 / 473 / 506 | 501 / 1,741 / 2,506, 2 cancelled |
+
+Their own poses gain too little for another look-up. A source that stalls gains nothing from either; we did not isolate why.
+
 ## Implementation
 
 | `compare_frames`, 128x72 | µs |

@@ -22,10 +22,7 @@ class SceneRenderer final : public Renderer {
         serial_step_count_(settings.serial_cost * serial_steps_per_cost_unit),
         exposure_(settings.site_id) {}
 
-  void advance(const Scene& scene) override {
-    update_state(scene);
-    has_history_ = false;
-  }
+  void advance(const Scene& scene) override { update_state(scene); }
 
   void prefetch() const override {
     for (const auto* byte = reinterpret_cast<const std::uint8_t*>(this); byte < history_.padded_samples.data();

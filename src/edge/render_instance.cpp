@@ -268,6 +268,7 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick, Duration wait_time) 
     prefetch_object(*entity);
   }
   const Scene scene{tick, state->state_tick, pose.pose, &session->avatar, context_.entities};
+  advance_skipped_ticks(scene);
   if (frame_count_ == 0 && advance_warmup(scene)) {
     return false;
   }
@@ -282,6 +283,22 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick, Duration wait_time) 
   context_.counters.rendered_frames.add(1);
   context_.counters.predicted_frames.add(state->state_tick < tick ? 1 : 0);
   return true;
+}
+
+void RenderInstance::advance_skipped_ticks(const Scene& scene) {
+  const Tick previous_tick = std::exchange(renderer_tick_, scene.tick);
+  if (previous_tick == 0) {
+    return;
+  }
+  // A twin replays no more than the pose history, so older ticks cannot matter to the gate.
+  const Tick oldest_tick = subtract_saturated(renderer_tick_, pose_history_count_max * pose_history_stride);
+  Scene skipped = scene;
+  for (Tick tick = std::max(previous_tick + 1, oldest_tick); tick < renderer_tick_; ++tick) {
+    skipped.tick = tick;
+    skipped.state_tick = std::min(scene.state_tick, skipped.tick);
+    renderer_->advance(skipped);
+    ++warmup_tick_count_;
+  }
 }
 
 bool RenderInstance::advance_warmup(const Scene& scene) {

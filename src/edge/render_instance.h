@@ -53,6 +53,9 @@ class RenderInstance {
   void report_freeze(TimePoint now, Freeze freeze);
   /// Returns false if tick has no frame: the instance has no state for it, or is still warming up.
   bool render_frame(TimePoint now, Tick tick, Duration wait_time);
+  /// Passes the ticks between the renderer's previous scene and scene to Renderer::advance, so that its temporal state
+  /// does not depend on the frame rate.
+  void advance_skipped_ticks(const Scene& scene);
   /// Returns true if scene only advanced the renderer's temporal state.
   bool advance_warmup(const Scene& scene);
   void send_frame(TimePoint now, const FrameHeader& header);
@@ -86,6 +89,7 @@ class RenderInstance {
   std::vector<ViewPose> pose_history_;  ///< Empty again once replayed.
   std::uint32_t warmup_tick_count_ = 0;
   std::uint64_t frame_count_ = 0;
+  Tick renderer_tick_ = 0;  ///< Of the renderer's latest live scene, or 0.
   FrameSchedule schedule_;
 };
 
