@@ -15,7 +15,7 @@ unless it needs more failures than the cluster tolerates. The verdicts are model
 | Integration | After a crash the session resumes; credentials open one session, once | Both were untrue after 180 s. An event now tells. |
 | Security, feed | The log holds the centers of hotspots | Fixed: they stay on the edge, and a restore drops an old backup's. |
 | Failures | A diverged replica's edges show its world for 0.3 s | **Remains**, now with an event. Acknowledgements and stored data are right. Removing it means feeding only verified ticks: a round trip more for every tap, and a stall whenever a majority is slow to apply. |
-| Security | A session id links a player's addresses | **Remains.** An observer of both radio paths learns that they belong to one session, and no content. A fix needs per-stream connection ids and encrypted tokens. |
+| Security | A session id links a player's addresses | [Fixed later](unlinkable-datagrams.md), except within one stream. |
 
 ## No faults
 

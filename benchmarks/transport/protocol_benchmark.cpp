@@ -42,16 +42,18 @@ void create_stream_cipher(benchmark::State& state) {
 }
 BENCHMARK(create_stream_cipher);
 
+/// The argument is 1 for a forged request.
 void authenticate_handshake(benchmark::State& state) {
   const std::array keys{TokenKey{}};
   SeededRandom random(1);
-  const Bytes request =
+  Bytes request =
       seal_handshake(DatagramType::handshake_request, issue_credentials(keys[0], 1, 100), Bytes(256), random);
+  request.back() ^= static_cast<std::uint8_t>(state.range(0));
   for ([[maybe_unused]] auto iteration : state) {
-    benchmark::DoNotOptimize(open_handshake(*derive_session_key(keys, *parse_handshake_token(request)), request));
+    benchmark::DoNotOptimize(open_handshake_request(keys, request, random));
   }
 }
-BENCHMARK(authenticate_handshake);
+BENCHMARK(authenticate_handshake)->Arg(0)->Arg(1);
 
 /// The argument is the number of data shards.
 void encode_two_parity_shards(benchmark::State& state) {

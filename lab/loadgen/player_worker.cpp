@@ -94,11 +94,11 @@ void PlayerWorker::create_players(TimePoint now) {
       return;
     }
     const SessionId session_id = settings_.first_session_id + player_index;
-    slot_indexes_.emplace(session_id, slot_index);
     PlayerOptions options{
         .credentials = issue_credentials(settings_.token_key, session_id, settings_.token_expiry_unix_s),
         .start_time = settings_.start_time,
-        .should_resume_after_rollback = true};
+        .should_resume_after_rollback = true,
+        .configure_client = [slot_index](ClientSettings& client) { client.routing_tag = slot_index; }};
     if (OverlapRecorder* recorder = settings_.overlap_recorder) {
       options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
     }
@@ -151,12 +151,11 @@ void PlayerWorker::receive_datagrams() {
 void PlayerWorker::handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time,
                                    Duration hold_time) {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-  const auto slot = header ? slot_indexes_.find(header->session_id) : slot_indexes_.end();
-  if (slot == slot_indexes_.end()) {
+  const std::size_t slot_index = header ? static_cast<std::uint32_t>(header->routing_id) : players_.size();
+  if (slot_index >= players_.size()) {
     ++context_.counters.discarded_datagram_count;
     return;
   }
-  const std::uint32_t slot_index = slot->second;
   if (SimulatedPlayer* player = players_[slot_index].get()) {
     player->handle_datagram(receive_time, source, datagram, hold_time);
     timers_.schedule(slot_index, player->get_deadline());

@@ -79,7 +79,6 @@ class PlayerWorker {
   PlayerContext context_;
   /// In order of joining. A slot index is a position in it.
   std::vector<std::size_t> player_indexes_;
-  absl::flat_hash_map<SessionId, std::uint32_t> slot_indexes_;  ///< Of the players that have joined.
   std::unique_ptr<RelayClient> relay_;
   std::deque<SharedSocket> sockets_;
   /// Grows as players join. An element is null once its player has finished.

@@ -21,20 +21,38 @@ class Client::Implementation {
 
   bool handle_datagram(TimePoint now, MutableByteView datagram) {
     const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-    if (!header || header->session_id != context.settings.credentials.token.session_id) {
+    if (header && header->type == DatagramType::handshake_reply) {
+      return handle_handshake_reply(now, datagram);
+    }
+    if (!header || header->type != DatagramType::downlink) {
       return false;
     }
-    if (header->type == DatagramType::handshake_reply) {
-      // An admission needs its first update at once.
-      deadline = now;
-      const std::optional<OpenedReply> opened = open_handshake_reply(context, datagram);
-      if (opened) {
-        outages.record_reply(now, *opened);
-        attempts.handle_reply(now, opened->reply);
+    for (const Stream* stream : attempts.get_streams()) {
+      if (stream != nullptr && stream->get_routing_id() == header->routing_id) {
+        return attempts.handle_stream_datagram(now, stream->get_stream_epoch(), datagram);
       }
-      return opened.has_value();
     }
-    return header->type == DatagramType::downlink && attempts.handle_stream_datagram(now, header->epoch, datagram);
+    // A released instance's last datagrams are still in flight.
+    return std::ranges::count(recent_routing_ids, header->routing_id) > 0;
+  }
+
+  bool handle_handshake_reply(TimePoint now, ByteView datagram) {
+    const std::optional<OpenedReply> opened = open_handshake_reply(context, datagram);
+    if (!opened) {
+      return false;
+    }
+    // An admission needs its first update at once.
+    deadline = now;
+    outages.record_reply(now, *opened);
+    attempts.handle_reply(now, opened->reply);
+    // The source comes last, since the twin may displace it.
+    for (const Stream* stream : {attempts.get_twin(), attempts.get_source()}) {
+      if (stream != nullptr && std::ranges::count(recent_routing_ids, stream->get_routing_id()) == 0) {
+        std::shift_left(recent_routing_ids.begin(), recent_routing_ids.end(), 1);
+        recent_routing_ids.back() = stream->get_routing_id();
+      }
+    }
+    return true;
   }
 
   void finish_video_work() {
@@ -52,6 +70,7 @@ class Client::Implementation {
   bool is_video_work_deferred = false;
   TimePoint deadline;
   std::uint64_t rejected_datagram_count = 0;
+  std::array<std::optional<RoutingId>, 4> recent_routing_ids;  ///< Of the latest streams.
   AttemptStateMachine attempts{context};
   Presenter presenter{context, attempts};
   OutageReporter outages{context};

@@ -111,7 +111,7 @@ void EdgeNode::handle_datagram(std::size_t worker_index, TimePoint now, const Ad
   if (header && header->type == DatagramType::uplink) {
     is_valid = worker.handle_datagram(now, source, *header, datagram);
   } else if (header && header->type == DatagramType::handshake_request && worker_index == 0) {
-    is_valid = handshake_server_.handle_datagram(now, source, datagram);
+    is_valid = handshake_server_.handle_datagram(now, source, header->routing_id, datagram);
   }
   if (!is_valid) {
     worker.get_counters().rejected_datagrams.add(1);

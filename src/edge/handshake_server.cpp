@@ -37,52 +37,52 @@ bool HandshakeServer::is_cookie_valid(TimePoint now, const Address& source, Sess
          cookie.value == compute_address_cookie(cookie_secret_, source, session_id, cookie.issue_time);
 }
 
-bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
-  const std::optional<SessionToken> token = parse_handshake_token(datagram);
-  const auto session_key = token && now_unix_s_ ? derive_session_key(token_keys_, *token) : std::nullopt;
-  const std::optional<Bytes> plaintext = session_key ? open_handshake(*session_key, datagram) : std::nullopt;
-  if (!plaintext || plaintext->size() < handshake_plaintext_size) {
+bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, RoutingId routing_id, ByteView datagram) {
+  const auto opened = now_unix_s_ ? open_handshake_request(token_keys_, datagram, random_) : std::nullopt;
+  if (!opened || opened->plaintext.size() < handshake_plaintext_size) {
     return false;
   }
-  const SessionCredentials credentials{*token, *session_key};
-  HandshakeReply reply{.prefix = *decode_message<HandshakePrefix>(*plaintext)};
-  if (*now_unix_s_ >= token->expiry_unix_s) {
+  const auto& [credentials, plaintext] = *opened;
+  const SessionToken& token = credentials.token;
+  HandshakeReply reply{.prefix = *decode_message<HandshakePrefix>(plaintext)};
+  if (*now_unix_s_ >= token.expiry_unix_s) {
     // The sender has proved that it holds the token's key, and learns nothing of the site.
     reply.prefix.version = client_protocol_version;
     reply.status.unavailability = AttemptReason::token_expired;
-    send_reply(source, credentials, reply);
+    send_reply(source, routing_id, credentials, reply);
     return false;
   }
-  record_token(*token);
+  record_token(token);
 
   // The reply to another version carries this edge's version, which the client reports as incompatible.
   if (std::exchange(reply.prefix.version, client_protocol_version) == client_protocol_version) {
-    std::optional<HandshakeRequest> request = decode_message<HandshakeRequest>(*plaintext);
+    std::optional<HandshakeRequest> request = decode_message<HandshakeRequest>(plaintext);
     if (!request) {
       return false;
     }
-    if (request->overflow && is_cookie_valid(now, source, token->session_id, request->overflow->cookie)) {
+    if (request->overflow && is_cookie_valid(now, source, token.session_id, request->overflow->cookie)) {
       handler_.handle_overflow(now, request->overflow->kind);
     }
-    if (request->attach && is_cookie_valid(now, source, token->session_id, request->attach->cookie)) {
+    if (request->attach && is_cookie_valid(now, source, token.session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
       reply.attach = {epoch, handler_.decide_attach(now, credentials, source, std::move(*request->attach))};
     }
     reply.status = handler_.get_site_status(now);
     const Duration issue_time = now.time_since_epoch();
-    reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token->session_id, issue_time)};
+    reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token.session_id, issue_time)};
   }
 
-  send_reply(source, credentials, reply);
+  send_reply(source, routing_id, credentials, reply);
   return true;
 }
 
-void HandshakeServer::send_reply(const Address& destination, const SessionCredentials& credentials,
-                                 const HandshakeReply& reply) {
+void HandshakeServer::send_reply(const Address& destination, RoutingId routing_id,
+                                 const SessionCredentials& credentials, const HandshakeReply& reply) {
   const Bytes encoded = encode_message(reply);
   check_invariant(encoded.size() <= handshake_plaintext_size, "reply_size={} exceeds handshake_plaintext_size={}",
                   encoded.size(), handshake_plaintext_size);
-  sender_.send_datagram(destination, seal_handshake(DatagramType::handshake_reply, credentials, encoded, random_));
+  sender_.send_datagram(destination,
+                        seal_handshake(DatagramType::handshake_reply, credentials, encoded, random_, routing_id));
 }
 
 }  // namespace twinrender

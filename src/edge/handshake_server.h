@@ -33,10 +33,11 @@ class HandshakeServer {
 
   /// Returns false, and sends nothing, if datagram is malformed or not authentic. An authentic one whose token has
   /// expired also yields false, and a reply that says only that.
-  bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+  bool handle_datagram(TimePoint now, const Address& source, RoutingId routing_id, ByteView datagram);
 
  private:
-  void send_reply(const Address& destination, const SessionCredentials& credentials, const HandshakeReply& reply);
+  void send_reply(const Address& destination, RoutingId routing_id, const SessionCredentials& credentials,
+                  const HandshakeReply& reply);
   void record_token(const SessionToken& token);
   [[nodiscard]] bool is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
                                      const AddressCookie& cookie) const;

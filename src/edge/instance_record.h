@@ -17,7 +17,6 @@ struct InstanceRecord {
   /// Constant once the worker has the record.
   StreamIdentity identity;
   IncarnationId incarnation_id = 0;
-  std::uint64_t attempt_id = 0;
   SecretKey session_key{};
   Address address;
 

@@ -61,12 +61,7 @@ void RenderWorker::load_site_updates(TimePoint now) {
   update_time_ = now;
   context_.view = context_.exchange.get_view();
   for (std::shared_ptr<InstanceRecord>& record : new_records_.take_all()) {
-    const Key key{record->identity.session_id, record->identity.epoch};
-    // A replayed request can admit an epoch again before its ended instance has been removed here.
-    if (const auto previous = indexes_.find(key); previous != indexes_.end()) {
-      remove_instance(previous->second);
-    }
-    indexes_[key] = instances_.size();
+    indexes_[record->identity.get_routing_id(DatagramType::uplink)] = instances_.size();
     instances_.push_back(std::make_unique<RenderInstance>(now, std::move(record), context_));
     pending_frames_.emplace_back();
     due_times_.push_back(never);
@@ -75,8 +70,7 @@ void RenderWorker::load_site_updates(TimePoint now) {
 
 void RenderWorker::remove_instance(std::size_t index) {
   const auto get_key = [&](std::size_t position) {
-    const StreamIdentity& identity = instances_[position]->get_identity();
-    return Key{identity.session_id, identity.epoch};
+    return instances_[position]->get_identity().get_routing_id(DatagramType::uplink);
   };
   indexes_[get_key(instances_.size() - 1)] = index;
   indexes_.erase(get_key(index));
@@ -91,14 +85,14 @@ void RenderWorker::remove_instance(std::size_t index) {
 void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const {
   prefetch_span(std::span(instances_));
   prefetch_span(std::span(pending_frames_));
-  absl::InlinedVector<Key, 32> keys;
+  absl::InlinedVector<RoutingId, 32> keys;
   for (const ByteView datagram : datagrams) {
     if (const std::optional<DatagramHeader> header = parse_datagram_header(datagram)) {
-      indexes_.prefetch(keys.emplace_back(header->session_id, header->epoch));
+      indexes_.prefetch(keys.emplace_back(header->routing_id));
     }
   }
   absl::InlinedVector<const RenderInstance*, 32> receivers;
-  for (const Key& key : keys) {
+  for (const RoutingId key : keys) {
     if (const auto entry = indexes_.find(key); entry != indexes_.end()) {
       receivers.push_back(instances_[entry->second].get());
     }
@@ -114,7 +108,7 @@ bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const D
   if (now - update_time_ >= context_.poll_interval / 4) {
     load_site_updates(now);
   }
-  const auto entry = indexes_.find(Key{header.session_id, header.epoch});
+  const auto entry = indexes_.find(header.routing_id);
   if (entry == indexes_.end()) {
     return false;
   }

@@ -23,8 +23,6 @@ class RenderWorker {
   std::size_t poll(TimePoint now, std::size_t frame_count_max);
 
  private:
-  using Key = std::pair<SessionId, StreamEpoch>;
-
   /// Takes the latest view and the new instances from the control thread.
   void load_site_updates(TimePoint now);
   void remove_instance(std::size_t index);
@@ -40,7 +38,7 @@ class RenderWorker {
   std::vector<PendingFrame> pending_frames_;
   /// When an idle worker would have run each pending frame, or never if it is not due.
   std::vector<TimePoint> due_times_;
-  absl::flat_hash_map<Key, std::size_t> indexes_;
+  absl::flat_hash_map<RoutingId, std::size_t> indexes_;
   std::vector<std::pair<TimePoint, std::size_t>> due_frames_;
   TimePoint update_time_ = distant_past;
   /// When the next poll is expected, or never if no frame is pending.

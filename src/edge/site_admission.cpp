@@ -64,7 +64,7 @@ std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, con
     }
     record = start_instance(now, credentials, address, std::move(request), std::move(*reservation));
   }
-  return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce, record->attempt_id};
+  return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce, record->identity.attempt_id};
 }
 
 std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, AttemptKind kind) const {
@@ -144,7 +144,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->identity = {session_id, request.epoch, static_cast<std::uint8_t>(worker_index), site_.boot_id};
   site_.random.fill(record->identity.nonce);
   record->incarnation_id = request.incarnation_id;
-  record->attempt_id = request.attempt_id;
+  record->identity.attempt_id = request.attempt_id;
   record->session_key = credentials.session_key;
   record->address = address;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;

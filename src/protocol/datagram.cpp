@@ -8,18 +8,28 @@
 namespace twinrender {
 namespace {
 
-constexpr std::size_t header_size = 14;
+constexpr std::size_t header_size = 10;
 constexpr std::size_t stream_prefix_size = stream_overhead_size - AesGcm::tag_size;
-/// Header, token and nonce.
-constexpr std::size_t handshake_prefix_size = header_size + 20 + sizeof(AesGcm::Nonce);
 
+/// The part of a handshake before its ciphertext.
 struct HandshakeEnvelope {
   DatagramHeader header;
-  SessionToken token;
+  std::uint32_t key_id = 0;
   AesGcm::Nonce nonce{};
+  std::array<std::uint8_t, sizeof(SessionTicket)> masked_ticket{};
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.header, self.token, self.nonce); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.header, self.key_id, self.nonce, self.masked_ticket); }
+
+  /// Masks or unmasks the ticket. Another player must not read the one in a reply, since later requests carry it.
+  void toggle_mask(const SessionCredentials& credentials) {
+    const SecretKey& key =
+        header.type == DatagramType::handshake_request ? credentials.mask_key : credentials.session_key;
+    apply_mask(derive_key(key, "twinrender mask", nonce), masked_ticket);
+  }
 };
+
+constexpr std::size_t handshake_prefix_size =
+    header_size + sizeof(std::uint32_t) + sizeof(AesGcm::Nonce) + sizeof(SessionTicket);
 
 std::optional<HandshakeEnvelope> parse_handshake_envelope(ByteView datagram) {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
@@ -27,12 +37,27 @@ std::optional<HandshakeEnvelope> parse_handshake_envelope(ByteView datagram) {
       datagram.size() < handshake_prefix_size + AesGcm::tag_size) {
     return std::nullopt;
   }
-  const auto envelope = decode_message<HandshakeEnvelope>(datagram);
-  return envelope->token.session_id == header->session_id ? envelope : std::nullopt;
+  return decode_message<HandshakeEnvelope>(datagram);
+}
+
+SessionTicket unmask_ticket(HandshakeEnvelope envelope, const SessionCredentials& credentials) {
+  envelope.toggle_mask(credentials);
+  return *decode_message<SessionTicket>(envelope.masked_ticket);
 }
 
 AesGcm create_handshake_cipher(const SecretKey& session_key, DatagramType type) {
   return AesGcm(derive_key(session_key, "twinrender handshake", type));
+}
+
+std::optional<Bytes> decrypt_handshake(const SecretKey& session_key, const HandshakeEnvelope& envelope,
+                                       ByteView datagram) {
+  Bytes text(datagram.begin() + handshake_prefix_size, datagram.end());
+  if (!create_handshake_cipher(session_key, envelope.header.type)
+           .open(envelope.nonce, datagram.first(handshake_prefix_size), text)) {
+    return std::nullopt;
+  }
+  text.resize(text.size() - AesGcm::tag_size);
+  return text;
 }
 
 AesGcm::Nonce make_stream_nonce(std::uint64_t packet_number) {
@@ -52,10 +77,12 @@ std::optional<DatagramHeader> parse_datagram_header(ByteView datagram) {
   return is_known_type ? header : std::nullopt;
 }
 
-Bytes seal_handshake(DatagramType type, const SessionCredentials& credentials, ByteView plaintext,
-                     RandomSource& random) {
-  const HandshakeEnvelope envelope{
-      {.type = type, .session_id = credentials.token.session_id}, credentials.token, random.draw<AesGcm::Nonce>()};
+Bytes seal_handshake(DatagramType type, const SessionCredentials& credentials, ByteView plaintext, RandomSource& random,
+                     RoutingId routing_id) {
+  HandshakeEnvelope envelope{
+      {.type = type, .routing_id = routing_id}, credentials.token.key_id, random.draw<AesGcm::Nonce>()};
+  std::ranges::copy(encode_message(credentials.ticket), envelope.masked_ticket.begin());
+  envelope.toggle_mask(credentials);
   Bytes datagram = encode_message(envelope);
   datagram.resize(handshake_prefix_size + plaintext.size() + AesGcm::tag_size);
   check_invariant(datagram.size() <= datagram_size_max, "handshake_size={} exceeds datagram_size_max={}",
@@ -66,28 +93,47 @@ Bytes seal_handshake(DatagramType type, const SessionCredentials& credentials, B
   return datagram;
 }
 
-std::optional<SessionToken> parse_handshake_token(ByteView datagram) {
+std::optional<OpenedHandshake> open_handshake(const SessionCredentials& credentials, ByteView datagram) {
   const std::optional<HandshakeEnvelope> envelope = parse_handshake_envelope(datagram);
-  return envelope ? std::optional(envelope->token) : std::nullopt;
+  std::optional<Bytes> plaintext =
+      envelope ? decrypt_handshake(credentials.session_key, *envelope, datagram) : std::nullopt;
+  if (!plaintext) {
+    return std::nullopt;
+  }
+  OpenedHandshake opened{credentials, std::move(*plaintext)};
+  opened.credentials.ticket = unmask_ticket(*envelope, credentials);
+  return opened;
 }
 
-std::optional<Bytes> open_handshake(const SecretKey& session_key, ByteView datagram) {
+std::optional<OpenedHandshake> open_handshake_request(std::span<const TokenKey> keys, ByteView datagram,
+                                                      RandomSource& random) {
   const std::optional<HandshakeEnvelope> envelope = parse_handshake_envelope(datagram);
-  if (!envelope) {
+  const auto key = envelope ? std::ranges::find(keys, envelope->key_id, &TokenKey::id) : keys.end();
+  if (key == keys.end()) {
     return std::nullopt;
   }
-  Bytes text(datagram.begin() + handshake_prefix_size, datagram.end());
-  if (!create_handshake_cipher(session_key, envelope->header.type)
-           .open(envelope->nonce, datagram.first(handshake_prefix_size), text)) {
+  SessionCredentials credentials{.mask_key = derive_mask_key(*key)};
+  const std::optional<SessionToken> token = decrypt_ticket(*key, unmask_ticket(*envelope, credentials));
+  if (!token) {
     return std::nullopt;
   }
-  text.resize(text.size() - AesGcm::tag_size);
-  return text;
+  credentials.token = *token;
+  credentials.session_key = derive_session_key(*key, *token);
+  std::optional<Bytes> plaintext = decrypt_handshake(credentials.session_key, *envelope, datagram);
+  if (!plaintext) {
+    return std::nullopt;
+  }
+  credentials.ticket = encrypt_token(*key, *token, random.draw<std::uint64_t>());
+  return OpenedHandshake{credentials, std::move(*plaintext)};
 }
 
 std::uint64_t compute_address_cookie(const SecretKey& secret, const Address& address, SessionId session_id,
                                      Duration issue_time) {
   return *decode_message<std::uint64_t>(derive_key(secret, "twinrender cookie", address, session_id, issue_time));
+}
+
+RoutingId StreamIdentity::get_routing_id(DatagramType type) const {
+  return type == DatagramType::uplink ? *decode_message<RoutingId>(nonce) : attempt_id;
 }
 
 StreamCipher::Key::Key(const SecretKey& stream_secret, DatagramType type, std::uint64_t packet_number)
@@ -98,7 +144,7 @@ StreamCipher::StreamCipher(const SecretKey& session_key, const StreamIdentity& i
                            std::uint64_t first_packet_number)
     : secret_(derive_key(session_key, "twinrender stream", identity.session_id, identity.epoch, identity.worker_index,
                          identity.boot_id, identity.nonce)),
-      send_header_{send_type, identity.worker_index, identity.session_id, identity.epoch},
+      send_header_{send_type, identity.worker_index, identity.get_routing_id(send_type)},
       receive_type_(send_type == DatagramType::uplink ? DatagramType::downlink : DatagramType::uplink),
       next_packet_number_(first_packet_number),
       send_key_(secret_, send_type, first_packet_number),
@@ -108,7 +154,7 @@ void StreamCipher::seal(ByteView plaintext, Bytes& output) {
   check_invariant(plaintext.size() <= stream_plaintext_size_max, "plaintext_size={} exceeds the maximum of {}",
                   plaintext.size(), stream_plaintext_size_max);
   check_invariant(next_packet_number_ < std::numeric_limits<std::uint64_t>::max(),
-                  "session_id={} has exhausted its packet numbers", send_header_.session_id);
+                  "routing_id={} has exhausted its packet numbers", send_header_.routing_id);
   const std::uint64_t packet_number = next_packet_number_++;
   if (!send_key_.covers_packet(packet_number)) {
     send_key_ = Key(secret_, send_header_.type, packet_number);

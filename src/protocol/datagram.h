@@ -16,22 +16,23 @@ inline constexpr std::size_t datagram_size_max = 1200;
 
 enum class DatagramType : std::uint8_t { handshake_request = 1, handshake_reply, uplink, downlink };
 
-/// The clear, authenticated prefix of every datagram. session_id and epoch identify the connection, not the address.
+/// A random value by which the receiver of a datagram finds its stream, whatever the address. A handshake reply repeats
+/// that of its request.
+using RoutingId = std::uint64_t;
+
+/// The clear, authenticated prefix of every datagram. Nothing in it links two streams or handshakes of one session.
 struct DatagramHeader {
   DatagramType type{};
   /// The edge worker that receives the datagram; 0 in a handshake. The kernel steers by this byte.
   std::uint8_t worker_index = 0;
-  SessionId session_id = 0;
-  StreamEpoch epoch = 0;  ///< 0 in a handshake.
+  RoutingId routing_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.type, self.worker_index, self.session_id, self.epoch);
-  }
+  static void visit_fields(auto& self, auto& visit) { visit(self.type, self.worker_index, self.routing_id); }
 };
 
 inline constexpr std::size_t worker_index_offset = 1;
 /// Header, 8-byte packet number and 16-byte tag.
-inline constexpr std::size_t stream_overhead_size = 14 + 8 + 16;
+inline constexpr std::size_t stream_overhead_size = 10 + 8 + 16;
 inline constexpr std::size_t stream_plaintext_size_max = datagram_size_max - stream_overhead_size;
 /// A stream changes its key after this many datagrams, within AES-GCM's confidentiality limit (RFC 9001, 6.6).
 inline constexpr std::uint64_t packets_per_key = std::uint64_t{1} << 23U;
@@ -39,13 +40,20 @@ inline constexpr std::uint64_t packets_per_key = std::uint64_t{1} << 23U;
 /// Returns nothing if datagram is too short or too long, or has an unknown type. The header is not yet authenticated.
 [[nodiscard]] std::optional<DatagramHeader> parse_datagram_header(ByteView datagram);
 
-/// Handshake datagrams carry the token in clear and are sealed under the session key with a random nonce. A request
-/// and a reply with plaintexts of equal size have equal size.
+struct OpenedHandshake {
+  SessionCredentials credentials;  ///< With a new ticket, for the receiver's next datagram.
+  Bytes plaintext;
+};
+
+/// Handshake datagrams carry a masked ticket and are sealed under the session key with a random nonce. A request and a
+/// reply with plaintexts of equal size have equal size.
 [[nodiscard]] Bytes seal_handshake(DatagramType type, const SessionCredentials& credentials, ByteView plaintext,
-                                   RandomSource& random);
-[[nodiscard]] std::optional<SessionToken> parse_handshake_token(ByteView datagram);
-/// Returns the plaintext, or nothing if datagram is not authentic or its header and token name different sessions.
-[[nodiscard]] std::optional<Bytes> open_handshake(const SecretKey& session_key, ByteView datagram);
+                                   RandomSource& random, RoutingId routing_id = 0);
+/// Returns nothing if datagram is not authentic. The result has the datagram's ticket.
+[[nodiscard]] std::optional<OpenedHandshake> open_handshake(const SessionCredentials& credentials, ByteView datagram);
+/// Returns nothing unless datagram is authentic under a token of one of keys. The caller checks the expiry.
+[[nodiscard]] std::optional<OpenedHandshake> open_handshake_request(std::span<const TokenKey> keys, ByteView datagram,
+                                                                    RandomSource& random);
 
 /// Proves that a client receives at an address: only the edge that holds secret can compute it.
 [[nodiscard]] std::uint64_t compute_address_cookie(const SecretKey& secret, const Address& address,
@@ -58,6 +66,10 @@ struct StreamIdentity {
   std::uint8_t worker_index = 0;
   BootId boot_id = 0;
   std::array<std::uint8_t, 16> nonce{};
+  std::uint64_t attempt_id = 0;
+
+  /// Each end chooses the id of the datagrams that it receives.
+  [[nodiscard]] RoutingId get_routing_id(DatagramType type) const;
 };
 
 struct OpenedDatagram {

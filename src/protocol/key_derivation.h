@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <string_view>
 
 #include "protocol/token.h"
@@ -16,6 +18,11 @@ namespace twinrender {
   info.reserve(64);
   WireWriter{info}(label, fields...);
   return expand_key(secret, info);
+}
+
+/// XORs the first bytes of mask into data, which is no longer than mask.
+inline void apply_mask(const SecretKey& mask, MutableByteView data) {
+  std::ranges::transform(data, mask, data.begin(), std::bit_xor<>{});
 }
 
 }  // namespace twinrender

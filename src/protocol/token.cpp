@@ -1,24 +1,46 @@
 #include "protocol/token.h"
 
-#include <algorithm>
-
 #include "protocol/key_derivation.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
+namespace {
+
+/// Encrypts or decrypts ticket.ciphertext.
+void apply_key_stream(const TokenKey& key, SessionTicket& ticket) {
+  apply_mask(derive_key(key.secret, "twinrender ticket", ticket.salt), ticket.ciphertext);
+}
+
+}  // namespace
 
 SessionCredentials issue_credentials(const TokenKey& key, SessionId session_id, std::int64_t expiry_unix_s) {
   const SessionToken token{key.id, session_id, expiry_unix_s};
-  return {token, derive_key(key.secret, "twinrender session", token)};
+  const std::uint64_t salt = *decode_message<std::uint64_t>(derive_key(key.secret, "twinrender salt", token));
+  return {token, derive_session_key(key, token), derive_mask_key(key), encrypt_token(key, token, salt)};
 }
 
-std::optional<SecretKey> derive_session_key(std::span<const TokenKey> keys, const SessionToken& token) {
-  const auto key = std::ranges::find(keys, token.key_id, &TokenKey::id);
+SecretKey derive_session_key(const TokenKey& key, const SessionToken& token) {
+  return derive_key(key.secret, "twinrender session", token);
+}
+
+SecretKey derive_mask_key(const TokenKey& key) {
+  return derive_key(key.secret, "twinrender mask key");
+}
+
+SessionTicket encrypt_token(const TokenKey& key, const SessionToken& token, std::uint64_t salt) {
+  Bytes plaintext;
+  WireWriter{plaintext}(salt, token.session_id, token.expiry_unix_s);
+  SessionTicket ticket = *decode_message<SessionTicket>(plaintext);
+  apply_key_stream(key, ticket);
+  return ticket;
+}
+
+std::optional<SessionToken> decrypt_ticket(const TokenKey& key, SessionTicket ticket) {
+  apply_key_stream(key, ticket);
+  SessionToken token{key.id};
+  WireReader{ticket.ciphertext}(token.session_id, token.expiry_unix_s);
   const bool is_session_id_valid = token.session_id != 0 && (token.session_id.get_value() & game_entity_bit) == 0;
-  if (key == keys.end() || !is_session_id_valid) {
-    return std::nullopt;
-  }
-  return issue_credentials(*key, token.session_id, token.expiry_unix_s).session_key;
+  return is_session_id_valid ? std::optional(token) : std::nullopt;
 }
 
 }  // namespace twinrender

@@ -15,7 +15,7 @@ struct TokenKey {
   SecretKey secret{};
 };
 
-/// Sent in clear. It needs no signature: a changed token derives another session key, which its sender does not have.
+/// It needs no signature: a changed token derives another session key, which its sender does not have.
 struct SessionToken {
   std::uint32_t key_id = 0;
   SessionId session_id = 0;
@@ -24,18 +24,34 @@ struct SessionToken {
   static void visit_fields(auto& self, auto& visit) { visit(self.key_id, self.session_id, self.expiry_unix_s); }
 };
 
+/// A token's session_id and expiry_unix_s, encrypted for the edges. Only they can link two tickets with different
+/// salts.
+struct SessionTicket {
+  std::uint64_t salt = 0;
+  std::array<std::uint8_t, 16> ciphertext{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.salt, self.ciphertext); }
+};
+
 /// What a game's backend gives to one client, over a confidential channel.
 struct SessionCredentials {
   SessionToken token;
   SecretKey session_key{};
+  /// The same for all tokens of one key. It hides the repetition of a ticket from observers without credentials.
+  SecretKey mask_key{};
+  /// Stands for the token in a handshake request. Each reply brings another.
+  SessionTicket ticket;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.token, self.session_key); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.token, self.session_key, self.mask_key, self.ticket); }
 };
 
 [[nodiscard]] SessionCredentials issue_credentials(const TokenKey& key, SessionId session_id,
                                                    std::int64_t expiry_unix_s);
+[[nodiscard]] SecretKey derive_session_key(const TokenKey& key, const SessionToken& token);
+[[nodiscard]] SecretKey derive_mask_key(const TokenKey& key);
 
-/// Returns nothing if token names no key in keys, or has an invalid session_id. The caller checks the expiry.
-[[nodiscard]] std::optional<SecretKey> derive_session_key(std::span<const TokenKey> keys, const SessionToken& token);
+[[nodiscard]] SessionTicket encrypt_token(const TokenKey& key, const SessionToken& token, std::uint64_t salt);
+/// Returns nothing for an invalid session_id. The caller checks the expiry, and that the sender has the session key.
+[[nodiscard]] std::optional<SessionToken> decrypt_ticket(const TokenKey& key, SessionTicket ticket);
 
 }  // namespace twinrender

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "support/credentials.h"
 #include "support/temporary_directory.h"
 
 namespace twinrender {
@@ -50,7 +51,7 @@ TEST_F(KeysTest, generation_changes_nothing_if_a_file_exists) {
 
 TEST_F(KeysTest, rotation_accepts_a_key_before_it_issues_and_until_it_is_retired) {
   const TokenKey old_key = load_token_keys(path).front();
-  const SessionToken old_token = issue_credentials(old_key, 1, 100).token;
+  const SessionCredentials old_credentials = issue_credentials(old_key, 1, 100);
   const std::uint32_t new_id = add_token_key(path);
   const std::vector<TokenKey> keys_before_activation = load_token_keys(path);
   EXPECT_EQ(keys_before_activation.front().id, old_key.id);
@@ -58,12 +59,12 @@ TEST_F(KeysTest, rotation_accepts_a_key_before_it_issues_and_until_it_is_retired
   activate_token_key(path, new_id, 50);
   const SessionCredentials credentials = issue_credentials(load_token_keys(path).front(), 2, 100);
   EXPECT_EQ(credentials.token.key_id, new_id);
-  EXPECT_EQ(derive_session_key(keys_before_activation, credentials.token), credentials.session_key);
-  EXPECT_TRUE(derive_session_key(load_token_keys(path), old_token));
+  EXPECT_TRUE(is_accepted(keys_before_activation, credentials));
+  EXPECT_TRUE(is_accepted(load_token_keys(path), old_credentials));
 
   EXPECT_THROW(retire_token_key(path, new_id), InputError);
   retire_token_key(path, old_key.id);
-  EXPECT_FALSE(derive_session_key(load_token_keys(path), old_token));
+  EXPECT_FALSE(is_accepted(load_token_keys(path), old_credentials));
   EXPECT_THROW(activate_token_key(path, old_key.id, 60), InputError);
 }
 

@@ -38,8 +38,8 @@ std::vector<Format> list_formats() {
   constexpr std::size_t record_version_offset = 12;
   std::vector<Format> formats{
       {"client_protocol", std::to_string(client_protocol_version),
-       describe_layout<DatagramHeader, SessionToken, HandshakeRequest, HandshakeReply, UplinkMessage, DownlinkMessage,
-                       FrameHeader>()},
+       describe_layout<DatagramHeader, SessionCredentials, HandshakeRequest, HandshakeReply, UplinkMessage,
+                       DownlinkMessage, FrameHeader>()},
       {"feed_protocol", std::to_string(feed_protocol_version),
        describe_layout<FeedRequest, FeedResponse, Command, FeedInput, CellChange>() + std::to_string(sizeof(Entity))},
       // Logic nodes also exchange entries and snapshots.

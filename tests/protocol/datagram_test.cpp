@@ -52,25 +52,28 @@ class Datagram : public testing::Test {
 
   SessionCredentials credentials = issue_credentials(token_key, identity.session_id, 1000);
   ConstantRandom random;
-  Bytes request = seal_handshake(DatagramType::handshake_request, credentials, plaintext, random);
+  Bytes request = seal_handshake(DatagramType::handshake_request, credentials, plaintext, random, 4);
   StreamCipher client = create_client();
   StreamCipher edge{credentials.session_key, identity, DatagramType::downlink};
 };
 
 TEST_F(Datagram, bytes_match_vectors) {
   EXPECT_EQ(format_hex(request),
-            "0100221100000000000000000000070000002211000000000000e803000000000000ababababababababababababc0c4d79b683c28"
-            "ff6599635ffa044fa12d814e");
+            "0100040000000000000007000000abababababababababababab203f532cb29bb48fb20f5950bed40750d7504afe93efeecbc0c4d7"
+            "a251add170f333f82ddb9b906aa98dc5");
+  EXPECT_EQ(format_hex(seal_handshake(DatagramType::handshake_reply, credentials, plaintext, random, 4)),
+            "0200040000000000000007000000ababababababababababababc347d708ecce6ed8b5c6a40f967824d36e619aa1c41a02fac1d2dd"
+            "b1d617c864bbe256d09d65af5f65daeb");
   client = create_client((std::uint64_t{1} << 32U) + 1);
   EXPECT_EQ(format_hex(seal_datagram(client)),
-            "0302221100000000000003000000010000000100000062e3c93681168fb4a4d827947b7224e372c4a8");
+            "03020500000000000000010000000100000062e3c96dc511cd6ec6dc8ef1cb7ae870db7cfc");
   EXPECT_EQ(compute_address_cookie(token_key.secret, {{1}, 80}, 0x1122, 5ns), 0xe9532a57bcfad69dU);
 }
 
 TEST_F(Datagram, header_requires_known_type_and_valid_size) {
   Bytes datagram = seal_datagram(client, Bytes(stream_plaintext_size_max));
   EXPECT_EQ(datagram[worker_index_offset], identity.worker_index);
-  EXPECT_EQ(parse_datagram_header(datagram).value().epoch, identity.epoch);
+  EXPECT_EQ(parse_datagram_header(datagram).value().routing_id, 5U);
   EXPECT_FALSE(parse_datagram_header(ByteView(datagram).first(stream_overhead_size - 1)));
   EXPECT_FALSE(parse_datagram_header(Bytes(datagram_size_max + 1, 3)));
   EXPECT_FALSE(parse_datagram_header(Bytes(100, 0)));
@@ -79,17 +82,19 @@ TEST_F(Datagram, header_requires_known_type_and_valid_size) {
 }
 
 TEST_F(Datagram, handshake_opens_and_reply_is_no_larger) {
-  EXPECT_EQ(parse_handshake_token(request).value().expiry_unix_s, 1000);
-  EXPECT_EQ(format_hex(open_handshake(credentials.session_key, request).value()), "0a0b0c");
+  const OpenedHandshake opened = open_handshake_request({&token_key, 1}, request, random).value();
+  EXPECT_EQ(opened.credentials.token.expiry_unix_s, 1000);
+  EXPECT_EQ(format_hex(opened.plaintext), "0a0b0c");
   EXPECT_EQ(seal_handshake(DatagramType::handshake_reply, credentials, plaintext, random).size(), request.size());
 }
 
 TEST_F(Datagram, forged_handshake_is_rejected) {
   for (const Bytes& forgery : create_forgeries(request)) {
-    EXPECT_FALSE(open_handshake(credentials.session_key, forgery)) << format_hex(forgery);
+    EXPECT_FALSE(open_handshake(credentials, forgery)) << format_hex(forgery);
+    EXPECT_FALSE(open_handshake_request({&token_key, 1}, forgery, random)) << format_hex(forgery);
   }
-  EXPECT_FALSE(open_handshake(issue_credentials(token_key, 5, 1000).session_key, request));
-  EXPECT_FALSE(parse_handshake_token(seal_datagram(client, Bytes(100))));
+  EXPECT_FALSE(open_handshake(issue_credentials(token_key, 5, 1000), request));
+  EXPECT_FALSE(open_handshake(credentials, seal_datagram(client, Bytes(100))));
 }
 
 TEST_F(Datagram, cookie_depends_on_every_argument) {

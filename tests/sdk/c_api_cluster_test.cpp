@@ -33,15 +33,16 @@ class VersionRelay {
 
   void relay_datagrams() {
     socket_.receive([&](const Address& source, MutableByteView datagram) {
-      std::optional<Bytes> plaintext = open_handshake(credentials_.session_key, datagram);
-      ASSERT_TRUE(plaintext) << "a stream has started";
-      HandshakePrefix prefix = *decode_message<HandshakePrefix>(*plaintext);
+      std::optional<OpenedHandshake> opened = open_handshake(credentials_, datagram);
+      ASSERT_TRUE(opened) << "a stream has started";
+      HandshakePrefix prefix = *decode_message<HandshakePrefix>(opened->plaintext);
       ++prefix.version;
-      std::ranges::copy(encode_message(prefix), plaintext->begin());
+      std::ranges::copy(encode_message(prefix), opened->plaintext.begin());
       reply_count += source == edge_ ? 1 : 0;
       client_ = source == edge_ ? client_ : source;
-      socket_.send_datagram(source == edge_ ? client_ : edge_,
-                            seal_handshake(parse_datagram_header(datagram)->type, credentials_, *plaintext, random_));
+      socket_.send_datagram(
+          source == edge_ ? client_ : edge_,
+          seal_handshake(parse_datagram_header(datagram)->type, credentials_, opened->plaintext, random_));
     });
     socket_.flush();
   }

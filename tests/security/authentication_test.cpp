@@ -16,7 +16,7 @@ TEST_F(Authentication, token_is_rejected_from_its_expiry_on) {
   EXPECT_EQ(encode_message(reply),
             encode_message(HandshakeReply{.status = {.unavailability = AttemptReason::token_expired}}));
   EXPECT_EQ(cluster.get_edge(0).get_statistics().rejected_datagram_count, 1);
-  expect_rejection(seal_request({brief.token, other_credentials.session_key}));
+  expect_rejection(seal_request({brief.token, other_credentials.session_key, brief.mask_key, brief.ticket}));
   expect_rejection(seal_request(brief, std::nullopt, handshake_plaintext_size - 1));
   EXPECT_EQ(count_edge_instances(), 0U);
 }
@@ -24,8 +24,10 @@ TEST_F(Authentication, token_is_rejected_from_its_expiry_on) {
 TEST_F(Authentication, forged_tokens_and_other_sessions_keys_are_rejected) {
   SessionCredentials extended = credentials;
   ++extended.token.expiry_unix_s;
+  extended.ticket = encrypt_token(ScriptedCluster::token_key, extended.token, extended.ticket.salt);
   expect_rejection(seal_request(extended));
-  expect_rejection(seal_request({other_credentials.token, credentials.session_key}));
+  expect_rejection(
+      seal_request({other_credentials.token, credentials.session_key, credentials.mask_key, other_credentials.ticket}));
   const std::int64_t expiry_unix_s = credentials.token.expiry_unix_s;
   expect_rejection(seal_request(issue_credentials({ScriptedCluster::token_key.id, {9}}, 1, expiry_unix_s)));
   expect_rejection(seal_request(issue_credentials({99, ScriptedCluster::token_key.secret}, 1, expiry_unix_s)));
@@ -58,7 +60,7 @@ TEST_F(Authentication, replayed_attach_starts_no_second_instance) {
 
 TEST_F(Authentication, replayed_forged_and_misdirected_packets_apply_no_input) {
   OpenStream stream = join_session(credentials);
-  std::ignore = join_session(other_credentials);
+  const Bytes other_datagram = join_session(other_credentials).seal_message(StreamRelease{});
   const Bytes payload{1};
   const Bytes datagram = stream.seal_message(InputBatch{0, {payload}});
 
@@ -66,7 +68,7 @@ TEST_F(Authentication, replayed_forged_and_misdirected_packets_apply_no_input) {
   forged.back() ^= 1U;
   expect_rejection(forged);
   Bytes misdirected = datagram;
-  misdirected[worker_index_offset + 1] = other_credentials.token.session_id.get_value();
+  std::ranges::copy(encode_message(parse_datagram_header(other_datagram).value()), misdirected.begin());
   expect_rejection(misdirected);
   cluster.run_for(100ms);
   EXPECT_EQ(cluster.get_logic().get_statistics().applied_input_count, 0U);
@@ -80,12 +82,13 @@ TEST_F(Authentication, replayed_forged_and_misdirected_packets_apply_no_input) {
 
 // A restarted application begins again at epoch 1 and packet number 0, while the edge still holds that epoch.
 TEST_F(Authentication, second_client_of_one_token_never_reuses_the_first_ones_nonces) {
-  std::set<std::tuple<std::size_t, StreamEpoch, std::uint64_t>> nonces;
+  // The routing id is a part of the random bytes from which a stream's keys derive.
+  std::set<std::pair<RoutingId, std::uint64_t>> nonces;
   cluster.intercept_packet = [&](const Packet& packet) {
     const auto header = packet.channel == Channel::uplink ? parse_datagram_header(packet.data) : std::nullopt;
     if (header && header->type == DatagramType::uplink) {
-      const auto packet_number = decode_message<std::uint64_t>(ByteView(packet.data).subspan(14));
-      EXPECT_TRUE(nonces.emplace(packet.destination_index, header->epoch, packet_number.value()).second);
+      const auto packet_number = decode_message<std::uint64_t>(ByteView(packet.data).subspan(10));
+      EXPECT_TRUE(nonces.emplace(header->routing_id, packet_number.value()).second);
     }
   };
   for (int start_count = 0; start_count < 2; ++start_count) {

@@ -54,11 +54,11 @@ class SecurityFixture : public testing::Test {
   /// Throws if the edge does not reply.
   HandshakeReply exchange_request(const SessionCredentials& sender, Bytes datagram,
                                   const Address& source = client_address, std::size_t edge_index = 0) {
-    std::optional<Bytes> plaintext;
+    std::optional<OpenedHandshake> opened;
     for (const Packet& packet : exchange_datagram(std::move(datagram), source, edge_index)) {
-      plaintext = plaintext ? plaintext : open_handshake(sender.session_key, packet.data);
+      opened = opened ? opened : open_handshake(sender, packet.data);
     }
-    return decode_message<HandshakeReply>(plaintext.value()).value();
+    return decode_message<HandshakeReply>(opened.value().plaintext).value();
   }
 
   /// Probes the edge for a cookie.

@@ -36,7 +36,7 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
   void send_segments(const Address& destination, ByteView data, std::size_t /*segment_size*/) override {
     if (parse_datagram_header(data)->type == DatagramType::handshake_request) {
       requests.emplace_back(sites[destination.port].id,
-                            *decode_message<HandshakeRequest>(*open_handshake(credentials.session_key, data)));
+                            *decode_message<HandshakeRequest>(open_handshake(credentials, data)->plaintext));
     }
   }
 

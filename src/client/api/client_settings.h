@@ -46,6 +46,9 @@ struct ClientSettings {
   Duration refresh_interval = tick_period;
   ClientTuning tuning;
   std::uint64_t first_packet_number = 0;
+  /// The low 32 bits of every RoutingId that this client receives, for a load generator whose clients share a socket.
+  /// It links the client's datagrams, so a device leaves it empty. See journal/unlinkable-datagrams.md.
+  std::optional<std::uint32_t> routing_tag;
 };
 
 }  // namespace twinrender

@@ -325,8 +325,12 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
     fail_attempt(now, AttemptReason::stale_request, selection_interval);
     return;
   }
-  const StreamIdentity identity{context_.settings.credentials.token.session_id, reply.epoch, admission.worker_index,
-                                admission.boot_id, admission.nonce};
+  const StreamIdentity identity{context_.settings.credentials.token.session_id,
+                                reply.epoch,
+                                admission.worker_index,
+                                admission.boot_id,
+                                admission.nonce,
+                                admission.attempt_id};
   attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender,
                                             attempt_->destination.site, identity, attempt_->destination.round_trip);
   attempt_->summary.admitted_after = now - attempt_->start_time;

@@ -22,6 +22,11 @@ bool ClientContext::handle_datagram(TimePoint now, Stream& stream, MutableByteVi
   return true;
 }
 
+RoutingId ClientContext::draw_routing_id() const {
+  const auto id = random.draw<RoutingId>();
+  return settings.routing_tag ? (id << 32U) | *settings.routing_tag : id;
+}
+
 void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservations& observations) {
   const StreamStatus& status = observations.status.value();
   std::optional<ReceivedFrame>& frame = observations.frame;

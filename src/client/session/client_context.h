@@ -33,6 +33,7 @@ struct ClientContext {
   /// Passes datagram to stream, and what the stream observes to the components. Returns false if datagram is malformed,
   /// forged or replayed.
   bool handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram);
+  [[nodiscard]] RoutingId draw_routing_id() const;
 
   ClientSettings settings;
   StreamCodec& codec;

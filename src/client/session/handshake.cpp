@@ -25,21 +25,22 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
   request.prefix = {.tag = destination.tag, .send_time = now.time_since_epoch()};
   Bytes plaintext = encode_message(request);
   plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
-  context.sender.send_datagram(
-      destination.site.address,
-      seal_handshake(DatagramType::handshake_request, context.settings.credentials, plaintext, context.random));
+  context.sender.send_datagram(destination.site.address,
+                               seal_handshake(DatagramType::handshake_request, context.settings.credentials, plaintext,
+                                              context.random, context.draw_routing_id()));
 }
 
-std::optional<OpenedReply> open_handshake_reply(const ClientContext& context, ByteView datagram) {
-  const std::optional<Bytes> plaintext = open_handshake(context.settings.credentials.session_key, datagram);
-  const auto prefix = plaintext ? decode_message<HandshakePrefix>(*plaintext) : std::nullopt;
+std::optional<OpenedReply> open_handshake_reply(ClientContext& context, ByteView datagram) {
+  const std::optional<OpenedHandshake> opened = open_handshake(context.settings.credentials, datagram);
+  const auto prefix = opened ? decode_message<HandshakePrefix>(opened->plaintext) : std::nullopt;
   if (!prefix) {
     return std::nullopt;
   }
+  context.settings.credentials = opened->credentials;
   if (prefix->version != client_protocol_version) {
     return OpenedReply{{*prefix, {.unavailability = AttemptReason::incompatible}}, OutageReason::wrong_protocol};
   }
-  std::optional<HandshakeReply> reply = decode_message<HandshakeReply>(*plaintext);
+  std::optional<HandshakeReply> reply = decode_message<HandshakeReply>(opened->plaintext);
   if (!reply) {
     return std::nullopt;
   }

@@ -14,7 +14,7 @@ struct OpenedReply {
   std::optional<OutageReason> mismatch;
 };
 
-/// Returns nothing if datagram is malformed or not authentic.
-[[nodiscard]] std::optional<OpenedReply> open_handshake_reply(const ClientContext& context, ByteView datagram);
+/// Returns nothing if datagram is malformed or not authentic. Otherwise later requests carry the reply's ticket.
+[[nodiscard]] std::optional<OpenedReply> open_handshake_reply(ClientContext& context, ByteView datagram);
 
 }  // namespace twinrender

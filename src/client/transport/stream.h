@@ -70,6 +70,7 @@ class Stream {
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
   [[nodiscard]] StreamEpoch get_stream_epoch() const { return stream_epoch_; }
+  [[nodiscard]] RoutingId get_routing_id() const { return routing_id_; }
   /// Returns 0 if the frame of tick has arrived, or a later one has been decoded.
   [[nodiscard]] std::uint8_t count_missing_shards(Tick tick) const { return frames_.count_missing_shards(tick); }
   /// Returns a message without requests.
@@ -121,6 +122,7 @@ class Stream {
   DownlinkMonitor downlink_;
   Tick newest_tick_ = 0;
   StreamEpoch stream_epoch_;
+  RoutingId routing_id_;
   std::uint32_t site_update_checksum_ = 0;
   std::optional<StreamEnd> end_;
   SiteDescriptor site_;

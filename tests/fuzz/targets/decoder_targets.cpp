@@ -43,6 +43,8 @@ bool run_decoders_input(ByteView input) {
   decode_messages<HandshakeRequest, HandshakeReply, UplinkMessage, DownlinkMessage, FeedRequest, FeedResponse>(input);
   std::ignore = decode_peer_message(input);
   std::ignore = open_handshake({}, input);
+  SeededRandom random(1);
+  std::ignore = open_handshake_request(std::array{TokenKey{}}, input, random);
   FrameBuffer buffer(3 * block_data_shard_count_max * shard_size_max);
   std::ignore = visit_records<FrameShard>(
       input, [&](const FrameShard& shard, ByteView /*encoding*/) { std::ignore = buffer.add_shard({}, shard); });

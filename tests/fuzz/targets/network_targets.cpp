@@ -102,7 +102,7 @@ class NetworkScript {
 
   void intercept_packet(Packet& packet) {
     const bool is_datagram = packet.channel <= Channel::downlink;
-    if (is_datagram && parse_datagram_header(packet.data).value().session_id != fuzzed_session_id) {
+    if (is_datagram && other_player_ && packet.client_address == other_player_->address) {
       return;
     }
     cipher_.observe_packet(packet);
@@ -126,7 +126,8 @@ class NetworkScript {
     if (action == Action::patch_envelope) {
       patch_bytes(packet.data, step_);
     } else if (action == Action::change_address) {
-      packet.client_address.port = step_.offset;
+      // No other player has this IP address.
+      packet.client_address = {.ip = {1}, .port = step_.offset};
     }
   }
 

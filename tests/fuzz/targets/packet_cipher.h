@@ -21,11 +21,17 @@ class PacketCipher {
     if (packet.channel != Channel::downlink || !is_handshake(packet)) {
       return;
     }
-    const auto reply = decode_message<HandshakeReply>(open_handshake(credentials_.session_key, packet.data).value());
+    const auto reply = decode_message<HandshakeReply>(open_packet(packet).value());
     if (const auto* admission = reply->attach ? std::get_if<Admission>(&reply->attach->decision) : nullptr) {
-      const StreamIdentity identity{credentials_.token.session_id, reply->attach->epoch, admission->worker_index,
-                                    admission->boot_id, admission->nonce};
-      streams_.try_emplace(identity.epoch, credentials_.session_key, identity);
+      const StreamIdentity identity{credentials_.token.session_id,
+                                    reply->attach->epoch,
+                                    admission->worker_index,
+                                    admission->boot_id,
+                                    admission->nonce,
+                                    admission->attempt_id};
+      for (const DatagramType type : {DatagramType::uplink, DatagramType::downlink}) {
+        streams_.try_emplace(identity.get_routing_id(type), credentials_.session_key, identity);
+      }
     }
   }
 
@@ -36,7 +42,8 @@ class PacketCipher {
   /// Returns nothing for a stream whose keys are unknown.
   [[nodiscard]] std::optional<Bytes> open_packet(Packet packet) {
     if (is_handshake(packet)) {
-      return open_handshake(credentials_.session_key, packet.data);
+      const std::optional<OpenedHandshake> opened = open_handshake(credentials_, packet.data);
+      return opened ? std::optional(opened->plaintext) : std::nullopt;
     }
     StreamCipher* cipher = find_cipher(packet, packet.channel == Channel::downlink);
     const std::optional<OpenedDatagram> opened = cipher != nullptr ? cipher->open(packet.data) : std::nullopt;
@@ -46,7 +53,7 @@ class PacketCipher {
   /// Replaces the plaintext of a packet that open_packet() has opened. It truncates what exceeds a datagram.
   void seal_packet(Packet& packet, ByteView plaintext) {
     if (is_handshake(packet)) {
-      constexpr std::size_t handshake_overhead_size = 62;
+      constexpr std::size_t handshake_overhead_size = 66;
       packet.data = seal_handshake(
           parse_datagram_header(packet.data)->type, credentials_,
           plaintext.first(std::min(plaintext.size(), datagram_size_max - handshake_overhead_size)), random_);
@@ -67,7 +74,7 @@ class PacketCipher {
   };
 
   StreamCipher* find_cipher(const Packet& packet, bool is_client) {
-    const auto stream = streams_.find(parse_datagram_header(packet.data)->epoch);
+    const auto stream = streams_.find(parse_datagram_header(packet.data)->routing_id);
     if (stream == streams_.end()) {
       return nullptr;
     }
@@ -76,7 +83,7 @@ class PacketCipher {
 
   SessionCredentials credentials_;
   RandomSource& random_;
-  std::map<StreamEpoch, Ciphers> streams_;
+  std::map<RoutingId, Ciphers> streams_;
 };
 
 }  // namespace twinrender

@@ -1,0 +1,70 @@
+// What a passive observer of a player's datagrams can link.
+#include "protocol/key_derivation.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+/// Records a join at s1, a handover to s2 and a recovery from its death.
+class Linkability : public testing::Test {
+ protected:
+  struct ObservedDatagram {
+    Duration time{};
+    std::size_t site_index = 0;
+    Bytes data;
+  };
+
+  void SetUp() override {
+    cluster.set_datagram_filter([this](const RadioDatagram& datagram) {
+      datagrams.push_back({cluster.get_time(), datagram.site_index, {datagram.data.begin(), datagram.data.end()}});
+      return true;
+    });
+    ASSERT_TRUE(cluster.run_until_served_by("p1", "s1"));
+    ASSERT_TRUE(cluster.run_until_served_by("p1", "s2"));
+    cluster.advance_time(2s);
+    cluster.get_site("s2").crash();
+    cluster.advance_time(2s);
+    ASSERT_EQ(cluster.get_attempts("p1").back().kind, AttemptKind::recovery);
+    ASSERT_EQ(cluster.get_attempts("p1").back().outcome, AttemptOutcome::completed);
+  }
+
+  SimulatedCluster cluster{create_handover_scenario(), get_tiny_game()};
+  std::vector<ObservedDatagram> datagrams;
+};
+
+TEST_F(Linkability, no_two_sites_see_the_same_8_bytes) {
+  // The type, the worker and the packet number are the same for all players, since each stream counts from 0.
+  constexpr std::size_t packet_number_end = stream_overhead_size - AesGcm::tag_size;
+  absl::flat_hash_map<std::uint64_t, std::size_t> site_indexes;
+  for (auto& [time, site_index, data] : datagrams) {
+    if (parse_datagram_header(data).value().type >= DatagramType::uplink) {
+      data.erase(data.begin() + packet_number_end - sizeof(std::uint64_t), data.begin() + packet_number_end);
+    }
+    for (std::size_t offset = worker_index_offset + 1; offset + sizeof(std::uint64_t) <= data.size(); ++offset) {
+      const std::uint64_t value = decode_message<std::uint64_t>(ByteView(data).subspan(offset)).value();
+      ASSERT_EQ(site_indexes.try_emplace(value, site_index).first->second, site_index)
+          << "type=" << int{data[0]} << " offset=" << offset;
+    }
+  }
+}
+
+TEST_F(Linkability, another_player_sees_no_ticket_again_once_a_reply_has_replaced_it) {
+  const SecretKey mask_key = issue_credentials(cluster.get_token_key(), 999, 1).mask_key;
+  std::map<Bytes, Duration> first_times;
+  for (const ObservedDatagram& datagram : datagrams) {
+    DatagramHeader header;
+    std::uint32_t key_id = 0;
+    AesGcm::Nonce nonce{};
+    std::array<std::uint8_t, sizeof(SessionTicket)> ticket{};
+    WireReader{datagram.data}(header, key_id, nonce, ticket);
+    if (header.type <= DatagramType::handshake_reply) {
+      apply_mask(derive_key(mask_key, "twinrender mask", nonce), ticket);
+      const Duration first_time = first_times.try_emplace({ticket.begin(), ticket.end()}, datagram.time).first->second;
+      EXPECT_LT(datagram.time - first_time, 100ms);
+    }
+  }
+  EXPECT_TRUE(first_times.contains(encode_message(cluster.get_player("p1").get_credentials().ticket)));
+}
+
+}  // namespace
+}  // namespace twinrender
