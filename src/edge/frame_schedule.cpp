@@ -5,7 +5,7 @@ namespace {
 
 /// An instance stops sending this many ticks after its last update, so that a client notices a broken uplink.
 constexpr TickCount unrequested_tick_count_max = 12;
-/// The client's downlink margin lets a frame that leaves this late still arrive in time.
+/// The downlink margin of a clean link lets a frame that leaves this late still arrive in time.
 constexpr Duration lateness_max = 12ms;
 /// When the path shortens or the client asks for more margin, the deadlines advance, but the refreshes do not.
 constexpr Duration advanced_lateness_max = 60ms;
@@ -53,6 +53,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     return;
   }
   const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
+  downlink_margin_ = update.downlink_margin_ms * 1ms;
   TimePoint deadline = now + budget;
   origin_seal_deadline_ = distant_past;
   if (seal_time) {
@@ -106,7 +107,8 @@ bool FrameSchedule::is_far_from_refresh(TimePoint now) const {
 
 void FrameSchedule::skip_late_ticks(TimePoint now, Duration poll_interval) {
   // The newest requested tick is rendered even if late: after a rise in path delay, every frame is late.
-  const TimePoint deadline_min = now - (now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
+  const TimePoint deadline_min =
+      now - std::max(downlink_margin_, now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
   while (next_tick_ != newest_request_tick_ && get_pending_frame().deadline < deadline_min &&
          !is_far_from_refresh(now)) {
     ++next_tick_;

@@ -9,8 +9,6 @@ namespace twinrender {
 namespace {
 
 constexpr Duration end_check_interval = 50ms;
-/// StreamStatus::are_paths_long requires this many instances, and a quarter of all.
-constexpr std::size_t long_path_count_min = 3;
 /// The source of a handover goes ahead of other due frames by this much. The gate needs consecutive frames, so a
 /// saturated worker could otherwise never shed a session. See journal/admission.md.
 constexpr Duration handover_priority = 50ms;
@@ -163,7 +161,7 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
   load_site_updates(now);
   if (now >= next_end_check_time_) {
     next_end_check_time_ = now + end_check_interval;
-    context_.are_paths_long = context_.long_path_count >= std::max(long_path_count_min, instances_.size() / 4);
+    context_.are_paths_long = long_paths_.update_state(now, context_.long_path_count, instances_.size());
     for (std::size_t index = instances_.size(); index-- > 0;) {
       if (instances_[index]->check_end(now)) {
         remove_instance(index);

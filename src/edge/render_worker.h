@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "edge/render_instance.h"
+#include "edge/stalls/long_path_detector.h"
 
 namespace twinrender {
 
@@ -43,6 +44,7 @@ class RenderWorker {
   TimePoint update_time_ = distant_past;
   /// When the next poll is expected, or never if no frame is pending.
   TimePoint next_poll_time_ = never;
+  LongPathDetector long_paths_;
   TimePoint next_end_check_time_ = distant_past;
 };
 

@@ -90,6 +90,8 @@ struct StreamUpdate {
   FrameRequest request;
   /// The frame must leave the edge at most this long after the earliest possible arrival of this update.
   Duration render_budget{};
+  /// A frame that leaves this much later than that misses its refresh.
+  std::uint8_t downlink_margin_ms = 0;
   /// However late the update arrives, the frame must leave the edge at most this long after the seal of its tick.
   std::uint8_t seal_budget_ms = std::numeric_limits<std::uint8_t>::max();
   std::uint8_t parity_count = 0;
@@ -113,10 +115,10 @@ struct StreamUpdate {
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
-          self.seal_budget_ms, self.parity_count, self.frame_rate, self.site_update_checksum, self.inputs,
-          self.stall_report, self.feedback, self.unacknowledged_tick_count_max, Compact(self.bitrate_kbit_per_s),
-          self.should_send_checksum, self.should_send_pairs, Compact(self.pacing_kbit_per_s), self.signature_percent,
-          self.is_path_long);
+          self.downlink_margin_ms, self.seal_budget_ms, self.parity_count, self.frame_rate, self.site_update_checksum,
+          self.inputs, self.stall_report, self.feedback, self.unacknowledged_tick_count_max,
+          Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
+          Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long);
   }
 };
 

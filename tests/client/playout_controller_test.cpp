@@ -27,7 +27,7 @@ class Playout : public testing::Test {
   RequestPlan record_gaps(std::initializer_list<int> lengths_ms) {
     for (const int length_ms : lengths_ms) {
       run_for(1s);
-      controller.record_gap(now, length_ms * 1ms, false);
+      controller.record_gap(now, {length_ms * 1ms});
     }
     return run_for({});
   }
@@ -70,10 +70,10 @@ TEST_F(Playout, a_long_path_gets_more_slack_and_more_again_near_a_handover) {
     conditions.round_trip = 8ms + excess;
     conditions.excess_round_trip = excess;
     conditions.is_near_handover = false;
-    EXPECT_EQ(get_slack(run_for(1s)), 49ms);
+    EXPECT_EQ(get_slack(run_for(1s)), 48ms);
     EXPECT_EQ(run_for({}).protection.parity_count, 0);
     conditions.is_near_handover = true;
-    EXPECT_GE(run_for({}).slack, 86ms);
+    EXPECT_GE(run_for({}).slack, 100ms);
   }
   conditions.round_trip = 8ms;
   conditions.excess_round_trip = {};
@@ -84,38 +84,44 @@ TEST_F(Playout, the_long_paths_of_other_sessions_add_slack_only_near_a_handover)
   conditions.are_paths_long = true;
   expect_clean_timing(run_for(1s));
   conditions.is_near_handover = true;
-  EXPECT_GE(run_for({}).slack, 86ms);
+  EXPECT_GE(run_for({}).slack, 100ms);
   conditions.has_source_failed = true;
   expect_clean_timing(run_for({}));
 }
 
-TEST_F(Playout, only_long_typical_gaps_exceed_the_limits_on_input_latency) {
-  conditions.input_delay = 30ms;
-  conditions.state_transit_time = 35ms;
-  conditions.expected_gap = 110ms;
-  conditions.typical_gap = 60ms;
-  const auto get_input_latency = [&](const RequestPlan& plan) {
-    return conditions.input_delay + conditions.presentation_delay + conditions.latch_time +
-           get_tick_duration(static_cast<std::int64_t>(plan.state_lag));
-  };
-  EXPECT_LE(get_input_latency(record_gaps({100, 100, 100, 30})), 122ms);
-  conditions.is_near_handover = true;
-  EXPECT_GT(run_for({}).slack, 52ms);
-  EXPECT_LE(get_input_latency(run_for({})), 144ms);
-  conditions.is_near_handover = false;
-  EXPECT_GT(record_gaps({100}).slack, 100ms);
-  record_gaps({30, 30, 30, 30});
-  EXPECT_LE(get_input_latency(run_for(1s)), 122ms);
+TEST_F(Playout, the_lead_leaves_an_unrequested_frame_within_the_limit_on_input_latency) {
+  conditions.are_paths_long = conditions.is_near_handover = true;
+  for (conditions.latch_time = 2ms; conditions.latch_time < 40ms; conditions.latch_time += 9ms) {
+    const RequestPlan plan = run_for(1s);
+    EXPECT_LT(plan.input_latency_max, 150ms);
+    EXPECT_EQ(plan.pose_lead + conditions.latch_time + tick_period, plan.input_latency_max);
+  }
 }
 
-TEST_F(Playout, recurring_pauses_of_an_edge_earn_slack_only_within_those_limits) {
-  conditions.input_delay = 30ms;
+TEST_F(Playout, only_long_typical_gaps_raise_the_limit_on_input_latency) {
+  conditions.expected_gap = 110ms;
+  conditions.typical_gap = 60ms;
+  EXPECT_LT(record_gaps({100, 100, 100, 30}).input_latency_max, 150ms);
+  EXPECT_EQ(record_gaps({100}).input_latency_max, 199ms);
+  EXPECT_LT(record_gaps({30, 30, 30, 30}).input_latency_max, 150ms);
+}
+
+TEST_F(Playout, near_a_handover_the_frame_of_an_input_keeps_the_slack_for_typical_gaps) {
+  conditions.expected_gap = conditions.typical_gap = 60ms;
+  EXPECT_EQ(run_for({}).state_lag_min, 0U);
+  conditions.is_near_handover = true;
+  EXPECT_EQ(run_for({}).state_lag_min, 3U);
+}
+
+TEST_F(Playout, recurring_pauses_of_an_edge_earn_slack_but_no_input_latency) {
   for (int count = 0; count < 10; ++count) {
     run_for(1s);
-    controller.record_gap(now, 100ms, false, true);
+    controller.record_gap(now, {.length = 100ms, .is_edge_pause = true});
   }
-  EXPECT_GT(run_for({}).slack, 55ms);
-  EXPECT_LT(run_for({}).slack, 70ms);
+  const RequestPlan plan = run_for({});
+  EXPECT_GT(plan.slack, 100ms);
+  EXPECT_LT(plan.input_latency_max, 150ms);
+  EXPECT_EQ(plan.state_lag_min, 0U);
 }
 
 TEST_F(Playout, a_slow_decoder_takes_none_of_the_slack) {
@@ -165,18 +171,12 @@ TEST_F(Playout, one_outlier_does_not_raise_the_lead) {
   EXPECT_LT(get_slack(record_gaps({40, 41, 130, 39, 40})), 43ms + tick_period);
 }
 
-TEST_F(Playout, spread_lengths_are_extrapolated_and_more_so_near_a_handover) {
-  const Duration slack = get_slack(record_gaps({36, 49, 37, 78, 39, 57, 36, 69, 41, 50}));
-  EXPECT_GT(slack, 80ms);
-  conditions.is_near_handover = true;
-  EXPECT_GT(get_slack(run_for({})), slack);
-}
-
 TEST_F(Playout, random_loss_bursts_are_assumed_to_have_a_tail_and_periodic_blackouts_are_not) {
+  conditions.link.has_frequent_bursts = true;
   const auto record_bursts = [&](std::initializer_list<int> intervals_ms) {
     for (const int interval_ms : intervals_ms) {
       run_for(interval_ms * 1ms);
-      controller.record_gap(now, 40ms, true);
+      controller.record_gap(now, {40ms});
     }
     return run_for({});
   };

@@ -72,6 +72,19 @@ TEST(FrameSchedule, a_delayed_update_does_not_postpone_the_deadline) {
   EXPECT_EQ(schedule.get_pending_frame().deadline, start_time + 14ms + tick_period);
 }
 
+TEST(FrameSchedule, skips_only_the_ticks_that_a_stall_has_delayed_beyond_the_downlink_margin) {
+  FrameSchedule schedule;
+  for (const int index : {0, 1, 2}) {
+    StreamUpdate update = create_update(500 + index);
+    update.downlink_margin_ms = 40;
+    schedule.add_update(start_time + get_tick_duration(index), update, poll_interval);
+  }
+  schedule.skip_late_ticks(start_time + 14ms + 39ms, poll_interval);
+  EXPECT_EQ(schedule.get_pending_frame().tick, 500U);
+  schedule.skip_late_ticks(start_time + 14ms + 41ms, poll_interval);
+  EXPECT_EQ(schedule.get_pending_frame().tick, 501U);
+}
+
 TEST(FrameSchedule, stops_rendering_without_updates_and_resumes_at_the_current_tick) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500), poll_interval);

@@ -7,7 +7,7 @@
 namespace twinrender {
 namespace {
 
-constexpr GapProfile gaps{{30, 50, 90}};
+constexpr GapProfile gaps{{30, 60, 90}};
 constexpr double boundary_east_m = 300;
 
 /// A player with 5 m of position noise, between sites that are 600 m apart.
@@ -64,6 +64,13 @@ TEST(StallPrior, expects_nothing_far_from_a_boundary_until_positions_cease) {
   EXPECT_EQ(player.move(0, 0, 40s, false), 90ms);
 }
 
+TEST(StallPrior, ignores_a_tail_far_beyond_the_bulk_of_a_boundarys_gaps) {
+  NoisyPlayer player(1);
+  player.prior.set_site_stalls("s1", {.boundary_gaps = {{54, 62, 130}}});
+  EXPECT_EQ(player.move(boundary_east_m, 0, 2s), 70ms);
+  EXPECT_EQ(player.prior.get_typical_gap(), 54ms);
+}
+
 TEST(StallPrior, expects_a_hotspot_only_around_it) {
   NoisyPlayer player(1);
   player.prior.set_hotspots({{CoarsePosition::from_degrees(player.projection.unproject({100, 0})), gaps}});
@@ -77,7 +84,7 @@ TEST(StallPrior, applies_the_gaps_of_the_named_sites_within_gap_max) {
   player.prior.set_site_stalls("s2", {.site_gaps = gaps});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1"), 0ms);
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1", "s2"), 90ms);
-  EXPECT_EQ(player.prior.get_expected_gap(player.now, 60ms, "s2"), 50ms);
+  EXPECT_EQ(player.prior.get_expected_gap(player.now, 70ms, "s2"), 60ms);
   player.prior.set_site_stalls("s2", {});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s2"), 0ms);
 }

@@ -17,7 +17,6 @@ struct PlayoutConditions {
   Duration excess_round_trip{};
   Duration presentation_delay{};
   Duration latch_time{};
-  Duration input_delay{};  ///< See InputDelayMeter.
   int stream_count = 1;
   /// True in and shortly before the window in which a freeze counts against a handover.
   bool is_near_handover = false;
@@ -40,27 +39,30 @@ struct RequestTiming {
   Duration pose_lead{};
   /// By how many ticks a frame's state precedes the frame.
   TickCount state_lag = 0;
-  /// How much later than at the earliest a frame may arrive, given both.
+  /// An input is displayed within this time of its creation, unless that needs less state lag than state_lag_min. See
+  /// InputDeadlines.
+  Duration input_latency_max{};
+  TickCount state_lag_min = 0;
+  /// How much later than at the earliest a frame may arrive, given pose_lead and state_lag.
   Duration slack{};
   /// How much earlier than necessary a frame leaves the edge, at the least.
   Duration downlink_margin{};
   /// A small frame that is less late than this is usually still in flight.
   Duration overdue_time{};
-  /// See GapForecast::is_unbounded.
+  /// True if the gaps come from random loss bursts, whose lengths have no upper bound.
   bool has_unbounded_gaps = false;
   bool is_path_long = false;
 };
 
 /// Chooses the lead and the state lag of every stream of a session.
 ///
-/// A frame's slack is its lead minus the round trip. A gap is a run of frames that each arrived more than the base
-/// slack late, and its length is the largest of those delays. Stalls, blackouts and repaired loss bursts are all
-/// measured that way, and the slack follows their forecast. See journal/playout.md.
+/// A frame's slack is its lead minus the round trip. Stalls, blackouts and repaired loss bursts are all measured as
+/// gaps, and the slack follows their forecast. See journal/playout.md.
 class PlayoutController {
  public:
   explicit PlayoutController(const ClientTuning& tuning) : tuning_(tuning) {}
 
-  void record_gap(TimePoint now, Duration length, bool has_loss_bursts, bool is_edge_pause = false);
+  void record_gap(TimePoint now, const Gap& gap);
   void record_decode_time(Duration decode_time);
 
   /// Lead is added at once and given back gradually, so call it at least once per tick.
@@ -68,11 +70,10 @@ class PlayoutController {
   [[nodiscard]] const RequestTiming& get_timing() const { return timing_; }
 
  private:
-  /// Returns the slack that bridges the gaps which the session or the sites have learned, or 0.
-  [[nodiscard]] Duration get_learned_slack(const PlayoutConditions& conditions, const GapForecast& forecast) const;
+  /// Returns the slack that even the frame of an input keeps.
+  [[nodiscard]] Duration get_slack_floor(const PlayoutConditions& conditions) const;
   /// Returns the slack if base_slack is too little, and otherwise 0.
-  [[nodiscard]] Duration choose_slack(const PlayoutConditions& conditions, const GapForecast& forecast,
-                                      bool is_path_long) const;
+  [[nodiscard]] Duration choose_slack(const PlayoutConditions& conditions, const GapForecast& forecast) const;
 
   const ClientTuning& tuning_;
   GapHistory gaps_;

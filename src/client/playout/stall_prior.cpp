@@ -55,10 +55,10 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
   Duration gap = 1ms * std::max<int>(has_clean_history ? 0 : get_site_stalls(site_id).radio_gap_ms,
                                      get_site_stalls(other_site_id).radio_gap_ms);
   const auto add_local_gaps = [&](const GapProfile& profile) {
-    gap = std::max(gap, profile.get_gap(gap_max));
-    // The stalls of loaded hosts lengthen the tail, but not the median.
-    typical_gap_ms_ =
-        std::max(typical_gap_ms_, std::min<int>(profile.quantiles_ms[1], profile.quantiles_ms[0] * 7 / 5));
+    // The stalls of loaded hosts lengthen the tail, so it counts only as far as the bulk of the gaps supports it.
+    const auto [median_ms, p90_ms, tail_ms] = profile.quantiles_ms;
+    gap = std::max(gap, std::min<Duration>(profile.get_gap(gap_max), (2 * p90_ms - median_ms) * 1ms));
+    typical_gap_ms_ = std::max<int>(typical_gap_ms_, median_ms);
   };
   for (const SiteStalls& stalls : {get_site_stalls(site_id), get_site_stalls(other_site_id)}) {
     gap = std::max(gap, stalls.site_gaps.get_gap(gap_max));

@@ -17,8 +17,7 @@ class StallPrior {
   /// two sites. It is 0 on a clean link. Either id may be empty.
   [[nodiscard]] Duration get_expected_gap(TimePoint now, Duration gap_max, std::string_view site_id,
                                           std::string_view other_site_id = {});
-  /// Returns about the p90 of the gaps at the boundary or the hotspots that the last get_expected_gap() has found, or
-  /// 0.
+  /// Returns the median gap at the boundary or the hotspots that the last get_expected_gap() has found, or 0.
   [[nodiscard]] Duration get_typical_gap() const { return typical_gap_ms_ * 1ms; }
 
   /// Call it at the end of a gap on the displayed stream. gap is how much later than usual its latest frame arrived.

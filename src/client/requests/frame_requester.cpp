@@ -61,18 +61,18 @@ void FrameRequester::record_gaps(TimePoint now) {
     return;
   }
   while (const std::optional<Gap> gap = gap_meter_.measure_gap(now, context_, *source, requests_)) {
-    context_.playout.record_gap(now, gap->length, context_.link.get_estimate().has_loss_bursts, gap->is_edge_pause);
+    context_.playout.record_gap(now, *gap);
     if (!gap->is_edge_pause) {
       context_.stalls.record_gap(now, gap->length);
     }
   }
+  context_.input_deadlines.record_stall(now, gap_meter_.get_stall_start_time());
 }
 
 PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
   const int stream_count = attempts_.get_source() != nullptr && attempts_.get_twin() != nullptr ? 2 : 1;
   PlayoutConditions conditions{.presentation_delay = context_.timeline.get_delay(),
                                .latch_time = context_.timeline.get_latch_time(),
-                               .input_delay = context_.input_delay.get_mean_delay(),
                                .stream_count = stream_count,
                                .is_near_handover = attempts_.is_near_handover(),
                                .is_near_boundary = context_.settings.tuning.handover_extra_lead > Duration{} &&
@@ -106,11 +106,16 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
   return conditions;
 }
 
-FrameRequest FrameRequester::create_request(TimePoint now, TickCount state_lag) {
+FrameRequest FrameRequester::create_request(TimePoint now, const RequestTiming& timing) {
+  const PresentationTimeline& timeline = context_.timeline;
   const Tick tick = context_.requested_tick;
+  const TimePoint display_time = timeline.get_arrival_deadline(tick) + timeline.get_latch_time();
+  const Tick input_tick =
+      context_.input_deadlines.update_required_tick(display_time + tick_period - timing.input_latency_max, timeline);
+  const Tick state_tick = std::clamp(input_tick, subtract_saturated(tick, timing.state_lag),
+                                     subtract_saturated(tick, timing.state_lag_min));
   // The state tick never decreases, so the lag rises by at most 1 per tick.
-  requested_state_tick_ = std::clamp(requested_state_tick_, subtract_saturated(tick, state_lag), tick);
-  const TimePoint display_time = context_.timeline.get_arrival_deadline(tick) + context_.timeline.get_latch_time();
+  requested_state_tick_ = std::clamp(requested_state_tick_, state_tick, tick);
   return {tick, static_cast<std::uint8_t>(tick - requested_state_tick_), poses_.assign_pose(now, tick, display_time)};
 }
 
@@ -124,7 +129,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     ++pause_count_;
   }
   update.timeline_id = timeline_id_ + pause_count_;
-  update.request = create_request(now, timing.state_lag);
+  update.request = create_request(now, timing);
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   const ByteBudget& budget = context_.rate.get_budget();
   update.frame_rate = budget.frame_rate;
@@ -140,6 +145,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   update.is_path_long = timing.is_path_long;
   update.should_send_pairs = context_.link.get_estimate().needs_pairs;
   update.seal_budget_ms = to_saturated_ms(context_.timeline.get_delay() - timing.downlink_margin / 2);
+  update.downlink_margin_ms = to_saturated_ms(timing.downlink_margin);
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
   if (is_rendered) {
     requests_.add_request(
@@ -179,7 +185,11 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   }
 }
 
-TimePoint FrameRequester::send_inputs(TimePoint now) {
+TimePoint FrameRequester::send_input(TimePoint now, InputSequence sequence) {
+  if (const Stream* source = attempts_.get_source()) {
+    context_.input_deadlines.record_input(
+        now, sequence, get_state_transit_time(source->get_status().feed_delay, source->get_round_trip()));
+  }
   // Further inputs of the same tick wait for its update, which bounds the packet rate.
   if (std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
     send_input_batch();

@@ -16,15 +16,15 @@ class FrameRequester {
   [[nodiscard]] PoseTracker& get_poses() { return poses_; }
   /// Sends what is due, and returns the time of the next call. Requires a stream.
   TimePoint send_requests(TimePoint now);
-  /// Sends the pending inputs ahead of the next update. Returns when send_requests() has to repeat them, or never.
-  TimePoint send_inputs(TimePoint now);
+  /// Sends a new input ahead of the next update. Returns when send_requests() has to repeat it, or never.
+  TimePoint send_input(TimePoint now, InputSequence sequence);
 
  private:
   void record_gaps(TimePoint now);
   /// Updates the link's estimate and the byte budget.
   [[nodiscard]] PlayoutConditions update_conditions(TimePoint now);
   /// Returns the request for ClientContext::requested_tick.
-  [[nodiscard]] FrameRequest create_request(TimePoint now, TickCount state_lag);
+  [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestTiming& timing);
   void send_updates(TimePoint now, const RequestTiming& timing);
   /// Sends a new input again, well before its acknowledgement can be missed. Returns the time of the next repetition.
   TimePoint repeat_inputs(TimePoint now);

@@ -9,11 +9,6 @@ namespace twinrender {
 [[nodiscard]] TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Stream& stream,
                                              const SentRequest& sent);
 
-struct Gap {
-  Duration length{};
-  bool is_edge_pause = false;
-};
-
 /// Measures the gaps of the displayed stream, as PlayoutController defines them. A frame's delay counts from its
 /// earliest arrival, so the lead does not affect it. A period in which the edge is late counts as one pause, so
 /// recurring pauses earn lead and an overload does not.
@@ -22,6 +17,8 @@ class GapMeter {
   /// Evaluates the requested ticks in order, as far as their outcome is known. Returns a gap that has ended, if any.
   [[nodiscard]] std::optional<Gap> measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
                                                const RequestLog& requests);
+  /// Returns when the request before the oldest overdue one was sent, or never. Call it after measure_gap().
+  [[nodiscard]] TimePoint get_stall_start_time() const { return stall_start_time_; }
   /// Discards the outstanding requests and the current gap.
   void skip_through(Tick tick) {
     measured_tick_ = tick;
@@ -37,6 +34,7 @@ class GapMeter {
 
   StreamEpoch stream_epoch_ = 0;
   Tick measured_tick_ = 0;
+  TimePoint stall_start_time_ = never;
   Gap gap_;
   bool has_counted_pause_ = false;  ///< Since the edge became late.
 };

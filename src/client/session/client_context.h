@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/api/client_settings.h"
-#include "client/playout/input_delay_meter.h"
+#include "client/playout/input_deadlines.h"
 #include "client/playout/playout_controller.h"
 #include "client/playout/presentation_timeline.h"
 #include "client/playout/stall_prior.h"
@@ -46,7 +46,7 @@ struct ClientContext {
   UplinkController uplink;
   PlayoutController playout;
   InputQueue inputs;
-  InputDelayMeter input_delay;
+  InputDeadlines input_deadlines;
   SessionTracker session;
   EventQueue events;
   SiteSelector selector;
