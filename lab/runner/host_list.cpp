@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <numeric>
 #include <random>
 
 #include "history/csv_fields.h"
@@ -54,6 +55,13 @@ std::size_t get_host_index(const std::vector<Host>& hosts, const std::string& na
     throw InputError(fmt::format("{}: no host has the name \"{}\"", path.string(), name));
   }
   return host - hosts.begin();
+}
+
+std::vector<std::size_t> select_hosts(std::span<const Host> hosts, HostRole role) {
+  std::vector<std::size_t> indexes(hosts.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::erase_if(indexes, [&](std::size_t index) { return hosts[index].role != role; });
+  return indexes;
 }
 
 Host create_loopback_host() {

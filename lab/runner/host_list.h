@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct Host {
 /// Throws InputError, which names path, if no host has that name.
 [[nodiscard]] std::size_t get_host_index(const std::vector<Host>& hosts, const std::string& name,
                                          const std::filesystem::path& path);
+[[nodiscard]] std::vector<std::size_t> select_hosts(std::span<const Host> hosts, HostRole role);
 
 /// Returns a district host with a random 127.x.y.z address, so that runs on one machine can use the same ports.
 [[nodiscard]] Host create_loopback_host();

@@ -16,14 +16,11 @@ struct Placement {
   std::map<std::size_t, std::size_t> overlap_fault_hosts;
 };
 
-/// Balances the expected CPU load and network traffic over the whole run, in proportion to the hosts' weights. The
-/// result depends on the arguments only, so that every host computes the same. hosts includes a district host.
-/// See journal/full-city.md.
+/// The result depends on the arguments only, so that every host computes the same. hosts includes a district host.
 [[nodiscard]] Placement compute_placement(const Scenario& scenario, std::span<const Host> hosts);
 
 /// Returns the indexes of the elements of assigned_hosts that equal host_index.
 [[nodiscard]] std::vector<std::size_t> select_share(std::span<const std::size_t> assigned_hosts,
                                                     std::size_t host_index);
-[[nodiscard]] std::vector<std::size_t> select_hosts(std::span<const Host> hosts, HostRole role);
 
 }  // namespace twinrender

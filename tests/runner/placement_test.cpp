@@ -63,6 +63,18 @@ TEST(Placement, balances_cpu_and_traffic_while_trams_cross_sites_with_several_se
   }
 }
 
+TEST(Placement, keeps_a_tram_on_one_host_and_spreads_a_large_site_over_several) {
+  Scenario scenario = create_row_of_sites({20, 0, 20, 0, 80});
+  for (const std::size_t index : {1, 3, 5, 6, 7}) {
+    scenario.sites[index].position = scenario.sites[index - 1].position;
+  }
+  scenario.players.insert(scenario.players.end(), 40, {"rider", {{0, {0, 0}}, {80, {2000, 0}}}});
+  const Placement placement = compute_placement(scenario, std::vector<Host>(4, {"host", "host"}));
+  EXPECT_EQ(placement.site_hosts[0], placement.site_hosts[1]);
+  EXPECT_EQ(std::set(placement.site_hosts.begin() + 4, placement.site_hosts.end()).size(), 2);
+  EXPECT_EQ(std::set(placement.player_hosts.end() - 40, placement.player_hosts.end()).size(), 1);
+}
+
 TEST(ServerForecast, names_the_first_candidate_of_a_client) {
   Scenario scenario = create_row_of_sites({20});
   for (ScenarioSite& server : scenario.sites) {

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "runner/host_list.h"
+#include "runner/server_forecast.h"
+
+namespace twinrender {
+
+/// The host index of each server and of each player.
+struct HostAssignment {
+  std::vector<std::size_t> server_hosts;
+  std::vector<std::size_t> player_hosts;
+};
+
+/// Balances the expected cost of sessions, players and packets between hosts over the whole run, in proportion to the
+/// hosts' weights. See journal/full-city.md.
+[[nodiscard]] HostAssignment balance_load(const Scenario& scenario, const ServerForecast& forecast,
+                                          std::span<const Host> hosts);
+
+}  // namespace twinrender
