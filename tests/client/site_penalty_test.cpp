@@ -32,7 +32,7 @@ TEST(AttemptLimiter, limits_attempts_only_for_one_window_after_a_failure) {
   limiter.record_failure(start_time);
   EXPECT_FALSE(limiter.is_attempt_allowed(start_time, false));
   EXPECT_TRUE(limiter.is_attempt_allowed(start_time, true));
-  EXPECT_TRUE(limiter.is_attempt_allowed(start_time + AttemptLimiter::window, false));
+  EXPECT_TRUE(limiter.is_attempt_allowed(start_time + damping_window, false));
 }
 
 }  // namespace

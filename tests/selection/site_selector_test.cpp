@@ -80,15 +80,6 @@ TEST_F(SiteSelectorTest, ranks_by_distance_once_it_has_a_position) {
   EXPECT_EQ(get_ranking(100), "bdca");
 }
 
-TEST_F(SiteSelectorTest, unexplained_delay_lowers_the_rank_within_a_bound) {
-  join("a", {400, 90});
-  selector.record_round_trip("d", 8ms);
-  selector.record_round_trip("b", 10ms);
-  EXPECT_EQ(get_ranking(2), "bd");
-  selector.record_round_trip("b", 500ms);
-  EXPECT_EQ(get_ranking(2), "db");
-}
-
 TEST_F(SiteSelectorTest, ignores_a_site_that_is_closer_by_less_than_the_margin) {
   join("a", {210, 0});
   EXPECT_THAT(stay_at({210, 0}, 60s), IsEmpty());

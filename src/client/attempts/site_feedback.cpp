@@ -3,9 +3,6 @@
 namespace twinrender {
 namespace {
 
-/// A lagging feed keeps up once its players have left and lags again when they return, so they stay away for long.
-constexpr Duration lagging_feed_penalty = AttemptLimiter::window;
-
 /// A slow logic tier delays all feeds alike, so a feed lags only beside one that is not slow.
 bool is_lagging(const Stream& stream, const Stream& other) {
   return stream.has_slow_feed() && !other.has_slow_feed();
@@ -28,8 +25,8 @@ void record_failed_attempt(TimePoint now, SiteSelector& selector, const Attempt&
     // A lossy path says nothing about other sites, so it does not count toward the limit on attempts.
     selector.add_penalty(now, site_id, lossy_path_penalty);
   } else {
-    selector.record_failure(
-        now, site_id, attempt.twin && is_lagging(*attempt.twin, *source) ? lagging_feed_penalty : failure_penalty);
+    selector.record_failure(now, site_id,
+                            attempt.twin && is_lagging(*attempt.twin, *source) ? damping_window : failure_penalty);
   }
 }
 
@@ -40,7 +37,8 @@ void record_completed_attempt(TimePoint now, SiteSelector& selector, const Strea
     return;
   }
   if (source_health == SourceHealth::lagging || is_lagging(*source, twin)) {
-    selector.add_penalty(now, source->get_site().id, lagging_feed_penalty);
+    // A lagging feed keeps up once its players have left and lags again when they return, so they stay away for long.
+    selector.add_penalty(now, source->get_site().id, damping_window);
     selector.get_limiter().record_failure(now);
   } else if (source_health == SourceHealth::silent) {
     selector.add_penalty(now, source->get_site().id, failure_penalty);

@@ -6,10 +6,12 @@
 
 namespace twinrender {
 
-/// For one window after a failure, allows a player attempt_count_max attempts per window.
+/// The period over which a player's handovers are limited.
+inline constexpr Duration damping_window = 30s;
+
+/// For one damping_window after a failure, allows a player attempt_count_max attempts per window.
 class AttemptLimiter {
  public:
-  static constexpr Duration window = 30s;
   static constexpr std::size_t attempt_count_max = 3;
 
   AttemptLimiter() {
@@ -24,7 +26,7 @@ class AttemptLimiter {
   /// With must_leave, only failures count.
   [[nodiscard]] bool is_attempt_allowed(TimePoint now, bool must_leave) const {
     const RecentTimes& counted_times = must_leave ? failure_times_ : attempt_times_;
-    return now - failure_times_.back() >= window || now - counted_times.front() >= window;
+    return now - failure_times_.back() >= damping_window || now - counted_times.front() >= damping_window;
   }
 
  private:

@@ -40,7 +40,6 @@ const Candidate* DestinationProbe::choose_destination(TimePoint now, SiteSelecto
   if (!available.empty()) {
     const Candidate& destination = choose_server(available, session_id_, AttemptKind::handover);
     if (get_lateness_penalty_m(destination.status->lateness_ms, expected_lateness_ms_) == 0) {
-      selector.record_round_trip(destination.site.id, destination.round_trip);
       return &destination;
     }
     selector.record_lateness(now, destination.site.id, destination.status->lateness_ms);

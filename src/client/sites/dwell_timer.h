@@ -1,10 +1,11 @@
 #pragma once
 
+#include "client/sites/attempt_limiter.h"
 #include "client/sites/position_filter.h"
 
 namespace twinrender {
 
-/// Holds a player on its new site for 30 s, unless it has moved farther than the position noise can explain.
+/// Holds a player on its new site for damping_window, unless it has moved farther than the position noise can explain.
 /// With precise positions it therefore holds almost nobody.
 class DwellTimer {
  public:
@@ -30,15 +31,13 @@ class DwellTimer {
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
 
   [[nodiscard]] bool is_holding(TimePoint now, const PositionFilter& filter) const {
-    const bool is_riding = now - travel_time_ < dwell_time && filter.get_speed() > riding_speed_min;
-    return now - start_time_ < dwell_time && !is_riding &&
+    const bool is_riding = now - travel_time_ < damping_window && filter.get_speed() > 0;
+    return now - start_time_ < damping_window && !is_riding &&
            get_distance_m(filter.get_position(), start_position_) < get_radius_m(filter);
   }
 
  private:
-  static constexpr Duration dwell_time = 30s;
   static constexpr double radius_deviation_count = 7;
-  static constexpr double riding_speed_min = 0.5;  ///< In m/s.
 
   static double get_radius_m(const PositionFilter& filter) { return radius_deviation_count * filter.get_noise_m(); }
 

@@ -5,16 +5,9 @@
 namespace twinrender {
 namespace {
 
-constexpr double speed_max_m_per_s = 50;
-/// A track may have been this far off, as between tall buildings.
-constexpr double track_error_max_m = 300;
-constexpr int jump_sample_count = 3;
-/// Just below the span of jump_sample_count samples at 2 Hz.
-constexpr Duration plausible_jump_time = 900ms;
-/// A jump that no vehicle can make means that the track or the outliers are wrong. They must then last a share of the
-/// track's age, up to this.
+/// A jump that no vehicle can make means that the track or the outliers are wrong. They must then last as long as the
+/// track has, up to this.
 constexpr Duration implausible_jump_time_max = 8s;
-constexpr int track_age_divisor = 4;
 /// A receiver repeats a cached fix, but also that of a player who stands still.
 constexpr Duration repeated_jump_time = 15s;
 
@@ -62,9 +55,9 @@ bool JumpDetector::is_confirmed(const OutlierRun& run) const {
     return duration >= repeated_jump_time;
   }
   const Duration track_age = last_measurement_.time - track_start_time_.value_or(last_measurement_.time);
-  return run.sample_count >= jump_sample_count && duration >= plausible_jump_time &&
-         (is_reachable(last_measurement_, run.first, track_error_max_m) ||
-          duration >= std::min(track_age / track_age_divisor, implausible_jump_time_max));
+  return run.sample_count >= jump_sample_count && duration >= (jump_sample_count - 1) * fix_interval_min &&
+         (is_reachable(last_measurement_, run.first, position_error_max_m) ||
+          duration >= std::min(track_age, implausible_jump_time_max));
 }
 
 void JumpDetector::convert_positions(const PositionConversion& convert) {

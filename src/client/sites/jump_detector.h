@@ -8,6 +8,14 @@
 
 namespace twinrender {
 
+inline constexpr double speed_max_m_per_s = 50;
+/// A working receiver may be this far off, as between tall buildings.
+inline constexpr double position_error_max_m = 300;
+/// Samples within a shorter interval confirm nothing, since an application may pass its latest fix on every refresh.
+inline constexpr Duration fix_interval_min = 400ms;
+/// This many samples confirm an unexpected position.
+inline constexpr int jump_sample_count = 3;
+
 struct PositionSample {
   TimePoint time;
   PlanePosition position;

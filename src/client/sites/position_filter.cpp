@@ -10,34 +10,17 @@ constexpr double pedestrian_acceleration_density = 0.03;
 constexpr double vehicle_acceleration_density = 4;
 /// How often a player changes from one model to the other.
 constexpr double model_change_rate_per_s = 0.01;
-/// Standard deviations per axis of the velocity before any is measured, in m/s.
-constexpr double pedestrian_initial_speed = 1;
-constexpr double vehicle_initial_speed = 12;
-constexpr double initial_vehicle_probability = 0.3;
+/// A sample is an outlier beyond this many standard deviations.
+constexpr double outlier_deviation_count = 5;
 
-/// A sample is an outlier beyond outlier_deviation_count standard deviations plus outlier_slack_m.
-constexpr double outlier_deviation_count = 4;
-constexpr double outlier_slack_m = 25;
-/// The outlier limit grows for this many sample intervals of a gap. The first sample after a gap is often wrong.
-constexpr int gap_interval_count = 3;
-constexpr Duration gap_time_min = 2s;
-
-/// An application may pass its receiver's latest fix on every refresh.
-constexpr Duration repetition_interval_min = 400ms;
 /// A receiver whose fixes vary delivers the next one within this time, unless it has lost its signal or stands still.
 constexpr Duration fix_interval_max = 2s;
 
 constexpr double noise_window_sample_count = 24;
-/// Limits one residual, as a multiple of the variance, so that an outlier hardly raises the estimate.
-constexpr double noise_residual_ratio_max = 6;
-constexpr double noise_variance_min = 1;
-/// A larger residual is no noise.
-constexpr double noise_residual_variance_max = 400 * 400;
-
-/// Predictions use only the share of the squared speed that exceeds this many variances of the velocity, because an
-/// extrapolated estimation error moves players who stand still.
-constexpr double velocity_variance_count = 6;
-constexpr Duration extrapolation_max = 6s;
+/// A receiver's smoothing hides a part of its error from the estimate.
+constexpr double noise_variance_min = 4 * 4;
+/// A square that exceeds this many variances is not explained by them.
+constexpr double significant_variance_count = 6;
 
 }  // namespace
 
@@ -77,7 +60,7 @@ void PositionFilter::add_sample(TimePoint now, PlanePosition position) {
   }
   const bool is_repeated = position == previous.position || position == recent_samples_[0].position;
   const bool is_sample_outlier = is_outlier(sample);
-  const double tolerance_m = outlier_deviation_count * std::sqrt(2 * noise_variance_) + outlier_slack_m;
+  const double tolerance_m = outlier_deviation_count * std::sqrt(2 * noise_variance_);
   // Repeated samples would drive the estimate to 0, and the receiver's next real ones would all be outliers.
   if (sample_count_ >= recent_samples_.size() && !is_repeated && previous.position != recent_samples_[0].position) {
     estimate_noise(sample);
@@ -90,7 +73,7 @@ void PositionFilter::add_sample(TimePoint now, PlanePosition position) {
     has_jumped_ = true;
   }
   change_time_ = position == previous.position ? change_time_ : now;
-  sample_interval_ = std::min(now - previous.time, 2 * std::max(sample_interval_, repetition_interval_min));
+  sample_interval_ = std::min(now - previous.time, 2 * std::max(sample_interval_, fix_interval_min));
   recent_samples_ = {previous, sample};
   ++sample_count_;
 }
@@ -104,17 +87,18 @@ void PositionFilter::convert_positions(const PositionConversion& convert) {
 }
 
 Duration PositionFilter::get_gap_time() const {
-  return std::max(gap_interval_count * sample_interval_, gap_time_min);
+  return sample_interval_ + fix_interval_max;
 }
 
 bool PositionFilter::is_redundant(const Sample& sample) const {
   return sample.position == recent_samples_[1].position &&
-         (sample.time - recent_samples_[1].time < repetition_interval_min ||
+         (sample.time - recent_samples_[1].time < fix_interval_min ||
           (jump_detector_.has_varying_samples() && sample.time - change_time_ < fix_interval_max));
 }
 
 PlanePosition PositionFilter::predict_position(TimePoint time) const {
-  return estimate_.position + significant_velocity_ * to_seconds(std::min(time - estimate_time_, extrapolation_max));
+  return estimate_.position +
+         significant_velocity_ * to_seconds(std::min(time - estimate_time_, get_gap_time() + prediction_horizon));
 }
 
 PositionFilter::Motion PositionFilter::mix_models(double vehicle_weight) const {
@@ -133,11 +117,12 @@ PositionFilter::Motion PositionFilter::mix_models(double vehicle_weight) const {
 }
 
 bool PositionFilter::is_outlier(const Sample& sample) const {
+  // The limit stops growing in a gap, since the first sample after one is often wrong.
   Motion expected = vehicle_;
   expected.predict_state(to_seconds(std::min(sample.time - estimate_time_, get_gap_time())),
                          vehicle_acceleration_density);
   return get_distance_m(sample.position, expected.position) >
-         outlier_deviation_count * std::sqrt(expected.position_variance + noise_variance_) + outlier_slack_m;
+         outlier_deviation_count * std::sqrt(expected.position_variance + noise_variance_);
 }
 
 /// Uses the middle sample's distance from the line through its neighbors, which does not depend on the velocity.
@@ -147,11 +132,12 @@ void PositionFilter::estimate_noise(const Sample& sample) {
   const PlanePosition residual = middle.position - first.position - (sample.position - first.position) * fraction;
   const double variance =
       get_squared_length(residual) / (2 * (1 + fraction * fraction + (1 - fraction) * (1 - fraction)));
-  if (variance > noise_residual_variance_max) {
+  if (variance > position_error_max_m * position_error_max_m) {
     return;
   }
   const double weight = 1 / std::min(static_cast<double>(sample_count_), noise_window_sample_count);
-  noise_variance_ += weight * (std::min(variance, noise_residual_ratio_max * noise_variance_) - noise_variance_);
+  // The limit keeps an outlier from raising the estimate much.
+  noise_variance_ += weight * (std::min(variance, significant_variance_count * noise_variance_) - noise_variance_);
   noise_variance_ = std::max(noise_variance_, noise_variance_min);
 }
 
@@ -173,9 +159,11 @@ void PositionFilter::update_models(const Sample& sample) {
 }
 
 void PositionFilter::restart_models(const Sample& sample) {
-  pedestrian_ = {sample.position, {}, noise_variance_, 0, pedestrian_initial_speed * pedestrian_initial_speed};
-  vehicle_ = {sample.position, {}, noise_variance_, 0, vehicle_initial_speed * vehicle_initial_speed};
-  vehicle_probability_ = initial_vehicle_probability;
+  pedestrian_ = vehicle_ = {.position = sample.position, .position_variance = noise_variance_};
+  // No possible speed is an outlier.
+  vehicle_.velocity_variance = std::pow(speed_max_m_per_s / outlier_deviation_count, 2);
+  // The stationary probability, since model_change_rate_per_s applies in both directions.
+  vehicle_probability_ = 0.5;
   update_estimate(sample.time);
 }
 
@@ -183,7 +171,8 @@ void PositionFilter::update_estimate(TimePoint time) {
   estimate_ = mix_models(vehicle_probability_);
   estimate_time_ = time;
   const double squared_speed = get_squared_length(estimate_.velocity);
-  const double squared_error = velocity_variance_count * estimate_.velocity_variance;
+  // An extrapolated estimation error would move players who stand still.
+  const double squared_error = significant_variance_count * estimate_.velocity_variance;
   significant_velocity_ = estimate_.velocity * (1 - squared_error / std::max(squared_speed, squared_error));
 }
 

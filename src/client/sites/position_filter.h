@@ -6,6 +6,9 @@
 
 namespace twinrender {
 
+/// The longest time ahead for which the velocity predicts a position.
+inline constexpr Duration prediction_horizon = 2500ms;
+
 /// Estimates position and velocity from samples with unknown noise, outliers, repetitions and gaps.
 ///
 /// It is an interacting multiple model (IMM) filter of two constant-velocity Kalman filters: a pedestrian's, which

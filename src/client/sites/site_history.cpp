@@ -27,15 +27,10 @@ const ServerRecord* SiteHistory::find_record(const std::string& server_id) const
 
 SiteSummary SiteHistory::summarize_site(TimePoint now, GeoPosition site_position) const {
   SiteSummary summary;
-  Duration delay_min = Duration::max();
-  Duration site_delay_min = Duration::max();
   for (const ServerRecord& record : records_) {
-    const Duration delay = record.unexplained_delay.value_or(Duration::max());
-    delay_min = std::min(delay_min, delay);
     if (record.site_position != site_position) {
       continue;
     }
-    site_delay_min = std::min(site_delay_min, delay);
     summary.departure_time = std::max(summary.departure_time, record.departure_time);
     summary.retry_time = std::max(summary.retry_time, record.get_retry_time());
     summary.unavailable_server_count += now < record.get_retry_time() ? 1 : 0;
@@ -43,7 +38,6 @@ SiteSummary SiteHistory::summarize_site(TimePoint now, GeoPosition site_position
       summary.lateness_ms = std::max(summary.lateness_ms, record.lateness_ms);
     }
   }
-  summary.excess_delay = site_delay_min == Duration::max() ? Duration{} : site_delay_min - delay_min;
   return summary;
 }
 

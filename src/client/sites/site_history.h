@@ -22,8 +22,6 @@ struct ServerRecord {
   /// Its SiteStatus::lateness_ms when it was the best server of its site, and when that expires.
   std::uint16_t lateness_ms = 0;
   TimePoint lateness_end_time = distant_past;
-  /// The probed round trip, less the share that distance explains.
-  std::optional<Duration> unexplained_delay;
 
   /// Returns the time from which the server may be the destination of a handover.
   [[nodiscard]] TimePoint get_retry_time() const { return std::max(penalty_end_time, refusal_end_time); }
@@ -36,8 +34,6 @@ struct SiteSummary {
   TimePoint retry_time = distant_past;
   std::size_t unavailable_server_count = 0;
   std::uint16_t lateness_ms = 0;  ///< Of its best server, or 0 if unknown.
-  /// How far the site's lowest unexplained delay exceeds the lowest of any site, which is the radio's own.
-  Duration excess_delay{};
 };
 
 /// Holds the records of the servers that a player has recently probed or used.

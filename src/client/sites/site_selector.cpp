@@ -16,28 +16,14 @@ namespace {
 constexpr double margin_base_m = 28;
 constexpr double margin_noise_ratio = 0.5;
 constexpr Duration switch_lead = 1200ms;
-constexpr Duration prediction_horizon = 2500ms;
 
 /// A player does not go back to a site sooner than this after leaving it.
 constexpr Duration return_delay = 10s;
 
-/// The round trip that distance explains.
-constexpr Duration round_trip_per_m = 6us;
-constexpr Duration excess_delay_tolerance = 5ms;
-/// Keeps a slow site ahead of one that is far enough behind to make the next handover overdue.
-constexpr double delay_penalty_max_m = 40;
-
 /// No player this far from every site can play, so such a position is taken for a receiver's placeholder.
 constexpr double site_distance_max_m = 1'000'000;
-/// Outlasts the interval between two positions, and leaves time to join within 2 s.
-constexpr Duration position_deferral = 1100ms;
 /// The projection's scale errs by up to 0.5% at this distance from its origin, at a latitude of 60 degrees.
 constexpr double origin_distance_max_m = 20'000;
-
-double get_delay_penalty_m(const SiteSummary& site) {
-  return std::clamp(static_cast<double>((site.excess_delay - excess_delay_tolerance) / round_trip_per_m), 0.0,
-                    delay_penalty_max_m);
-}
 
 /// Returns what a destination's lateness adds to its distance.
 double get_lateness_cost_m(Departure departure, int lateness_ms, int source_lateness_ms) {
@@ -73,7 +59,8 @@ void SiteSelector::add_position(TimePoint now, GeoPosition position) {
     }
     filter_position(now, position);
   } else if (!projection_) {
-    deferred_position_ = {deferred_position_ ? deferred_position_->first : now + position_deferral, position};
+    deferred_position_ = {deferred_position_ ? deferred_position_->first : now + jump_sample_count * fix_interval_min,
+                          position};
   } else if (!has_position_near_site_) {
     filter_position(now, position);
   }
@@ -130,12 +117,6 @@ void SiteSelector::record_switch(TimePoint now, const std::string& server_id) {
   }
   if (ServerRecord* record = touch_record(server_id)) {
     record->penalty_end_time = record->refusal_end_time = record->lateness_end_time = distant_past;
-  }
-}
-
-void SiteSelector::record_round_trip(const std::string& server_id, Duration round_trip) {
-  if (ServerRecord* record = projection_ ? touch_record(server_id) : nullptr) {
-    record->unexplained_delay = round_trip - round_trip_per_m * std::lround(get_site_distance_m(record->site_position));
   }
 }
 
@@ -201,7 +182,7 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
         gain_m <= lateness_cost_m || (departure == Departure::none && is_damped(now, summary))) {
       continue;
     }
-    const double cost_m = horizon_distance_m + lateness_cost_m + get_delay_penalty_m(summary);
+    const double cost_m = horizon_distance_m + lateness_cost_m;
     if (cost_m < best_cost_m) {
       best_cost_m = cost_m;
       best_site = &site;
@@ -249,8 +230,7 @@ SiteList SiteSelector::rank_sites(std::size_t count_max) const {
   std::vector<std::pair<double, std::size_t>> ranking;
   const auto add_sites = [&](std::span<const NearbySite> sites) {
     for (const NearbySite& site : sites) {
-      const double penalty_m = get_delay_penalty_m(history_.summarize_site(never, (*sites_)[site.index].position));
-      ranking.emplace_back(get_distance_m(position, site.position) + penalty_m, site.index);
+      ranking.emplace_back(get_distance_m(position, site.position), site.index);
     }
   };
   if (count_max <= NearbySiteCache::site_count_max) {

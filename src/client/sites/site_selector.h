@@ -56,8 +56,6 @@ class SiteSelector {
 
   /// Records a completed join, handover or recovery.
   void record_switch(TimePoint now, const std::string& server_id);
-  /// Records a probe's result. A site whose delay its distance does not explain ranks lower.
-  void record_round_trip(const std::string& server_id, Duration round_trip);
   /// The server is not proposed again before retry_delay, plus jitter, has passed.
   void record_refusal(TimePoint now, const std::string& server_id, Duration retry_delay);
   /// The server is the best of its site, which counts as this late for failure_penalty, plus jitter.
