@@ -13,9 +13,6 @@ constexpr Duration long_round_trip = 250ms;
 /// Sites are probed once per status_lifetime and round trip. What the last frames showed has expired by the report.
 constexpr Duration evidence_lifetime = 2 * status_lifetime;
 static_assert(evidence_lifetime < OutageReporter::frame_timeout);
-/// Bounds the lifetime of a reply that has waited out a suspension.
-constexpr Duration round_trip_max = 2s;
-constexpr Duration report_interval_min = 500ms;
 
 OutageReason convert_refusal(AttemptReason reason) {
   switch (reason) {
@@ -47,9 +44,10 @@ void OutageReporter::record_reply(TimePoint now, const OpenedReply& opened) {
   if (send_time > now || !frame_time_ || send_time < *frame_time_) {
     return;
   }
-  // A site's next reply may take two round trips, so the evidence lasts that much longer.
+  // A site's next reply may take two round trips, so the evidence lasts that much longer. The bound is for a reply that
+  // has waited out a suspension.
   const Duration round_trip = now - send_time;
-  const TimePoint time = now + 2 * std::min(round_trip, round_trip_max);
+  const TimePoint time = now + 2 * std::min(round_trip, frame_timeout);
   const SiteStatus& status = reply.status;
   const Refusal* refusal = reply.attach ? std::get_if<Refusal>(&reply.attach->decision) : nullptr;
   if (mismatch) {
@@ -111,7 +109,7 @@ void OutageReporter::handle_timeout(TimePoint now, std::span<Stream* const> stre
       examine_stream(*stream);
     }
   }
-  if (now - *frame_time_ < frame_timeout || now - report_time_ < report_interval_min) {
+  if (now - *frame_time_ < frame_timeout || now - report_time_ < evidence_lifetime) {
     return;
   }
   if (const OutageReason reason = find_reason(now); std::exchange(reported_reason_, reason) != reason) {

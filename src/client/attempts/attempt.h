@@ -28,11 +28,4 @@ struct Attempt {
   std::unique_ptr<Stream> twin;
 };
 
-/// A completed attempt whose freeze and flicker are still being measured.
-struct SettlingSwitch {
-  TimePoint start_time;
-  TimePoint deadline;
-  AttemptSummary summary;
-};
-
 }  // namespace twinrender

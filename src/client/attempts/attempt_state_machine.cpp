@@ -1,6 +1,7 @@
 #include "client/attempts/attempt_state_machine.h"
 
 #include "client/attempts/site_feedback.h"
+#include "client/attempts/source_monitor.h"
 #include "client/playout/join_delay.h"
 #include "client/session/handshake.h"
 #include "protocol/overloaded.h"
@@ -18,12 +19,8 @@ constexpr Duration matching_timeout = get_tick_duration(180);
 constexpr float loss_share_excess_max = 0.12F;
 /// Outlasts the effect of one loss burst.
 constexpr Duration lossy_twin_timeout = 1s;
-/// An attempt's freeze counts until this long after its switch. See docs/definitions.md.
-constexpr Duration settling_time = 1s;
 /// Outlasts a 200 ms stall of a virtual machine. A replacement is requested earlier, so that it is ready by then.
 constexpr Duration ungated_switch_silence_min = 230ms;
-/// Above failure_penalty, so that a recovery tries servers with older failures first.
-constexpr Duration renderer_failure_penalty = 8s;
 
 bool has_renderer_failed(const Stream& stream) {
   const std::optional<StreamEnd>& end = stream.get_end();
@@ -89,7 +86,7 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     if (stream == source_.get() || is_replacing_source()) {
       replacement_backoff_.record_failure(now);
     }
-    context_.selector.add_penalty(now, stream->get_site().id, renderer_failure_penalty);
+    context_.selector.add_penalty(now, stream->get_site().id, lasting_failure_penalty);
   }
   const std::optional<StreamEnd> end = stream->get_end();
   if (end && (try_resume(now, end->resume_hint) || try_expire(now, end->reason))) {
@@ -106,11 +103,8 @@ void AttemptStateMachine::advance_state(TimePoint now) {
     return;
   }
   planner_.record_wakeup(now);
-  if (settling_ && now >= settling_->deadline) {
-    finish_settling();
-    if (health_ == SourceHealth::healthy && !source_->get_end()) {
-      replacement_backoff_ = {};
-    }
+  if (now >= reporter_.get_deadline()) {
+    reporter_.finish_settling();
   }
   assess_source(now);
   if (attempt_ && attempt_->summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy) {
@@ -140,24 +134,8 @@ void AttemptStateMachine::assess_source(TimePoint now) {
     return;
   }
   source_->record_next_tick(now, context_.requested_tick + 1);
-  const StreamStatus& status = source_->get_status();
-  // A source that has delivered its frames early may use that time to wait for a request or a state.
-  const TimePoint delivered_time =
-      std::min(context_.timeline.get_arrival_deadline(source_->get_newest_tick()) - base_slack,
-               source_->get_receive_time() + get_tick_duration(prediction_tick_count_max));
-  const TimePoint activity_time = std::max(source_->get_activity_time(), delivered_time);
-  // The site's clock is late if its feed is slow, and the echoed time is early if the uplink is.
-  const TimePoint send_time_min = std::clamp(TimePoint(status.echoed_time), now - 1min, now);
-  health_ = detector_.assess_health(
-      now,
-      {.activity_time = activity_time + context_.rate.get_budget().pacing_gap,
-       .state_tick = status.state_tick,
-       .feed_delay = status.feed_delay,
-       .round_trip = source_->get_round_trip(),
-       .queueing_delay = context_.link.get_estimate().excess_delay,
-       .has_ended = source_->get_end().has_value(),
-       .clock_epoch = context_.timeline.get_clock_epoch()},
-      std::max(get_sealing_tick(status.clock), context_.timeline.get_current_tick(send_time_min)));
+  health_ = assess_source_health(now, detector_, context_, *source_);
+  replacement_backoff_.record_health(now, health_ == SourceHealth::healthy);
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
     context_.timeline.record_required_delay(now,
                                             get_required_delay(context_.link.get_estimate(), get_state_transit_time()));
@@ -185,7 +163,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
   if (health_ != SourceHealth::healthy || now < state.deadline) {
     return;
   }
-  state.deadline = settling_ ? std::min(now + selection_interval, settling_->deadline) : now + selection_interval;
+  state.deadline = std::min(now + selection_interval, reporter_.get_deadline());
   if (const std::optional<HandoverPlan> plan = planner_.plan_handover(now, get_handover_conditions(now))) {
     state_ = Probing{
         now + step_timeout, plan->departure,
@@ -202,7 +180,7 @@ HandoverConditions AttemptStateMachine::get_handover_conditions(TimePoint now) c
           .is_feed_slow = source_->has_slow_feed() && !detector_.is_lag_shared(now),
           .can_carry_twin = context_.rate.get_budget().can_carry_twin,
           .is_display_paused = is_display_paused(now),
-          .is_settling = settling_ != nullptr};
+          .is_settling = reporter_.get_settling_kind().has_value()};
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
@@ -299,9 +277,7 @@ void AttemptStateMachine::start_attempt(TimePoint now, AttemptKind kind, Candida
   if (!context_.is_session_open) {
     attempt_->request.replaced_incarnation_id = replaced_incarnation_id_;
   }
-  const auto freeze =
-      std::ranges::find_if(recent_freezes_, [&](const auto& entry) { return now - entry.first <= freeze_window_lead; });
-  attempt_->summary.freeze = freeze != recent_freezes_.end() ? freeze->second : Duration{};
+  reporter_.record_request(now);
   state_ = Requesting{now + get_response_timeout(), now + attempt_->destination.round_trip + retransmission_interval};
   send_attach_request(now);
 }
@@ -419,8 +395,8 @@ bool AttemptStateMachine::is_twin_lossy() const {
 }
 
 bool AttemptStateMachine::is_near_handover() const {
-  return source_ &&
-         (planner_.is_handover_announced() || attempt_ || (settling_ && settling_->summary.kind != AttemptKind::join));
+  return source_ && (planner_.is_handover_announced() || attempt_ ||
+                     reporter_.get_settling_kind().value_or(AttemptKind::join) != AttemptKind::join);
 }
 
 bool AttemptStateMachine::is_display_paused(TimePoint now) const {
@@ -455,7 +431,7 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   if (attempt->twin) {
     attempt->twin->send_repeatedly(StreamRelease{});
   }
-  publish_summary(attempt->start_time, summary);
+  reporter_.report_failure({attempt->start_time, summary});
   if (!attempt->twin || !is_display_paused(now)) {
     record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
   }
@@ -468,9 +444,6 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
 }
 
 void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, bool has_passed_gate) {
-  if (settling_) {
-    finish_settling();
-  }
   AttemptSummary summary = summarize_attempt(std::max(now, display_time), AttemptOutcome::completed);
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   summary.switched_after = display_time - attempt->start_time;
@@ -491,41 +464,17 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   record_completed_attempt(now, context_.selector, source_.get(), is_comparison ? SourceHealth::healthy : health_,
                            *attempt->twin);
   source_ = std::move(attempt->twin);
-  settling_ = std::make_unique<SettlingSwitch>(
-      SettlingSwitch{attempt->start_time, display_time + settling_time, std::move(summary)});
+  reporter_.report_switch({attempt->start_time, std::move(summary)}, display_time);
   state_ = Idle{};
   search_.reset();
   detector_ = {};
   health_ = SourceHealth::healthy;
 }
 
-void AttemptStateMachine::record_freeze(TimePoint now, Duration freeze) {
-  std::erase_if(recent_freezes_,
-                [&](const auto& entry) { return entry.second <= freeze || now - entry.first > freeze_window_lead; });
-  recent_freezes_.emplace_back(now, freeze);
-  if (attempt_) {
-    attempt_->summary.freeze = std::max(attempt_->summary.freeze, freeze);
-  }
-  if (settling_) {
-    settling_->summary.freeze = std::max(settling_->summary.freeze, freeze);
-  }
-}
-
-void AttemptStateMachine::record_flicker(float flicker) {
-  if (settling_) {
-    settling_->summary.flicker = flicker;
-  }
-}
-
-void AttemptStateMachine::finish_settling() {
-  const std::unique_ptr<SettlingSwitch> settling = std::move(settling_);
-  publish_summary(settling->start_time, settling->summary);
-}
-
-void AttemptStateMachine::publish_summary(TimePoint start_time, const AttemptSummary& summary) {
-  context_.events.push(AttemptFinished{start_time, summary});
+void AttemptStateMachine::publish_attempt(const AttemptFinished& attempt) {
+  context_.events.push(attempt);
   if (source_) {
-    source_->send_repeatedly(summary);
+    source_->send_repeatedly(attempt.summary);
   }
 }
 
@@ -546,14 +495,12 @@ bool AttemptStateMachine::try_expire(TimePoint now, AttemptReason reason) {
 }
 
 void AttemptStateMachine::enter_closed(TimePoint now, AttemptReason reason, const StreamRelease& release) {
-  if (settling_) {
-    finish_settling();
-  }
+  reporter_.finish_settling();
   if (attempt_) {
     AttemptSummary summary = summarize_attempt(
         now, release.should_close_session ? AttemptOutcome::abandoned : attempt_->get_failure_outcome());
     summary.reason = reason;
-    publish_summary(attempt_->start_time, summary);
+    reporter_.report_failure({attempt_->start_time, summary});
   }
   for (Stream* stream : get_streams()) {
     if (stream != nullptr) {
@@ -567,7 +514,7 @@ void AttemptStateMachine::enter_closed(TimePoint now, AttemptReason reason, cons
 
 HandoverPhase AttemptStateMachine::get_phase() const {
   if (!attempt_) {
-    return settling_ ? HandoverPhase::switched : HandoverPhase::idle;
+    return reporter_.get_settling_kind() ? HandoverPhase::switched : HandoverPhase::idle;
   }
   if (!attempt_->twin) {
     return HandoverPhase::requested;

@@ -2,6 +2,7 @@
 
 #include "client/api/client_results.h"
 #include "client/attempts/attempt.h"
+#include "client/attempts/attempt_reporter.h"
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
 #include "client/attempts/handover_planner.h"
@@ -16,6 +17,8 @@ namespace twinrender {
 class AttemptStateMachine {
  public:
   explicit AttemptStateMachine(ClientContext& context) : context_(context) {}
+  AttemptStateMachine(const AttemptStateMachine&) = delete;
+  AttemptStateMachine& operator=(const AttemptStateMachine&) = delete;
 
   void handle_reply(TimePoint now, const HandshakeReply& reply);
   /// Returns false if datagram is malformed or not authentic.
@@ -30,10 +33,9 @@ class AttemptStateMachine {
   void switch_to_twin(TimePoint now, TimePoint display_time, bool has_passed_gate);
   /// Call it whenever the application asks for a frame. No attempt can complete without such calls.
   void record_refresh(TimePoint now) { refresh_time_ = now; }
-  /// Records that the displayed image has been frozen for freeze.
-  void record_freeze(TimePoint now, Duration freeze);
-  /// Records the flicker of the latest switch so far.
-  void record_flicker(float flicker);
+  /// See AttemptReporter for these two.
+  void record_freeze(TimePoint now, Duration freeze) { reporter_.record_freeze(now, freeze); }
+  void record_flicker(float flicker) { reporter_.record_flicker(flicker); }
 
   /// These three return null if there is none.
   [[nodiscard]] Stream* get_source() const { return source_.get(); }
@@ -101,15 +103,14 @@ class AttemptStateMachine {
   void enter_closed(TimePoint now, AttemptReason reason, const StreamRelease& release);
   /// Ends the client if reason applies to the whole session.
   [[nodiscard]] bool try_expire(TimePoint now, AttemptReason reason);
-  void finish_settling();
-  void publish_summary(TimePoint start_time, const AttemptSummary& summary);
+  void publish_attempt(const AttemptFinished& attempt);
 
   ClientContext& context_;
   attempt_state::State state_;
   std::unique_ptr<Stream> source_;
   /// Set in Requesting, Matching and Replacing.
   std::unique_ptr<Attempt> attempt_;
-  std::unique_ptr<SettlingSwitch> settling_;
+  AttemptReporter reporter_{[this](const AttemptFinished& attempt) { publish_attempt(attempt); }};
   std::unique_ptr<SiteSearch> search_;
   HandoverPlanner planner_{context_.selector};
   FailureDetector detector_;
@@ -118,8 +119,6 @@ class AttemptStateMachine {
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;
   TimePoint next_join_refusal_time_ = distant_past;
-  /// The freezes that may precede the next attempt within its window, by end time, with decreasing lengths.
-  std::vector<std::pair<TimePoint, Duration>> recent_freezes_;
   TimePoint refresh_time_ = distant_past;
 };
 

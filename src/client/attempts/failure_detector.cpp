@@ -7,17 +7,13 @@
 namespace twinrender {
 namespace {
 
-/// Exceeds slow_feed_delay, so that a usable feed never trails by this much.
-constexpr TickCount lead_tick_count_min = 10;
-/// Bounds the spread of the times at which edges reconnect after a logic outage.
-constexpr Duration reconnect_spread_max = 1s;
+/// Bounds what a queue on the downlink, or an edge's reconnect after a logic outage, adds to the timeout.
+constexpr Duration timeout_extension_max = 1s;
 /// How long the evidence of a shared lag holds. After a restart of the logic tier, it leaves as much again for the
 /// election and a recovery within the limit of 5 s.
 constexpr Duration shared_lag_duration = 2500ms;
 /// The limit of 2 s, less a recovery of 400 ms and one that fails after 450 ms.
 constexpr Duration shared_lag_gap_max = 1150ms;
-/// Bounds what a queue on the downlink adds to the timeout.
-constexpr Duration timeout_extension_max = 600ms;
 
 }  // namespace
 
@@ -56,7 +52,7 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
   // After a radio outage or an address change, the source resumes one round trip later than a probe's reply.
   const Duration extension = std::clamp(source.queueing_delay, Duration{}, timeout_extension_max);
   deadline_ = witness_time_ ? std::max(*witness_time_ + silence_timeout + source.round_trip + extension,
-                                       source.activity_time + failure_silence_min)
+                                       source.activity_time + reply_timeout)
                             : never;
   return now >= deadline_ ? SourceHealth::silent : SourceHealth::suspect;
 }
@@ -78,12 +74,13 @@ SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& sour
   if (!is_source_behind_ || (lead_ && source.state_tick >= lead_->witness_state_tick)) {
     lead_.reset();
   }
-  const Tick required_state_tick = source.state_tick + lead_tick_count_min;
+  // A usable feed never trails by this much, even if its latest frames were lost.
+  const Tick required_state_tick = source.state_tick + count_ticks(slow_feed_delay + silence_timeout + tick_period);
   if (is_source_behind_ && !lead_ && witness_state_tick_ >= required_state_tick) {
     // A healthy source gets the witness's state one feed delay later, plus a reconnect that grows with the outage.
     const Duration timeout = silence_timeout + source.round_trip +
                              std::clamp(source.feed_delay, Duration{}, slow_feed_delay) +
-                             std::min(now - progress_time_, reconnect_spread_max);
+                             std::min(now - progress_time_, timeout_extension_max);
     lead_ = {witness_state_tick_, required_state_tick, now + timeout};
   }
   const TimePoint failure_time = lead_ ? std::max(lead_->deadline, get_lag_tolerance_end_time(now)) : never;
@@ -100,7 +97,7 @@ TimePoint FailureDetector::get_lag_tolerance_end_time(TimePoint now) const {
   }
   // A feed that has stopped, as in a district's partition, is left sooner than one that is only slow.
   return std::max(restart_end_time_,
-                  std::min(progress_time_ + reconnect_spread_max / 2, rendering_time_ + shared_lag_gap_max));
+                  std::min(progress_time_ + timeout_extension_max / 2, rendering_time_ + shared_lag_gap_max));
 }
 
 }  // namespace twinrender

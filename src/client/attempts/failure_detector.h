@@ -33,9 +33,6 @@ struct SourceSample {
 /// See journal/thrashing.md.
 class FailureDetector {
  public:
-  /// Outlasts a 100 ms stall of a virtual machine.
-  static constexpr Duration failure_silence_min = 130ms;
-
   /// state_tick is 0 if unknown. current_tick is the tick that the leader is sealing.
   void record_witness(TimePoint now, Tick state_tick, Tick current_tick);
   /// current_tick is the tick that the leader was sealing when the source sent source.state_tick, so a slow path does

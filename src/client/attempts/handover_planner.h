@@ -1,13 +1,10 @@
 #pragma once
 
+#include "client/attempts/attempt_reporter.h"
 #include "client/sites/probe_scheduler.h"
 #include "client/sites/site_selector.h"
 
 namespace twinrender {
-
-inline constexpr Duration selection_interval = 100ms;
-/// An attempt's freeze counts from this long before its request. See docs/definitions.md.
-inline constexpr Duration freeze_window_lead = 500ms;
 
 /// What decides, besides the position, whether a player leaves its source.
 struct HandoverConditions {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
-#include "protocol/time.h"
+#include "client/attempts/attempt_reporter.h"
+#include "client/sites/site_selector.h"
 
 namespace twinrender {
 
@@ -11,19 +13,26 @@ namespace twinrender {
 class ReplacementBackoff {
  public:
   void record_failure(TimePoint now) {
-    delay_ = now < end_time_ + reset_interval ? std::clamp(2 * delay_, delay_min, delay_max) : Duration{};
-    end_time_ = now + delay_;
+    unhealthy_time_ = now;
+    end_time_ = now + std::exchange(next_delay_, std::clamp(2 * next_delay_, selection_interval, delay_max));
+  }
+
+  /// A source that stays healthy for settling_time resets the delay.
+  void record_health(TimePoint now, bool is_source_healthy) {
+    unhealthy_time_ = is_source_healthy ? unhealthy_time_ : now;
+    if (now - unhealthy_time_ >= settling_time) {
+      *this = {};
+    }
   }
 
   [[nodiscard]] bool has_ended(TimePoint now) const { return now >= end_time_; }
 
  private:
-  static constexpr Duration delay_min = 100ms;
   /// Frames return within 2 s of the end of the cause.
   static constexpr Duration delay_max = 1500ms;
-  static constexpr Duration reset_interval = 10s;
 
-  Duration delay_{};
+  Duration next_delay_{};
+  TimePoint unhealthy_time_ = distant_past;
   TimePoint end_time_ = distant_past;
 };
 

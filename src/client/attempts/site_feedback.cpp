@@ -23,7 +23,7 @@ void record_failed_attempt(TimePoint now, SiteSelector& selector, const Attempt&
     selector.record_refusal(now, site_id, *refusal_delay);
   } else if (reason == AttemptReason::twin_lossy) {
     // A lossy path says nothing about other sites, so it does not count toward the limit on attempts.
-    selector.add_penalty(now, site_id, lossy_path_penalty);
+    selector.add_penalty(now, site_id, lasting_failure_penalty);
   } else {
     selector.record_failure(now, site_id,
                             attempt.twin && is_lagging(*attempt.twin, *source) ? damping_window : failure_penalty);
@@ -44,7 +44,7 @@ void record_completed_attempt(TimePoint now, SiteSelector& selector, const Strea
     selector.add_penalty(now, source->get_site().id, failure_penalty);
   } else if (source->get_status().should_evacuate) {
     // A server that is slow only under load looks healthy once it is empty, so each evacuation doubles the absence.
-    selector.add_penalty(now, source->get_site().id, lossy_path_penalty);
+    selector.add_penalty(now, source->get_site().id, lasting_failure_penalty);
   }
 }
 

@@ -8,7 +8,8 @@
 namespace twinrender {
 
 /// How long a client without frames waits for a site's reply or for its next datagram, besides the round trip.
-inline constexpr Duration reply_timeout = 150ms;
+/// It outlasts a 100 ms stall of a virtual machine.
+inline constexpr Duration reply_timeout = 130ms;
 /// An older status is probed for again. It stays fresh for reply_timeout more, since a choice among many servers would
 /// otherwise always wait for one of them.
 inline constexpr Duration status_lifetime = 400ms;

@@ -8,7 +8,7 @@
 
 namespace twinrender {
 
-/// The most servers of one site that a handover probes.
+/// The most servers of one site that a handover probes. A search starts with as many, and widens by this factor.
 inline constexpr std::size_t server_sample_size = 4;
 
 /// What one player has recently learned about a server.

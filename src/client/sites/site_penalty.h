@@ -8,8 +8,8 @@ namespace twinrender {
 
 /// The least penalty for a failure, and the delay after a refusal that names none.
 inline constexpr Duration failure_penalty = 2s;
-/// Lasts until the player has tried several other sites.
-inline constexpr Duration lossy_path_penalty = 6s;
+/// For a cause that is likely to recur. It lasts until the player has tried several other sites.
+inline constexpr Duration lasting_failure_penalty = 6s;
 /// The longest penalty, and the half-life of every penalty.
 inline constexpr Duration penalty_max = 64s;
 

@@ -12,12 +12,8 @@
 namespace twinrender {
 namespace {
 
-/// The size of the first scope, and the factor by which the scope grows.
-constexpr std::size_t scope_size_min = 4;
 /// Enough for the players of a large site whose small neighbours are full.
 constexpr std::size_t scope_size_max = 64;
-/// The distant probes cost as much as those of the first scope.
-constexpr Duration distant_probe_interval = status_lifetime / scope_size_min;
 
 }  // namespace
 
@@ -30,8 +26,8 @@ SiteSearch::SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind
                  status_lifetime - (kind == AttemptKind::join
                                         ? Duration(environment_.random.draw<std::uint32_t>()) % (status_lifetime / 4)
                                         : Duration{})),
-      scope_size_(scope_size_min),
-      distant_probe_time_(kind == AttemptKind::recovery ? now : now + distant_probe_interval) {}
+      scope_size_(server_sample_size),
+      distant_probe_time_(kind == AttemptKind::recovery ? now : now + selection_interval) {}
 
 auto SiteSearch::get_scope() const {
   return std::views::iota(std::size_t{0},
@@ -65,9 +61,9 @@ void SiteSearch::send_probes(TimePoint now) {
   scheduler_.send_probes(now, get_scope().size(), [&](const Candidate& candidate) { send_probe(now, candidate); });
   if (has_current_site(now)) {
     should_repeat_distant_probe_ = distant_probe_count_ > 0;
-    distant_probe_time_ = now + distant_probe_interval;
+    distant_probe_time_ = now + selection_interval;
   } else if (now >= distant_probe_time_) {
-    distant_probe_time_ = now + distant_probe_interval;
+    distant_probe_time_ = now + selection_interval;
     send_distant_probe(now);
   }
   // When a district fails, the wider scope is probed while the source is still only suspect.
@@ -148,7 +144,7 @@ bool SiteSearch::has_current_site(TimePoint now) const {
 
 SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sample,
                                             const SearchCriteria& criteria) const {
-  absl::InlinedVector<const Candidate*, scope_size_min> servers;
+  absl::InlinedVector<const Candidate*, server_sample_size> servers;
   std::uint64_t spare_count = 0;
   for (std::size_t index = 0; index < sample.sample_size; ++index) {
     const Candidate& server = scheduler_.get_candidate(sample.first_rank + index);
@@ -205,7 +201,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
     silent_server_count += kind_ == AttemptKind::recovery && is_site_silent(now, sample) ? sample.server_count : 0;
   }
   const std::uint64_t total_demand_count = demand_count * std::max<std::uint64_t>(silent_server_count, 1);
-  absl::InlinedVector<SiteOffer, scope_size_min> offers;
+  absl::InlinedVector<SiteOffer, server_sample_size> offers;
   std::uint64_t spare_count = 0;
   // In a wide scope some reply is nearly always pending, so a recovery soon settles for the servers that have replied.
   const bool is_overdue = kind_ == AttemptKind::recovery && now - start_time_ >= reply_timeout;
@@ -250,7 +246,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
 
 std::optional<std::vector<const Candidate*>> SiteSearch::list_nearest_candidates(TimePoint now) const {
   std::vector<const Candidate*> candidates;
-  for (const SiteSample& sample : samples_ | std::views::take(scope_size_min)) {
+  for (const SiteSample& sample : samples_ | std::views::take(server_sample_size)) {
     if (const Candidate& candidate = scheduler_.get_candidate(sample.first_rank); candidate.status) {
       candidates.push_back(&candidate);
     } else if (is_reply_pending(now, sample.first_rank)) {
@@ -267,7 +263,7 @@ bool SiteSearch::can_widen_scope(TimePoint now) const {
 }
 
 void SiteSearch::widen_scope(TimePoint now) {
-  scope_size_ *= scope_size_min;
+  scope_size_ *= server_sample_size;
   rank_sites(now);
   send_probes(now);
 }

@@ -34,6 +34,9 @@ enum class Departure : std::uint8_t {
   forced,
 };
 
+/// How often a client looks for another site.
+inline constexpr Duration selection_interval = 100ms;
+
 /// Decides when a player should change site, and to which, from noisy positions and the results of earlier attempts.
 /// It identifies servers by id and sites by position, and returns copies, so the list may change between calls.
 class SiteSelector {
@@ -67,8 +70,8 @@ class SiteSelector {
   [[nodiscard]] TimePoint get_penalty_end_time(const std::string& server_id) const;
   [[nodiscard]] AttemptLimiter& get_limiter() { return limiter_; }
 
-  /// Returns any server of the destination site if a handover should start now. The client calls it every 100 ms while
-  /// no attempt runs.
+  /// Returns any server of the destination site if a handover should start now. An evacuation goes only to a site that
+  /// is far less late than source_lateness_ms.
   [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, Departure departure = Departure::none,
                                                                std::uint16_t source_lateness_ms = 0) const;
   /// Returns one server for each of up to count_max sites, best first and regardless of penalties, for a join or a

@@ -1,0 +1,13 @@
+// Translates the serving stream's measurements for the failure detector.
+#pragma once
+
+#include "client/attempts/failure_detector.h"
+#include "client/session/client_context.h"
+
+namespace twinrender {
+
+/// Returns the result of FailureDetector::assess_health() for source.
+[[nodiscard]] SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, const ClientContext& context,
+                                                const Stream& source);
+
+}  // namespace twinrender
