@@ -17,12 +17,15 @@ class LatenessMeterTest : public testing::Test {
       for (std::uint64_t session_id = 1; session_id <= reporter_count; ++session_id) {
         meter.record_freeze(session_id, tick_period);
       }
-      meter.record_sample({.interval = sample_interval, .stall_time = stall_time}, session_count);
+      meter.record_sample(
+          {.interval = sample_interval, .work = {.missed_tick_count = missed_tick_count}, .stall_time = stall_time},
+          session_count);
     }
   }
 
   static constexpr Duration sample_interval = 50ms;
   std::size_t session_count = 40;
+  std::uint64_t missed_tick_count = 0;
   LatenessMeter meter;
 };
 
@@ -35,9 +38,11 @@ TEST_F(LatenessMeterTest, sums_the_excess_of_stalls_over_a_tick_and_decays_in_20
   EXPECT_NEAR(meter.get_lateness_ms(), 100 / std::numbers::e, 1);
 }
 
-TEST_F(LatenessMeterTest, only_repeated_stalls_divert_arrivals_to_other_sites) {
+TEST_F(LatenessMeterTest, only_stalls_that_repeatedly_cost_frames_divert_arrivals_to_other_sites) {
+  record_samples(10s, 40ms);
+  missed_tick_count = 10;
   record_samples(sample_interval, 5s);
-  EXPECT_LT(meter.get_lateness_ms(), site_lateness_tolerance_ms);
+  EXPECT_EQ(meter.get_lateness_ms(), site_lateness_tolerance_ms);
   record_samples(10s, 40ms);
   EXPECT_EQ(meter.get_lateness_ms(), lateness_max_ms);
 }

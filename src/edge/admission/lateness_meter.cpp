@@ -24,11 +24,12 @@ void LatenessMeter::record_sample(const LoadSample& sample, std::size_t session_
     lateness = std::min(from_seconds(decay * to_seconds(lateness)) + std::min(delay, delay_max), lateness_max);
   };
   // The least slack covers a stall of one tick.
-  add_delay(own_lateness_,
-            std::max(sample.stall_time - tick_period, find_delivery_failure(sample) ? tick_period : Duration{}),
+  const Duration stall_delay = sample.stall_time - tick_period;
+  add_delay(failure_lateness_, find_delivery_failure(sample) ? std::max(stall_delay, tick_period) : Duration{},
             lateness_max_ms * 1ms);
-  // The cause may also be a radio that the site's players share, so reports distinguish only between siblings.
-  add_delay(reported_lateness_, take_shared_delay(session_count), site_lateness_tolerance_ms * 1ms);
+  // More slack may cover a stall, and a radio that the site's players share may cause the reports.
+  add_delay(sibling_lateness_, std::max(stall_delay, take_shared_delay(session_count)),
+            site_lateness_tolerance_ms * 1ms);
   time_ += sample.interval;
   absl::erase_if(reports_, [&](const auto& entry) { return time_ - entry.second.time >= report_lifetime; });
 }
@@ -48,7 +49,7 @@ Duration LatenessMeter::take_shared_delay(std::size_t session_count) {
 }
 
 std::uint16_t LatenessMeter::get_lateness_ms() const {
-  return static_cast<std::uint16_t>(std::max(own_lateness_, reported_lateness_) / 1ms);
+  return static_cast<std::uint16_t>(std::max(failure_lateness_, sibling_lateness_) / 1ms);
 }
 
 }  // namespace twinrender

@@ -26,8 +26,8 @@ class LatenessMeter {
 
   TimePoint time_;  ///< The sum of the samples' intervals.
   absl::flat_hash_map<SessionId, Report> reports_;
-  Duration own_lateness_{};
-  Duration reported_lateness_{};
+  Duration failure_lateness_{};  ///< Of the samples in which frames were too late or lost.
+  Duration sibling_lateness_{};  ///< Of the evidence that only justifies the choice of a sibling.
 };
 
 }  // namespace twinrender
