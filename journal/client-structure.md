@@ -79,10 +79,44 @@ failure returns to `Idle` with the source still serving.
 | --- | --- | --- |
 | `Idle` | A closer site, or a source that drains, lags or is slow | 100 ms |
 | `Probing` | The status of up to 4 servers | 450 ms |
-| `Requesting` | Admission under a new stream epoch. The site reserves a session and submits `attach`. | 450 ms, or 150 ms without a healthy source, plus a round trip |
+| `Requesting` | Admission under a new stream epoch. The site reserves a session and submits `attach`. | 450 ms, or 130 ms without a healthy source, plus a round trip |
 | `Matching` | 6 consecutive frames of the twin that pass [the similarity gate](../docs/gate.md), on a path about as good as the source's | 3 s |
 | `Replacing` | The twin's first frame, because no source works | 450 ms plus a round trip |
 | `Resuming` | The repetition of a join that [replaces another incarnation](../docs/protocol.md#handshake) | The site's retry delay |
 
 **Penalties.** Each failure or evacuation doubles the time that a player avoids a server, from 2 s (6 s if lossy or
 slow, 30 s if lagging) to 64 s. After a failure, a player starts at most three handovers in 30 s.
+
+## The second reduction
+
+Site selection, the attempts and the outage events had grown to 84 tuned constants. They now have 57.
+`HandoverPlanner`, `AttemptReporter` and `assess_source_health()` left the state machine.
+
+| Change | Constants |
+| --- | --- |
+| A probe's unexplained delay no longer ranks sites. It was recorded only for a chosen destination, and counted for at most 40 m. | −3 |
+| The filter starts from its stationary model probability and from the highest plausible speed | −3 |
+| An outlier lies beyond 5 deviations of at least 4 m of noise, instead of 4 deviations plus 25 m | −1 |
+| One gap time bounds the outlier limit and the extrapolation | −3 |
+| One test of significance, and one largest error of a receiver | −2 |
+| A jump and a first far fix wait for three independent samples, and an implausible jump outlasts the whole track | −3 |
+| Any significant speed counts as riding | −1 |
+| One window of 30 s for the dwell, the limit on attempts and a lagging feed's penalty | −2 |
+| One penalty for a lossy path, an evacuation and a renderer's failure (was 8 s) | −1 |
+| One reset of the replacement backoff: a source that stays healthy for 1 s | −1 |
+| One timeout of 130 ms for a silent source and a silent destination (was 150 ms) | −1 |
+| A witness's lead follows from the slow feed delay and the silence timeout | −1 |
+| An outage's reason changes at most once per lifetime of its evidence, whose extension the frame timeout bounds | −2 |
+| Shared values only: the selection interval spaces distant probes and starts the backoff, and a search starts with a handover's sample size | −3 |
+
+The filter's changes were measured together, with `selection_comparison` and the policy `predictive`:
+
+| Seed, players | Handovers at 5 m; 25 m of noise | Mean overdue share at 5 m; 25 m |
+| --- | --- | --- |
+| 2027, 200: before | 18,614; 15,813 | 0.10%; 3.16% |
+| After | 18,620; 15,853 | 0.10%; 3.04% |
+| 77, 600: before | 56,019; 47,508 | 0.13%; 3.38% |
+| After | 56,008; 47,646 | 0.13%; 3.32% |
+
+Two removals were taken back. Without the early cancellation of a lossy twin, a drain past two lossy sites took over 6 s.
+One bound of 1 s for a queue and for a reconnect left no time for a second recovery within 2 s.

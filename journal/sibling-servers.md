@@ -29,9 +29,9 @@ server would otherwise spill to other sites while unsampled siblings have room. 
 
 ## Slow servers
 
-One rule serves arrivals, evacuations and drains: a slow server counts as 800 m farther away, which is 5 ms of round
-trip. A sibling whose probe takes a tick longer than another's comes last. Between sites, a probe's delay still counts
-for at most 40 m, because a path that is always longer must not make every handover to it overdue.
+Beside a healthy one, a slow server counts as 800 m farther away, which is 5 ms of round trip; see
+[the graded rule](slow-servers.md#graded-lateness). A sibling whose probe takes a tick longer than another's comes last. Between
+sites, a probe's delay does not count, because a path that is always longer must not make every handover to it overdue.
 
 An arrival used to reset the server's penalty. It no longer does, so a server that is slow only under load is avoided for
 10 s, and for over 25 s at the fourth time.

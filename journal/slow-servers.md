@@ -40,6 +40,55 @@ At first, any series of late frames set a supply. After 2 s beside two busy loop
 A shared core already shows in the workers' wall-clock time, so only stalls of 20 ms now infer a supply, and the probe
 accelerates after four successes. Together with a faster average of the capacity, that run missed 0.004% afterwards.
 
+## Graded lateness
+
+With only the verdict "slow", three hosts of one city run took 210, 226 and 331 handovers, of which 59, 31 and 30 froze. The
+verdict was also absolute, so when every server was slow, no player moved until another site was 800 m closer.
+
+**Past lateness predicts freezes.** Seven rush hours of 40,000 players logged the missed refreshes of each host's players per
+second; about 80% of their frames came from that host. We ranked the hosts by a decaying count of the seconds with at least 10
+misses, and looked at later seconds with at least 300. A few hosts supply most of those, and they include the devices' stalls.
+
+| Time constant | Share on the worst tenth of the hosts: 2 s later | 30 s later |
+| --- | --- | --- |
+| 3 s | 97% | 77% |
+| 10 s | 96% | 78% |
+| 30 s | 96% | 79% |
+| 100 s | 94% | 75% |
+
+The better of two hosts had about a quarter of the mean risk 30 s later. Five other weightings of the misses did as well. For the
+scale, we summed each second's longest lag of a host's load generator beyond one tick, with a time constant of 20 s. That is a
+stand-in for the edges' own stalls, which were not logged. The table has each run's mean, so it shows association only.
+
+| Lateness | Servers | Handovers frozen by the edge or the network, in four runs |
+| --- | --- | --- |
+| Below 10 ms | 90 to 92% | 0.06 to 0.36% |
+| 10 to 25 ms | 2 to 5% | 1.3 to 4.1% |
+| 25 to 50 ms | 2 to 3% | 0.5 to 14% |
+| 50 to 100 ms | About 1% | 2.7 to 34% |
+
+Sites of one server had 2% of the handovers, so the choice of a sibling does nearly all the work, and costs no guard.
+
+| Rule | Reason |
+| --- | --- |
+| A stall adds its excess over a tick, at most 50 ms | One long pause must not count as a slow server. |
+| So does a freeze that 3 sessions and 5% of all report within 100 ms | The edge cannot see its network stall, and one radio must not count. |
+| These two reach at most 150 ms, and lost frames 1,000 ms, as does the slow verdict | Only more than 150 ms diverts a player to another site. |
+| A sibling's weight is its spare capacity over 1 + ((L − least L) / (10 ms + least L))³ | At 20 ms, a server gets a tenth of the arrivals beside one healthy sibling. |
+| A site counts as up to 800 m farther for what exceeds three times the source's lateness plus 150 ms | A lateness that all share changes nothing. |
+
+- The first weight was 1 + (L / 10 ms)³. Of four servers with equal random stalls, one then took 42 of 60 riders; now 33.
+- At first all stalls counted between sites. A site whose pause of 60 ms per second the slack covers then got no arrivals.
+
+Simulated rush hour of 800 players on 19 servers, about 615 handovers, with stalls of 20 to 100 ms every 3 s on average; one run each:
+
+| Stalling servers | Lateness ignored: frozen handovers, missed refreshes | Used |
+| --- | --- | --- |
+| 5 | 5; 1,157 | 0; 669 |
+| All, where the past predicts nothing | 17; 2,107 | 24; 1,995 |
+
+No handover was overdue in these runs.
+
 ## Limits
 
 - A handover that leaves a throttled server usually counts as frozen, since the throttling lies in its window. Waiting

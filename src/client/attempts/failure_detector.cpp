@@ -7,13 +7,15 @@
 namespace twinrender {
 namespace {
 
-/// Bounds what a queue on the downlink, or an edge's reconnect after a logic outage, adds to the timeout.
-constexpr Duration timeout_extension_max = 1s;
+/// Bounds the spread of the times at which edges reconnect after a logic outage.
+constexpr Duration reconnect_spread_max = 1s;
 /// How long the evidence of a shared lag holds. After a restart of the logic tier, it leaves as much again for the
 /// election and a recovery within the limit of 5 s.
 constexpr Duration shared_lag_duration = 2500ms;
 /// The limit of 2 s, less a recovery of 400 ms and one that fails after 450 ms.
 constexpr Duration shared_lag_gap_max = 1150ms;
+/// Bounds what a queue on the downlink adds to the timeout, which leaves time for two recoveries within 2 s.
+constexpr Duration timeout_extension_max = 600ms;
 
 }  // namespace
 
@@ -80,7 +82,7 @@ SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& sour
     // A healthy source gets the witness's state one feed delay later, plus a reconnect that grows with the outage.
     const Duration timeout = silence_timeout + source.round_trip +
                              std::clamp(source.feed_delay, Duration{}, slow_feed_delay) +
-                             std::min(now - progress_time_, timeout_extension_max);
+                             std::min(now - progress_time_, reconnect_spread_max);
     lead_ = {witness_state_tick_, required_state_tick, now + timeout};
   }
   const TimePoint failure_time = lead_ ? std::max(lead_->deadline, get_lag_tolerance_end_time(now)) : never;
@@ -97,7 +99,7 @@ TimePoint FailureDetector::get_lag_tolerance_end_time(TimePoint now) const {
   }
   // A feed that has stopped, as in a district's partition, is left sooner than one that is only slow.
   return std::max(restart_end_time_,
-                  std::min(progress_time_ + timeout_extension_max / 2, rendering_time_ + shared_lag_gap_max));
+                  std::min(progress_time_ + reconnect_spread_max / 2, rendering_time_ + shared_lag_gap_max));
 }
 
 }  // namespace twinrender

@@ -6,7 +6,6 @@
 namespace twinrender {
 
 /// Holds a player on its new site for damping_window, unless it has moved farther than the position noise can explain.
-/// With precise positions it therefore holds almost nobody.
 class DwellTimer {
  public:
   /// Call it after each sample.

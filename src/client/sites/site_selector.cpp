@@ -59,6 +59,7 @@ void SiteSelector::add_position(TimePoint now, GeoPosition position) {
     }
     filter_position(now, position);
   } else if (!projection_) {
+    // It waits as long as a jump would. That outlasts one interval at 1 Hz, and must leave time to join within 2 s.
     deferred_position_ = {deferred_position_ ? deferred_position_->first : now + jump_sample_count * fix_interval_min,
                           position};
   } else if (!has_position_near_site_) {
