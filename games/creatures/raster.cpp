@@ -74,17 +74,19 @@ void sort_sprites(std::span<const Sprite> sprites, Sprite* sorted) {
 
 /// Draws into each of the consecutive planes, which have 1 / Divisor of the luma resolution, with its own palette.
 template <int Divisor, typename... Palettes>
-HWY_INLINE void draw_indices(const std::uint8_t* indices, int left, int top, int height, std::uint8_t* planes,
-                             Palettes... palettes) {
+HWY_INLINE void draw_indices(const SpriteImage::Indices<Divisor>& indices, int left, int top, int height,
+                             std::uint8_t* planes, Palettes... palettes) {
   constexpr int width = frame_width / Divisor;
   constexpr hn::FixedTag<std::uint8_t, sprite_width_max / Divisor> row_tag;
   const int clipped_left = std::clamp(left, 0, width - sprite_width_max / Divisor);
   const int first_row = std::max(top, 0);
   const int end_row = std::min(top + height, frame_height / Divisor);
+  // A column outside the image gets its high bit set, and therefore reads as transparent.
+  const auto columns = hn::Add(hn::Iota(row_tag, 0), hn::Set(row_tag, clipped_left - left));
+  const auto is_inside = hn::Lt(columns, hn::Set(row_tag, sprite_width_max / Divisor));
+  const auto shuffle = hn::IfThenElse(is_inside, columns, hn::Set(row_tag, 0x80));
   for (int row = first_row; row < end_row; ++row) {
-    const auto row_indices = hn::LoadU(
-        row_tag,
-        indices + (SpriteImage::first_row_offset + (row - top) * SpriteImage::row_stride + clipped_left - left));
+    const auto row_indices = hn::TableLookupBytesOr0(hn::LoadU(row_tag, indices[row - top].data()), shuffle);
     const auto is_transparent = hn::Eq(row_indices, hn::Zero(row_tag));
     std::uint8_t* pixels = planes + row * width + clipped_left;
     const auto draw_row = [&](auto palette) HWY_ATTR {
@@ -104,8 +106,8 @@ void draw_sprites(std::span<const Sprite> sprites, std::uint8_t* frame) {
     const Palette& palette = atlas.palettes[sprite.palette_index];
     const int left = sprite.center_offset + (frame_width - sprite_width_max) / 2;
     const int top = sprite.bottom - image.height;
-    draw_indices<1>(image.luma_indices.data(), left, top, image.height, frame, hn::LoadU(table_tag, palette.y.data()));
-    draw_indices<2>(image.chroma_indices.data(), left >> 1, top >> 1, (image.height + 1) / 2, frame + luma_size,
+    draw_indices<1>(image.luma_indices, left, top, image.height, frame, hn::LoadU(table_tag, palette.y.data()));
+    draw_indices<2>(image.chroma_indices, left >> 1, top >> 1, (image.height + 1) / 2, frame + luma_size,
                     hn::LoadU(table_tag, palette.u.data()), hn::LoadU(table_tag, palette.v.data()));
   }
 }

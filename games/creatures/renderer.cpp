@@ -15,6 +15,18 @@ constexpr std::uint64_t backdrop_passes_per_cost_unit = 4;
 constexpr std::uint64_t serial_steps_per_cost_unit = 730;
 constexpr std::size_t cache_line_size = 64;
 
+/// Prefetches the first rows of each image. Most sprites have no others.
+[[gnu::always_inline]] inline void prefetch_images(std::span<const Sprite> sprites) {
+  constexpr std::size_t line_count = 4;
+  const SpriteAtlas& atlas = get_sprite_atlas();
+  for (const Sprite& sprite : sprites) {
+    const auto* image = reinterpret_cast<const std::byte*>(&atlas.images[static_cast<int>(sprite.shape)][sprite.size]);
+    for (std::size_t index = 0; index < line_count; ++index) {
+      __builtin_prefetch(image + index * cache_line_size);
+    }
+  }
+}
+
 class SceneRenderer final : public Renderer {
  public:
   explicit SceneRenderer(const RendererSettings& settings)
@@ -42,6 +54,7 @@ class SceneRenderer final : public Renderer {
     prefetch_history(1);
     EntitySprites entity_storage;
     const std::span<const Sprite> entity_sprites = project_entities(scene, entity_storage);
+    prefetch_images(entity_sprites);
     prefetch_history(2);
     Particles::Sprites spark_storage;
     const std::span<const Sprite> spark_sprites = particles_.project(scene.tick, camera, spark_storage);

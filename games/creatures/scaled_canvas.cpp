@@ -149,8 +149,7 @@ void ScaledCanvas::draw_sprite(const Sprite& sprite) {
   const int column_step = (sprite_width_max << 16) / width;
   const int end_column = std::min(left + width, width_);
   for (int row = std::max(top, 0); row < std::min(top + height, height_); ++row) {
-    const std::uint8_t* indices = &image.luma_indices[SpriteImage::first_row_offset +
-                                                      (row - top) * image.height / height * SpriteImage::row_stride];
+    const std::uint8_t* indices = image.luma_indices[(row - top) * image.height / height].data();
     const std::int8_t* texels = get_texture()[(row - top) % texture_size].data();
     std::uint8_t* const luma = luma_ + row * width_;
     std::uint8_t* const u = u_ + row / 2 * (width_ / 2);

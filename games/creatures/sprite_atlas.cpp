@@ -74,16 +74,17 @@ constexpr std::array<Color, palette_count> body_colors{{{170, 50, 150},
                                                         {132, 140, 184},
                                                         {140, 130, 60}}};
 
-/// Resamples art to width by height texels, centered in rows of row_width.
-Bytes resample_art(std::string_view art, int width, int height, int row_width) {
-  Bytes indices(SpriteImage::first_row_offset + height * SpriteImage::row_stride);
+/// Resamples art to width by height texels, centered in their rows.
+template <int Divisor>
+SpriteImage::Indices<Divisor> resample_art(std::string_view art, int width, int height) {
+  SpriteImage::Indices<Divisor> indices{};
+  const int start = (sprite_width_max / Divisor - width) / 2;
   const int art_height = art.size() / art_width;
   for (int row = 0; row < height; ++row) {
-    const int start = SpriteImage::first_row_offset + row * SpriteImage::row_stride + (row_width - width) / 2;
     const int art_row = (2 * row + 1) * art_height / (2 * height);
     for (int column = 0; column < width; ++column) {
       const int art_column = (2 * column + 1) * art_width / (2 * width);
-      indices[start + column] = art_characters.find(art[art_row * art_width + art_column]);
+      indices[row][start + column] = art_characters.find(art[art_row * art_width + art_column]);
     }
   }
   return indices;
@@ -93,8 +94,7 @@ SpriteImage build_image(std::string_view art, int size) {
   const auto scale = [size](int length) { return (length * size + art_height_max - 1) / art_height_max; };
   const int width = scale(art_width);
   const int height = scale(art.size() / art_width);
-  return {height, resample_art(art, width, height, sprite_width_max),
-          resample_art(art, (width + 1) / 2, (height + 1) / 2, sprite_width_max / 2)};
+  return {height, resample_art<2>(art, (width + 1) / 2, (height + 1) / 2), resample_art<1>(art, width, height)};
 }
 
 Palette build_palette(Color body) {

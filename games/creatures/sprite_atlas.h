@@ -12,14 +12,13 @@ inline constexpr int shape_count = 5;
 inline constexpr int palette_count = 8;
 
 /// One shape at one size, centered in rows of sprite_width_max palette indices. Index 0 is transparent.
-struct SpriteImage {
-  /// Transparent padding precedes and follows every row, so a load at a horizontal offset clips the image.
-  static constexpr int row_stride = 2 * sprite_width_max;
-  static constexpr int first_row_offset = sprite_width_max;
+struct alignas(64) SpriteImage {
+  template <int Divisor>
+  using Indices = std::array<std::array<std::uint8_t, sprite_width_max / Divisor>, sprite_height_max / Divisor>;
 
   int height = 0;
-  Bytes luma_indices;
-  Bytes chroma_indices;  ///< At half resolution.
+  Indices<2> chroma_indices{};
+  alignas(sprite_width_max) Indices<1> luma_indices{};
 };
 
 struct Palette {
