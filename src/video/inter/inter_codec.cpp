@@ -13,14 +13,6 @@ struct ReferenceFrame {
   AlignedBytes samples;  ///< Allocated on first use.
 };
 
-[[gnu::always_inline]] inline void prefetch_frames(const ReferenceFrame* reference, const ReferenceFrame& retained) {
-  prefetch_pages(ByteView(retained.samples));
-  if (reference != nullptr && reference != &retained) {
-    prefetch_span(ByteView(reference->samples));
-  }
-  prefetch_span(ByteView(retained.samples));
-}
-
 class ReferenceSlots {
  public:
   /// Returns null for a tick of 0, and for one that is in no slot.
@@ -58,8 +50,6 @@ class InterEncoder final : public StreamEncoder {
     const FrameLink link = selector_.select_link(input.tick, input.control);
     ReferenceFrame& retained = slots_.allocate_slot(link, coder_);
     const ReferenceFrame* reference = slots_.find_frame(link.reference_tick);
-    // The first stream of a batch has not been prefetched, and the searches read out of order.
-    prefetch_frames(reference, retained);
     const std::size_t size =
         coder_.encode(input.frame, input.pose, reference != nullptr ? reference->samples.data() : nullptr,
                       reference != nullptr ? reference->pose : input.pose, retained.samples.data(), encoded);
@@ -89,7 +79,6 @@ class InterDecoder final : public StreamDecoder {
     }
     ReferenceFrame& retained = slots_.allocate_slot(link, coder_);
     const ReferenceFrame* reference = slots_.find_frame(link.reference_tick);
-    prefetch_frames(reference, retained);
     if (!coder_.decode(encoded, reference != nullptr ? reference->samples.data() : nullptr, retained.samples.data(),
                        frame)) {
       return false;

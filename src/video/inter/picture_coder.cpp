@@ -67,7 +67,12 @@ PlaneBuffers PictureCoder::get_buffers(const Plane& plane, const std::uint8_t* r
 std::size_t PictureCoder::encode(ByteView frame, const ViewPose& pose, const std::uint8_t* reference,
                                  const ViewPose& reference_pose, std::uint8_t* retained, MutableByteView encoded) {
   const bool is_keyframe = reference == nullptr;
-  reference = (is_keyframe ? empty_reference_.data() : reference) + vector_size_max;
+  reference = is_keyframe ? empty_reference_.data() : reference;
+  // The searches read out of order, and the first stream of a batch has not been prefetched.
+  if (std::exchange(prefetched_reference_, prefetched_.data()) != reference) {
+    preload_span(ByteView(reference, get_reference_size()));
+  }
+  reference += vector_size_max;
   prefetch_front(prefetched_);
   const Shifts shifts = is_keyframe ? Shifts{} : find_shifts(frame, pose, reference, reference_pose);
   std::size_t value_count = 0;
@@ -94,10 +99,13 @@ std::size_t PictureCoder::encode(ByteView frame, const ViewPose& pose, const std
 
 bool PictureCoder::decode(ByteView encoded, const std::uint8_t* reference, std::uint8_t* retained,
                           MutableByteView frame) {
-  if (!residual_coder_.read(encoded)) {
+  reference = reference != nullptr ? reference : empty_reference_.data();
+  ByteView uncached(reference, get_reference_size());
+  if (!residual_coder_.read(encoded, uncached)) {
     return false;
   }
-  reference = (reference != nullptr ? reference : empty_reference_.data()) + vector_size_max;
+  preload_span(uncached);
+  reference += vector_size_max;
   std::size_t value_count = 0;
   std::array<std::uint8_t, sizeof(Shifts)> shift_bytes{};
   std::copy_n(residual_coder_.get_side_information(), shift_bytes.size(), shift_bytes.begin());

@@ -50,6 +50,8 @@ class PictureCoder {
   AlignedBytes prediction_;       ///< Of one plane at a time.
   AlignedBytes empty_reference_;  ///< Zeros, for keyframes.
   ByteView prefetched_;           ///< It is never dereferenced, so it may have been freed.
+  /// Of the previous call of encode().
+  const std::uint8_t* prefetched_reference_ = nullptr;
 };
 
 }  // namespace twinrender

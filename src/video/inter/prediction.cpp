@@ -106,10 +106,11 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
   constexpr std::size_t capacity = tone_probe_count * vector_size_max;
   alignas(vector_size_max) std::array<std::uint8_t, capacity + vector_size_max> levels;
   alignas(vector_size_max) std::array<std::uint8_t, capacity + vector_size_max> changes;
-  std::array<std::uint8_t, capacity / 8> masks;
-  std::size_t size = 0;
+  std::size_t vote_count = 0;
   const std::size_t stride = get_probe_stride(samples.size(), tone_probe_count);
   for (std::size_t probe = 0; probe < samples.size(); probe += stride) {
+    alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> probe_levels;
+    alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> probe_changes;
     for (std::size_t index = probe; index < probe + vector_size_max; index += hn::Lanes(bytes)) {
       const auto level = hn::LoadU(bytes, prediction + index);
       const auto change = hn::Add(hn::Sub(hn::LoadU(bytes, &samples[index]), level), hn::Set(bytes, change_bias));
@@ -119,13 +120,13 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
       const auto is_small = hn::And(hn::Ne(change, hn::Zero(bytes)), hn::Lt(change, hn::Set(bytes, 2 * change_bias)));
       const auto is_start = hn::And(hn::Ne(level, hn::ShiftLeftBytes<1>(bytes, level)), hn::Ne(level, hn::Zero(bytes)));
       const auto is_vote = hn::And(hn::And(is_flat, is_small), is_start);
-      hn::Store(hn::IfThenElseZero(is_vote, level), bytes, &levels[size]);
-      hn::Store(hn::IfThenElseZero(is_vote, change), bytes, &changes[size]);
-      size += hn::Lanes(bytes);
+      hn::Store(hn::IfThenElseZero(is_vote, level), bytes, &probe_levels[index - probe]);
+      hn::Store(hn::IfThenElseZero(is_vote, change), bytes, &probe_changes[index - probe]);
     }
+    std::array<std::uint8_t, vector_size_max / 8> masks;
+    pack_block(probe_levels.data(), masks.data(), &levels[vote_count]);
+    vote_count += pack_block(probe_changes.data(), masks.data(), &changes[vote_count]);
   }
-  const std::size_t vote_count = twinrender::pack_nonzero({levels.data(), size}, masks.data(), levels.data());
-  twinrender::pack_nonzero({changes.data(), size}, masks.data(), changes.data());
 
   // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
   // for an earlier store.

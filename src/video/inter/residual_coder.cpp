@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "protocol/prefetch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "video/inter/residual_coder.cpp"
 #include <hwy/foreach_target.h>
@@ -131,17 +133,20 @@ std::size_t ResidualCoder::write(std::size_t value_count, MutableByteView encode
   return size;
 }
 
-bool ResidualCoder::read(ByteView encoded) {
+bool ResidualCoder::read(ByteView encoded, ByteView& prefetched) {
   if (encoded.size() > packed_.size()) {
     return false;
   }
+  prefetch_front(prefetched);
   // Whatever the masks say, they consume fewer bytes than packed_ has.
   std::copy_n(encoded.data(), encoded.size(), packed_.data());
   std::copy_n(packed_.begin(), root_size_, levels_.back().begin());
   std::size_t size = root_size_;
   for (std::size_t index = levels_.size() - 1; index > 0; --index) {
+    prefetch_front(prefetched);
     size += unpack_nonzero(levels_[index].data(), &packed_[size], levels_[index - 1]);
   }
+  prefetch_front(prefetched);
   const std::size_t value_count = HWY_DYNAMIC_DISPATCH(count_set_bits)({levels_[0].data(), mask_size_});
   size += HWY_DYNAMIC_DISPATCH(restore_values)(&packed_[size], value_count, escape_masks_.data(), escapes_.data(),
                                                values_.data());

@@ -22,8 +22,9 @@ class ResidualCoder {
   /// Sets the masks and the side information to zero.
   void clear();
   std::size_t write(std::size_t value_count, MutableByteView encoded);
-  /// Returns false unless encoded describes exactly the residuals and the side information.
-  [[nodiscard]] bool read(ByteView encoded);
+  /// Returns false unless encoded describes exactly the residuals and the side information. Meanwhile it consumes
+  /// prefetched with prefetch_front().
+  [[nodiscard]] bool read(ByteView encoded, ByteView& prefetched);
 
  private:
   /// Writes the levels from the root down to index, and returns their size.
