@@ -4,6 +4,7 @@
 #include "edge/shard_pacer.h"
 #include "edge/worker_context.h"
 #include "protocol/burst_allowance.h"
+#include "protocol/prefetch.h"
 
 namespace twinrender {
 
@@ -19,6 +20,15 @@ class Downlink {
   [[nodiscard]] std::optional<ByteView> open_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   void handle_challenge(const PathChallenge& challenge);
   void handle_update(TimePoint now, const StreamUpdate& update);
+
+  /// These two prefetch what send_frame() overwrites for tick. The second reads what the first has requested.
+  [[gnu::always_inline]] void prefetch_retained_slot(Tick tick) const {
+    prefetch_object(retained_frames_[tick % retained_frames_.size()]);
+  }
+  [[gnu::always_inline]] void prefetch_retained_payload(Tick tick) const {
+    const ByteView payload = retained_frames_[tick % retained_frames_.size()].padded_payload;
+    prefetch_span(payload.first(std::min(payload.size(), datagram_size_max)));
+  }
 
   void send_message(const DownlinkMessage& message);
   void send_encoded_message(ByteView plaintext);

@@ -80,15 +80,23 @@ const SessionView* RenderInstance::find_attached_session() const {
 
 void RenderInstance::prefetch_record() const {
   prefetch_object(*record_);
+  downlink_.prefetch_retained_slot(schedule_.get_pending_frame().tick);
   if (renderer_) {
     encoder_->prefetch_encoder();
     prefetch_object(*renderer_);
   }
 }
 
+void RenderInstance::prefetch_session() const {
+  if (const SessionView* session = context_.view->find_session(get_identity().session_id)) {
+    prefetch_object(*session);
+  }
+}
+
 void RenderInstance::prefetch_frame_state() const {
-  if (const std::optional<StateAtTick> state =
-          context_.view->find_state(schedule_.get_pending_frame().tick, schedule_.get_state_tick_max())) {
+  const Tick tick = schedule_.get_pending_frame().tick;
+  downlink_.prefetch_retained_payload(tick);
+  if (const std::optional<StateAtTick> state = context_.view->find_state(tick, schedule_.get_state_tick_max())) {
     if (const SessionView* session = state->version->find_session(get_identity().session_id)) {
       prefetch_object(*session);
     }
@@ -264,9 +272,6 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick, Duration wait_time) 
   const PoseSample& pose = schedule_.get_pose();
   const std::uint64_t state_hash =
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
-  for (const Entity* entity : context_.entities) {
-    prefetch_object(*entity);
-  }
   const Scene scene{tick, state->state_tick, pose.pose, &session->avatar, context_.entities};
   advance_skipped_ticks(scene);
   if (frame_count_ == 0 && advance_warmup(scene)) {

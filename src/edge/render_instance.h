@@ -15,6 +15,8 @@ class RenderInstance {
   RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> record, WorkerContext& context);
 
   void prefetch_record() const;
+  /// Prefetches the session in the latest version. It reads the record.
+  void prefetch_session() const;
   /// Prefetches what run_tick() reads outside this object.
   void prefetch_frame_state() const;
   /// Returns false if datagram is malformed, forged or replayed.

@@ -96,9 +96,11 @@ void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const
     }
   }
   prefetch_instances(receivers);
-  if (!context_.view->versions.empty()) {
-    context_.view->versions.back()->preload_state(receivers.size());
+  // Most frames show one of the last two versions.
+  for (const WorldVersionPointer& version : context_.view->versions | std::views::reverse | std::views::take(2)) {
+    version->preload_state(receivers.size());
   }
+  std::ranges::for_each(receivers, &RenderInstance::prefetch_session);
 }
 
 bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header,

@@ -61,6 +61,8 @@ template <std::size_t LineCount = prefetch_line_count_max>
 
 [[gnu::always_inline]] inline void prefetch_object(const auto& object) {
   prefetch_span(std::span(reinterpret_cast<const std::byte*>(&object), sizeof object));
+  // An object that is not aligned ends in one more line.
+  __builtin_prefetch(reinterpret_cast<const std::byte*>(&object) + sizeof object - 1);
 }
 
 }  // namespace twinrender

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/prefetch.h"
 #include "world/grid.h"
 #include "world/sorted_ids.h"
 
@@ -14,12 +13,6 @@ class Cell {
 
   [[nodiscard]] std::span<const Entity> get_entities() const { return entities_; }
   [[nodiscard]] const PackedPosition* get_positions() const { return positions_.data(); }
-
-  [[gnu::always_inline]] void preload_arrays() const {
-    preload_span(std::span(entities_));
-    preload_span(std::span(positions_));
-    preload_span(std::span(ids_));
-  }
 
   [[nodiscard]] const Entity* find_entity(EntityId id) const {
     const auto [index, is_found] = search_id(ids_, id);

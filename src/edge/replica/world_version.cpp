@@ -1,10 +1,17 @@
 #include "edge/replica/world_version.h"
 
+#include "protocol/prefetch.h"
 #include "world/cell_edits.h"
 #include "world/state_hash.h"
 #include "world/view_hash.h"
 
 namespace twinrender {
+namespace {
+
+/// A query reads at least about this many positions for each entity that it returns.
+constexpr std::size_t preloaded_positions_per_entity = 4;
+
+}  // namespace
 
 WorldVersion::WorldVersion(const GameProfile& profile, bool should_corrupt_entities)
     : grid_(profile.view_range_cm),
@@ -98,19 +105,14 @@ std::vector<std::pair<SessionId, StreamEpoch>> WorldVersion::list_instances() co
 }
 
 void WorldVersion::preload_state(std::size_t query_count) const {
-  const std::size_t size_max = query_count * visible_entity_count_max_ * sizeof(Entity);
-  std::size_t size = sessions_.size() * sizeof(SessionView);
+  prefetch_span(std::span(session_ids_));
+  std::size_t position_count = 0;
   for (const auto& [key, slot] : cells_) {
-    size += slot.source.entity_count * sizeof(Entity);
-    if (size > size_max) {
+    position_count += slot.source.entity_count;
+    if (position_count > query_count * visible_entity_count_max_ * preloaded_positions_per_entity) {
       return;
     }
-    prefetch_object(*slot.cell);
-  }
-  preload_span(std::span(session_ids_));
-  preload_span(std::span(sessions_));
-  for (const auto& [key, slot] : cells_) {
-    slot.cell->preload_arrays();
+    preload_span(std::span(slot.source.positions, slot.source.entity_count));
   }
 }
 
@@ -125,12 +127,22 @@ std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session,
     }
     const CellSlot& slot = entry->second;
     query.add_source({slot.source.entities, slot.source.positions, slot.source.entity_count, distance_min});
-    if (const Entity* own_entity = distance_min == 0 ? slot.cell->find_entity(avatar.id) : nullptr) {
-      query.exclude_entity(own_entity - slot.source.entities);
+    if (distance_min > 0) {
+      return;
+    }
+    if (cache.avatar_index < slot.source.entity_count && slot.source.entities[cache.avatar_index].id == avatar.id) {
+      query.exclude_entity(cache.avatar_index);
+    } else if (const Entity* own_entity = slot.cell->find_entity(avatar.id)) {
+      cache.avatar_index = static_cast<std::int32_t>(own_entity - slot.source.entities);
+      query.exclude_entity(cache.avatar_index);
     }
   });
   cache.distance_hint = query.select(cache.distance_hint, entities);
-  return extend_hash(extend_hash(extend_hash(hash_entity(avatar), hash_entities(entities)), session.input_sequence),
+  for (const Entity* entity : entities) {
+    __builtin_prefetch(entity);
+  }
+  const std::uint64_t avatar_hash = hash_entity(avatar);
+  return extend_hash(extend_hash(extend_hash(avatar_hash, hash_entities(entities)), session.input_sequence),
                      session.input_digest);
 }
 

@@ -28,6 +28,7 @@ struct SessionView : InputProgress {
 /// An instance's scratch state for visibility queries. It affects their speed, never their result.
 struct VisibilityCache {
   SquaredDistance distance_hint = 0;
+  std::int32_t avatar_index = 0;  ///< In its cell.
 };
 
 class WorldVersion;
@@ -59,7 +60,7 @@ class WorldVersion {
   [[nodiscard]] std::vector<std::pair<SessionId, StreamEpoch>> list_instances() const;
   [[nodiscard]] std::size_t get_cell_count() const { return cells_.size(); }
 
-  /// Loads the version into the cache in sequence, unless query_count queries would read too little of it.
+  /// Loads the session ids and the positions into the cache, as far as query_count queries are likely to read them.
   void preload_state(std::size_t query_count) const;
 
   /// Replaces entities with the nearest ones in view range, by stored position with ties broken by id, in unspecified
