@@ -50,23 +50,38 @@ struct CompactBefore {
   Base& base;
 };
 
-/// Appends values to a buffer.
-class WireWriter {
+/// Encodes the values of one call of WireWriter. It collects small fields, since each append to a vector takes several
+/// times as long as encoding one.
+class WireEncoder {
  public:
-  explicit WireWriter(Bytes& output) : output_(output) {}
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the first pending_size_ bytes are read.
+  explicit WireEncoder(Bytes& output) : output_(output) {}
 
   void operator()(const auto&... values) { (write(values), ...); }
 
+  [[gnu::noinline]] void flush() {
+    output_.insert(output_.end(), pending_.data(), pending_.data() + pending_size_);
+    pending_size_ = 0;
+  }
+
   void write_raw(const void* data, std::size_t size) {
-    const auto* bytes = static_cast<const std::uint8_t*>(data);
-    output_.insert(output_.end(), bytes, bytes + size);
+    if (size > 0) {
+      flush();
+      const auto* bytes = static_cast<const std::uint8_t*>(data);
+      output_.insert(output_.end(), bytes, bytes + size);
+    }
   }
 
  private:
   template <typename Value>
   void write(const Value& value) {
     if constexpr (WireScalar<Value>) {
-      write_raw(&value, sizeof value);
+      if (pending_size_ > pending_.size() - sizeof value) {
+        flush();
+      }
+      const std::size_t offset = pending_size_;
+      std::memcpy(&pending_[offset], &value, sizeof value);
+      pending_size_ = offset + sizeof value;
     } else if constexpr (std::ranges::sized_range<Value>) {
       if constexpr (!WireFixedSize<Value>) {
         write(Varint{std::ranges::size(value)});
@@ -114,11 +129,30 @@ class WireWriter {
 
   void write(Varint number) {
     for (; number.value >= 0x80; number.value >>= 7U) {
-      output_.push_back(static_cast<std::uint8_t>(number.value | 0x80U));
+      write(static_cast<std::uint8_t>(number.value | 0x80U));
     }
-    output_.push_back(static_cast<std::uint8_t>(number.value));
+    write(static_cast<std::uint8_t>(number.value));
   }
 
+  Bytes& output_;
+  std::size_t pending_size_ = 0;
+  std::array<std::uint8_t, 128> pending_;
+};
+
+/// Appends values to a buffer.
+class WireWriter {
+ public:
+  explicit WireWriter(Bytes& output) : output_(output) {}
+
+  void operator()(const auto&... values) {
+    WireEncoder encoder(output_);
+    encoder(values...);
+    encoder.flush();
+  }
+
+  void write_raw(const void* data, std::size_t size) { WireEncoder(output_).write_raw(data, size); }
+
+ private:
   Bytes& output_;
 };
 
