@@ -13,6 +13,7 @@
 
 #include "protocol/datagram.h"
 #include "protocol/errors.h"
+#include "protocol/prefetch.h"
 #include "runtime/address_text.h"
 #include "runtime/reply_addresses.h"
 
@@ -179,6 +180,7 @@ struct UdpSocket::State {
   Bytes send_buffer;
   MessageBatch incoming;
   std::size_t handled_index = 0;
+  std::size_t previous_datagram_count = 0;  ///< Of the last call of receive().
   /// Two clocks' readings after the batch was read, and a time at which the socket was empty.
   std::chrono::system_clock::time_point batch_system_time;
   TimePoint batch_time;
@@ -302,6 +304,8 @@ void UdpSocket::queue_message(const Address& destination, ByteView data, std::si
   if (++state.queued_count == batch_size) {
     flush();
   }
+  prefetch_object(state.outgoing.slots[state.queued_count]);
+  prefetch_object(state.outgoing.headers[state.queued_count]);
 }
 
 void UdpSocket::flush() {
@@ -331,6 +335,13 @@ void UdpSocket::flush() {
 std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, std::size_t message_count_max) {
   MessageBatch& batch = state_->incoming;
   const TimePoint start_time = state_->options.has_receive_times ? std::chrono::steady_clock::now() : TimePoint{};
+  // The kernel would miss the cache for one header after another.
+  const std::size_t expected_count = std::min(state_->previous_datagram_count, batch_size);
+  preload_span(std::span(batch.headers).first(expected_count));
+  preload_span(std::span(batch.slots).first(expected_count));
+  for (const MessageSlot& slot : std::span(batch.slots).first(expected_count)) {
+    prefetch_span(std::span(static_cast<const std::byte*>(slot.data.iov_base), 2 * cache_line_size));
+  }
   std::size_t datagram_count = 0;
   int message_count = batch_size;
   for (std::size_t total = 0; message_count == batch_size && total < message_count_max; total += batch_size) {
@@ -367,6 +378,7 @@ std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, st
     }
   }
   state_->empty_time = message_count != batch_size ? start_time : state_->empty_time;
+  state_->previous_datagram_count = datagram_count;
   return datagram_count;
 }
 
