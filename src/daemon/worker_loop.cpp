@@ -1,6 +1,7 @@
 #include "daemon/worker_loop.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <thread>
 
@@ -23,7 +24,8 @@ constexpr Duration handshake_cost_max = 30us;
 /// One pass may spend the handshakes' share of this time.
 constexpr Duration handshake_burst_time = 8ms;
 constexpr Duration idle_threshold = 1s;
-constexpr int idle_timeout_ms = 100;
+/// An idle worker wakes only to end leases. Its timeout is a tenth of its idle time, up to this.
+constexpr Duration idle_timeout_max = 1s;
 
 }  // namespace
 
@@ -31,6 +33,8 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
   const Duration poll_interval = node.get_poll_interval();
   // The random phase keeps the edges of one machine from waking together.
   const TimePoint origin = Clock::now() - poll_interval * SystemRandom().draw<std::uint16_t>() / 65536;
+  // This ends an idle worker's poll(), although the socket is not connected.
+  const std::stop_callback interrupt_poll(stop_token, [this] { shutdown(socket_->get_descriptor(), SHUT_RD); });
   while (!stop_token.stop_requested()) {
     if (run_pass(node, poll_site)) {
       continue;
@@ -38,7 +42,7 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
     const TimePoint now = Clock::now();
     if (!poll_site && now - activity_time_ > idle_threshold) {
       pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};
-      poll(&descriptor, 1, idle_timeout_ms);
+      poll(&descriptor, 1, static_cast<int>(std::min((now - activity_time_) / 10, idle_timeout_max) / 1ms));
     } else {
       const Duration idle_time = poll_interval - (now - origin) % poll_interval;
       if (poll_site && node.get_probe_load() > 0) {
