@@ -11,8 +11,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-/// A shorter interval adds less delay to each datagram, and costs more wake-ups.
-constexpr Duration poll_interval = 1ms;
+/// A wake-up costs more than a frame. An uplink datagram waits for half of this on average, and a longer interval would
+/// decode frames after their refreshes. See journal/load-generator.md.
+constexpr Duration poll_interval = device_latch_time * 3 / 4;
 /// At this ratio a receive buffer of 4 MiB outlasts a stall of about 200 ms.
 constexpr std::size_t players_per_socket = 256;
 constexpr std::size_t socket_count_max = 16;
@@ -37,7 +38,8 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
       context_(settings.scenario, settings.game, settings.sites, history),
       player_indexes_(std::move(player_indexes)),
       relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
-      timers_(player_indexes_.size(), Clock::now()),
+      event_timers_(player_indexes_.size(), Clock::now()),
+      uplink_timers_(player_indexes_.size(), Clock::now()),
       limiter_(Clock::now()) {
   context_.read_wall_clock = Clock::now;
   std::ranges::sort(player_indexes_, {}, [&](std::size_t player_index) {
@@ -60,11 +62,9 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
     create_players(poll_time);
     receive_datagrams();
     // A late worker catches up in steps, so that it keeps reading its sockets.
-    const TimePoint step_time = std::min<TimePoint>(poll_time, timers_.get_time() + 2 * poll_interval);
-    run_timers(step_time);
-    for (SharedSocket& shared : sockets_) {
-      shared.socket.flush();
-    }
+    const TimePoint step_time = std::min<TimePoint>(poll_time, event_timers_.get_time() + 2 * poll_interval);
+    run_events(step_time);
+    send_datagrams();
     if (relay_) {
       // The last pass sends the last players' releases.
       relay_->flush(finished_count_ < player_indexes_.size() ? poll_time : poll_time + 1s);
@@ -110,7 +110,7 @@ void PlayerWorker::create_players(TimePoint now) {
     if (players_.size() - finished_count_ > limiter_.get_limit().value_or(players_.size())) {
       players_.back()->shed_until(now + shed_duration);
     }
-    timers_.schedule(slot_index, players_.back()->get_deadline());
+    schedule_player(slot_index);
   }
 }
 
@@ -141,6 +141,13 @@ void PlayerWorker::receive_datagrams() {
         [&](const Address& source, ByteView datagram) {
           handle_datagram(source, datagram, shared.socket.get_receive_time(), {});
         },
+        [&](std::span<const ByteView> datagrams) {
+          for (const ByteView datagram : datagrams) {
+            if (const std::optional<std::uint32_t> index = find_slot_index(datagram); index && players_[*index]) {
+              players_[*index]->prefetch_link();
+            }
+          }
+        },
         received_message_count_max);
   }
   if (relay_) {
@@ -148,48 +155,81 @@ void PlayerWorker::receive_datagrams() {
   }
 }
 
-void PlayerWorker::handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time,
-                                   Duration hold_time) {
+std::optional<std::uint32_t> PlayerWorker::find_slot_index(ByteView datagram) const {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   const std::size_t slot_index = header ? static_cast<std::uint32_t>(header->routing_id) : players_.size();
-  if (slot_index >= players_.size()) {
+  return slot_index < players_.size() ? std::optional<std::uint32_t>(slot_index) : std::nullopt;
+}
+
+void PlayerWorker::handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time,
+                                   Duration hold_time) {
+  const std::optional<std::uint32_t> slot_index = find_slot_index(datagram);
+  if (!slot_index) {
     ++context_.counters.discarded_datagram_count;
-    return;
-  }
-  if (SimulatedPlayer* player = players_[slot_index].get()) {
+  } else if (SimulatedPlayer* player = players_[*slot_index].get()) {
     player->handle_datagram(receive_time, source, datagram, hold_time);
-    timers_.schedule(slot_index, player->get_deadline());
+    event_timers_.schedule(*slot_index, player->get_event_time());
   }
 }
 
-void PlayerWorker::run_timers(TimePoint step_time) {
+void PlayerWorker::collect_due_players(TimerWheel& timers, TimePoint time) {
   due_slot_indexes_.clear();
-  timers_.expire_timers(step_time, [&](std::uint32_t slot_index) {
-    __builtin_prefetch(players_[slot_index].get());
-    due_slot_indexes_.push_back(slot_index);
+  timers.expire_timers(time, [&](std::uint32_t slot_index) {
+    if (const auto* player = reinterpret_cast<const std::byte*>(players_[slot_index].get())) {
+      prefetch_span(std::span(player, 2 * cache_line_size));
+      due_slot_indexes_.push_back(slot_index);
+    }
   });
+}
+
+void PlayerWorker::run_events(TimePoint step_time) {
+  collect_due_players(event_timers_, step_time);
   for (const std::uint32_t slot_index : due_slot_indexes_) {
-    players_[slot_index]->prefetch_timeout(step_time);
+    players_[slot_index]->prefetch_client();
   }
   for (const std::uint32_t slot_index : due_slot_indexes_) {
-    handle_timer(slot_index, step_time);
+    if (SimulatedPlayer& player = *players_[slot_index]; player.get_event_time() <= step_time) {
+      const TimePoint now = Clock::now();
+      record_lag(now - player.get_event_time());
+      player.run_events(now, step_time);
+    }
+    schedule_player(slot_index);
   }
 }
 
-void PlayerWorker::handle_timer(std::uint32_t slot_index, TimePoint step_time) {
-  SimulatedPlayer& player = *players_[slot_index];
-  if (player.get_deadline() <= step_time) {
-    const TimePoint now = Clock::now();
-    const Duration lag = now - player.get_deadline();
-    statistics_.record_lag(lag);
-    lag_max_ = std::max(lag_max_, lag);
-    player.handle_timeout(now, step_time);
+void PlayerWorker::send_datagrams() {
+  // The clock is read after the clients have run, so that their time delays no datagram.
+  const TimePoint now = Clock::now();
+  collect_due_players(uplink_timers_, now + TimerWheel::resolution);
+  for (const std::uint32_t slot_index : due_slot_indexes_) {
+    players_[slot_index]->prefetch_uplink(now);
   }
-  if (player.is_finished()) {
+  for (const std::uint32_t slot_index : due_slot_indexes_) {
+    if (SimulatedPlayer& player = *players_[slot_index]; player.get_uplink_time() <= now) {
+      record_lag(now - player.get_uplink_time());
+      player.send_uplink_datagrams(now);
+    }
+    schedule_player(slot_index);
+  }
+  for (SharedSocket& shared : sockets_) {
+    shared.socket.flush();
+  }
+}
+
+void PlayerWorker::record_lag(Duration lag) {
+  statistics_.record_lag(lag);
+  lag_max_ = std::max(lag_max_, lag);
+}
+
+void PlayerWorker::schedule_player(std::uint32_t slot_index) {
+  if (const SimulatedPlayer& player = *players_[slot_index]; player.is_finished()) {
     players_[slot_index].reset();
     ++finished_count_;
   } else {
-    timers_.schedule(slot_index, player.get_deadline());
+    event_timers_.schedule(slot_index, player.get_event_time());
+    if (player.get_uplink_time() != never) {
+      uplink_timers_.schedule(slot_index, player.get_uplink_time());
+    }
   }
 }
 

@@ -69,8 +69,15 @@ class PlayerWorker {
   void remove_players(TimePoint now);
   void receive_datagrams();
   void handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time, Duration hold_time);
-  void run_timers(TimePoint step_time);
-  void handle_timer(std::uint32_t slot_index, TimePoint step_time);
+  /// Returns nothing unless datagram names a player that has joined.
+  [[nodiscard]] std::optional<std::uint32_t> find_slot_index(ByteView datagram) const;
+  /// Fills due_slot_indexes_ with the unfinished players whose timers expire by time.
+  void collect_due_players(TimerWheel& timers, TimePoint time);
+  void run_events(TimePoint step_time);
+  void send_datagrams();
+  void record_lag(Duration lag);
+  /// Sets both timers of a player, or destroys it if it has finished.
+  void schedule_player(std::uint32_t slot_index);
   /// Suspends the players beyond the limit, and returns their number.
   std::size_t shed_players(TimePoint now);
   [[nodiscard]] std::uint64_t count_socket_drops() const;
@@ -84,7 +91,8 @@ class PlayerWorker {
   /// Grows as players join. An element is null once its player has finished.
   std::vector<std::unique_ptr<SimulatedPlayer>> players_;
   std::size_t finished_count_ = 0;
-  TimerWheel timers_;
+  TimerWheel event_timers_;
+  TimerWheel uplink_timers_;
   std::vector<std::uint32_t> due_slot_indexes_;
   PlayerLimiter limiter_;
   std::size_t shed_count_max_ = 0;

@@ -90,7 +90,7 @@ void SimulatedPlayer::update_event_time() {
                                                  tap_time_, leave_time_, handshake_time}));
 }
 
-void SimulatedPlayer::handle_timeout(TimePoint now, TimePoint read_time) {
+void SimulatedPlayer::run_events(TimePoint now, TimePoint read_time) {
   const TimePoint end_time = std::min(now, read_time);
   if (event_time_ <= end_time && client_) {
     prefetch_span(std::span(reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&random_)));
@@ -115,6 +115,9 @@ void SimulatedPlayer::handle_timeout(TimePoint now, TimePoint read_time) {
     }
     update_event_time();
   }
+}
+
+void SimulatedPlayer::send_uplink_datagrams(TimePoint now) {
   while (uplink_.get_next_time() <= now) {
     DelayedDatagram datagram = uplink_.pop();
     if (now - datagram.arrival_time <= host_lag_max) {

@@ -46,15 +46,28 @@ class SimulatedPlayer final : private DatagramSender {
   /// The host has received datagram at receive_time, after a relay had held it for hold_time. That time counts
   /// towards the link's delay. May advance the deadline.
   void handle_datagram(TimePoint receive_time, const Address& source, ByteView datagram, Duration hold_time = {});
-  /// The client runs at most until read_time, up to which the host has passed on the received datagrams.
-  void handle_timeout(TimePoint now, TimePoint read_time = never);
-  /// Starts the first cache misses of handle_timeout(), so that those of several players overlap.
-  [[gnu::always_inline]] void prefetch_timeout(TimePoint time) const {
-    __builtin_prefetch(client_.get());
-    uplink_.prefetch_datagrams(time);
+  void handle_timeout(TimePoint now, TimePoint read_time = never) {
+    run_events(now, read_time);
+    send_uplink_datagrams(now);
   }
   /// Returns never once is_finished().
-  [[nodiscard]] TimePoint get_deadline() const { return std::min(event_time_, uplink_.get_next_time()); }
+  [[nodiscard]] TimePoint get_deadline() const { return std::min(get_event_time(), get_uplink_time()); }
+
+  /// The client runs at most until read_time, up to which the host has passed on the received datagrams.
+  void run_events(TimePoint now, TimePoint read_time);
+  [[nodiscard]] TimePoint get_event_time() const { return event_time_; }
+  /// Sends the datagrams that have passed the link.
+  void send_uplink_datagrams(TimePoint now);
+  [[nodiscard]] TimePoint get_uplink_time() const { return uplink_.get_next_time(); }
+
+  /// These start the first cache misses of handle_datagram(), run_events() and send_uplink_datagrams(), so that those
+  /// of several players overlap.
+  [[gnu::always_inline]] void prefetch_link() const {
+    prefetch_span(
+        std::span(reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&client_time_)));
+  }
+  [[gnu::always_inline]] void prefetch_client() const { __builtin_prefetch(client_.get()); }
+  [[gnu::always_inline]] void prefetch_uplink(TimePoint time) const { uplink_.prefetch_datagrams(time); }
 
   /// Suspends the application: nothing calls the client before resume_time, and datagrams wait in its socket.
   void suspend_until(TimePoint resume_time);
