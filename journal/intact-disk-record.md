@@ -77,7 +77,7 @@ continued 2.7 s behind, and no frame came until the next election, 8.7 s later. 
 
 If every running voter loses equal time, no reading is left. Frames resumed 4.1 s after a simulated suspension of 10 s.
 
-Still open by reasoning: the reverted leader restarts before it hears a voter, and its log is the longest.
+A fourth path, a restart with the longest log, was [closed later](storage-limits.md#second-review).
 
 | Removed alone | Tests that fail |
 | --- | --- |

@@ -22,6 +22,25 @@ a fault, unless it needs more simultaneous failures than the cluster tolerates. 
 | New: a memory snapshot whose monotonic clock is advanced too | No process can observe it |
 | New: two stale records of five confirm each other beside a third voter that was down throughout | Four failures at once. The three hold exactly the state of three killed processes. |
 
+## Second review
+
+Five cases could still lose commits. Each needs two failures or more, but three had a rule that costs only time. A test reproduced each
+of those three first.
+
+| Case | Result |
+| --- | --- |
+| A reverted leader restarts before it hears a voter, with the longest log | Closed. A node on an unconfirmed disk whose own log is the best now compares its uncommitted data with an intact peer's. That costs one round trip. |
+| A single voter's old directory and configuration, in a partition | Closed if that configuration names another node: it awaits all of them. A single voter that reboots beside a dead learner now stays down until the learner returns or leaves the configuration. Without any other node, it equals a real single voter. |
+| A directory from before a cold restore, while another voter reboots | Narrowed. The first review counted three failures, but one reboot sufficed. When all voters start on unconfirmed disks, as after a restore, they skip 1,024 terms, so the abandoned log no longer ranks first. It still does if its own history skipped terms. |
+| A memory snapshot with an advanced monotonic clock | Remains. It equals a pause or an intact restart, so the only stricter rule is the full gate after each of those. Beside a dead voter, that stops the city. |
+| Two stale records of five | Remains, for the same reason. |
+
+Rejected for the cold restore, by reasoning:
+
+- Exit whenever any majority lacks the commits. One old disk beside a lagging voter looks the same, and the only current disk would exit.
+- Take the term from the wall clock. That orders every restore, but the clock epoch in each frame contains the term, and grows by 4 bytes.
+- Store every voter's generations on every disk. That is exact, but is one more stored format with its own crash windows.
+
 ## Format versions
 
 A field had been appended to a peer message under an unchanged version, and two incompatible builds both reported 0.1.0.

@@ -159,6 +159,30 @@ TEST(ClusterIdentity, directory_from_before_a_cold_restore_is_refused_and_harms_
   }
 }
 
+TEST(ClusterIdentity, directory_from_before_a_cold_restore_is_refused_after_a_reboot_of_all_voters) {
+  TestCluster cluster({.keeps_records = true});
+  TestCluster abandoned({.keeps_records = true});
+  const auto reboot_machines = [&] {
+    for (const NodeId id : {1, 2, 3}) {
+      cluster.get_node(id).record.reboot_machine();
+    }
+    cluster.restart_all_nodes();
+  };
+  abandoned.run_for(1s);
+  abandoned.restart_all_nodes();
+  abandoned.run_for(5s);
+  // No record confirms a restored copy, so this start equals a restore of the copy that abandoned took.
+  cluster.run_for(1s);
+  reboot_machines();
+  cluster.run_for(1s);
+
+  reboot_machines();
+  cluster.restart_with_foreign_files(1, abandoned.get_node(1).disk.get_files());
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr("restore of a cold copy"));
+  EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
+}
+
 TEST(NodeIdentity, another_nodes_directory_is_refused) {
   TestCluster cluster({});
   cluster.run_for(1s);

@@ -213,6 +213,21 @@ TEST(SoleVoter, disk_and_configuration_from_before_the_growth_do_not_fork_the_lo
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
 }
 
+TEST(SoleVoter, disk_from_before_the_promotion_of_its_learners_awaits_them_through_a_partition) {
+  TestCluster cluster({.voter_count = 1, .learner_count = 2});
+  cluster.run_for(1s);
+  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
+  for (const NodeId id : {2, 3}) {
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, true), 2s));
+  }
+  cluster.isolate_node(1);
+  cluster.restart_with_files(1, old_files);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_node(1).consensus->get_awaited_voter_ids(), (std::vector<NodeId>{2, 3}));
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+}
+
 TEST(SoleVoter, refuses_to_start_with_a_corrupt_log) {
   TestCluster cluster({.voter_count = 1});
   cluster.run_for(1s);

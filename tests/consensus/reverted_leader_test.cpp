@@ -67,6 +67,15 @@ TEST_F(RevertedLeader, discards_its_entries_if_its_log_is_the_longest) {
   expect_progress();
 }
 
+TEST_F(RevertedLeader, replaces_its_entries_after_a_restart_with_the_longest_log) {
+  take_snapshot({follower_id, other_id});
+  cluster.isolate_node(other_id);
+  revert_to_snapshot();
+  cluster.run_for(80ms);
+  cluster.start_node(leader_id);
+  expect_progress();
+}
+
 TEST_F(RevertedLeader, is_ignored_by_a_follower_that_is_still_in_its_term) {
   take_snapshot({follower_id});
   cluster.isolate_node(other_id);

@@ -13,8 +13,13 @@ constexpr std::size_t snapshot_size_max = std::size_t{1} << 30U;
 
 }  // namespace
 
-LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target)
-    : context_(context), progress_(progress), target_(target), previous_index_(context.log.get_commit_index()) {
+LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target,
+                     bool must_compare)
+    : context_(context),
+      progress_(progress),
+      target_(target),
+      must_compare_(must_compare),
+      previous_index_(context.log.get_commit_index()) {
   if (std::exchange(progress_.source_id, source_id) != source_id) {
     progress_.partial_snapshot = {};
   }
@@ -56,7 +61,7 @@ void LogCopier::handle_timeout(TimePoint now) {
 }
 
 LogCopier::State LogCopier::get_state() const {
-  if (context_.log.get_last_position() >= target_) {
+  if (context_.log.get_last_position() >= target_ && (!must_compare_ || previous_index_ >= target_.index)) {
     return State::finished;
   }
   return has_failed_ ? State::failed : State::running;

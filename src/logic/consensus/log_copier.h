@@ -22,7 +22,9 @@ class LogCopier {
   };
 
   /// The copy finishes when the log's last position is at least target.
-  LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target);
+  /// With must_compare, it also fetches the uncommitted entries whose positions the log already has.
+  LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target,
+            bool must_compare = false);
 
   void handle_reply(TimePoint now, Term term, const CopyReply& reply);
   void handle_timeout(TimePoint now);
@@ -38,6 +40,7 @@ class LogCopier {
   ConsensusContext& context_;
   Progress& progress_;
   LogPosition target_;
+  bool must_compare_;
   /// The log equals the source's up to here.
   LogIndex previous_index_;
   /// Each repetition of the current request has the next nonce, so that its reply measures the round trip.

@@ -180,7 +180,8 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   passage_ = result.passage;
   recovery_position_ = result.recovery_position;
   is_copy_required_ = true;
-  start_copy(now, result.holder_id, result.recovery_position);
+  copier_.emplace(now, context_, copy_progress_, result.holder_id,
+                  result.compared_position.value_or(result.recovery_position), result.compared_position.has_value());
 }
 
 void Recovery::bootstrap_log() {

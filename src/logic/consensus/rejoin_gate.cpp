@@ -106,7 +106,8 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
   const bool awaits_seeds = awaits_optional_replies && replies_.size() < context_.settings.seed_members.size();
   const bool awaits_contact = has_found_log() && !context_.is_disk_intact() && now < start_time_ + contact_timeout;
-  if ((awaits_seeds || awaits_contact) && is_sole_voter(best.members, context_.settings.node_id)) {
+  if (!list_awaited_seeds().empty() ||
+      ((awaits_seeds || awaits_contact) && is_sole_voter(best.members, context_.settings.node_id))) {
     // The disk may date from before other nodes became voters.
     return std::nullopt;
   }
@@ -124,8 +125,41 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
       return std::nullopt;
     }
     result.generation = announced_generation_;
+    if (is_cold_start()) {
+      result.term = std::max(result.term, best.last_position.term + cold_start_term_step);
+    }
+    choose_comparison(result);
   }
   return result;
+}
+
+bool RejoinGate::is_cold_start() const {
+  return get_best_reply().second.last_position.term > bootstrap_term &&
+         std::ranges::none_of(replies_ | std::views::values, &PositionReply::has_recovered);
+}
+
+/// A leader that returned to a memory snapshot may have appended other data at positions that it had used.
+void RejoinGate::choose_comparison(Result& result) const {
+  const auto& [peer_id, peer] = get_best_reply(true);
+  const LogPosition own_position = context_.log.get_last_position();
+  if (!has_intact_disk(context_.settings.node_id) && has_intact_disk(peer_id) &&
+      own_position >= result.recovery_position && own_position.term == peer.last_position.term) {
+    result.holder_id = peer_id;
+    result.compared_position = peer.last_position;
+  }
+}
+
+std::vector<NodeId> RejoinGate::list_awaited_seeds() const {
+  std::vector<NodeId> ids;
+  if (has_found_log() && !context_.is_disk_intact() &&
+      is_sole_voter(get_best_reply().second.members, context_.settings.node_id)) {
+    for (const Member& seed : context_.settings.seed_members) {
+      if (!replies_.contains(seed.id)) {
+        ids.push_back(seed.id);
+      }
+    }
+  }
+  return ids;
 }
 
 bool RejoinGate::lacks_committed_entries(const PositionReply& reply) const {
@@ -213,7 +247,7 @@ std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {
       }
     }
   }
-  return ids;
+  return ids.empty() ? list_awaited_seeds() : ids;
 }
 
 Membership RejoinGate::get_other_voters() const {

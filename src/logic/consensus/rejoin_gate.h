@@ -30,6 +30,8 @@ class RejoinGate {
     GatePassage passage = GatePassage::waiting;
     /// Of the record that the node may keep. It is the current one if the disk has proved intact.
     RecordGeneration generation;
+    /// Set if the node already has recovery_position, but must compare its data with the holder's up to here.
+    std::optional<LogPosition> compared_position;
 
     [[nodiscard]] bool permits_voting() const {
       return passage != GatePassage::waiting && passage != GatePassage::learner_majority;
@@ -41,6 +43,9 @@ class RejoinGate {
   static constexpr Duration optional_reply_timeout = 2 * request_interval;
   /// A running leader reconnects to each member and sends it a message within this time.
   static constexpr Duration contact_timeout = 500ms;
+  /// A start of all voters on unconfirmed disks may restore a cold copy. Skipping this many terms ranks its log above
+  /// the abandoned one. A multiple of 256, since clients compare the low byte of a clock epoch.
+  static constexpr Term cold_start_term_step = 1024;
 
   RejoinGate(TimePoint now, ConsensusContext& context);
 
@@ -64,6 +69,10 @@ class RejoinGate {
   [[nodiscard]] bool can_bootstrap() const;
   [[nodiscard]] Membership get_other_voters() const;
   [[nodiscard]] std::vector<NodeId> list_silent_voters() const;
+  /// Returns the silent configured nodes, if this node is a sole voter on an unconfirmed disk.
+  [[nodiscard]] std::vector<NodeId> list_awaited_seeds() const;
+  [[nodiscard]] bool is_cold_start() const;
+  void choose_comparison(Result& result) const;
   [[nodiscard]] bool has_intact_disk(NodeId id) const;
   [[nodiscard]] bool has_intact_majority() const;
   [[nodiscard]] bool lacks_committed_entries(const PositionReply& reply) const;
