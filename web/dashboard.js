@@ -15,6 +15,7 @@ const siteStateColors = {
 };
 const causeColors = {
   network: "accent", edge_late: "failure", feed: "warning", reference_lost: "secondary", client_late: "muted",
+  edge_failed: "text",
 };
 const scoreLabels = {
   mean_luma_difference: ["Mean luma", "≤"],

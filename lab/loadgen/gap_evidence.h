@@ -28,8 +28,9 @@ class GapEvidence {
     if (!std::exchange(is_in_gap_, false)) {
       return std::nullopt;
     }
-    if (std::exchange(is_shed_, false) ||
-        (is_host_late_ && client_cause != FreezeCause::feed && client_cause != FreezeCause::edge_late)) {
+    const bool is_server_cause = client_cause == FreezeCause::feed || client_cause == FreezeCause::edge_late ||
+                                 client_cause == FreezeCause::edge_failed;
+    if (std::exchange(is_shed_, false) || (is_host_late_ && !is_server_cause)) {
       return FreezeCause::client_late;
     }
     return is_radio_impaired_ && client_cause == FreezeCause::network ? FreezeCause::radio : client_cause;

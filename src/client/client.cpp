@@ -196,7 +196,7 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   implementation_->attempts.record_refresh(now);
   implementation_->outages.record_refresh(now, frame.has_value());
   Stream* source = implementation_->attempts.get_source();
-  if (implementation_->freezes.record_refresh(display_time, source,
+  if (implementation_->freezes.record_refresh(display_time, source, implementation_->attempts.is_replacing_source(),
                                               frame ? std::optional(frame->tick) : std::nullopt)) {
     source->send_message(get_freeze());
   }

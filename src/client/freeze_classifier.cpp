@@ -3,8 +3,15 @@
 #include "client/sites/state_age.h"
 
 namespace twinrender {
+namespace {
 
-bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* source, std::optional<Tick> frame_tick) {
+/// A recovery that starts later in a freeze follows an outage, in which no other edge replied either.
+constexpr std::uint32_t failure_detection_refresh_count_max = ticks_per_second;
+
+}  // namespace
+
+bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* source, bool is_replacing_source,
+                                      std::optional<Tick> frame_tick) {
   const Tick previous_tick = std::exchange(displayed_tick_, frame_tick.value_or(displayed_tick_));
   if (displayed_tick_ == 0) {
     return false;
@@ -19,6 +26,7 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
       evidence_ = {.is_feed_late = is_corrected};
     }
     ++evidence_.missed_count;
+    evidence_.has_edge_failed |= is_replacing_source && evidence_.missed_count <= failure_detection_refresh_count_max;
     if (source != nullptr) {
       examine_source(*source, due_tick);
     }
@@ -54,6 +62,8 @@ Freeze FreezeClassifier::get_freeze() const {
     freeze.cause = FreezeCause::client_late;
   } else if (evidence_.is_edge_late) {
     freeze.cause = FreezeCause::edge_late;
+  } else if (evidence_.has_edge_failed) {
+    freeze.cause = FreezeCause::edge_failed;
   } else if (2 * evidence_.blocked_count > evidence_.missed_count) {
     freeze.cause = FreezeCause::reference_lost;
   }

@@ -12,7 +12,8 @@ class FreezeClassifier {
   explicit FreezeClassifier(const PresentationTimeline& timeline) : timeline_(timeline) {}
 
   /// source may be null. frame_tick is that of the refresh's new frame. Returns true if that frame ends a freeze.
-  bool record_refresh(TimePoint display_time, const Stream* source, std::optional<Tick> frame_tick);
+  bool record_refresh(TimePoint display_time, const Stream* source, bool is_replacing_source,
+                      std::optional<Tick> frame_tick);
   /// Returns the current freeze, whose cause may still change, or else the last one.
   [[nodiscard]] Freeze get_freeze() const;
 
@@ -24,6 +25,7 @@ class FreezeClassifier {
     std::uint32_t undecoded_count = 0;
     bool is_feed_late = false;
     bool is_edge_late = false;
+    bool has_edge_failed = false;
   };
 
   void examine_source(const Stream& source, Tick due_tick);

@@ -14,9 +14,10 @@ enum class FreezeCause : std::uint8_t {
   feed,
   reference_lost,
   client_late,
+  edge_failed,
 };
 inline constexpr auto freeze_cause_names = std::to_array<std::string_view>(
-    {"unknown", "radio", "network", "edge_late", "feed", "reference_lost", "client_late"});
+    {"unknown", "radio", "network", "edge_late", "feed", "reference_lost", "client_late", "edge_failed"});
 
 constexpr std::string_view get_name(FreezeCause value) {
   return get_enum_name(freeze_cause_names, value);

@@ -47,6 +47,21 @@ TEST_F(FreezeCauses, a_stalled_worker_is_the_edge) {
               ElementsAre("edge_late"));
 }
 
+TEST_F(FreezeCauses, a_dead_edge_is_known_once_another_replies) {
+  scenario.sites = create_street(2, 7).sites;
+  EXPECT_THAT(list_causes([](SimulatedCluster& cluster) { cluster.get_site("s1").crash(); }),
+              ElementsAre("edge_failed"));
+}
+
+TEST_F(FreezeCauses, a_loss_that_outlasts_the_instance_is_still_the_network) {
+  scenario = create_street(2, 12);
+  add_player(scenario, 0, 0);
+  const auto drop_datagrams = [](SimulatedCluster& cluster) {
+    cluster.set_datagram_filter([&](const RadioDatagram&) { return cluster.get_time() > 9s; });
+  };
+  EXPECT_THAT(list_causes(drop_datagrams), ElementsAre("network"));
+}
+
 TEST_F(FreezeCauses, a_stalled_logic_tier_is_the_feed) {
   const auto stall_logic_nodes = [](SimulatedCluster& cluster) {
     for (const auto& node : cluster.get_logic_nodes()) {
