@@ -82,6 +82,12 @@ class WorkerThread {
   [[nodiscard]] bool wait_until_finished(TimePoint deadline) const {
     return result_.wait_until(deadline) == std::future_status::ready;
   }
+  /// Rethrows the worker's exception, if it has ended with one.
+  void check_failure() const {
+    if (wait_until_finished({})) {
+      result_.get();
+    }
+  }
   void request_stop() { thread_.request_stop(); }
   [[nodiscard]] WorkerProgress take_progress() { return worker_->take_progress(); }
 
@@ -105,7 +111,7 @@ class WorkerThread {
   std::optional<HistoryRecorder> recorder_;
   std::optional<HistoryTee> tee_;
   std::optional<PlayerWorker> worker_;
-  std::future<LoadGeneratorStatistics> result_;
+  std::shared_future<LoadGeneratorStatistics> result_;
   std::jthread thread_;
 };
 
@@ -133,6 +139,7 @@ void supervise_threads(const LoadGeneratorSettings& settings, TimePoint start_ti
   TimePoint report_time = start_time + 1s;
   for (const WorkerThread& thread : threads) {
     while (!thread.wait_until_finished(std::min<TimePoint>(report_time, Clock::now() + 100ms))) {
+      std::ranges::for_each(threads, &WorkerThread::check_failure);
       if (settings.should_stop()) {
         std::ranges::for_each(threads, &WorkerThread::request_stop);
       }

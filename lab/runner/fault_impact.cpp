@@ -1,7 +1,7 @@
 #include "runner/fault_impact.h"
 
+#include "faults/fault_targets.h"
 #include "history/definitions.h"
-#include "history/fault_schedule.h"
 
 namespace twinrender {
 namespace {
@@ -29,13 +29,13 @@ void add_gaps(std::span<const FrameRun> runs, double start_us, double end_us, Fa
 
 std::optional<FaultImpact> measure_fault_impact(const Scenario& scenario, const HistorySummary& summary,
                                                 const FaultRecord& fault) {
-  const auto site = std::ranges::find_if(scenario.sites, [&](const ScenarioSite& candidate) {
-    return fault.target == std::string(edge_target_prefix) + candidate.id;
-  });
-  if (site == scenario.sites.end()) {
+  std::uint32_t site_index = 0;
+  while (site_index < scenario.sites.size() && format_edge_target(scenario, site_index) != fault.target) {
+    ++site_index;
+  }
+  if (site_index == scenario.sites.size()) {
     return std::nullopt;
   }
-  const auto site_index = static_cast<std::uint32_t>(site - scenario.sites.begin());
   FaultImpact impact;
   for (const PlayerSummary& player : summary.players) {
     impact.overlap_count += std::ranges::count_if(player.attempts, [&](const AttemptEntry& attempt) {
