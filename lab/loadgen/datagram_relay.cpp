@@ -16,8 +16,9 @@ constexpr Duration bundle_interval = 2ms;
 constexpr std::size_t bundle_size_max = 48'000;
 constexpr std::size_t peer_count_max = 1024;
 
-/// Calls visit(edge, datagram, hold_time) for each datagram in bundle.
-void visit_bundle(ByteView bundle, const auto& visit) {
+}  // namespace
+
+void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteView, Duration)> visit) {
   for (WireReader reader(bundle); !reader.get_remainder().empty();) {
     Address edge;
     ByteView datagram;
@@ -28,8 +29,6 @@ void visit_bundle(ByteView bundle, const auto& visit) {
     }
   }
 }
-
-}  // namespace
 
 void BundleWriter::add_datagram(const Address& destination, const Address& edge, ByteView datagram,
                                 Duration hold_time) {

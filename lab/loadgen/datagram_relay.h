@@ -10,6 +10,9 @@
 
 namespace twinrender {
 
+/// Calls visit(edge, datagram, hold_time) for each datagram in bundle.
+void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteView, Duration)> visit);
+
 /// Collects datagrams, each with the address of its edge and the time that it has waited, into one bundle per
 /// destination.
 class BundleWriter {

@@ -1,6 +1,7 @@
 // Reads each input as an image, as shards, as TLS frames and as every kind of message.
 #include "client/transport/frame_buffer.h"
 #include "fuzz/fuzz_target.h"
+#include "loadgen/datagram_relay.h"
 #include "logic/consensus/peer_messages.h"
 #include "protocol/handshake_messages.h"
 #include "runtime/tls/framing.h"
@@ -113,10 +114,28 @@ std::vector<Bytes> create_cell_edits_seeds() {
   return seeds;
 }
 
+bool run_relay_bundle_input(ByteView input) {
+  bool has_datagram = false;
+  visit_bundle(input, [&](const Address& /*edge*/, ByteView datagram, Duration hold_time) {
+    check_invariant(hold_time >= 0s && hold_time < 1s, "hold_time_ns={} was accepted", hold_time.count());
+    has_datagram |= parse_datagram_header(datagram).has_value();
+  });
+  return has_datagram;
+}
+
+std::vector<Bytes> create_relay_bundle_seeds() {
+  Bytes bundle;
+  for (const Duration hold_time : {0ms, 1ms}) {
+    WireWriter{bundle}(Address{.port = 1}, Bytes(stream_overhead_size, 3), Compact(hold_time));
+  }
+  return {bundle};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_decoder_targets() {
   return {{"decoders", run_decoders_input, create_decoders_seeds},
+          {"relay_bundle", run_relay_bundle_input, create_relay_bundle_seeds},
           {"cell_edits", run_cell_edits_input, create_cell_edits_seeds}};
 }
 

@@ -1,5 +1,6 @@
 // Targets for the files that users and operators supply. A form feed separates the files of one input.
 #include <absl/strings/str_split.h>
+#include <zlib.h>
 
 #include <fstream>
 
@@ -12,6 +13,7 @@
 #include "runner/host_list.h"
 #include "runner/host_result.h"
 #include "scenario/generator/city_files.h"
+#include "scenario/traces.h"
 #include "sdk/settings_conversion.h"
 #include "support/temporary_directory.h"
 
@@ -88,6 +90,22 @@ duration_s = 1
           convert_to_bytes("\froute_id\tlatitude\tlongitude\nr1\t1\t2\nr1\t1.1\t2\n")};
 }
 
+bool run_traces_input(ByteView input) {
+  const fs::path path = write_file("trace", convert_to_text(input));
+  try_parse<InputError>([&] {
+    const DeliveryTrace trace(path);
+    const Duration time = trace.get_opportunity_time(trace.find_opportunity(1h));
+    check_invariant(time >= 1h, "the opportunity after 1 h has time_ms={}", time / 1ms);
+  });
+  try_parse<InputError>([&] { std::ignore = HeadTrace(path).get_pose(3600.25); });
+  return try_parse<InputError>([&] { std::ignore = from_seconds(RoundTripTrace(path).get_round_trip_ms(1h) / 1000); });
+}
+
+std::vector<Bytes> create_traces_seeds() {
+  return {convert_to_bytes("time_ms,round_trip_ms\n0,20\n10,2.5e1\n"), convert_to_bytes("0\n5\n5\r\n12\n"),
+          convert_to_bytes("time_s,yaw_rad,pitch_rad,roll_rad\n0,3.1,0.1,0\n0.7,-3.1,1e-1,0\n")};
+}
+
 bool run_configuration_input(ByteView input) {
   const std::string text = convert_to_text(input);
   const fs::path path = write_file("token_keys.toml", text);
@@ -98,7 +116,7 @@ bool run_configuration_input(ByteView input) {
   try_parse<ArgumentError>([&] { std::ignore = parse_credentials(text.c_str()); });
   try_parse<ArgumentError>([&] {
     const twinrender_site site{.id = "s1", .address = text.c_str()};
-    const std::string credentials(2 * (20 + sizeof(SecretKey)), '1');
+    const std::string credentials(2 * encode_message(SessionCredentials{}).size(), '1');
     twinrender_settings settings{};
     settings.credentials = credentials.c_str();
     settings.sites = &site;
@@ -120,7 +138,8 @@ std::vector<Bytes> create_configuration_seeds() {
   return {read_file(get_directory() / "cluster.toml"),
           convert_to_bytes(fmt::format("[[key]]\nid = 1\nsecret = \"{:a<64}\"\n", "")),
           convert_to_bytes("name,address,role,weight\na,127.0.0.1,logic,\nb,::1,district,2\n"),
-          convert_to_bytes(std::string(104, 'a') + "\n"), convert_to_bytes("[::1]:7000")};
+          convert_to_bytes(std::string(2 * encode_message(SessionCredentials{}).size(), 'a') + "\n"),
+          convert_to_bytes("[::1]:7000")};
 }
 
 const Scenario& get_history_scenario() {
@@ -165,14 +184,19 @@ std::vector<Bytes> create_results_seeds() {
   const fs::path path = get_directory() / "result";
   write_summary(path, summary);
   const Bytes compressed = read_file(path);
+  Bytes decompressed(8192);
+  gzFile file = gzopen(path.c_str(), "rbe");
+  decompressed.resize(gzfread(decompressed.data(), 1, decompressed.size(), file));
+  gzclose(file);
   write_host_result(path, {.name = "a", .cpu_seconds = {{"edge", 1}}, .faults = {{0, {"kill", "edge:s1", 1, 2}}}});
-  return {uncompressed, compressed, read_file(path)};
+  return {decompressed, uncompressed, compressed, read_file(path)};
 }
 
 }  // namespace
 
 std::vector<FuzzTarget> list_file_targets() {
   return {{"scenario", run_scenario_input, create_scenario_seeds},
+          {"traces", run_traces_input, create_traces_seeds},
           {"configuration", run_configuration_input, create_configuration_seeds},
           {"history", run_history_input, create_history_seeds},
           {"results", run_results_input, create_results_seeds}};

@@ -1,6 +1,8 @@
 #include "client/gate/frame_comparison.h"
 #include "fuzz/fuzz_target.h"
+#include "protocol/errors.h"
 #include "video/frame_signature.h"
+#include "video/h264/slice_header.h"
 #include "video/video_clip.h"
 
 namespace twinrender {
@@ -12,8 +14,6 @@ constexpr std::size_t record_header_size = 5;
 
 bool decode_records(std::string_view codec_name, ByteView input) {
   VideoStream stream(codec_name, format);
-  const Bytes signature = compute_signature(format, stream.picture);
-  std::ignore = compare_signatures(format, signature, input.first(std::min(input.size(), signature.size())));
   bool is_accepted = !input.empty();
   for (api::Tick tick = 1; input.size() >= record_header_size; ++tick) {
     const FrameLink link{tick, tick - input[0], tick - input[1], input[2]};
@@ -101,11 +101,62 @@ std::vector<Bytes> create_shard_sequences() {
   return seeds;
 }
 
+/// input is the source's signature, the twin's, and the start of the twin's picture.
+bool compare_signed_frames(ByteView input) {
+  DecodedFrame source{.pixels = AlignedBytes(format.get_frame_size(), 100)};
+  DecodedFrame twin = source;
+  WireReader reader(input);
+  reader(source.signature, twin.signature);
+  std::copy_n(reader.get_remainder().begin(), std::min(reader.get_remainder().size(), twin.pixels.size()),
+              twin.pixels.begin());
+  std::ignore = compare_signatures(format, source.signature, twin.signature);
+  ComparisonResult result = compare_pair({format, SignatureThresholds{}}, source, twin, true);
+  if (result.transition) {
+    result.transition->apply(1, twin.pixels);
+  }
+  return result.transition.has_value();
+}
+
+std::vector<Bytes> create_signed_frames() {
+  const Bytes frame(format.get_frame_size(), 100);
+  Bytes seed;
+  WireWriter{seed}(compute_signature(format, frame), compute_signature(format, frame));
+  seed.insert(seed.end(), frame.begin(), frame.end());
+  return {seed};
+}
+
+/// input is an H.264 byte stream.
+bool read_slice_headers(ByteView input) {
+  constexpr std::array<std::uint8_t, 4> start_code{0, 0, 0, 1};
+  SliceHeaderReader reader;
+  bool has_slice = false;
+  while (!input.empty()) {
+    const std::size_t size = std::ranges::search(input.subspan(1), start_code).begin() - input.begin();
+    // The reader trusts its own encoder.
+    try_parse<InvariantError>([&] { has_slice |= reader.read_nal_unit(input.first(size)).has_value(); });
+    input = input.subspan(size);
+  }
+  return has_slice;
+}
+
+std::vector<Bytes> create_byte_streams() {
+  VideoStream stream("h264", format);
+  Bytes seed;
+  for (api::Tick tick = 1; tick <= 10; ++tick) {
+    const Bytes frame(format.get_frame_size(), tick);
+    const auto [link, encoded] = stream.transmit_frame({tick, {}, frame, {20}});
+    seed.insert(seed.end(), encoded.begin(), encoded.end());
+  }
+  return {seed};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_video_targets() {
   return {
       {"frames", receive_shards, create_shard_sequences},
+      {"signatures", compare_signed_frames, create_signed_frames},
+      {"slice_header", read_slice_headers, create_byte_streams},
       {"inter", [](ByteView input) { return decode_records("inter", input); }, [] { return create_records("inter"); }},
       {"h264", [](ByteView input) { return decode_records("h264", input); }, [] { return create_records("h264"); }}};
 }
