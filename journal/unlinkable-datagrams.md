@@ -26,6 +26,9 @@ An edge must recover the token without state per client.
 
 A reply masks its ticket with the session key, or another player could follow the chain from one ticket to the next.
 
+Wrong guess: that a ticket needs no tag, since a changed one derives a key that its sender lacks. A review found that a player could XOR
+a guess and its own token into another's ticket, and learn from the edge's reply whether the guess was right.
+
 | `transport_benchmark`, median of 5 | Before | After |
 | --- | --- | --- |
 | Seal 100 / 1,100 bytes | 81 / 201 ns | 86 / 186 ns |

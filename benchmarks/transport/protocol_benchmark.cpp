@@ -46,9 +46,9 @@ BENCHMARK(create_stream_cipher);
 void authenticate_handshake(benchmark::State& state) {
   const std::array keys{TokenKey{}};
   SeededRandom random(1);
-  Bytes request =
-      seal_handshake(DatagramType::handshake_request, issue_credentials(keys[0], 1, 100), Bytes(256), random);
-  request.back() ^= static_cast<std::uint8_t>(state.range(0));
+  const TokenKey issuing_key{.secret = {static_cast<std::uint8_t>(state.range(0))}};
+  const Bytes request =
+      seal_handshake(DatagramType::handshake_request, issue_credentials(issuing_key, 1, 100), Bytes(256), random);
   for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(open_handshake_request(keys, request, random));
   }

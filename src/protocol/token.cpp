@@ -11,6 +11,11 @@ void apply_key_stream(const TokenKey& key, SessionTicket& ticket) {
   apply_mask(derive_key(key.secret, "twinrender ticket", ticket.salt), ticket.ciphertext);
 }
 
+std::uint64_t compute_tag(const TokenKey& key, const SessionTicket& ticket) {
+  return *decode_message<std::uint64_t>(
+      derive_key(key.secret, "twinrender ticket tag", ticket.salt, ticket.ciphertext));
+}
+
 }  // namespace
 
 SessionCredentials issue_credentials(const TokenKey& key, SessionId session_id, std::int64_t expiry_unix_s) {
@@ -29,13 +34,18 @@ SecretKey derive_mask_key(const TokenKey& key) {
 
 SessionTicket encrypt_token(const TokenKey& key, const SessionToken& token, std::uint64_t salt) {
   Bytes plaintext;
-  WireWriter{plaintext}(salt, token.session_id, token.expiry_unix_s);
-  SessionTicket ticket = *decode_message<SessionTicket>(plaintext);
+  WireWriter{plaintext}(token.session_id, token.expiry_unix_s);
+  SessionTicket ticket{salt};
+  std::ranges::copy(plaintext, ticket.ciphertext.begin());
   apply_key_stream(key, ticket);
+  ticket.tag = compute_tag(key, ticket);
   return ticket;
 }
 
 std::optional<SessionToken> decrypt_ticket(const TokenKey& key, SessionTicket ticket) {
+  if (ticket.tag != compute_tag(key, ticket)) {
+    return std::nullopt;
+  }
   apply_key_stream(key, ticket);
   SessionToken token{key.id};
   WireReader{ticket.ciphertext}(token.session_id, token.expiry_unix_s);

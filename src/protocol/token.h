@@ -29,8 +29,10 @@ struct SessionToken {
 struct SessionTicket {
   std::uint64_t salt = 0;
   std::array<std::uint8_t, 16> ciphertext{};
+  /// Without it, a player could test a guess of another's token by changing that one's ticket into its own.
+  std::uint64_t tag = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.salt, self.ciphertext); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.salt, self.ciphertext, self.tag); }
 };
 
 /// What a game's backend gives to one client, over a confidential channel.
@@ -51,7 +53,8 @@ struct SessionCredentials {
 [[nodiscard]] SecretKey derive_mask_key(const TokenKey& key);
 
 [[nodiscard]] SessionTicket encrypt_token(const TokenKey& key, const SessionToken& token, std::uint64_t salt);
-/// Returns nothing for an invalid session_id. The caller checks the expiry, and that the sender has the session key.
+/// Returns nothing for a changed ticket or an invalid session_id. The caller checks the expiry, and that the sender has
+/// the session key.
 [[nodiscard]] std::optional<SessionToken> decrypt_ticket(const TokenKey& key, SessionTicket ticket);
 
 }  // namespace twinrender

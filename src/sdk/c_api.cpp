@@ -139,7 +139,7 @@ const char* twinrender_describe_result(int result) {
     case TWINRENDER_ERROR_INVALID_ARGUMENT:
       return "a required pointer is null, or a size, position, rate or time is out of range";
     case TWINRENDER_ERROR_INVALID_CREDENTIALS:
-      return "credentials must be the 104 hexadecimal digits of `twinrender token issue`, for the handle's session";
+      return "credentials must be the 232 hexadecimal digits of `twinrender token issue`, for the handle's session";
     case TWINRENDER_ERROR_INVALID_SITE:
       return "sites must not be empty, and each needs a unique id of 1 to 128 bytes, a position in degrees and a "
              "numeric address with a port";

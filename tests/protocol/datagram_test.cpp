@@ -59,11 +59,11 @@ class Datagram : public testing::Test {
 
 TEST_F(Datagram, bytes_match_vectors) {
   EXPECT_EQ(format_hex(request),
-            "0100040000000000000007000000abababababababababababab203f532cb29bb48fb20f5950bed40750d7504afe93efeecbc0c4d7"
-            "a251add170f333f82ddb9b906aa98dc5");
+            "0100040000000000000007000000abababababababababababab203f532cb29bb48fb20f5950bed40750d7504afe93efeecb38a263"
+            "715a04840ec0c4d7e1194f93bcfe7f93d40176b39a7e79bf");
   EXPECT_EQ(format_hex(seal_handshake(DatagramType::handshake_reply, credentials, plaintext, random, 4)),
-            "0200040000000000000007000000ababababababababababababc347d708ecce6ed8b5c6a40f967824d36e619aa1c41a02fac1d2dd"
-            "b1d617c864bbe256d09d65af5f65daeb");
+            "0200040000000000000007000000ababababababababababababc347d708ecce6ed8b5c6a40f967824d36e619aa1c41a02fa59f38a"
+            "e1ba370535c1d2dd2d0c286372a60be9679643dd3e213fd9");
   client = create_client((std::uint64_t{1} << 32U) + 1);
   EXPECT_EQ(format_hex(seal_datagram(client)),
             "03020500000000000000010000000100000062e3c96dc511cd6ec6dc8ef1cb7ae870db7cfc");

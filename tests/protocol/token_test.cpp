@@ -18,7 +18,7 @@ TEST(Token, credentials_match_vector) {
             "070000002211000000000000e803000000000000"
             "ce5c020298fafe41ddf0b0e0d3d4f4c131532855c5f17a12f9d5331cacc7c6cc"
             "946e57af18c0ef0b73bf32ef9645962d15b23d2dfaa4eec1b244f2b017e612b3"
-            "38aeb40088c2661409c7ef5b98ec9fbcf5adcc3e4ff45d3f");
+            "38aeb40088c2661409c7ef5b98ec9fbcf5adcc3e4ff45d3f2550a6a99f9f583a");
 }
 
 TEST(Token, every_key_of_a_rotation_is_accepted) {
@@ -31,6 +31,13 @@ TEST(Token, unknown_key_and_invalid_session_id_are_rejected) {
   EXPECT_FALSE(is_accepted(keys, issue_credentials({8, keys[1].secret}, 1, expiry_unix_s)));
   EXPECT_FALSE(is_accepted(keys, issue_credentials(keys[1], 0, expiry_unix_s)));
   EXPECT_FALSE(is_accepted(keys, issue_credentials(keys[1], api::SessionId{1} << 63U, expiry_unix_s)));
+}
+
+TEST(Token, player_cannot_confirm_a_guess_by_changing_anothers_ticket_into_its_own) {
+  SessionCredentials credentials = issue_credentials(keys[1], 1, expiry_unix_s);
+  credentials.ticket = issue_credentials(keys[1], 2, expiry_unix_s).ticket;
+  credentials.ticket.ciphertext[0] ^= 1U ^ 2U;
+  EXPECT_FALSE(is_accepted(keys, credentials));
 }
 
 TEST(Token, changed_field_derives_another_key) {
