@@ -56,7 +56,7 @@ below, that changed no figure.
 ## Ticks without a frame
 
 An edge passed only rendered ticks to its renderer. At 30 frames per second, the source's exposure thus had twice the time constant
-of the twin's, which replays every tick. The edge now passes up to 120 skipped ticks to `Renderer::advance` before the next frame.
+of the twin's, which replays every tick. The edge now passes up to 5 skipped ticks to `Renderer::advance` before the next frame.
 The stand-in renderer keeps its luma history through `advance`, as it did through a skipped tick.
 
 Time from the request to the switch in ms, p50 / p90 / maximum. Simulated, the stand-in game, 40 players who leave one edge, one seed:
@@ -68,6 +68,7 @@ Time from the request to the switch in ms, p50 / p90 / maximum. Simulated, the s
 | With their own requested poses | 423 / 451 / 490 | 426 / 473 / 506 | 501 / 1,741 / 2,506, 2 cancelled |
 
 Their own poses gain too little for another look-up. A source that stalls gains nothing from either; we did not isolate why.
+These runs passed up to 120 ticks. With a costly `advance`, one returning player would then have stalled its worker.
 
 ## Implementation
 

@@ -108,7 +108,8 @@ class Renderer {
   /// False while assets load. No frame is requested until it is true.
   [[nodiscard]] virtual bool is_ready() const { return true; }
   /// Advances temporal state by one tick without rasterizing. A twin warms up through it: first with the client's
-  /// recent poses and no entities, then with GameProfile::warmup_tick_count live scenes.
+  /// recent poses and no entities, then with GameProfile::warmup_tick_count live scenes. It also gets up to 5 skipped
+  /// ticks before each frame, so it must cost much less than render().
   virtual void advance(const Scene& scene) = 0;
   /// A hint that render() may follow soon, after at most one frame of another session. It can load memory
   /// into the cache, and must not change any result.

@@ -10,6 +10,9 @@ namespace {
 
 /// A twin is granted before the gate can have seen enough matching frames.
 constexpr std::uint64_t ungranted_frame_count = 4;
+/// Covers the ticks that a lowered frame rate omits. Catching up a whole outage would stall the worker's other
+/// sessions.
+constexpr TickCount advanced_tick_count_max = 5;
 /// A twin waits this many ticks for the pose history, then warms up without it.
 constexpr std::uint32_t pose_history_wait_tick_count = 30;
 /// A worker counts as late for lateness_memory after a frame has waited for longer than wait_time_max.
@@ -295,8 +298,7 @@ void RenderInstance::advance_skipped_ticks(const Scene& scene) {
   if (previous_tick == 0) {
     return;
   }
-  // A twin replays no more than the pose history, so older ticks cannot matter to the gate.
-  const Tick oldest_tick = subtract_saturated(renderer_tick_, pose_history_count_max * pose_history_stride);
+  const Tick oldest_tick = subtract_saturated(renderer_tick_, advanced_tick_count_max);
   Scene skipped = scene;
   for (Tick tick = std::max(previous_tick + 1, oldest_tick); tick < renderer_tick_; ++tick) {
     skipped.tick = tick;

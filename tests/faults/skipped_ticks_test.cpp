@@ -8,6 +8,7 @@ namespace {
 struct TickCounts {
   int advanced_count = 0;  ///< Calls of advance() after the renderer's first frame.
   int gap_count = 0;       ///< Calls whose tick does not follow that of the previous call, after the first frame.
+  int consecutive_count_max = 0;  ///< Of advance() between two frames.
 };
 
 class TickCountingRenderer final : public Renderer {
@@ -17,11 +18,13 @@ class TickCountingRenderer final : public Renderer {
   void advance(const Scene& scene) override {
     if (previous_tick_) {
       ++counts_.advanced_count;
+      counts_.consecutive_count_max = std::max(counts_.consecutive_count_max, ++consecutive_count_);
       record_tick(scene);
     }
   }
   void render(const Scene& scene, MutableByteView frame) override {
     std::ranges::fill(frame, 128);
+    consecutive_count_ = 0;
     record_tick(scene);
   }
 
@@ -33,6 +36,7 @@ class TickCountingRenderer final : public Renderer {
   }
 
   TickCounts& counts_;
+  int consecutive_count_ = 0;
   std::optional<api::Tick> previous_tick_;
 };
 
@@ -59,11 +63,18 @@ class SkippedTicks : public testing::Test, private ForwardingGame {
   }
 };
 
-TEST_F(SkippedTicks, of_a_stall_reach_the_renderer) {
-  start_edge().stall(150ms);
+TEST_F(SkippedTicks, of_a_short_stall_reach_the_renderer) {
+  start_edge().stall(70ms);
   cluster->advance_time(1s);
   EXPECT_EQ(counts.gap_count, 0);
   EXPECT_GT(counts.advanced_count, 0);
+}
+
+TEST_F(SkippedTicks, of_a_long_stall_cost_at_most_5_calls_per_frame) {
+  start_edge().stall(1s);
+  cluster->advance_time(2s);
+  EXPECT_EQ(counts.gap_count, 10);
+  EXPECT_EQ(counts.consecutive_count_max, 5);
 }
 
 TEST_F(SkippedTicks, of_a_lowered_frame_rate_reach_the_renderer) {
