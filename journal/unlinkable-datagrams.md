@@ -32,7 +32,8 @@ a guess and its own token into another's ticket, and learn from the edge's reply
 | `transport_benchmark`, median of 5 | Before | After |
 | --- | --- | --- |
 | Seal 100 / 1,100 bytes | 81 / 201 ns | 86 / 186 ns |
-| Authenticate a handshake, or reject a forged one | 2.3 µs | 4.7 µs, 4.5 µs |
+| Authenticate a handshake | 1.3 µs | 5.0 µs |
+| Reject one with a forged ticket | The same | 1.6 µs |
 
 ## What remains
 

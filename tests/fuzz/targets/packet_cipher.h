@@ -53,7 +53,7 @@ class PacketCipher {
   /// Replaces the plaintext of a packet that open_packet() has opened. It truncates what exceeds a datagram.
   void seal_packet(Packet& packet, ByteView plaintext) {
     if (is_handshake(packet)) {
-      constexpr std::size_t handshake_overhead_size = 66;
+      constexpr std::size_t handshake_overhead_size = 74;
       packet.data = seal_handshake(
           parse_datagram_header(packet.data)->type, credentials_,
           plaintext.first(std::min(plaintext.size(), datagram_size_max - handshake_overhead_size)), random_);
