@@ -88,15 +88,23 @@ void EdgeConnections::handle_close(Connection& connection, const std::string& re
 
 void EdgeConnections::queue_event(ConnectionId connection_id, std::optional<ByteView> message) {
   std::unique_lock lock(mutex_);
-  delivery_condition_.wait(lock, stop_token_, [this] { return queued_events_.size() < queued_event_size_max; });
+  if (queued_events_.size() >= queued_event_size_max) {
+    // delivery_timer_ cannot expire while this thread waits.
+    post_delivery();
+    delivery_condition_.wait(lock, stop_token_, [this] { return queued_events_.empty(); });
+  }
   const bool is_delivery_pending = !queued_events_.empty();
   WireWriter{queued_events_}(ConnectionEvent{connection_id, message});
   lock.unlock();
   if (!is_delivery_pending) {
     delivery_timer_.expires_at(
         std::max(std::chrono::steady_clock::now(), delivery_timer_.expiry() + delivery_interval_min));
-    delivery_timer_.async_wait([this](std::error_code) { asio::post(node_context_, [this] { deliver_events(); }); });
+    delivery_timer_.async_wait([this](std::error_code) { post_delivery(); });
   }
+}
+
+void EdgeConnections::post_delivery() {
+  asio::post(node_context_, [this] { deliver_events(); });
 }
 
 void EdgeConnections::deliver_events() {

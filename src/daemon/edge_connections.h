@@ -36,6 +36,7 @@ class EdgeConnections final : public MessageSender, private ConnectionHandler {
   /// Without message, the event is the connection's end.
   void queue_event(ConnectionId connection_id, std::optional<ByteView> message);
   void send_queued_messages();
+  void post_delivery();
   void deliver_events();
 
   asio::io_context& node_context_;

@@ -142,13 +142,12 @@ TEST_F(EdgeConnectionsTest, messages_keep_their_order_from_the_hello_on_and_beyo
   start_client(get_files(edge_role), 0);
   run_until([&] { return client.connection != nullptr; });
   std::vector<Bytes> messages{{}};
-  for (std::uint8_t index = 0; index < 50; ++index) {
-    messages.emplace_back(100'000, index);
+  for (std::uint8_t index = 0; index < 6; ++index) {
+    messages.emplace_back(index % 2 == 0 ? 2'000'000 : 10, index);
   }
   for (const Bytes& message : messages) {
-    client.connection->send_message_now(message);
+    client.connection->send_message(message);
   }
-  client_node->io_context.run_for(100ms);
   run_until([&] { return client.messages.size() == messages.size(); });
   EXPECT_EQ(client.messages, messages);
   EXPECT_EQ(client.open_count, 1);
