@@ -86,11 +86,11 @@ Moments sum_moments(ByteView source, ByteView twin, ByteView alpha) {
   return moments;
 }
 
-void scale_samples(std::int32_t scale, const std::int32_t* biases, const std::array<std::int32_t, 4>& dither,
+void scale_samples(const std::int32_t* scales, const std::int32_t* biases, const std::array<std::int32_t, 4>& dither,
                    MutableByteView row) {
   visit_columns(row.size(), [=](auto tag, std::size_t column) HWY_ATTR {
     const hn::Rebind<std::uint8_t, decltype(tag)> byte_tag;
-    const auto products = hn::Mul(load_samples(tag, &row[column]), hn::Set(tag, scale));
+    const auto products = hn::Mul(load_samples(tag, &row[column]), hn::LoadU(tag, scales + column));
     const auto offsets = hn::Add(hn::LoadU(tag, biases + column), hn::LoadDup128(tag, dither.data()));
     const auto scaled = hn::ShiftRight<scale_fraction_bit_count>(hn::Add(products, offsets));
     hn::StoreU(hn::DemoteTo(byte_tag, scaled), byte_tag, &row[column]);
@@ -145,9 +145,9 @@ Moments sum_moments(ByteView source, ByteView twin, ByteView alpha) {
   return HWY_DYNAMIC_DISPATCH(sum_moments)(source, twin, alpha);
 }
 
-void scale_samples(std::int32_t scale, const std::int32_t* biases, const std::array<std::int32_t, 4>& dither,
+void scale_samples(const std::int32_t* scales, const std::int32_t* biases, const std::array<std::int32_t, 4>& dither,
                    MutableByteView row) {
-  HWY_DYNAMIC_DISPATCH(scale_samples)(scale, biases, dither, row);
+  HWY_DYNAMIC_DISPATCH(scale_samples)(scales, biases, dither, row);
 }
 
 void sum_columns(ByteView rows, std::span<std::int32_t> column_sums) {

@@ -25,9 +25,9 @@ struct Moments {
 /// source.size() is a multiple of 64.
 [[nodiscard]] Moments sum_moments(ByteView source, ByteView twin, ByteView alpha);
 
-/// Replaces each sample with sample * scale + biases[column] + dither[column % 4] in fixed point, rounded down and
-/// saturated. row.size() is a multiple of 4.
-void scale_samples(std::int32_t scale, const std::int32_t* biases, const std::array<std::int32_t, 4>& dither,
+/// Replaces each sample with sample * scales[column] + biases[column] + dither[column % 4] in fixed point, rounded down
+/// and saturated. row.size() is a multiple of 4.
+void scale_samples(const std::int32_t* scales, const std::int32_t* biases, const std::array<std::int32_t, 4>& dither,
                    MutableByteView row);
 
 /// Sets each of column_sums to the sum of its column in rows, whose width is column_sums.size(), a multiple of 4.

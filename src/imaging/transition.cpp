@@ -14,6 +14,14 @@ constexpr std::size_t block_size = 8;
 /// The smallest visible changes, in luma levels.
 constexpr float block_flicker_limit = 3;
 constexpr float frame_flicker_limit = 1;
+/// A block offset decays by at most this many levels per tick, which is half of the visible rate.
+constexpr float block_offset_step_max = 0.5F;
+/// A block that turns white or black loses its offset at once. An offset above clipped_offset_max therefore takes at
+/// most headroom_share of the headroom within motion_radius blocks.
+constexpr float clipped_offset_max = 4.5F;
+constexpr float headroom_share = 0.3F;
+constexpr std::size_t motion_radius = 3;
+constexpr float white = 255;
 
 /// Returns the mean of luma * opacity in each block. alpha is empty for an opaque frame.
 std::vector<float> compute_block_means(const FrameFormat& format, ByteView luma, ByteView alpha) {
@@ -29,6 +37,23 @@ std::vector<float> subtract_means(std::vector<float> minuend, const std::vector<
   return minuend;
 }
 
+/// Returns how far the means of the blocks around block_index can all rise, or else fall.
+float get_headroom(const std::vector<float>& means, std::size_t column_count, std::size_t block_index,
+                   bool should_rise) {
+  const std::size_t row = block_index / column_count;
+  const std::size_t column = block_index % column_count;
+  float headroom = white;
+  for (std::size_t y = row - std::min(row, motion_radius); y <= row + motion_radius && y < means.size() / column_count;
+       ++y) {
+    for (std::size_t x = column - std::min(column, motion_radius); x <= column + motion_radius && x < column_count;
+         ++x) {
+      const float mean = means[y * column_count + x];
+      headroom = std::min(headroom, should_rise ? white - mean : mean);
+    }
+  }
+  return headroom;
+}
+
 }  // namespace
 
 Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend,
@@ -40,18 +65,26 @@ Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin
   pair_residual_ = subtract_means(compute_block_means(format, source, alpha), twin_means);
   residuals_.fill(pair_residual_);
 
-  const auto measure_correction = [&] {
-    Bytes corrected(twin.begin(), twin.begin() + format.get_luma_size());
-    add_correction(1, corrected);
-    return subtract_means(compute_block_means(format, corrected, alpha), twin_means);
-  };
-  pair_correction_ = measure_correction();
   if (block_offset_max > 0) {
-    block_offsets_ = subtract_means(pair_residual_, pair_correction_);
-    for (float& offset : block_offsets_) {
-      offset = std::clamp(offset, -block_offset_max, block_offset_max);
-    }
-    pair_correction_ = measure_correction();
+    choose_block_offsets(twin, block_offset_max);
+  }
+  Bytes corrected(twin.begin(), twin.begin() + format.get_luma_size());
+  blend(0, corrected);
+  pair_correction_ = subtract_means(compute_block_means(format, corrected, alpha), twin_means);
+}
+
+void Transition::choose_block_offsets(ByteView twin, float block_offset_max) {
+  // The offsets replace the fit, whose gain would flicker in the blocks that a bright object enters.
+  gain_ = offset_ = 0;
+  block_offsets_ = pair_residual_;
+  const BlockMeans means = compute_block_means(format_, twin, {});
+  for (std::size_t index = 0; index < means.size(); ++index) {
+    float& offset = block_offsets_[index];
+    const float headroom =
+        std::abs(offset) > clipped_offset_max ? get_headroom(means, format_.width / block_size, index, offset > 0) : 0;
+    const float limit = std::min(std::max(headroom_share * headroom, clipped_offset_max), block_offset_max);
+    offset = std::clamp(offset, -limit, limit);
+    tail_tick_count_ = std::max<Tick>(tail_tick_count_, static_cast<int>(std::abs(offset) / block_offset_step_max));
   }
 }
 
@@ -63,14 +96,14 @@ void Transition::fit_correction(ByteView source, ByteView twin) {
   const double twin_mean = twin_sum / count;
   const double residual_mean = residual_sum / count;
   const double variance = square_sum / count - twin_mean * twin_mean;
-  // A flat frame determines no gain. The clamp keeps add_correction within 32 bits for unrelated frames.
+  // A flat frame determines no gain. The clamp keeps blend() within 32 bits for unrelated frames.
   gain_ = variance < 1 ? 0 : std::clamp((product_sum / count - twin_mean * residual_mean) / variance, -1.0, 1.0);
   offset_ = residual_mean - gain_ * twin_mean;
   coverage_ = count / (opaque * format_.get_luma_size());
 }
 
 /// Without the ordered dither, every pixel would step by one level on the same tick.
-void Transition::add_correction(float weight, MutableByteView frame) const {
+void Transition::blend(Tick ticks_after, MutableByteView frame) const {
   constexpr int one = 1 << scale_fraction_bit_count;
   constexpr auto dither = [] {
     std::array<std::array<std::int32_t, 4>, 4> matrix{{{0, 8, 2, 10}, {12, 4, 14, 6}, {3, 11, 1, 9}, {15, 7, 13, 5}}};
@@ -79,21 +112,30 @@ void Transition::add_correction(float weight, MutableByteView frame) const {
     }
     return matrix;
   }();
-  const int scale = std::lround((1 + weight * gain_) * one);
+  const float weight = get_weight(ticks_after);
+  std::vector<std::int32_t> scales(format_.width, static_cast<int>(std::lround((1 + weight * gain_) * one)));
   std::vector<std::int32_t> biases(format_.width, static_cast<int>(weight * offset_ * one));
-  auto block_offset = block_offsets_.begin();
+  const BlockMeans means = block_offsets_.empty() ? BlockMeans{} : compute_block_means(format_, frame, {});
+  std::size_t block_index = 0;
   for (std::size_t row = 0; row < format_.height; ++row) {
-    if (row % block_size == 0 && !block_offsets_.empty()) {
-      for (auto block = biases.begin(); block != biases.end(); block += block_size) {
-        std::fill_n(block, block_size, static_cast<int>(weight * (offset_ + *block_offset++) * one));
-      }
+    for (std::size_t column = 0; row % block_size == 0 && !means.empty() && column < format_.width;
+         column += block_size, ++block_index) {
+      // The block is mixed with white or black, since adding the offset would clip its brightest or darkest samples.
+      const float offset = block_offsets_[block_index] * get_weight(ticks_after, block_offsets_[block_index]);
+      const float target = offset > 0 ? white : 0;
+      const float share = std::min(std::abs(offset) / std::max(std::abs(target - means[block_index]), 1.0F), 1.0F);
+      std::fill_n(&scales[column], block_size, static_cast<int>((1 - share) * one));
+      std::fill_n(&biases[column], block_size, static_cast<int>(share * target * one));
     }
-    scale_samples(scale, biases.data(), dither[row % dither.size()], frame.subspan(row * format_.width, format_.width));
+    scale_samples(scales.data(), biases.data(), dither[row % dither.size()],
+                  frame.subspan(row * format_.width, format_.width));
   }
 }
 
-float Transition::get_weight(Tick ticks_after) const {
-  return std::max(0.0F, 1 - static_cast<float>(ticks_after) / (blend_tick_count_ + 1));
+float Transition::get_weight(Tick ticks_after, float block_offset) const {
+  const float tick_count =
+      std::max(static_cast<float>(blend_tick_count_ + 1), std::abs(block_offset) / block_offset_step_max);
+  return std::max(0.0F, 1 - static_cast<float>(ticks_after) / tick_count);
 }
 
 float Transition::measure_flicker(const BlockMeans& earlier, const BlockMeans& later) const {
@@ -110,7 +152,9 @@ float Transition::measure_flicker(const BlockMeans& earlier, const BlockMeans& l
 float Transition::predict_flicker() const {
   const auto predict_residual = [this](Tick ticks_after) {
     BlockMeans residual = pair_correction_;
-    std::ranges::for_each(residual, [weight = get_weight(ticks_after)](float& mean) { mean *= weight; });
+    for (std::size_t index = 0; index < residual.size(); ++index) {
+      residual[index] *= get_weight(ticks_after, block_offsets_.empty() ? 0 : block_offsets_[index]);
+    }
     return residual;
   };
   // The decay is linear, so the maximum lies in the first or last window that spans the switch, or in any later one.

@@ -8,7 +8,7 @@ namespace twinrender {
 
 /// Transition's block_offset_max for a lossy codec, whose two streams have unrelated quantization errors. A larger one
 /// lets poorer streams switch, but leaves a stronger trace of those errors on screen. See journal/lossy-gate.md.
-inline constexpr float lossy_block_offset_max = 6;
+inline constexpr float lossy_block_offset_max = 24;
 /// The gate's limit on Transition::predict_flicker() for a lossy codec. It is below 1, since quantization errors change
 /// from frame to frame, which a prediction from one pair omits. See journal/lossy-gate.md.
 inline constexpr float lossy_predicted_flicker_max = 0.8F;
@@ -17,8 +17,8 @@ inline constexpr float lossy_predicted_flicker_max = 0.8F;
 class Transition {
  public:
   /// source is the last source frame displayed, and twin is the twin's frame of the same tick. Without should_blend
-  /// the switch is a hard cut, which is only measured. With a block_offset_max above 0, the blend also decays what the
-  /// fit leaves in each 8x8 px block, up to that many levels.
+  /// the switch is a hard cut, which is only measured. With a block_offset_max above 0, the blend instead decays the
+  /// difference of each 8x8 px block, up to that many levels, and takes longer for a large one.
   Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend, float block_offset_max = 0);
 
   /// Returns the flicker that the transition will show if the scene stands still.
@@ -26,9 +26,11 @@ class Transition {
   /// Turns the twin's frame, ticks_after >= 1 ticks after the pair, into the displayed frame.
   void apply(api::Tick ticks_after, MutableByteView frame);
   /// The same without measuring flicker. It may run during apply() on another thread.
-  void blend(api::Tick ticks_after, MutableByteView frame) const { add_correction(get_weight(ticks_after), frame); }
+  void blend(api::Tick ticks_after, MutableByteView frame) const;
   /// True if the frame ticks_after ticks after the pair is displayed unchanged, which ends the transition.
-  [[nodiscard]] bool is_final_tick(api::Tick ticks_after) const { return ticks_after > blend_tick_count_; }
+  [[nodiscard]] bool is_final_tick(api::Tick ticks_after) const {
+    return ticks_after > std::max(blend_tick_count_, tail_tick_count_);
+  }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Returns the largest flicker of the frames so far. Above 1 is visible.
   [[nodiscard]] float get_flicker() const { return flicker_; }
@@ -40,13 +42,15 @@ class Transition {
   /// Flicker is the change of displayed luma minus twin luma within this many ticks.
   static constexpr api::Tick flicker_window_tick_count = 3;
 
+  void choose_block_offsets(ByteView twin, float block_offset_max);
   void fit_correction(ByteView source, ByteView twin);
-  void add_correction(float weight, MutableByteView frame) const;
-  [[nodiscard]] float get_weight(api::Tick ticks_after) const;
+  /// Returns the remaining share of the fit, or of block_offset.
+  [[nodiscard]] float get_weight(api::Tick ticks_after, float block_offset = 0) const;
   [[nodiscard]] float measure_flicker(const BlockMeans& earlier, const BlockMeans& later) const;
 
   FrameFormat format_;
   api::Tick blend_tick_count_;
+  api::Tick tail_tick_count_ = 0;  ///< Of the largest block offset's decay.
   float gain_ = 0;
   float offset_ = 0;
   float coverage_ = 1;        ///< Mean opacity of the twin's frame of the pair.

@@ -85,26 +85,60 @@ TEST(Transition, transparent_pixels_do_not_dilute_the_flicker) {
   }
 }
 
+/// Returns frame with difference added to its first 8x8 px block.
+Bytes change_block(Bytes frame, int difference) {
+  for (std::size_t index = 0; index < 64; ++index) {
+    std::uint8_t& sample = frame[index / 8 * opaque_format.width + index % 8];
+    sample = std::clamp(sample + difference, 0, 255);
+  }
+  return frame;
+}
+
+/// Displays later_frame until transition ends, and returns the flicker.
+float play_block_offsets(Transition transition, const Bytes& later_frame) {
+  Bytes frame;
+  for (Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
+    frame = later_frame;
+    transition.apply(ticks_after, frame);
+  }
+  EXPECT_EQ(frame, later_frame);
+  return transition.get_flicker();
+}
+
 TEST(Transition, block_offsets_hide_a_local_difference_up_to_their_limit) {
   const Bytes twin = create_noise_frame(opaque_format, 1, 60, 180);
   const auto measure_flicker = [&](int difference, float block_offset_max) {
-    Bytes source = twin;
-    for (std::size_t index = 0; index < 64; ++index) {
-      source[index / 8 * opaque_format.width + index % 8] += difference;
-    }
-    Transition transition(opaque_format, source, twin, true, block_offset_max);
-    Bytes frame;
-    for (Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
-      frame = twin;
-      transition.apply(ticks_after, frame);
-    }
-    EXPECT_EQ(frame, twin);
-    EXPECT_NEAR(transition.get_flicker(), transition.predict_flicker(), 0.1);
-    return transition.get_flicker();
+    const Transition transition(opaque_format, change_block(twin, difference), twin, true, block_offset_max);
+    const float flicker = play_block_offsets(transition, twin);
+    EXPECT_NEAR(flicker, transition.predict_flicker(), 0.1);
+    return flicker;
   };
   EXPECT_GT(measure_flicker(5, 0), 1.5);
   EXPECT_LT(measure_flicker(5, 6), 0.4);
   EXPECT_GT(measure_flicker(10, 6), 1.5);
+  EXPECT_LT(measure_flicker(22, 24), 0.6);
+  EXPECT_LT(measure_flicker(-22, 24), 0.6);
+}
+
+TEST(Transition, a_block_keeps_its_offset_while_some_samples_saturate) {
+  const Bytes twin = create_noise_frame(opaque_format, 1, 60, 180);
+  for (const int sign : {1, -1}) {
+    const Transition transition(opaque_format, change_block(twin, sign * 15), twin, true, 24);
+    EXPECT_LT(play_block_offsets(transition, change_block(twin, sign * 110)), 0.8) << sign;
+  }
+}
+
+TEST(Transition, a_large_offset_beside_a_white_block_predicts_flicker) {
+  Bytes twin(opaque_format.get_frame_size(), 120);
+  const auto predict_flicker = [&](int difference) {
+    return Transition(opaque_format, change_block(twin, difference), twin, true, 24).predict_flicker();
+  };
+  EXPECT_LT(predict_flicker(15), 0.6);
+  for (std::size_t row = 0; row < 8; ++row) {
+    std::fill_n(&twin[row * opaque_format.width + 16], 8, 255);
+  }
+  EXPECT_GT(predict_flicker(15), 1);
+  EXPECT_LT(predict_flicker(-15), 0.6);
 }
 
 }  // namespace

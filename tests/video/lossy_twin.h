@@ -23,7 +23,7 @@ class LossyTwinExperiment {
       : seed_(seed),
         game_(get_creatures_game().create_scaled_game(frame_scale)),
         format_(game_->get_profile().frame_format),
-        script_(seed, surroundings, end_tick + TwinExperiment::blend_tick_count, twin_start_tick) {
+        script_(seed, surroundings, end_tick + ticks_per_second, twin_start_tick) {
     const auto source = game_->create_renderer({.site_id = "source-" + std::to_string(seed)});
     for (api::Tick tick = 1; tick < end_tick; ++tick) {
       if (tick < source_start_tick) {
