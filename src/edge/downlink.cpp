@@ -27,6 +27,10 @@ static_assert(block_data_shard_count_max / parity_group_shard_count * parity_cou
                   resend_shard_count_max <=
               shard_count_max);
 
+std::size_t count_parity_groups(std::size_t data_count) {
+  return (data_count + parity_group_shard_count - 1) / parity_group_shard_count;
+}
+
 }  // namespace
 
 Downlink::Downlink(const InstanceRecord& record, WorkerContext& context)
@@ -106,15 +110,19 @@ void Downlink::send_encoded_message(ByteView plaintext) {
 }
 
 void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
-  const MutableByteView padded_payload(payload.data(),
-                                       get_shard_layout(payload.size(), shard_size_max).get_padded_size());
+  const ShardLayout layout = get_shard_layout(payload.size(), shard_size_max);
+  const MutableByteView padded_payload(payload.data(), layout.get_padded_size());
   std::ranges::fill(padded_payload.subspan(payload.size()), 0);
   const FrameShard header{.tick = tick, .payload_size = static_cast<std::uint32_t>(payload.size())};
-  send_shards(now, header, padded_payload, parity_count_);
+  // The client sizes parity by earlier frames. With a larger frame, it would delay the next ones.
+  const std::size_t spare_count =
+      std::max(pacer_.count_fitting_shards(now, layout.shard_size), layout.data_count) - layout.data_count;
+  const std::size_t parity_count = std::min(parity_count_, spare_count / count_parity_groups(layout.data_count));
+  send_shards(now, header, padded_payload, parity_count);
   RetainedFrame& retained = retained_frames_[tick % retained_frames_.size()];
   retained.header = header;
   retained.padded_payload.assign(padded_payload.begin(), padded_payload.end());
-  retained.parity_count = parity_count_;
+  retained.parity_count = parity_count;
   retained.first_send_time = retained.send_time = now;
 }
 
@@ -170,9 +178,8 @@ void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_pay
   for (std::size_t block_index = 0; block_index < layout.get_block_count(); ++block_index) {
     const ShardBlock block = get_shard_block(layout, block_index);
     const std::size_t data_count = block.layout.data_count;
-    const std::size_t group_count = (data_count + parity_group_shard_count - 1) / parity_group_shard_count;
     header.block_index = static_cast<std::uint8_t>(block_index);
-    header.shard_count = static_cast<std::uint8_t>(data_count + group_count * parity_count);
+    header.shard_count = static_cast<std::uint8_t>(data_count + count_parity_groups(data_count) * parity_count);
     add_block(header, block.layout, padded_payload.subspan(block.offset, block.layout.get_padded_size()),
               resend_count > 0 ? header.shard_count + resend_offset : 0,
               header.shard_count + resend_offset + resend_count, is_paced);

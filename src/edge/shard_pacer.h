@@ -27,6 +27,16 @@ class ShardPacer {
   [[nodiscard]] bool is_empty() const { return shards_.empty(); }
   [[nodiscard]] bool has_shard(Tick tick) const { return std::ranges::binary_search(shards_, tick, {}, get_tick); }
 
+  /// Returns how many more shards of shard_size bytes can leave within a tick from now.
+  [[nodiscard]] std::size_t count_fitting_shards(TimePoint now, std::size_t shard_size) const {
+    if (kbit_per_s_ == 0) {
+      return std::numeric_limits<std::size_t>::max();
+    }
+    const double size = to_seconds(now + tick_period - std::max(burst_time_, now)) * kbit_per_s_ * 1000 / 8;
+    return static_cast<std::size_t>(std::max(size - static_cast<double>(queued_size_), 0.0)) /
+           (shard_size + packet_overhead_size);
+  }
+
   /// The shards of older frames leave first.
   void push_shard(FrameShard shard) {
     const ByteView data = std::exchange(shard.data, {});
