@@ -63,18 +63,16 @@ TEST_F(LinkEstimatorTest, a_burst_counts_as_one_loss_and_an_outage_has_no_length
   EXPECT_FALSE(estimator.update_estimate(send_time + 13s).has_loss_bursts);
 }
 
-using QueueEstimatorTest = LinkEstimatorTest;
-
-TEST_F(QueueEstimatorTest, an_own_queue_shows_the_capacity_at_once) {
+TEST_F(LinkEstimatorTest, an_own_queue_shows_the_capacity_at_once) {
   send_frames(2s, 100'000);
   const LinkEstimate& link = send_frames(100ms, 480);
   EXPECT_NEAR(to_seconds(link.queue_time), 0.09, 0.02);
   EXPECT_NEAR(get_kbit_per_s(link), 480, 10);
-  EXPECT_TRUE(estimator.update_estimate(departure_time + 1s).has_stopped);
+  EXPECT_EQ(estimator.update_estimate(departure_time + 1s).silence_time, 1s);
   EXPECT_FALSE(send_frames(1s, 100'000).is_congested());
 }
 
-TEST_F(QueueEstimatorTest, the_queue_of_another_flow_is_no_congestion) {
+TEST_F(LinkEstimatorTest, the_queue_of_another_flow_is_no_congestion) {
   send_frames(2s, 20'000);
   const LinkEstimate& link = send_frames(1s, 20'000, 2ms);
   EXPECT_GT(link.excess_delay, 100ms);

@@ -43,16 +43,45 @@ TEST(RateController, both_lossy_streams_and_their_signatures_fit_before_the_twin
   }
 }
 
-TEST(RateController, a_lasting_overload_cancels_the_twin_and_then_omits_frames) {
-  RateController controller(format, true);
+class RateControllerTest : public testing::Test {
+ protected:
+  const ByteBudget& plan_ticks(int tick_count, const LinkEstimate& link, int stream_count = 1) {
+    for (int index = 0; index < tick_count; ++index) {
+      controller.plan_budget(now += tick_period, link, {.stream_count = stream_count});
+    }
+    return controller.get_budget();
+  }
+
+  TimePoint now = start_time;
+  RateController controller{format, true};
+};
+
+TEST_F(RateControllerTest, a_lasting_overload_cancels_the_twin_and_then_omits_frames) {
   const LinkEstimate link = create_link(400, 1500);
-  EXPECT_FALSE(controller.plan_budget(start_time, link, {.stream_count = 2}).can_carry_twin);
-  EXPECT_FALSE(controller.plan_budget(start_time + 100ms, link, {.stream_count = 2}).should_cancel_twin);
-  EXPECT_TRUE(controller.plan_budget(start_time + 400ms, link, {.stream_count = 2}).should_cancel_twin);
+  EXPECT_FALSE(plan_ticks(1, link, 2).can_carry_twin);
+  EXPECT_FALSE(plan_ticks(1, link, 2).should_cancel_twin);
+  EXPECT_TRUE(plan_ticks(1, link, 2).should_cancel_twin);
   EXPECT_EQ(controller.get_budget().frame_rate, ticks_per_second);
-  EXPECT_EQ(controller.plan_budget(start_time + 410ms, link, {}).frame_rate, ticks_per_second);
-  EXPECT_LT(controller.plan_budget(start_time + 420ms, link, {}).spare_shard_count, 0);
-  EXPECT_NEAR(controller.plan_budget(start_time + 700ms, link, {}).frame_rate, 30, 1);
+  EXPECT_EQ(plan_ticks(4, link).frame_rate, ticks_per_second);
+  EXPECT_LT(controller.get_budget().spare_shard_count, 0);
+  EXPECT_NEAR(plan_ticks(3, link).frame_rate, 30, 1);
+}
+
+TEST_F(RateControllerTest, large_frames_that_the_lead_hides_omit_no_frame) {
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(plan_ticks(15, create_link(400, 900)).frame_rate, ticks_per_second);
+    EXPECT_EQ(plan_ticks(15, create_link(400, 500)).frame_rate, ticks_per_second);
+  }
+}
+
+TEST_F(RateControllerTest, a_longer_queue_or_silence_lowers_the_frame_rate_further) {
+  LinkEstimate link = create_link(400, 750);
+  link.queue_time = 200ms;
+  EXPECT_NEAR(plan_ticks(1, link).frame_rate, 30, 1);
+  link.queue_time = 1s;
+  EXPECT_NEAR(plan_ticks(1, link).frame_rate, 10, 1);
+  link = {.silence_time = 900ms, .frame_size = 750};
+  EXPECT_NEAR(plan_ticks(1, link).frame_rate, 12, 1);
 }
 
 TEST(RateController, an_edge_limits_the_frame_rate) {

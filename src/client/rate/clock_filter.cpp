@@ -2,16 +2,13 @@
 
 #include <utility>
 
+#include "client/rate/round_trip_estimator.h"
+
 namespace twinrender {
-namespace {
-
-constexpr Duration round_trip_tolerance = 8ms;
-
-}  // namespace
 
 std::optional<Duration> ClockFilter::get_path_delay(TimePoint now, const TickClockReading& reading,
                                                     Duration round_trip) {
-  if (least_round_trip_.has_value() && round_trip < least_round_trip_.get_value() - round_trip_tolerance) {
+  if (least_round_trip_.has_value() && round_trip < least_round_trip_.get_value() - path_change_min) {
     // Until the replies to the requests in flight have arrived, a round trip has the old uplink and the new downlink.
     path_change_end_time_ = now + least_round_trip_.get_value() + tick_period;
   }
@@ -21,8 +18,8 @@ std::optional<Duration> ClockFilter::get_path_delay(TimePoint now, const TickClo
   if (now < path_change_end_time_) {
     return Duration{};
   }
-  return is_new_epoch || round_trip <= least_round_trip + round_trip_tolerance ? std::optional(least_round_trip / 2)
-                                                                               : std::nullopt;
+  return is_new_epoch || round_trip <= least_round_trip + path_change_min ? std::optional(least_round_trip / 2)
+                                                                          : std::nullopt;
 }
 
 }  // namespace twinrender

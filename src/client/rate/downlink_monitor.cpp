@@ -1,31 +1,25 @@
 #include "client/rate/downlink_monitor.h"
 
 namespace twinrender {
-namespace {
-
-constexpr Duration window = 120ms;
-/// Less than a queue drains in two windows at RateController's highest utilization.
-constexpr Duration constant_delay_tolerance = 4ms;
-
-}  // namespace
 
 ShardArrival DownlinkMonitor::record_shard(TimePoint now, std::uint64_t packet_number, const FrameShard& shard,
                                            Duration link_excess_delay) {
-  if (!std::exchange(has_shard_, true)) {
-    previous_send_time_ = window_start_time_ = now - link_excess_delay;
+  if (!delay_) {
+    previous_send_time_ = now - link_excess_delay;
+    delay_.emplace(previous_send_time_, Duration{});
     previous_send_time_ms_ = shard.send_time_ms;
   }
   // send_time_ms wraps around. Of the times that it may stand for, the one with the least delay is taken.
-  const auto elapsed_ms = (now - path_delay_ - previous_send_time_) / 1ms;
+  const auto elapsed_ms = (now - delay_->get_path_delay() - previous_send_time_) / 1ms;
   const auto excess_ms = static_cast<std::int16_t>(previous_send_time_ms_ + elapsed_ms - shard.send_time_ms);
   const TimePoint send_time = previous_send_time_ + (elapsed_ms - excess_ms) * 1ms;
   const Duration delay = now - send_time;
-  update_path_delay(send_time, delay);
+  delay_->add_sample(send_time, delay);
 
   const auto size = static_cast<std::uint16_t>(shard.data.size() + packet_overhead_size);
   ShardArrival arrival{
       .packet_size = size,
-      .excess_delay = delay - path_delay_,
+      .excess_delay = delay - delay_->get_path_delay(),
       .pairs = record_packet({now, static_cast<std::uint32_t>(packet_number), shard.send_time_ms, size})};
   if (shard.tick > newest_tick_ && shard.payload_size > 0 && !shard.data.empty()) {
     newest_tick_ = shard.tick;
@@ -49,19 +43,6 @@ PairSpacing DownlinkMonitor::record_packet(const Packet& packet) {
     }
   }
   return pairs;
-}
-
-void DownlinkMonitor::update_path_delay(TimePoint send_time, Duration delay) {
-  if (send_time - window_start_time_ >= window) {
-    const auto [least_delay, greatest_delay] = std::ranges::minmax(window_delays_);
-    if (greatest_delay - least_delay <= constant_delay_tolerance) {
-      path_delay_ = least_delay;
-    }
-    window_delays_ = {delay, window_delays_[0], window_delays_[1]};
-    window_start_time_ = send_time;
-  }
-  window_delays_[0] = std::min(window_delays_[0], delay);
-  path_delay_ = std::min(path_delay_, delay);
 }
 
 }  // namespace twinrender

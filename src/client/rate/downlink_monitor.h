@@ -1,11 +1,9 @@
 #pragma once
 
+#include "client/rate/one_way_delay.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
-
-/// A shorter excess delay may be jitter, or the resolution of the send times.
-inline constexpr Duration queue_time_min = 5ms;
 
 /// The total spacing of some pairs of datagrams, which is negative for a reordered pair, and the total size of their
 /// second datagrams. A bottleneck spaces a pair by the transmission time of the second.
@@ -17,6 +15,7 @@ struct PairSpacing {
   void add_sample(double weight, const PairSpacing& sample) {
     *this = {weight * ns + sample.ns, weight * size + sample.size};
   }
+  [[nodiscard]] double get_ns_per_byte() const { return ns / std::max(size, 1.0); }
 };
 
 /// What the arrival of one shard shows about the downlink.
@@ -48,20 +47,14 @@ class DownlinkMonitor {
   };
 
   [[nodiscard]] PairSpacing record_packet(const Packet& packet);
-  /// Follows a longer path and clock drift. A queue fills or drains, so a constant delay belongs to the path.
-  void update_path_delay(TimePoint send_time, Duration delay);
 
-  bool has_shard_ = false;
   Tick newest_tick_ = 0;
   /// By packet number modulo size.
   std::array<Packet, 8> packets_{};
   std::uint16_t previous_send_time_ms_ = 0;
   /// Delays are relative to the path's delay at the first shard.
   TimePoint previous_send_time_;
-  Duration path_delay_{};
-  /// The least delays of the shards that were sent in the current window and in the two before it.
-  std::array<Duration, 3> window_delays_{};
-  TimePoint window_start_time_;
+  std::optional<OneWayDelay> delay_;
 };
 
 }  // namespace twinrender

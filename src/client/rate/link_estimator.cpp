@@ -6,37 +6,57 @@ namespace {
 /// The lengths of the moving averages: of sizes and burst lengths, and of jitter. That of losses is twice the latter.
 constexpr int short_sample_count = 8;
 constexpr int long_sample_count = 128;
-constexpr Duration pair_time_constant = 500ms;
-constexpr std::uint64_t settling_frame_count = 24;
-/// The capacity that a queue has shown is probed once the queue is gone: it doubles in this time, and then ever faster.
-constexpr Duration probe_time = 600ms;
-/// For this long after a queue, a silent link is taken for a slow one that is about to deliver silent_frame_count
-/// frames. For as long after a loss burst, more are expected.
+constexpr Duration capacity_time_constant = 400ms;
+/// For this long after a queue or a loss burst, more are expected.
 constexpr Duration evidence_lifetime = 12s;
-constexpr double silent_frame_count = 12;
+/// The backlog of a stall on a fast link is delivered sooner.
+constexpr Duration busy_time_min = 40ms;
+/// By the spacing of its pairs, the session's traffic takes at least this share of a link on which it queues.
+constexpr double busy_share_min = 0.4;
 
 }  // namespace
 
 void LinkEstimator::record_shard(TimePoint now, const ShardArrival& arrival) {
   estimate_.excess_delay = arrival.excess_delay;
-  if (arrival.pairs.size > 0) {
-    const double weight = get_pair_weight(now);
-    pairs_.add_sample(weight, arrival.pairs);
-    pair_square_sum_ = weight * pair_square_sum_ + arrival.pairs.ns * arrival.pairs.ns;
-    pair_time_ = now;
-  }
-  const bool has_overflowed = estimate_.has_overflowed || (arrival.follows_loss && estimate_.is_congested());
-  queue_.record_arrival(arrival, now - std::exchange(arrival_time_, now));
-  estimate_.queue_time = queue_.get_queue_time();
-  estimate_.has_overflowed = has_overflowed && estimate_.is_congested();
+  const Duration spacing = now - std::exchange(arrival_time_, now);
+  // A frame counts as at least a tick, so a slow link is forgotten soon after a fast one has replaced it.
+  const Duration age = std::max(spacing, arrival.data_shard_count > 0 ? tick_period : Duration{});
+  const double weight = 1 / (1 + to_seconds(age) / to_seconds(capacity_time_constant));
+  update_queue(arrival, spacing, weight);
   if (estimate_.is_congested()) {
-    queue_ns_per_byte_ = queue_.get_ns_per_byte();
+    const auto ns = static_cast<double>(capacity_time_constant.count());
+    capacity_ = {ns, ns / busy_.all_shards.get_ns_per_byte()};
+    square_error_sum_ = 0;
     queue_end_time_ = now;
+  } else if (capacity_.size + arrival.pairs.size >= 1) {
+    const double error = arrival.pairs.ns - arrival.pairs.size * capacity_.get_ns_per_byte();
+    square_error_sum_ = weight * square_error_sum_ + error * error;
+    capacity_.add_sample(weight, arrival.pairs);
   }
   if (arrival.data_shard_count > 0) {
     record_frame_size(now, arrival);
     delayed_frame_count_ = arrival.excess_delay >= queue_time_min ? std::min(delayed_frame_count_ + 1, 2) : 0;
   }
+}
+
+void LinkEstimator::update_queue(const ShardArrival& arrival, Duration spacing, double weight) {
+  const Duration wait_time = std::max(arrival.excess_delay - spacing, Duration{});
+  // A later shard also waits for its own frame.
+  busy_.wait_time = arrival.data_shard_count > 0 ? wait_time : std::min(wait_time, busy_.wait_time);
+  if (busy_.wait_time == Duration{}) {
+    busy_ = {};
+  } else {
+    busy_.duration += spacing;
+    busy_.pair_count = std::min(busy_.pair_count + (arrival.pairs.size > 0 ? 1 : 0), 2);
+    busy_.all_shards.add_sample(weight,
+                                {static_cast<double>(spacing.count()), static_cast<double>(arrival.packet_size)});
+    busy_.paired_shards.add_sample(weight, arrival.pairs);
+  }
+  const bool has_queue = busy_.wait_time >= queue_time_min && busy_.duration >= busy_time_min && busy_.pair_count > 1 &&
+                         busy_.paired_shards.get_ns_per_byte() > busy_share_min * busy_.all_shards.get_ns_per_byte();
+  estimate_.has_overflowed =
+      has_queue && (estimate_.has_overflowed || (arrival.follows_loss && estimate_.is_congested()));
+  estimate_.queue_time = has_queue ? busy_.wait_time : Duration{};
 }
 
 void LinkEstimator::record_frame_size(TimePoint now, const ShardArrival& arrival) {
@@ -75,29 +95,14 @@ void LinkEstimator::record_losses(TimePoint now, std::uint64_t loss_count, int p
       (independent_count / (shard_count + parity_count) - estimate_.loss_share) / (2 * long_sample_count);
 }
 
-double LinkEstimator::get_pair_weight(TimePoint now) const {
-  return 1 / (1 + to_seconds(now - pair_time_) / to_seconds(pair_time_constant));
-}
-
-double LinkEstimator::get_pair_ns_per_byte(TimePoint now) const {
-  // Jitter adds to a signed spacing as often as it subtracts, so the total must exceed three standard errors.
-  const bool is_significant = pairs_.ns > 0 && get_pair_weight(now) * pairs_.ns * pairs_.ns > 3 * 3 * pair_square_sum_;
-  return is_significant ? pairs_.ns / pairs_.size : 0;
-}
-
 const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
-  double ns_per_byte = get_pair_ns_per_byte(now);
-  double silence_ns_per_byte = 0;
-  if (now - queue_end_time_ < evidence_lifetime) {
-    const double age = to_seconds(arrival_time_ - queue_end_time_) / to_seconds(probe_time);
-    ns_per_byte = std::max(ns_per_byte, age < 4 ? queue_ns_per_byte_ * std::exp2(-age * age) : 0);
-    silence_ns_per_byte = now - arrival_time_ > 2 * tick_period ? static_cast<double>((now - arrival_time_).count()) /
-                                                                      (silent_frame_count * estimate_.frame_size)
-                                                                : 0;
-  }
-  estimate_.has_stopped = silence_ns_per_byte > ns_per_byte;
-  estimate_.ns_per_byte = std::max(ns_per_byte, silence_ns_per_byte);
-  estimate_.is_settled = frame_count_ >= settling_frame_count;
+  // Jitter adds to a signed spacing as often as it subtracts, so the total must exceed three standard errors.
+  const bool is_significant = capacity_.ns > static_cast<double>(queue_time_min.count()) &&
+                              capacity_.ns * capacity_.ns > 3 * 3 * square_error_sum_;
+  estimate_.ns_per_byte = is_significant ? capacity_.get_ns_per_byte() : 0;
+  const bool is_silent = now - queue_end_time_ < evidence_lifetime && now - arrival_time_ > 2 * tick_period;
+  estimate_.silence_time = is_silent ? now - arrival_time_ : Duration{};
+  estimate_.is_settled = std::cmp_greater_equal(frame_count_, count_ticks(capacity_time_constant));
   const bool is_link_narrow = from_seconds(estimate_.ns_per_byte * estimate_.frame_size_max / 1e9) > queue_time_min;
   // A known queue shows the capacity by itself, and may have no room for more packets.
   estimate_.needs_pairs =

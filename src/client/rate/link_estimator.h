@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/rate/queue_estimator.h"
+#include "client/rate/downlink_monitor.h"
 
 namespace twinrender {
 
@@ -12,8 +12,8 @@ struct LinkEstimate {
   Duration queue_time{};
   /// A datagram has been lost since that queue formed.
   bool has_overflowed = false;
-  /// A bottleneck has been silent for so long that the silence bounds ns_per_byte.
-  bool has_stopped = false;
+  /// How long a link that has recently had a queue has delivered nothing, or 0.
+  Duration silence_time{};
   /// See StreamUpdate::should_send_pairs.
   bool needs_pairs = true;
   /// False until enough frames have arrived to measure a bottleneck.
@@ -61,22 +61,27 @@ class LinkEstimator {
 
  private:
   void record_frame_size(TimePoint now, const ShardArrival& arrival);
-  /// Returns the share of the pairs' totals that remains at now.
-  [[nodiscard]] double get_pair_weight(TimePoint now) const;
-  /// Returns 0 unless the pairs' spacing exceeds what jitter explains.
-  [[nodiscard]] double get_pair_ns_per_byte(TimePoint now) const;
+  /// Detects that the session's own datagrams queue. A longer path or another flow's queue raises the delay too, but
+  /// leaves a pair back to back, whereas a link that the session keeps busy spaces all datagrams alike.
+  void update_queue(const ShardArrival& arrival, Duration spacing, double weight);
+
+  /// The shards since a frame last did not wait for an earlier one.
+  struct BusyPeriod {
+    Duration wait_time{};  ///< Of the latest frame.
+    Duration duration{};
+    int pair_count = 0;  ///< Up to 2.
+    PairSpacing all_shards;
+    PairSpacing paired_shards;
+  };
 
   LinkEstimate estimate_;
-  QueueEstimator queue_;
   TimePoint arrival_time_ = distant_past;
   std::uint64_t frame_count_ = 0;
   int delayed_frame_count_ = 0;  ///< Consecutive, up to 2.
-  /// Exponentially decayed totals, as of pair_time_.
-  PairSpacing pairs_;
-  double pair_square_sum_ = 0;
-  TimePoint pair_time_ = distant_past;
-  /// The inverse of the rate at which the last queue delivered, at queue_end_time_.
-  double queue_ns_per_byte_ = 0;
+  /// Exponentially decayed totals of the pairs, which a queue replaces by its delivery rate.
+  PairSpacing capacity_;
+  double square_error_sum_ = 0;
+  BusyPeriod busy_;
   TimePoint queue_end_time_ = distant_past;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
   TimePoint loss_time_ = distant_past;

@@ -6,9 +6,8 @@ namespace twinrender {
 namespace {
 
 constexpr double utilization_max = 0.9;
-/// The utilization falls with the queue, so that a short one drains in about this time.
-constexpr Duration drain_time = 400ms;
-constexpr double utilization_min = 0.4;
+/// A queue of this length halves the utilization, so a short one drains in about this time.
+constexpr Duration drain_time = 200ms;
 constexpr double frame_rate_min = 4;
 /// A lossy codec's images and signatures get these shares of the usable bytes. The rest is for envelopes, resends and
 /// frames above the bitrate.
@@ -18,11 +17,8 @@ constexpr double signature_share = 0.18;
 constexpr double bits_per_pixel_min = 0.02;
 /// A keyframe and a turn of the head make about this many large frames in a row, each this many times the mean.
 constexpr int large_frame_count = 3;
-/// More lead hides a queue up to these limits, so a few large frames cost no frame and no twin.
+/// More lead hides a queue up to this limit, so a few large frames cost no frame and no twin.
 constexpr Duration queue_time_max = 80ms;
-constexpr Duration overload_time_max = 200ms;
-/// An overload within this time of a confirmed one is confirmed at once.
-constexpr Duration overload_memory = 1s;
 
 double to_kbit_per_s(double size_per_tick) {
   return size_per_tick * ticks_per_second * 8 / 1000;
@@ -30,13 +26,17 @@ double to_kbit_per_s(double size_per_tick) {
 
 /// Returns the bytes per tick that the link carries. An unlimited one counts as 1 byte per nanosecond.
 double get_capacity(const LinkEstimate& link) {
-  return static_cast<double>(tick_period.count()) / std::max(link.ns_per_byte, 1.0);
+  const double capacity = static_cast<double>(tick_period.count()) / std::max(link.ns_per_byte, 1.0);
+  // A silent link is taken for a slow one that is about to deliver the frames of drain_time.
+  return link.silence_time > Duration{}
+             ? std::min(capacity, link.frame_size * to_seconds(drain_time) / to_seconds(link.silence_time))
+             : capacity;
 }
 
 /// Returns the bytes per tick that all streams may use.
 double get_usable_size(const LinkEstimate& link) {
-  const double drain_share = link.has_overflowed ? 1 : to_seconds(link.queue_time) / to_seconds(drain_time);
-  return std::max(utilization_max - drain_share, utilization_min) * get_capacity(link);
+  const double drain_factor = 1 + (link.has_overflowed ? 1 : 0) + to_seconds(link.queue_time) / to_seconds(drain_time);
+  return utilization_max * get_capacity(link) / drain_factor;
 }
 
 double get_bitrate_kbit_per_s(const LinkEstimate& link, int stream_count) {
@@ -53,7 +53,7 @@ RateController::RateController(const FrameFormat& format, bool is_lossless) {
 }
 
 bool RateController::can_lower_quality(const LinkEstimate& link, int stream_count) const {
-  // A queue that outlasts drain_time shows that the encoder has not met its bitrate.
+  // A queue that exceeds drain_time shows that the encoder has not met its bitrate.
   return bitrate_min_kbit_per_s_ > 0 && get_bitrate_kbit_per_s(link, stream_count) > bitrate_min_kbit_per_s_ &&
          link.queue_time < drain_time;
 }
@@ -67,31 +67,31 @@ double RateController::get_frame_share(const LinkEstimate& link, int stream_coun
 }
 
 bool RateController::confirm_overload(TimePoint now, const LinkEstimate& link, int stream_count) {
-  const bool has_count_changed = std::exchange(stream_count_, stream_count) != stream_count;
-  overload_confirmation_time_ = has_count_changed ? distant_past : overload_confirmation_time_;
-  if (has_count_changed || get_frame_share(link, stream_count) >= 1) {
-    overload_start_time_ = never;
-    return false;
+  const Duration elapsed = std::min(now - std::exchange(plan_time_, now), tick_period);
+  if (std::exchange(stream_count_, stream_count) != stream_count || can_lower_quality(link, stream_count)) {
+    backlog_time_ = {};
+  } else if (get_frame_share(link, stream_count) < 1 && link.queue_time + link.silence_time > queue_time_max) {
+    backlog_time_ = queue_time_max;
+  } else {
+    const double load = stream_count * link.frame_size / (utilization_max * get_capacity(link));
+    backlog_time_ = std::clamp(backlog_time_ + from_seconds((load - 1) * to_seconds(elapsed)), {}, queue_time_max);
   }
-  overload_start_time_ = std::min(overload_start_time_, now);
-  const bool is_confirmed = link.has_stopped || link.queue_time > queue_time_max ||
-                            now - overload_start_time_ >= overload_time_max ||
-                            now - overload_confirmation_time_ < overload_memory;
-  overload_confirmation_time_ = is_confirmed ? now : overload_confirmation_time_;
-  return is_confirmed;
+  is_overloaded_ = backlog_time_ == queue_time_max || (is_overloaded_ && backlog_time_ > Duration{});
+  return is_overloaded_;
 }
 
 const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate& link, const StreamDemand& demand) {
   const bool is_overloaded = confirm_overload(now, link, demand.stream_count);
   // A twin yields first.
-  const bool should_omit_frames = is_overloaded && (demand.stream_count == 1 || link.has_stopped);
+  const bool should_omit_frames = is_overloaded && (demand.stream_count == 1 || link.silence_time > Duration{});
   const double frame_rate =
       std::min<double>((should_omit_frames ? get_frame_share(link, 1) : 1) * ticks_per_second, demand.frame_rate_max);
   budget_ = {.frame_rate = static_cast<std::uint8_t>(std::max(frame_rate, frame_rate_min)),
              .should_cancel_twin = is_overloaded};
   budget_.pacing_gap = get_tick_duration(static_cast<std::int64_t>(count_omitted_ticks(budget_.frame_rate)));
   const bool has_large_frames = signature_size_ > 0 || link.data_shard_count > 2 * paced_burst_shard_count;
-  if (link.frame_size == 0 || (link.ns_per_byte == 0 && !(has_large_frames && link.has_loss_bursts))) {
+  const bool is_limited = link.ns_per_byte > 0 || link.silence_time > Duration{};
+  if (link.frame_size == 0 || !(is_limited || (has_large_frames && link.has_loss_bursts))) {
     return budget_;
   }
 

@@ -53,8 +53,10 @@ class RateController {
   double bitrate_min_kbit_per_s_ = 0;
   double signature_size_ = 0;
   int stream_count_ = 1;
-  TimePoint overload_start_time_ = never;
-  TimePoint overload_confirmation_time_ = distant_past;
+  TimePoint plan_time_ = distant_past;
+  /// The queue that the full frame rate would have built. An overload lasts from its upper limit until it is 0.
+  Duration backlog_time_{};
+  bool is_overloaded_ = false;
   ByteBudget budget_;
 };
 

@@ -4,6 +4,9 @@
 
 namespace twinrender {
 
+/// A larger change of the least round trip is a new path.
+inline constexpr Duration path_change_min = 8ms;
+
 /// Estimates the round trip of one stream's path, without its queues.
 class RoundTripEstimator {
  public:
@@ -15,13 +18,10 @@ class RoundTripEstimator {
   [[nodiscard]] Duration get_round_trip() const { return least_.get_value(); }
   /// Returns a value that the path's round trip is unlikely to be below. The least of a few samples includes jitter.
   [[nodiscard]] Duration get_lower_bound() const;
-  /// True if the last several round trips have all been well above the estimate without being queued.
-  [[nodiscard]] bool is_delayed() const;
 
  private:
   WindowedMinimum<Duration> least_{1s};
   WindowedMinimum<Duration> recent_least_{120ms};
-  std::uint32_t delayed_count_ = 0;
   std::int64_t sample_count_ = 1;
 };
 

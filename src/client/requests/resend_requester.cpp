@@ -40,7 +40,7 @@ TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* cons
     // A path that delays by more than the slack would deliver every request, and every resend too late.
     const Duration delay =
         std::max(context_.link.get_estimate().excess_delay, now - stream->get_receive_time() - tick_period);
-    if (delay > pose_lead - stream->get_round_trip() || (stream->is_delayed() && budget.pacing_kbit_per_s == 0)) {
+    if (delay > pose_lead - stream->get_round_trip()) {
       continue;
     }
     ResendRequest resend = stream->create_resend_request(now);

@@ -91,7 +91,7 @@ std::optional<RoundTripSample> Stream::record_status(TimePoint arrival_time, con
   RoundTripSample sample{arrival_time, client_time - status.echoed_time};
   const bool is_queued = is_link_congested || status.has_send_backlog;
   round_trip_.add_sample(arrival_time, sample.round_trip, is_queued);
-  if (!is_queued && !round_trip_.is_delayed() && !status.is_edge_late) {
+  if (!is_queued && !status.is_edge_late) {
     sample.jitter = sample.round_trip - get_round_trip();
   }
   return sample;

@@ -25,7 +25,7 @@ struct FrameArrival {
 struct RoundTripSample {
   TimePoint time;
   Duration round_trip{};
-  /// How much it exceeds the path's least. Absent if a standing queue, a longer path or a late edge explains that.
+  /// How much it exceeds the path's least. Absent if a standing queue or a late edge explains that.
   std::optional<Duration> jitter;
 };
 
@@ -100,8 +100,6 @@ class Stream {
   /// Returns the path's least round trip.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_round_trip(); }
   [[nodiscard]] Duration get_round_trip_lower_bound() const { return round_trip_.get_lower_bound(); }
-  /// See RoundTripEstimator.
-  [[nodiscard]] bool is_delayed() const { return round_trip_.is_delayed(); }
 
  private:
   [[nodiscard]] std::optional<RoundTripSample> record_status(TimePoint arrival_time, const StreamStatus& status,
