@@ -52,6 +52,14 @@ TEST_F(LinkEstimatorTest, pairs_show_the_capacity_before_a_queue_forms) {
   EXPECT_FALSE(send_frames(3s, 100'000).needs_pairs);
 }
 
+TEST_F(LinkEstimatorTest, the_capacity_outlasts_frames_without_pairs) {
+  send_frames(1s, 5000);
+  for (int index = 0; index < 10 * ticks_per_second; ++index) {
+    estimator.record_shard(departure_time += tick_period, {.packet_size = packet_size, .data_shard_count = 1});
+  }
+  EXPECT_NEAR(get_kbit_per_s(estimator.update_estimate(departure_time)), 5000, 50);
+}
+
 TEST_F(LinkEstimatorTest, a_burst_counts_as_one_loss_and_an_outage_has_no_length) {
   estimator.record_losses(send_time, 40, 0);
   EXPECT_EQ(estimator.update_estimate(send_time).mean_burst_length, 0);

@@ -14,21 +14,24 @@ constexpr Duration busy_time_min = 40ms;
 /// By the spacing of its pairs, the session's traffic takes at least this share of a link on which it queues.
 constexpr double busy_share_min = 0.4;
 
+double get_weight(Duration age) {
+  return 1 / (1 + to_seconds(age) / to_seconds(capacity_time_constant));
+}
+
 }  // namespace
 
 void LinkEstimator::record_shard(TimePoint now, const ShardArrival& arrival) {
   estimate_.excess_delay = arrival.excess_delay;
-  const Duration spacing = now - std::exchange(arrival_time_, now);
-  // A frame counts as at least a tick, so a slow link is forgotten soon after a fast one has replaced it.
-  const Duration age = std::max(spacing, arrival.data_shard_count > 0 ? tick_period : Duration{});
-  const double weight = 1 / (1 + to_seconds(age) / to_seconds(capacity_time_constant));
-  update_queue(arrival, spacing, weight);
+  update_queue(arrival, now - std::exchange(arrival_time_, now));
   if (estimate_.is_congested()) {
     const auto ns = static_cast<double>(capacity_time_constant.count());
     capacity_ = {ns, ns / busy_.all_shards.get_ns_per_byte()};
     square_error_sum_ = 0;
     queue_end_time_ = now;
-  } else if (capacity_.size + arrival.pairs.size >= 1) {
+  } else if (arrival.pairs.size > 0) {
+    // Only new pairs displace old ones, since a link whose frames are single datagrams has not become faster.
+    const Duration age = now - std::exchange(pair_time_, now);
+    const double weight = get_weight(std::min(age, estimate_.needs_pairs ? capacity_time_constant : tick_period));
     const double error = arrival.pairs.ns - arrival.pairs.size * capacity_.get_ns_per_byte();
     square_error_sum_ = weight * square_error_sum_ + error * error;
     capacity_.add_sample(weight, arrival.pairs);
@@ -39,13 +42,15 @@ void LinkEstimator::record_shard(TimePoint now, const ShardArrival& arrival) {
   }
 }
 
-void LinkEstimator::update_queue(const ShardArrival& arrival, Duration spacing, double weight) {
+void LinkEstimator::update_queue(const ShardArrival& arrival, Duration spacing) {
   const Duration wait_time = std::max(arrival.excess_delay - spacing, Duration{});
   // A later shard also waits for its own frame.
   busy_.wait_time = arrival.data_shard_count > 0 ? wait_time : std::min(wait_time, busy_.wait_time);
   if (busy_.wait_time == Duration{}) {
     busy_ = {};
   } else {
+    // A frame counts as at least a tick, so a slow link is forgotten soon after a fast one has replaced it.
+    const double weight = get_weight(std::max(spacing, arrival.data_shard_count > 0 ? tick_period : Duration{}));
     busy_.duration += spacing;
     busy_.pair_count = std::min(busy_.pair_count + (arrival.pairs.size > 0 ? 1 : 0), 2);
     busy_.all_shards.add_sample(weight,
@@ -96,9 +101,10 @@ void LinkEstimator::record_losses(TimePoint now, std::uint64_t loss_count, int p
 }
 
 const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
-  // Jitter adds to a signed spacing as often as it subtracts, so the total must exceed three standard errors.
-  const bool is_significant = capacity_.ns > static_cast<double>(queue_time_min.count()) &&
-                              capacity_.ns * capacity_.ns > 3 * 3 * square_error_sum_;
+  // Jitter adds to a signed spacing as often as it subtracts. A bottleneck therefore appears when the total exceeds
+  // three standard errors, and disappears below one.
+  const double error = std::sqrt(square_error_sum_) * (estimate_.ns_per_byte > 0 ? 1 : 3);
+  const bool is_significant = capacity_.ns > std::max(error, static_cast<double>(queue_time_min.count()));
   estimate_.ns_per_byte = is_significant ? capacity_.get_ns_per_byte() : 0;
   const bool is_silent = now - queue_end_time_ < evidence_lifetime && now - arrival_time_ > 2 * tick_period;
   estimate_.silence_time = is_silent ? now - arrival_time_ : Duration{};

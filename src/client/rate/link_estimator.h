@@ -63,7 +63,7 @@ class LinkEstimator {
   void record_frame_size(TimePoint now, const ShardArrival& arrival);
   /// Detects that the session's own datagrams queue. A longer path or another flow's queue raises the delay too, but
   /// leaves a pair back to back, whereas a link that the session keeps busy spaces all datagrams alike.
-  void update_queue(const ShardArrival& arrival, Duration spacing, double weight);
+  void update_queue(const ShardArrival& arrival, Duration spacing);
 
   /// The shards since a frame last did not wait for an earlier one.
   struct BusyPeriod {
@@ -81,6 +81,7 @@ class LinkEstimator {
   /// Exponentially decayed totals of the pairs, which a queue replaces by its delivery rate.
   PairSpacing capacity_;
   double square_error_sum_ = 0;
+  TimePoint pair_time_ = distant_past;
   BusyPeriod busy_;
   TimePoint queue_end_time_ = distant_past;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
