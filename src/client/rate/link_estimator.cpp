@@ -57,8 +57,9 @@ void LinkEstimator::update_queue(const ShardArrival& arrival, Duration spacing) 
                                 {static_cast<double>(spacing.count()), static_cast<double>(arrival.packet_size)});
     busy_.paired_shards.add_sample(weight, arrival.pairs);
   }
-  const bool has_queue = busy_.wait_time >= queue_time_min && busy_.duration >= busy_time_min && busy_.pair_count > 1 &&
-                         busy_.paired_shards.get_ns_per_byte() > busy_share_min * busy_.all_shards.get_ns_per_byte();
+  const double ns_per_byte = busy_.pair_count > 1 ? busy_.paired_shards.get_ns_per_byte() : estimate_.ns_per_byte;
+  const bool has_queue = busy_.wait_time >= queue_time_min && busy_.duration >= busy_time_min &&
+                         ns_per_byte > busy_share_min * busy_.all_shards.get_ns_per_byte();
   estimate_.has_overflowed =
       has_queue && (estimate_.has_overflowed || (arrival.follows_loss && estimate_.is_congested()));
   estimate_.queue_time = has_queue ? busy_.wait_time : Duration{};
@@ -106,7 +107,8 @@ const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
   const double error = std::sqrt(square_error_sum_) * (estimate_.ns_per_byte > 0 ? 1 : 3);
   const bool is_significant = capacity_.ns > std::max(error, static_cast<double>(queue_time_min.count()));
   estimate_.ns_per_byte = is_significant ? capacity_.get_ns_per_byte() : 0;
-  const bool is_silent = now - queue_end_time_ < evidence_lifetime && now - arrival_time_ > 2 * tick_period;
+  estimate_.has_recent_queue = now - queue_end_time_ < evidence_lifetime;
+  const bool is_silent = estimate_.has_recent_queue && now - arrival_time_ > 2 * tick_period;
   estimate_.silence_time = is_silent ? now - arrival_time_ : Duration{};
   estimate_.is_settled = std::cmp_greater_equal(frame_count_, count_ticks(capacity_time_constant));
   const bool is_link_narrow = from_seconds(estimate_.ns_per_byte * estimate_.frame_size_max / 1e9) > queue_time_min;

@@ -12,7 +12,9 @@ struct LinkEstimate {
   Duration queue_time{};
   /// A datagram has been lost since that queue formed.
   bool has_overflowed = false;
-  /// How long a link that has recently had a queue has delivered nothing, or 0.
+  /// Such a link delays frames more often than it loses them.
+  bool has_recent_queue = false;
+  /// How long a link with a recent queue has delivered nothing, or 0.
   Duration silence_time{};
   /// See StreamUpdate::should_send_pairs.
   bool needs_pairs = true;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr double utilization_max = 0.9;
 /// A queue of this length halves the utilization, so a short one drains in about this time.
-constexpr Duration drain_time = 200ms;
+constexpr Duration drain_time = 400ms;
 constexpr double frame_rate_min = 4;
 /// A lossy codec's images and signatures get these shares of the usable bytes. The rest is for envelopes, resends and
 /// frames above the bitrate.

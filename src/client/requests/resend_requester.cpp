@@ -17,11 +17,12 @@ TimePoint ResendRequester::get_resend_time(TimePoint now, const Stream& stream, 
   if (!newest || tick < newest->tick) {
     return overdue_start_time;
   }
-  const bool is_queued = stream.get_status().is_edge_late && newest->edge_delay > overdue_time;
+  const LinkEstimate& link = context_.link.get_estimate();
+  const bool is_queued =
+      link.has_recent_queue || (stream.get_status().is_edge_late && newest->edge_delay > overdue_time);
   if (is_queued || tick <= context_.timeline.get_tick_at_deadline(now + stream.get_round_trip())) {
     return never;
   }
-  const LinkEstimate& link = context_.link.get_estimate();
   // While the downlink still delivers earlier frames, this one is delayed rather than lost.
   return std::max({overdue_start_time + (link.needs_pairs ? link.excess_delay : Duration{}), newest->time + tick_period,
                    stream.get_receive_time() + context_.rate.get_budget().transmission_time});
