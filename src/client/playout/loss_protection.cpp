@@ -38,7 +38,9 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
   const double loss_share = std::max(should_ignore_losses ? 0 : link.loss_share,
                                      conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
   const bool has_bursts = link.has_loss_bursts && !should_ignore_losses;
-  const Duration overdue_time = timing.overdue_time + budget.transmission_time;
+  // A frame and its resend may each be this late. An earlier request costs fewer bytes than the parity that it avoids.
+  const Duration lateness = timing.overdue_time + budget.transmission_time;
+  const Duration overdue_time = std::clamp(timing.slack - conditions.round_trip - lateness, lateness * 3 / 4, lateness);
   const Duration resend_time = overdue_time + conditions.round_trip;
   // The pacing rate includes resends, so they cannot prolong a queue.
   const bool should_resend =
@@ -48,7 +50,7 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
   int parity_count = 0;
   if (!tuning.is_adaptive_parity_enabled) {
     parity_count = get_parity_count(link.data_shard_count, clean_loss_share, residual_share);
-  } else if (!should_resend || timing.slack < resend_time + overdue_time || has_bursts ||
+  } else if (!should_resend || timing.slack < resend_time + lateness || has_bursts ||
              link.data_shard_count * loss_share >= lossy_loss_share) {
     parity_count = get_parity_count(
         link.data_shard_count, loss_share,
