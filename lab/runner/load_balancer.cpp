@@ -31,6 +31,8 @@ constexpr double remote_stream_load = 0.3;
 constexpr double host_pair_load_max = 24;
 /// The share of the relay's intervals in which one stream has a datagram.
 constexpr double bundle_share = 0.12;
+/// The link between two hosts has a limited bandwidth, so this many streams on it double remote_stream_load.
+constexpr double doubling_stream_count = 100;
 
 /// A value for each of the run's evenly spaced samples.
 using Load = std::array<double, sample_count>;
@@ -45,7 +47,8 @@ struct Cohort {
 /// Returns the load that stream_count streams between two hosts put on each.
 double compute_network_load(double stream_count) {
   const double datagram_count = bundle_share * stream_count;
-  return remote_stream_load * stream_count + host_pair_load_max * datagram_count / (1 + datagram_count);
+  return remote_stream_load * stream_count * (1 + stream_count / doubling_stream_count) +
+         host_pair_load_max * datagram_count / (1 + datagram_count);
 }
 
 /// The fourth power makes the peak loads decide.
