@@ -135,7 +135,8 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
 
 bool RejoinGate::is_cold_start() const {
   return get_best_reply().second.last_position.term > bootstrap_term &&
-         std::ranges::none_of(replies_ | std::views::values, &PositionReply::has_recovered);
+         std::ranges::none_of(get_required_voters(context_.settings, get_best_reply().second),
+                              std::bind_front(&RejoinGate::has_intact_disk, this), &Member::id);
 }
 
 /// A leader that returned to a memory snapshot may have appended other data at positions that it had used.
