@@ -95,8 +95,7 @@ InputResult Client::send_input(TimePoint now, ByteView payload) {
   if (!sequence) {
     return {InputStatus::queue_full};
   }
-  implementation_->deadline =
-      std::min(implementation_->deadline, implementation_->requester.send_input(now, *sequence));
+  implementation_->requester.send_input(now, *sequence);
   return {InputStatus::queued, *sequence};
 }
 

@@ -53,7 +53,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     return;
   }
   const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
-  downlink_margin_ = update.downlink_margin_ms * 1ms;
+  downlink_margin_.add_sample(now, update.downlink_margin_ms * 1ms);
   TimePoint deadline = now + budget;
   origin_seal_deadline_ = distant_past;
   if (seal_time) {
@@ -107,8 +107,9 @@ bool FrameSchedule::is_far_from_refresh(TimePoint now) const {
 
 void FrameSchedule::skip_late_ticks(TimePoint now, Duration poll_interval) {
   // The newest requested tick is rendered even if late: after a rise in path delay, every frame is late.
+  const Duration margin = downlink_margin_.has_value() ? downlink_margin_.get_value() : Duration{};
   const TimePoint deadline_min =
-      now - std::max(downlink_margin_, now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
+      now - std::max(margin, now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
   while (next_tick_ != newest_request_tick_ && get_pending_frame().deadline < deadline_min &&
          !is_far_from_refresh(now)) {
     ++next_tick_;

@@ -51,9 +51,9 @@ class FrameSchedule {
   std::optional<std::uint8_t> timeline_id_;
   /// The deadline of tick origin_tick_.
   WindowedMinimum<TimePoint> origin_deadline_{250ms};
+  WindowedExtremum<Duration, std::greater<>> downlink_margin_{250ms};
   /// See StreamUpdate::seal_budget_ms.
   TimePoint origin_seal_deadline_ = distant_past;
-  Duration downlink_margin_{};
   Tick origin_tick_ = 0;
   /// When an update last made the deadlines advance.
   TimePoint advance_time_ = distant_past;

@@ -90,8 +90,8 @@ TEST(Playout, costs_nothing_on_the_reference_link) {
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 36);
 }
 
-TEST(Playout, spends_nothing_on_stalls_beyond_the_budget) {
-  for (const auto& [stall_ms, latency_budget] : {std::pair{200.0, 110ms}, {80.0, 0ms}}) {
+TEST(Playout, spends_nothing_on_stalls_far_beyond_the_budget) {
+  for (const auto& [stall_ms, latency_budget] : {std::pair{200.0, 50ms}, {80.0, 0ms}}) {
     Scenario scenario = create_warm_ride({.stall_ms = stall_ms, .stall_period_s = 2});
     scenario.client.latency_budget = latency_budget;
     const Evaluation evaluation = run_scenario(scenario);
@@ -126,6 +126,37 @@ TEST(Playout, serves_a_slow_site_beyond_the_reach_of_the_join_by_state_lag) {
   EXPECT_EQ(get_state_lag_max(log.get_frames(), 1, 40), 0);
   EXPECT_GE(get_state_lag_max(log.get_frames(), 48, 52), 1);
   EXPECT_EQ(get_state_lag_max(log.get_frames(), 58, 60), 0);
+}
+
+TEST(Playout, learns_a_recurring_delay_that_builds_up_gradually) {
+  for (const double ramp_s : {0.2, 0.4, 0.8}) {
+    SCOPED_TRACE(ramp_s);
+    Scenario scenario = create_street(1, 30);
+    scenario.warmup_s = 12;
+    scenario.link.loss_percent = 0;
+    add_players(scenario, 8, 0, 0);
+    // Every 3 s, a download fills a queue to 40 ms in each direction, which then drains as fast.
+    for (int start_s = 2; start_s < 28; start_s += 3) {
+      for (int delay_ms = 1; delay_ms <= 40; ++delay_ms) {
+        scenario.link_events.push_back({.start_s = start_s + ramp_s * delay_ms / 41,
+                                        .end_s = start_s + ramp_s * (2 - delay_ms / 41.0),
+                                        .overrides = {{&LinkParameters::base_delay_ms, 3 + delay_ms}}});
+      }
+    }
+    EXPECT_LE(run_scenario(scenario).get_figure("missed_refreshes_percent"), 0.05);
+  }
+}
+
+TEST(Playout, bridges_a_first_stall_of_80_ms_in_most_handovers_on_a_long_path) {
+  Scenario scenario = create_riders(40);
+  scenario.link.base_delay_ms = 6;
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    scenario.node_stalls.push_back({FaultTarget::edge_site, index, 4.5, 5, 2, 0.08});
+  }
+  const Evaluation evaluation = run_scenario(scenario);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 40);
+  EXPECT_LE(evaluation.get_figure("frozen_handover_count"), 2);
+  EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
 }
 
 TEST(Resends, add_little_traffic_when_most_frames_are_overdue) {

@@ -117,7 +117,7 @@ TEST(StallPrior, history_is_clean_only_without_a_similar_gap_recently_or_nearby)
   };
   player.prior.set_site_stalls("s1", {.boundary_gaps = gaps});
   EXPECT_FALSE(has_clean_history(0, 0, 2s, 25ms)) << "the session is too young";
-  EXPECT_TRUE(has_clean_history(0, 0, 4s, 100ms)) << "the previous gap is much shorter";
+  EXPECT_TRUE(has_clean_history(0, 0, 9s, 100ms)) << "the previous gap is much shorter";
   EXPECT_FALSE(has_clean_history(0, 0, 60s, 110ms)) << "the previous gap is nearby";
   EXPECT_FALSE(has_clean_history(0, 10, 8s, 100ms)) << "the previous gap is recent";
   EXPECT_TRUE(has_clean_history(80, 10, 12s, 100ms));

@@ -96,7 +96,7 @@ TEST(InterStream, paces_frames_of_several_erasure_blocks) {
     total_size += size;
     return true;
   });
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_player_counters().frame_count == 20; }, 2s));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_player_counters().frame_count == 30; }, 2s));
   const std::size_t frame_size = total_size / cluster.get_site("s1").get_statistics().rendered_frame_count;
   EXPECT_GT(frame_size, 2 * block_data_shard_count_max * shard_size_max);
   EXPECT_LT(std::ranges::max(std::views::values(sizes_by_time)), frame_size);

@@ -11,8 +11,6 @@ struct LossProtection {
   std::uint8_t twin_parity_count = 0;
   /// How long after its earliest possible arrival a missing frame is requested again. Absent if it is not.
   std::optional<Duration> overdue_time;
-  /// True if each new input is sent several times, since a loss burst would delay it by several ticks.
-  bool should_repeat_inputs = false;
   /// True if each request is sent twice, since a lost one adds a tick to its frame's pose age.
   bool should_repeat_requests = false;
   /// See EncoderControl.

@@ -29,6 +29,9 @@ constexpr Duration short_gap_max = 70ms;
 constexpr Duration gap_margin = 10ms;
 /// The share of the latency budget that random loss bursts get away from a handover.
 constexpr double burst_budget_share = 0.7;
+/// An edge waits a tick for a late pose or state, and longer as long as this much slack remains for its own stalls and
+/// the downlink's. It covers nearly all stalls of a virtual CPU.
+constexpr Duration downlink_margin_max = 40ms;
 /// The lead falls by 1 ms in this many, so that the requests never pause.
 constexpr int release_time_per_lead = 4;
 constexpr Duration overdue_time_min = 8ms;
@@ -52,7 +55,8 @@ Duration get_required_delay(const LinkEstimate& link, Duration state_transit_tim
 }
 
 void PlayoutController::record_gap(TimePoint now, const Gap& gap) {
-  if (gap.length <= base_slack + tuning_.latency_budget) {
+  // The whole budget would not even halve the freeze of a longer gap.
+  if (gap.length <= 2 * (base_slack + tuning_.latency_budget)) {
     gaps_.record_gap(now, gap);
   }
 }
@@ -96,7 +100,11 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
     long_path_time_ = now;
   }
   timing_.is_path_long = now - long_path_time_ < long_path_memory;
-  const GapForecast& forecast = gaps_.update_forecast(now);
+  GapForecast forecast = gaps_.update_forecast(now);
+  // Gaps that freeze the picture anyway are not worth a later input.
+  if (forecast.typical_length > base_slack + tuning_.latency_budget) {
+    forecast.typical_length = {};
+  }
   timing_.has_unbounded_gaps = forecast.is_random && conditions.link.has_frequent_bursts;
   const Duration typical_gap = std::max(forecast.typical_length, conditions.typical_gap);
   const bool has_long_gaps = timing_.has_unbounded_gaps || typical_gap > short_gap_max;
@@ -104,8 +112,8 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   // Slack would only delay a replacement's first picture.
   const Duration release = (now - std::exchange(plan_time_, now)) / release_time_per_lead +
                            (conditions.has_source_failed ? latency_budget_max : Duration{});
-  gap_slack_ =
-      std::max(conditions.has_source_failed ? Duration{} : choose_slack(conditions, forecast), gap_slack_ - release);
+  gap_slack_ = std::max(conditions.has_source_failed ? Duration{} : choose_slack(conditions, forecast),
+                        gap_slack_ - std::max(release, conditions.round_trip - timing_.round_trip));
 
   // The floor counts even beyond the budget, with the tick that rounding may add to it.
   const Duration budget =
@@ -125,9 +133,15 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   // due at their displays' random phases, not all at the arrival of a tick.
   lead = std::max({lead, lead_min, round_trip + gap_slack_});
   lead = std::min(lead, conditions.presentation_delay + request_prediction_time_max);
-  // An edge that waits for a late pose or state leaves a third of the slack for its own stalls and the downlink's.
-  const Duration downlink_margin = std::max(get_downlink_margin(conditions.link), gap_slack_ / 3);
-  timing_.downlink_margin = decode_time + std::min(downlink_margin, std::max(lead - round_trip, slack_min) / 2);
+  // The edge must still wait for the state of an input, which is up to a tick late at its batch, its seal and its
+  // frame.
+  const Duration input_slack =
+      timing_.input_latency_max - conditions.latch_time - 2 * state_transit_time - 3 * tick_period;
+  const Duration gap_downlink_margin =
+      std::min({std::min(gap_slack_, lead - round_trip) - tick_period, input_slack, downlink_margin_max});
+  const Duration clean_downlink_margin =
+      std::min(get_downlink_margin(conditions.link), std::max(lead - round_trip, slack_min) / 2);
+  timing_.downlink_margin = decode_time + std::max(clean_downlink_margin, gap_downlink_margin);
   timing_.pose_lead = std::max(lead, timing_.pose_lead - release);
 
   const Duration required_delay = get_required_delay(conditions.link, state_transit_time);
@@ -147,6 +161,7 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   timing_.state_lag_min = get_state_lag(std::min(required_slack, gap_slack_), conditions.presentation_delay);
   const Duration state_lead =
       conditions.presentation_delay + get_tick_duration(static_cast<std::int64_t>(timing_.state_lag));
+  timing_.round_trip = round_trip;
   timing_.slack = std::min(timing_.pose_lead - round_trip, state_lead - state_transit_time);
   timing_.overdue_time = overdue_time_min + jitter_margin / 2;
   return timing_;

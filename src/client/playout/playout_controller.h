@@ -37,6 +37,7 @@ struct PlayoutConditions {
 struct RequestTiming {
   /// How long before a frame's arrival deadline it is requested.
   Duration pose_lead{};
+  Duration round_trip{};  ///< The part of pose_lead that is no slack.
   /// By how many ticks a frame's state precedes the frame.
   TickCount state_lag = 0;
   /// An input is displayed within this time of its creation, unless that needs less state lag than state_lag_min. See

@@ -11,7 +11,7 @@ constexpr Duration drift_tolerance = 7ms;
 constexpr Duration deferred_error_max = 100ms;
 /// A display time may precede a due time by this much, through rounding and jitter.
 constexpr Duration display_time_tolerance = 1ms;
-constexpr Duration latch_time_max = 50ms;
+/// Of the presentation delay, and of the latch time.
 constexpr Duration delay_max = 200ms;
 /// Keeps a small rise of the required delay from needing state lag.
 constexpr Duration delay_headroom = 3ms;
@@ -43,7 +43,7 @@ void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReadi
 
 void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction) {
   last_display_time_ = display_time;
-  latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, latch_time_max));
+  latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, delay_max));
   latch_time_ = latch_times_.get_value();
   if (!is_started()) {
     return;

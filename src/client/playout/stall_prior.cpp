@@ -11,8 +11,6 @@ constexpr Duration location_interval = 200ms;
 constexpr Duration forecast_horizon = 1s;
 /// A radio that has had no gap for this long is clean.
 constexpr Duration clean_interval = 10s;
-/// The same for a session that has never had one.
-constexpr Duration initial_clean_interval = 5s;
 
 bool is_much_longer(Duration gap, Duration other_gap) {
   return 2 * gap > 3 * other_gap;
@@ -90,8 +88,8 @@ std::optional<StallReport> StallPrior::create_report(TimePoint now, std::uint8_t
   }
   const StallLocator locator(selector_, now, {});
   // A young session must not lengthen a known profile, but after a cluster's start there are no other sessions.
-  const bool is_too_young = now - start_time_.value_or(now) < initial_clean_interval &&
-                            !get_site_stalls(serving_site_id_).boundary_gaps.is_empty();
+  const bool is_too_young =
+      now - start_time_.value_or(now) < clean_interval && !get_site_stalls(serving_site_id_).boundary_gaps.is_empty();
   return StallReport{locator.get_position(), locator.is_near_boundary(), gap_ms, !is_repeated && !is_too_young};
 }
 

@@ -152,7 +152,7 @@ ViewPose PosePredictor::predict_pose(TimePoint now, TimePoint display_time) cons
   if (now - latest_.time > sample_timeout || latest_.time - get_sample(history_count_).time < history_interval_min) {
     return latest_.pose;
   }
-  const Duration horizon = std::clamp(display_time - latest_.time, Duration{}, horizon_max);
+  const Duration horizon = std::clamp(display_time - latest_.time, Duration{}, MotionModel::horizons.back());
   const PastVelocities past = compute_past_velocities(latest_.time);
   const std::array weights{models_[0].compute_weights(horizon), models_[1].compute_weights(horizon)};
   Coordinates displacement;

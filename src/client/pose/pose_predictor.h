@@ -10,7 +10,6 @@ class PosePredictor {
  public:
   /// A motion is not extrapolated across a longer pause of the samples.
   static constexpr Duration sample_timeout = 120ms;
-  static constexpr Duration horizon_max = 250ms;
 
   PosePredictor();
 

@@ -7,11 +7,6 @@ namespace {
 constexpr Duration pause_min = get_tick_duration(4);
 /// An edge gets no optional work for this long after it was late.
 constexpr Duration edge_lateness_memory = 3s;
-/// On a lossy link, a new input is repeated this many times, or a loss burst would delay it by several ticks.
-constexpr int input_repeat_count = 6;
-/// A larger step back is a restart of the tick clock, not a correction of the timeline.
-constexpr TickCount correction_tick_count_max = 12;
-constexpr TickCount pose_history_interval_tick_count = 3;
 
 }  // namespace
 
@@ -21,12 +16,16 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   const PlayoutConditions conditions = update_conditions(now);
   const RequestTiming& timing = context_.playout.plan_timing(now, conditions);
   protection_ = plan_protection(context_.settings.tuning, conditions, timing);
-  const Duration lead = timing.pose_lead;
+  // On a slow uplink, the ticks between two updates leave at their deadlines, which a delayed downlink does not allow.
+  const Duration lead = timing.pose_lead + (conditions.link.excess_delay > timing.downlink_margin / 2
+                                                ? get_tick_duration(context_.uplink.get_update_interval() - 1)
+                                                : Duration{});
 
   const Tick due_tick = timeline.get_tick_at_deadline(now + lead);
   Tick& requested_tick = context_.requested_tick;
+  // A step back by more than any lead is a restart of the tick clock, not a correction of the timeline.
   if (std::exchange(timeline_id_, timeline.get_id()) != timeline.get_id() &&
-      requested_tick > due_tick + correction_tick_count_max) {
+      requested_tick > due_tick + count_ticks(latency_budget_max)) {
     requested_tick = 0;
     requested_state_tick_ = 0;
   }
@@ -42,7 +41,7 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
     ++requested_tick;
     send_updates(now, timing);
   }
-  const TimePoint update_time = std::min(timeline.get_arrival_deadline(requested_tick + 1) - lead, repeat_inputs(now));
+  const TimePoint update_time = timeline.get_arrival_deadline(requested_tick + 1) - lead;
   // The frames that a late client misses are probably in its socket.
   if (now - resend_interval > wake_time_) {
     resends_.postpone_requests(now);
@@ -133,13 +132,12 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   const ByteBudget& budget = context_.rate.get_budget();
   update.frame_rate = budget.frame_rate;
-  const bool is_rendered = is_tick_rendered(tick, update.frame_rate, context_.settings.credentials.token.session_id);
+  const SessionId session_id = context_.settings.credentials.token.session_id;
   // An update costs an overloaded edge a part of what the omitted frame saves.
   if (++unsent_update_count_ < context_.uplink.get_update_interval() ||
-      (!is_rendered && frame_rate_max_ < ticks_per_second)) {
+      (!is_tick_rendered(tick, update.frame_rate, session_id) && frame_rate_max_ < ticks_per_second)) {
     return;
   }
-  unsent_update_count_ = 0;
   update.bitrate_kbit_per_s = budget.bitrate_kbit_per_s;
   update.pacing_kbit_per_s = budget.pacing_kbit_per_s;
   update.is_path_long = timing.is_path_long;
@@ -147,9 +145,12 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   update.seal_budget_ms = to_saturated_ms(context_.timeline.get_delay() - timing.downlink_margin / 2);
   update.downlink_margin_ms = to_saturated_ms(timing.downlink_margin);
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
-  if (is_rendered) {
-    requests_.add_request(
-        {update.request, now, protection_.overdue_time.value_or(timing.overdue_time) - timing.overdue_time});
+  SentRequest sent{update.request, now, timing.round_trip,
+                   protection_.overdue_time.value_or(timing.overdue_time) - timing.overdue_time};
+  for (; unsent_update_count_ > 0; --unsent_update_count_, sent.request.tick -= 1) {
+    if (is_tick_rendered(sent.request.tick, update.frame_rate, session_id)) {
+      requests_.add_request(sent);
+    }
   }
   const Stream* twin = attempts_.get_twin();
   if (attempts_.get_source() != nullptr && twin != nullptr && twin->get_first_frame()) {
@@ -172,8 +173,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.feedback = {stream->get_feedback()};
     update.unacknowledged_tick_count_max = protection_.unacknowledged_tick_count_max;
     update.stall_report = stream == attempts_.get_source() ? context_.stalls.take_report(now) : std::nullopt;
-    const bool needs_history = update.role < StreamRole::displayed && !stream->get_status().has_pose_history;
-    if (needs_history && (stream->get_status().state_tick == 0 || tick % pose_history_interval_tick_count == 0)) {
+    if (update.role < StreamRole::displayed && !stream->get_status().has_pose_history) {
       stream->send_message(poses_.get_history());
     }
     stream->send_message(message);
@@ -185,34 +185,15 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   }
 }
 
-TimePoint FrameRequester::send_input(TimePoint now, InputSequence sequence) {
-  if (const Stream* source = attempts_.get_source()) {
-    context_.input_deadlines.record_input(
-        now, sequence, get_state_transit_time(source->get_status().feed_delay, source->get_round_trip()));
+void FrameRequester::send_input(TimePoint now, InputSequence sequence) {
+  Stream* source = attempts_.get_source();
+  if (source == nullptr) {
+    return;
   }
+  context_.input_deadlines.record_input(
+      now, sequence, get_state_transit_time(source->get_status().feed_delay, source->get_round_trip()));
   // Further inputs of the same tick wait for its update, which bounds the packet rate.
   if (std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
-    send_input_batch();
-    input_repeat_count_ = protection_.should_repeat_inputs ? input_repeat_count : 0;
-    input_repeat_time_ = now + resend_interval;
-  }
-  return input_repeat_count_ > 0 ? input_repeat_time_ : never;
-}
-
-TimePoint FrameRequester::repeat_inputs(TimePoint now) {
-  if (context_.inputs.get_pending_count() == 0) {
-    input_repeat_count_ = 0;
-  }
-  if (input_repeat_count_ > 0 && now >= input_repeat_time_) {
-    send_input_batch();
-    --input_repeat_count_;
-    input_repeat_time_ = now + resend_interval;
-  }
-  return input_repeat_count_ > 0 ? input_repeat_time_ : never;
-}
-
-void FrameRequester::send_input_batch() {
-  if (Stream* source = attempts_.get_source()) {
     UplinkMessage message;
     context_.inputs.fill_batch(message.emplace<InputBatch>());
     source->send_message(message);

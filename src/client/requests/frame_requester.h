@@ -16,8 +16,8 @@ class FrameRequester {
   [[nodiscard]] PoseTracker& get_poses() { return poses_; }
   /// Sends what is due, and returns the time of the next call. Requires a stream.
   TimePoint send_requests(TimePoint now);
-  /// Sends a new input ahead of the next update. Returns when send_requests() has to repeat it, or never.
-  TimePoint send_input(TimePoint now, InputSequence sequence);
+  /// Sends a new input ahead of the next update.
+  void send_input(TimePoint now, InputSequence sequence);
 
  private:
   void record_gaps(TimePoint now);
@@ -26,9 +26,6 @@ class FrameRequester {
   /// Returns the request for ClientContext::requested_tick.
   [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestTiming& timing);
   void send_updates(TimePoint now, const RequestTiming& timing);
-  /// Sends a new input again, well before its acknowledgement can be missed. Returns the time of the next repetition.
-  TimePoint repeat_inputs(TimePoint now);
-  void send_input_batch();
   [[nodiscard]] StreamRole get_role(const Stream& stream) const;
 
   ClientContext& context_;
@@ -43,8 +40,6 @@ class FrameRequester {
   LossProtection protection_;
   Tick requested_state_tick_ = 0;
   Tick input_tick_ = 0;
-  int input_repeat_count_ = 0;  ///< Remaining.
-  TimePoint input_repeat_time_;
   GapMeter gap_meter_;
   PoseTracker poses_;
   RequestLog requests_;

@@ -1,12 +1,6 @@
 #include "client/requests/gap_meter.h"
 
 namespace twinrender {
-namespace {
-
-/// The slack of a clean link is about this, so a frame that is less late needs no more.
-constexpr Duration gap_length_min = base_slack - 2ms;
-
-}  // namespace
 
 TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Stream& stream, const SentRequest& sent) {
   const Tick state_tick = sent.request.tick - sent.request.state_lag;
@@ -38,7 +32,7 @@ std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& con
       continue;
     }
     if (const Duration delay = measure_delay(context, source, *sent, *arrival);
-        delay > gap_length_min + sent->postponement) {
+        delay > base_slack + sent->postponement) {
       gap_ = delay > gap_.length ? Gap{delay, arrival->edge_delay > delay / 2} : gap_;
     } else if (const Gap gap = std::exchange(gap_, {});
                gap.length > Duration{} && !(gap.is_edge_pause && std::exchange(has_counted_pause_, true))) {
@@ -67,7 +61,9 @@ std::optional<FrameArrival> GapMeter::find_arrival(TimePoint now, const ClientCo
 Duration GapMeter::measure_delay(const ClientContext& context, const Stream& source, const SentRequest& sent,
                                  const FrameArrival& arrival) {
   const FrameRequest& request = sent.request;
-  const Duration delay = arrival.time - get_earliest_arrival(context.timeline, source, sent);
+  // The estimate follows a delay that builds up gradually, but too late for the frames that were requested before.
+  const Duration round_trip_rise = std::max(source.get_round_trip() - sent.round_trip, Duration{});
+  const Duration delay = arrival.time - get_earliest_arrival(context.timeline, source, sent) + round_trip_rise;
   // The edge has spent the slack on waiting for its feed, and then predicted the state.
   const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&
                           arrival.time <= context.timeline.get_arrival_deadline(request.tick);
@@ -75,7 +71,7 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
   // Lead is no remedy for a loss that more parity would have repaired, or for any loss while resends are disabled.
   const bool needs_parity =
       arrival.is_resent && (!context.settings.tuning.is_retransmission_enabled ||
-                            (!context.link.get_estimate().has_long_bursts() && delay <= gap_length_min + resend_time));
+                            (!context.link.get_estimate().has_long_bursts() && delay <= base_slack + resend_time));
   return has_waited || needs_parity ? Duration{} : delay;
 }
 

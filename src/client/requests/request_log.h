@@ -10,6 +10,7 @@ namespace twinrender {
 struct SentRequest {
   FrameRequest request;
   TimePoint send_time;
+  Duration round_trip{};  ///< The estimate for which the lead was planned.
   /// How much longer than usual the client waits before it repeats the request.
   Duration postponement{};
 };

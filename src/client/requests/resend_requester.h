@@ -5,8 +5,7 @@
 
 namespace twinrender {
 
-/// A missing frame or input is repeated this often, without waiting for a round trip, since the link may return at any
-/// time.
+/// A missing frame is requested this often, without waiting for a round trip, since the link may return at any time.
 inline constexpr Duration resend_interval = 5ms;
 
 /// Asks again for the frames that are overdue and still needed.
