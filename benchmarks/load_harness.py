@@ -51,6 +51,13 @@ def get_latitude(site_index: int) -> float:
     return round(-37.81 - 0.002 * site_index, 4)
 
 
+def read_stolen_ms() -> float:
+    """Returns the total time that the hypervisor has taken from core 0."""
+    with open("/proc/stat") as file:
+        fields = next(line.split() for line in file if line.startswith(f"cpu{ALLOWED_CORES[0]} "))
+    return 1000 * int(fields[8]) / os.sysconf("SC_CLK_TCK")
+
+
 class LoadCluster:
     """cleanup ends the processes. Their logs and the histories stay in directory."""
 

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from load_harness import ALLOWED_CORES, EDGE_PORT, REFRESHES_PER_S, Edge, LoadCluster, PlayerGroup
+from load_harness import ALLOWED_CORES, EDGE_PORT, REFRESHES_PER_S, Edge, LoadCluster, PlayerGroup, read_stolen_ms
 
 ONSET_S = 8
 SETTLED_S = ONSET_S + 3
@@ -136,20 +136,22 @@ EXPERIMENTS = {
 
 
 def run_experiment(cluster: LoadCluster, experiment: Experiment, duration_s: int) -> dict[str, float]:
-    """Writes the metrics of s1 in each second to metrics.csv, and returns the last ones."""
+    """Writes the metrics of s1 in each second to metrics.csv, and returns the last ones with stolen_ms."""
     names = ("instances", "capacity", "limited_instances", "utilization_ratio", "slow_score", "refusals_total")
     cluster.start_servers(experiment.edges, experiment.groups[0].cores)
     cluster.start_players(experiment.groups, duration_s)
     limiter = ThreadPoolExecutor().submit(experiment.apply_limit, cluster)
+    stolen_totals_ms = []
     with (cluster.directory / "metrics.csv").open("w") as file:
         print("time_s", *names, sep=",", file=file)
         for time_s in range(duration_s):
             cluster.sleep_until(time_s + 0.5)
             metrics = cluster.fetch_metrics(0)
+            stolen_totals_ms.append(read_stolen_ms())
             print(time_s + 0.5, *(f"{metrics.get(f'edge_{name}', 0):.4g}" for name in names), sep=",", file=file)
     cluster.wait_for_players()
     limiter.result()
-    return metrics
+    return metrics | {"stolen_ms": stolen_totals_ms[-1] - stolen_totals_ms[experiment.first_measured_s - 1]}
 
 
 def print_result(name: str, cluster: LoadCluster, metrics: dict[str, float], duration_s: int) -> bool:
@@ -173,7 +175,8 @@ def print_result(name: str, cluster: LoadCluster, metrics: dict[str, float], dur
         else unaffected_percent >= experiment.unaffected_percent_min)
     print(f"| {name} | {len(players)} | {missed_percent:.3f} | {unaffected_percent:.0f} | {gap_ms:.0f} | "
           f"{kinds.count('handover')} | {kinds.count('recovery')} | {metrics.get('edge_instances', 0):.0f} | "
-          f"{metrics.get('edge_capacity', 0):.0f} | {causes} | {'pass' if is_passed else 'FAIL'} |", flush=True)
+          f"{metrics.get('edge_capacity', 0):.0f} | {causes} | {metrics['stolen_ms']:.0f} | "
+          f"{'pass' if is_passed else 'FAIL'} |", flush=True)
     return is_passed
 
 
@@ -191,7 +194,8 @@ def main() -> int:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     else:
         print("| Experiment | Players | Missed % | Unaffected % | Longest gap, ms | Handovers | Recoveries | "
-              "Instances at the end | Capacity | Gaps by cause | Result |\n" + "| --- " * 11 + "|", flush=True)
+              "Instances at the end | Capacity | Gaps by cause | Stolen, ms | Result |\n" + "| --- " * 12 + "|",
+              flush=True)
     results = []
     for name in arguments.experiments:
         os.sched_setaffinity(0, ALLOWED_CORES)

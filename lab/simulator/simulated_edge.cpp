@@ -6,6 +6,7 @@ namespace twinrender {
 namespace {
 
 constexpr std::size_t socket_datagram_count_max = 4096;
+constexpr std::size_t handshake_datagram_count_max = 500;
 /// The frames of one batch leave at its start, so this bounds how much too early a frame is. A frame that takes
 /// longer leaves when it is finished.
 constexpr Duration batch_duration_max = 200us;
@@ -59,7 +60,7 @@ void SimulatedEdge::handle_start() {
   const std::vector<DatagramSender*> senders(settings_.worker_count, this);
   MessageSender& feed_sender = *this;
   node_ = std::make_unique<EdgeNode>(now, settings_, game_, senders, feed_sender, random_);
-  node_->set_host_sampler([this] { return host_.get_sample(get_context().scheduler.get_time()); });
+  node_->set_host(*this);
   for (std::size_t index = 0; index < feed_links_.size(); ++index) {
     SimulatedLogicNode* target =
         index < settings_.feed_node_count ? logic_nodes_.at(settings_.feed_node_ids.at(index) - 1).get() : nullptr;
@@ -75,6 +76,7 @@ void SimulatedEdge::handle_start() {
 void SimulatedEdge::handle_crash() {
   node_.reset();
   workers_.clear();
+  handshake_socket_.clear();
 }
 
 void SimulatedEdge::handle_timer() {
@@ -87,6 +89,18 @@ void SimulatedEdge::handle_timer() {
   set_timer(std::ranges::min_element(workers_, {}, &Worker::wake_time)->wake_time);
 }
 
+void SimulatedEdge::answer_handshakes(TimePoint now) {
+  const auto cost = std::chrono::round<Duration>((receive_cost + send_cost) / cpu_share_);
+  for (; !handshake_socket_.empty() && handshake_allowance_.get_balance(now) > Duration{};
+       handshake_socket_.pop_front()) {
+    auto& [source, datagram] = handshake_socket_.front();
+    node_->handle_datagram(0, now, source, datagram);
+    datagram_cost_sum_ += receive_cost;
+    host_.record_handshake_time(receive_cost + send_cost);
+    handshake_allowance_.spend(now, std::chrono::round<Duration>(cost / node_->get_handshake_load()));
+  }
+}
+
 void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   Worker& worker = workers_[worker_index];
   datagram_cost_sum_ = send_delay_ = {};
@@ -94,15 +108,12 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   if (now >= worker.poll_time) {
     worker.poll_time += ((now - worker.poll_time) / settings_.poll_interval + 1) * settings_.poll_interval;
     for (auto& [source, datagram] : worker.socket) {
-      const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-      if (header && header->type == DatagramType::handshake_request) {
-        host_.record_handshake_time(receive_cost + send_cost);
-      }
       node_->handle_datagram(worker_index, now, source, datagram);
     }
     datagram_cost_sum_ += receive_cost * std::ssize(worker.socket);
     worker.socket.clear();
     if (worker_index == 0) {
+      answer_handshakes(now);
       node_->poll(now, read_wall_clock_s());
       follow_spare_targets();
       probe_time = std::chrono::round<Duration>(node_->get_probe_load() * settings_.poll_interval);
@@ -144,9 +155,11 @@ void SimulatedEdge::receive_datagram(const Address& source, ByteView datagram) {
     return;
   }
   const std::size_t named_index = datagram.size() > worker_index_offset ? datagram[worker_index_offset] : 0;
-  Worker& worker = workers_[named_index < workers_.size() ? named_index : 0];
-  if (worker.socket.size() < socket_datagram_count_max) {
-    worker.socket.emplace_back(source, Bytes(datagram.begin(), datagram.end()));
+  const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+  const bool is_handshake = header && header->type == DatagramType::handshake_request;
+  auto& socket = is_handshake ? handshake_socket_ : workers_[named_index < workers_.size() ? named_index : 0].socket;
+  if (socket.size() < (is_handshake ? handshake_datagram_count_max : socket_datagram_count_max)) {
+    socket.emplace_back(source, Bytes(datagram.begin(), datagram.end()));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/edge_node.h"
+#include "protocol/burst_allowance.h"
 #include "simulator/feed_link.h"
 #include "simulator/simulated_host.h"
 #include "simulator/simulated_logic_node.h"
@@ -10,7 +11,7 @@ namespace twinrender {
 
 /// Hosts an EdgeNode. Each worker wakes every poll_interval, and is busy for about frame_cost per frame. A part of
 /// that is charged per datagram and per byte, so resends, repeated requests and larger frames take CPU time.
-class SimulatedEdge final : public SimulatedServer, private DatagramSender, private MessageSender {
+class SimulatedEdge final : public SimulatedServer, private DatagramSender, private MessageSender, private EdgeHost {
  public:
   /// Receives each datagram that the edge sends.
   using DatagramHandler = std::function<void(const Address& destination, ByteView datagram)>;
@@ -57,7 +58,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   struct Worker {
     TimePoint wake_time;
     TimePoint poll_time;  ///< The next regular wake-up.
-    std::vector<std::pair<Address, Bytes>> socket;
+    std::deque<std::pair<Address, Bytes>> socket;
   };
 
   void handle_start() override;
@@ -65,8 +66,15 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void handle_timer() override;
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   void send_message(ConnectionId connection_id, Bytes message) override;
+  [[nodiscard]] HostSample take_sample() const override { return host_.get_sample(get_context().scheduler.get_time()); }
+  [[nodiscard]] Duration read_cpu_time() const override { return take_sample().cpu_time; }
+  [[nodiscard]] std::uint64_t measure_send_queue(std::size_t /*worker_index*/) override {
+    return take_sample().queued_byte_count / workers_.size();
+  }
   void handle_game_call(GameCall call);
   void follow_spare_targets();
+  /// Answers requests within EdgeNode::get_handshake_load().
+  void answer_handshakes(TimePoint now);
   void run_worker(std::size_t worker_index, TimePoint now);
 
   EdgeSettings settings_;
@@ -85,6 +93,8 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   SeededRandom random_;
   std::deque<FeedLink> feed_links_;
   std::vector<Worker> workers_;
+  std::deque<std::pair<Address, Bytes>> handshake_socket_;
+  BurstAllowance handshake_allowance_{2 * settings_.poll_interval};
   std::unique_ptr<EdgeNode> node_;
 };
 

@@ -84,7 +84,8 @@ class EdgeDaemon {
   void run() {
     log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
     log_resource_warnings();
-    node_.set_host_sampler([this] { return host_monitor_.take_sample(workers_); });
+    host_monitor_.set_workers(workers_);
+    node_.set_host(host_monitor_);
     feed_network_.connect_to_feed_nodes(cluster_, config_, node_.get_feed());
     wait_for_signal();
     std::vector<std::jthread> threads;

@@ -22,9 +22,20 @@ void HostMonitor::reload_core_count() {
   core_count_ = measure_core_count();
 }
 
-HostSample HostMonitor::take_sample(const std::deque<WorkerLoop>& workers) const {
+Duration HostMonitor::read_cpu_time() const {
+  return from_seconds(get_cpu_seconds());
+}
+
+std::uint64_t HostMonitor::measure_send_queue(std::size_t worker_index) {
+  UdpSocket& socket = (*workers_)[worker_index].get_socket();
+  socket.flush();
+  return socket.get_counters().queued_byte_count;
+}
+
+HostSample HostMonitor::take_sample() const {
+  const std::deque<WorkerLoop>& workers = *workers_;
   HostSample sample{
-      .cpu_time = from_seconds(get_cpu_seconds()),
+      .cpu_time = read_cpu_time(),
       .handshake_time = workers.front().get_handshake_time(),
       .probe_time = workers.front().get_probe_time(),
       .core_count = core_count_,

@@ -8,18 +8,23 @@
 namespace twinrender {
 
 /// Supplies an edge's admission with the measurements of its process and its sockets.
-class HostMonitor {
+class HostMonitor final : public EdgeHost {
  public:
   explicit HostMonitor(const EdgeConfig& config);
+
+  /// Precedes the calls of EdgeHost's functions, which workers outlives.
+  void set_workers(std::deque<WorkerLoop>& workers) { workers_ = &workers; }
 
   /// Reads the CPU affinity and quota again. It may block, and may run on any thread.
   void reload_core_count();
   /// Returns the configured bandwidth, or else the interface's speed if it reports one.
   [[nodiscard]] std::optional<double> get_link_mbit_per_s() const { return link_mbit_per_s_; }
-  /// Runs on worker 0's thread.
-  [[nodiscard]] HostSample take_sample(const std::deque<WorkerLoop>& workers) const;
+  [[nodiscard]] HostSample take_sample() const override;
+  [[nodiscard]] Duration read_cpu_time() const override;
+  [[nodiscard]] std::uint64_t measure_send_queue(std::size_t worker_index) override;
 
  private:
+  std::deque<WorkerLoop>* workers_ = nullptr;
   std::atomic<double> core_count_;
   std::optional<double> link_mbit_per_s_;
 };

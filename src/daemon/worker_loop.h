@@ -27,6 +27,7 @@ class WorkerLoop final : public DatagramSender {
   /// Thread-safe.
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
+  [[nodiscard]] UdpSocket& get_socket() { return *socket_; }
   /// These two return totals. Only the loop's thread may call them.
   [[nodiscard]] Duration get_probe_time() const { return probe_time_; }
   [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }

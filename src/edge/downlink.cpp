@@ -127,8 +127,8 @@ void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
 }
 
 void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
-  const TimePoint send_time_max =
-      record_uplink_delay(now, resend.send_time) - resend.round_trip_ms * 1ms - downlink_jitter;
+  const TimePoint send_time_max = record_uplink_delay(now, resend.send_time) - resend.round_trip_ms * 1ms -
+                                  downlink_jitter - context_.get_send_queue_time(now);
   // A stall delivers the frames that it has held at its end.
   if (stall_end_time_ > send_time_max || context_.view->is_egress_limited) {
     return;
@@ -152,10 +152,11 @@ void Downlink::resend_frame(TimePoint now, RetainedFrame& retained, std::size_t 
       now - std::exchange(resend_time_, now) >= isolated_loss_interval || retained.parity_count > 0;
   // The first resends of a burst are the largest, since a short slack leaves time for no others.
   const Duration spent = resend_allowance_max - resend_allowance_.get_balance(now);
-  const std::size_t extra_count = !may_be_burst || context_.is_late(now) ? 0
-                                  : spent < 2 * extra_shards_cost        ? 2 * resend_extra_shard_count
-                                  : spent < resend_allowance_max / 3     ? resend_extra_shard_count
-                                                                         : 0;
+  const bool is_overloaded = context_.is_late(now) || context_.get_send_queue_time(now) > Duration{};
+  const std::size_t extra_count = !may_be_burst || is_overloaded     ? 0
+                                  : spent < 2 * extra_shards_cost    ? 2 * resend_extra_shard_count
+                                  : spent < resend_allowance_max / 3 ? resend_extra_shard_count
+                                                                     : 0;
   resend_allowance_.spend(now, resend_cost + (extra_count > 0 ? extra_shards_cost : Duration{}));
   const std::size_t data_count =
       std::min(get_shard_layout(retained.header.payload_size, shard_size_max).data_count, block_data_shard_count_max);

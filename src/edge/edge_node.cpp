@@ -89,7 +89,9 @@ void EdgeNode::run_maintenance(TimePoint now) {
   for (const auto& [session_id, freeze] : exchange_.network_freezes.take_all()) {
     site_admission_.record_network_freeze(session_id, freeze);
   }
-  site_admission_.regulate_load(now, load_sampler_.take_sample(now - std::exchange(maintenance_time_, now)));
+  site_admission_.regulate_load(
+      now, load_sampler_.take_sample(now - std::exchange(maintenance_time_, now), host_->take_sample()));
+  site_admission_.configure_pacer(cpu_pacer_);
   lag_monitor_.sample_lag(now);
   table_.reconcile_instances(now, view_);
   if (const auto registration = registrar_.take_command(now, view_.get_state_tick())) {
@@ -119,7 +121,9 @@ void EdgeNode::handle_datagram(std::size_t worker_index, TimePoint now, const Ad
 }
 
 std::size_t EdgeNode::poll_worker(std::size_t worker_index, TimePoint now, std::size_t frame_count_max) {
-  return workers_.get_worker(worker_index).poll(now, frame_count_max);
+  return workers_.get_worker(worker_index)
+      .poll(now, frame_count_max,
+            {cpu_pacer_.count_allowed_frames(now, *host_), [&] { return host_->measure_send_queue(worker_index); }});
 }
 
 void EdgeNode::record_busy_time(std::size_t worker_index, Duration busy_time) {

@@ -27,13 +27,16 @@ class EdgeNode {
   }
   /// worker_index is the datagram's byte at worker_index_offset, or 0 if that names no worker. Decrypts in place.
   void handle_datagram(std::size_t worker_index, TimePoint now, const Address& source, MutableByteView datagram);
-  /// Renders up to frame_count_max due frames by earliest deadline, and returns their number. Call it again at once
-  /// if that is frame_count_max.
+  /// Renders up to frame_count_max due frames, and returns their number. Call it again at once if that is
+  /// frame_count_max.
   std::size_t poll_worker(std::size_t worker_index, TimePoint now, std::size_t frame_count_max);
   /// Reports time that the worker's thread spent outside its sleep. Admission derives the cost of a session from it.
   void record_busy_time(std::size_t worker_index, Duration busy_time);
-  /// poll() calls sampler every 50 ms. Without one, admission knows only the workers' busy time.
-  void set_host_sampler(HostSampler sampler) { load_sampler_.set_host_sampler(std::move(sampler)); }
+  /// host outlives this object. Without one, admission knows only the workers' busy time.
+  void set_host(EdgeHost& host) {
+    host_ = &host;
+    load_sampler_.set_baseline(host.take_sample());
+  }
   /// Returns the share of each poll interval that worker 0 should spend in a busy loop, if it is idle. See CpuProbe.
   [[nodiscard]] double get_probe_load() const { return site_admission_.get_probe_load(); }
   /// Returns the share of worker 0's time that handshakes may take.
@@ -80,6 +83,9 @@ class EdgeNode {
   SiteAdmission site_admission_;
   HandshakeServer handshake_server_;
 
+  EdgeHost unlimited_host_;
+  EdgeHost* host_ = &unlimited_host_;
+  CpuPacer cpu_pacer_;
   TimePoint maintenance_time_;
   LoadSampler load_sampler_{workers_, settings_.poll_interval};
   TimePoint load_sample_time_;

@@ -43,7 +43,7 @@ struct EdgeView {
   /// The reason why sessions are asked to leave. It is false during a drain.
   bool is_slow = false;
   std::uint16_t lateness_ms = 0;  ///< See SiteStatus.
-  /// The send queue grows or overflows, so resends would displace frames.
+  /// The link is saturated, so resends would displace frames.
   bool is_egress_limited = false;
   /// It has recently done so, and the parity that clients ask for after those losses would overload it again.
   bool is_parity_disabled = false;

@@ -11,8 +11,9 @@ struct PendingFrame {
   Tick tick = 0;
   std::uint8_t state_lag = 0;
   bool has_pose = false;
-  bool is_handing_over = false;
+  StreamRole role{};
   bool is_rate_limited = false;
+  bool has_rendered = false;  ///< The instance has had a frame.
 
   /// True if a frame that leaves now misses its refresh.
   [[nodiscard]] bool is_too_late(TimePoint now) const;

@@ -172,20 +172,6 @@ void InstanceTable::drop_newest_twin() {
   }
 }
 
-void InstanceTable::remove_newest_joins(std::size_t count, TimePoint admission_time_min) {
-  std::vector<std::pair<TimePoint, Key>> joins;
-  for (const auto& [key, entry] : entries_) {
-    if (entry.attach.join_payload && entry.admission_time > admission_time_min && !entry.record->has_ended()) {
-      joins.emplace_back(entry.admission_time, key);
-    }
-  }
-  std::ranges::sort(joins, std::greater{});
-  joins.resize(std::min(joins.size(), count));
-  for (const auto& [admission_time, key] : joins) {
-    remove_entry(entries_.find(key));
-  }
-}
-
 void InstanceTable::request_departures(std::size_t count) {
   for (auto entry = entries_.begin(); entry != entries_.end() && count > 0; ++entry) {
     count -= entry->second.record->should_leave.exchange(true) ? 0 : 1;
@@ -193,10 +179,17 @@ void InstanceTable::request_departures(std::size_t count) {
 }
 
 void InstanceTable::set_departure_count(std::size_t count) {
-  for (auto& [key, entry] : entries_) {
-    const bool should_leave = count > 0 && entry.reservation && entry.record->is_displayed();
-    count -= should_leave ? 1 : 0;
-    store_if_changed(entry.record->should_leave, should_leave);
+  std::vector<const Entry*> candidates;
+  for (const auto& [key, entry] : entries_) {
+    if (count > 0 && entry.reservation && entry.record->is_displayed()) {
+      candidates.push_back(&entry);
+    } else {
+      store_if_changed(entry.record->should_leave, false);
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, &Entry::admission_time);
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    store_if_changed(candidates[index]->record->should_leave, index < count);
   }
 }
 
@@ -225,8 +218,7 @@ void InstanceTable::limit_frame_rates(const FrameRateLimit& limit) {
   }
   std::ranges::stable_sort(candidates, std::greater{}, &Entry::admission_time);
   for (std::size_t index = 0; index < candidates.size(); ++index) {
-    store_if_changed(candidates[index]->record->frame_rate_max,
-                     index < limit.instance_count ? limit.frame_rate : ticks_per_second);
+    store_if_changed(candidates[index]->record->frame_rate_max, limit.get_frame_rate(index));
   }
 }
 

@@ -45,11 +45,10 @@ class InstanceTable {
   void handle_rejection(const AttachRejection& rejection);
   void reconcile_instances(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
-  /// Ends up to count instances that joined after admission_time_min.
-  void remove_newest_joins(std::size_t count, TimePoint admission_time_min);
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
-  /// Asks exactly count displayed instances to hand over, and withdraws the request from all others.
+  /// Asks the count oldest displayed instances to hand over, and withdraws the request from all others. An overloaded
+  /// worker prefers those, so their handovers do not freeze.
   void set_departure_count(std::size_t count);
   /// Sets StreamStatus::should_evacuate for up to count more displayed instances.
   void request_evacuations(std::size_t count);

@@ -250,7 +250,7 @@ void RenderInstance::run_tick(TimePoint now, Duration wait_time) {
   bool is_rendered = false;
   run_game_code([&] { is_rendered = should_render && render_frame(now, pending.tick, wait_time); });
   if (should_render && !is_rendered) {
-    downlink_.send_message(get_status(now));
+    send_status(now);
   }
   // An overloaded worker does not visit the ticks that its own limit omits.
   Tick tick = pending.tick;

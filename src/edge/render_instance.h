@@ -23,13 +23,15 @@ class RenderInstance {
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   [[nodiscard]] PendingFrame get_pending_frame() const {
     PendingFrame frame = schedule_.get_pending_frame();
-    frame.is_handing_over = record_->role == StreamRole::handing_over;
+    frame.role = record_->role;
     frame.is_rate_limited = record_->frame_rate_max < ticks_per_second;
+    frame.has_rendered = frame_count_ > 0;
     return frame;
   }
   /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.
   /// wait_time is how long the frame has been due.
   void run_tick(TimePoint now, Duration wait_time);
+  void send_status(TimePoint now) { downlink_.send_message(get_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
   /// Ends the instance if its lease has expired. Once it has ended, sends a StreamEnd, and returns true unless
   /// that has to be repeated.

@@ -9,11 +9,6 @@ namespace twinrender {
 namespace {
 
 constexpr Duration end_check_interval = 50ms;
-/// The source of a handover goes ahead of other due frames by this much. The gate needs consecutive frames, so a
-/// saturated worker could otherwise never shed a session. See journal/admission.md.
-constexpr Duration handover_priority = 50ms;
-/// A session with a lowered frame rate yields by this much, so that the others stay unaffected by an overload.
-constexpr Duration rate_limited_priority = -20ms;
 
 /// Separate loops, so that the cache misses of one step overlap.
 void prefetch_instances(std::span<const RenderInstance* const> instances) {
@@ -61,8 +56,7 @@ void RenderWorker::load_site_updates(TimePoint now) {
   for (std::shared_ptr<InstanceRecord>& record : new_records_.take_all()) {
     indexes_[record->identity.get_routing_id(DatagramType::uplink)] = instances_.size();
     instances_.push_back(std::make_unique<RenderInstance>(now, std::move(record), context_));
-    pending_frames_.emplace_back();
-    due_times_.push_back(never);
+    queue_.add_instance();
   }
 }
 
@@ -73,16 +67,13 @@ void RenderWorker::remove_instance(std::size_t index) {
   indexes_[get_key(instances_.size() - 1)] = index;
   indexes_.erase(get_key(index));
   std::swap(instances_[index], instances_.back());
-  pending_frames_[index] = pending_frames_.back();
-  due_times_[index] = due_times_.back();
-  due_times_.pop_back();
   instances_.pop_back();
-  pending_frames_.pop_back();
+  queue_.remove_instance(index);
 }
 
 void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const {
   prefetch_span(std::span(instances_));
-  prefetch_span(std::span(pending_frames_));
+  queue_.prefetch_entries();
   absl::InlinedVector<RoutingId, 32> keys;
   for (const ByteView datagram : datagrams) {
     if (const std::optional<DatagramHeader> header = parse_datagram_header(datagram)) {
@@ -114,55 +105,48 @@ bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const D
   }
   RenderInstance& instance = *instances_[entry->second];
   const bool is_valid = instance.handle_datagram(now, source, datagram);
-  pending_frames_[entry->second] = instance.get_pending_frame();
+  queue_.set_pending_frame(entry->second, instance.get_pending_frame());
   return is_valid;
 }
 
-void RenderWorker::collect_due_frames(TimePoint now) {
-  const Tick state_tick = context_.view->get_state_tick();
-  const TimePoint poll_time = std::min(now, next_poll_time_);
-  bool has_pending_frame = false;
-  due_frames_.clear();
-  for (std::size_t index = 0; index < pending_frames_.size(); ++index) {
-    const PendingFrame& frame = pending_frames_[index];
-    has_pending_frame = has_pending_frame || frame.deadline != never;
-    if (frame.is_due(now, state_tick, context_.poll_interval)) {
-      due_times_[index] = std::min(due_times_[index], poll_time);
-      const Duration priority = frame.is_handing_over   ? handover_priority
-                                : frame.is_rate_limited ? rate_limited_priority
-                                                        : Duration{};
-      due_frames_.emplace_back(frame.deadline - priority, index);
-    } else {
-      due_times_[index] = never;
-    }
+bool RenderWorker::check_send_queue(TimePoint now, const RenderLimits& limits) {
+  if (send_queue_limit_.has_room(context_.counters.sent_bytes.get_value(), limits.measure_send_queue)) {
+    return true;
   }
-  next_poll_time_ = has_pending_frame ? now + context_.poll_interval : never;
+  const TimePoint start_time = std::max(now, std::exchange(context_.link_wait_end_time, now + context_.poll_interval));
+  context_.counters.link_wait_ns.add((context_.link_wait_end_time - start_time).count());
+  return false;
 }
 
-void RenderWorker::run_due_frames(TimePoint now, std::size_t frame_count) {
-  std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(frame_count));
+std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame> frames, const RenderLimits& limits) {
   absl::InlinedVector<const RenderInstance*, 64> batch;
-  for (const auto& [deadline, index] : std::span(due_frames_).first(frame_count)) {
-    batch.push_back(instances_[index].get());
+  for (const DueFrame& frame : frames) {
+    if (frame.urgency == FrameUrgency::starved || batch.size() < limits.frame_count_max) {
+      batch.push_back(instances_[frame.index].get());
+    }
   }
   prefetch_instances(batch);
-  for (std::size_t position = 0; position < frame_count; ++position) {
-    if (position + 1 < frame_count) {
+  for (std::size_t position = 0; position < batch.size(); ++position) {
+    if (frames[position].urgency != FrameUrgency::starved && !check_send_queue(now, limits)) {
+      return position;
+    }
+    if (position + 1 < batch.size()) {
       batch[position + 1]->prefetch_frame_state();
     }
-    const std::size_t index = due_frames_[position].second;
-    const Tick tick = pending_frames_[index].tick;
-    instances_[index]->run_tick(now, now - due_times_[index]);
-    pending_frames_[index] = instances_[index]->get_pending_frame();
-    due_times_[index] +=
-        get_tick_duration(static_cast<std::int64_t>(std::max(pending_frames_[index].tick, tick) - tick));
+    const std::size_t index = frames[position].index;
+    const std::uint64_t sent_byte_count = context_.counters.sent_bytes.get_value();
+    instances_[index]->run_tick(now, queue_.get_wait_time(now, index));
+    queue_.finish_frame(now, index, instances_[index]->get_pending_frame(),
+                        context_.counters.sent_bytes.get_value() != sent_byte_count);
   }
+  return batch.size();
 }
 
-std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
+std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits) {
   load_site_updates(now);
   if (now >= next_end_check_time_) {
     next_end_check_time_ = now + end_check_interval;
+    send_queue_limit_.record_rate(now, context_.counters.sent_bytes.get_value(), context_.poll_interval);
     context_.are_paths_long = long_paths_.update_state(now, context_.long_path_count, instances_.size());
     for (std::size_t index = instances_.size(); index-- > 0;) {
       if (instances_[index]->check_end(now)) {
@@ -178,12 +162,17 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max) {
 
   std::size_t frame_count = 0;
   // An instance that has fallen behind has another tick due at once, hence the outer loop.
-  do {
-    collect_due_frames(now);
-    const std::size_t count = std::min(due_frames_.size(), frame_count_max - frame_count);
-    run_due_frames(now, count);
+  while (frame_count < frame_count_max) {
+    const std::span<const DueFrame> frames = queue_.collect_due_frames(
+        now, context_.view->get_state_tick(), context_.get_send_queue_time(now), frame_count_max - frame_count);
+    const std::size_t count = run_due_frames(now, frames, limits);
     frame_count += count;
-  } while (!due_frames_.empty() && frame_count < frame_count_max);
+    limits.frame_count_max -= std::min(count, limits.frame_count_max);
+    if (frames.empty() || count < frames.size()) {
+      break;
+    }
+  }
+  queue_.send_keepalives(now, [&](std::size_t index) { instances_[index]->send_status(now); });
   context_.counters.run_ticks.add(frame_count);
   return frame_count;
 }

@@ -2,12 +2,20 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "edge/frame_queue.h"
 #include "edge/render_instance.h"
+#include "edge/send_queue_limit.h"
 #include "edge/stalls/long_path_detector.h"
 
 namespace twinrender {
 
-/// Runs the instances of one thread by earliest deadline.
+/// What the CPU quota and the link allow one poll to render. The frames of starved instances are exempt.
+struct RenderLimits {
+  std::size_t frame_count_max;                            ///< See CpuPacer.
+  absl::FunctionRef<std::uint64_t()> measure_send_queue;  ///< See EdgeHost.
+};
+
+/// Runs the instances of one thread in the order of FrameQueue.
 class RenderWorker {
  public:
   RenderWorker(const EdgeSettings& settings, const Game& game, const SecretKey& cookie_secret, DatagramSender& sender,
@@ -21,29 +29,24 @@ class RenderWorker {
   /// Returns false if datagram names no instance of this worker or is invalid.
   bool handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header, MutableByteView datagram);
   /// See EdgeNode::poll_worker().
-  std::size_t poll(TimePoint now, std::size_t frame_count_max);
+  std::size_t poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits);
 
  private:
   /// Takes the latest view and the new instances from the control thread.
   void load_site_updates(TimePoint now);
   void remove_instance(std::size_t index);
-  /// Fills due_frames_ and due_times_.
-  void collect_due_frames(TimePoint now);
-  /// Runs the frame_count earliest elements of due_frames_.
-  void run_due_frames(TimePoint now, std::size_t frame_count);
+  /// Runs a prefix of frames within limits, and returns its size.
+  std::size_t run_due_frames(TimePoint now, std::span<const DueFrame> frames, const RenderLimits& limits);
+  [[nodiscard]] bool check_send_queue(TimePoint now, const RenderLimits& limits);
 
   WorkerContext context_;
   Mailbox<std::shared_ptr<InstanceRecord>> new_records_;
-  /// These three are parallel.
+  /// These two use the same indexes.
   std::vector<std::unique_ptr<RenderInstance>> instances_;
-  std::vector<PendingFrame> pending_frames_;
-  /// When an idle worker would have run each pending frame, or never if it is not due.
-  std::vector<TimePoint> due_times_;
+  FrameQueue queue_{context_.poll_interval};
   absl::flat_hash_map<RoutingId, std::size_t> indexes_;
-  std::vector<std::pair<TimePoint, std::size_t>> due_frames_;
+  SendQueueLimit send_queue_limit_;
   TimePoint update_time_ = distant_past;
-  /// When the next poll is expected, or never if no frame is pending.
-  TimePoint next_poll_time_ = never;
   LongPathDetector long_paths_;
   TimePoint next_end_check_time_ = distant_past;
 };

@@ -9,13 +9,13 @@ constexpr Duration refusal_retry_delay = 2s;
 constexpr Duration session_admission_interval = 50ms;
 /// After a feed lag, all instances resume at once.
 constexpr Duration feed_settling_time = 1s;
-constexpr Duration egress_limit_time = 300ms;
+constexpr Duration egress_limit_time = 100ms;
 /// Outlasts the clients' memory of a loss.
 constexpr Duration egress_failure_memory = 30s;
-/// A join that overloads the link is revoked up to this long after its admission.
-constexpr Duration join_revocation_time = 2s;
-/// Lower frame rates can absorb a smaller excess over the link's capacity.
-constexpr double join_revocation_ratio = 1.3;
+/// A handover from an overloaded server may freeze and adds load, so a shorter overload moves and limits nobody. The
+/// handovers still end within 3 s of its start.
+constexpr Duration lasting_overload_time = 1100ms;
+constexpr Duration overload_gap_max = 150ms;
 /// An effect that all players see doubles all their frames at once, so arrivals get only this share of the link.
 constexpr double link_arrival_share = 0.5;
 
@@ -177,13 +177,16 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
   record_sample(now, sample);
   evacuate_sessions();
   if (find_delivery_failure(sample) == SlowCause::egress) {
-    handle_egress_failure(now);
+    egress_failure_time_ = now;
   }
   CapacityEstimate capacity = estimator_.get_estimate();
   const bool was_limited = frame_rate_limit_.instance_count > 0;
-  frame_rate_limit_ = frame_rate_limiter_.compute_limit(sample.interval,
-                                                        {table.get_size(), table.count_by_role().outgoing_overlap_count,
-                                                         capacity.overload_instance_count_max, health_.is_failing()});
+  const bool is_overload_lasting = overload_time_ >= lasting_overload_time;
+  // The speed of a shaped link shows only once the admitted sessions exceed it.
+  const bool is_overadmitted = !site_.settings.is_admission_enabled || capacity.limit_name == "egress";
+  frame_rate_limit_ =
+      frame_rate_limiter_.compute_limit(sample.interval, {table.get_size(), capacity.overload_instance_count_max,
+                                                          is_overadmitted, is_overload_lasting, health_.is_failing()});
   if (was_limited || frame_rate_limit_.instance_count > 0) {
     table.limit_frame_rates(frame_rate_limit_);
   }
@@ -194,11 +197,15 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
   if (excess_count > 0) {
     table.drop_newest_twin();
   }
+  // Under a quota, only some samples have late frames.
+  overload_end_time_ = excess_count > 0 || health_.is_failing() ? now + overload_gap_max : overload_end_time_;
+  overload_time_ = std::clamp(overload_time_ + (now < overload_end_time_ ? sample.interval : -sample.interval),
+                              Duration{}, 2 * lasting_overload_time);
   if (drain_rate_) {
     table.request_departures(
         take_due_count(departure_credit_, *drain_rate_ * to_seconds(sample.interval), table.get_size()));
   } else {
-    table.set_departure_count(excess_count);
+    table.set_departure_count(is_overload_lasting ? excess_count : 0);
   }
 }
 
@@ -212,17 +219,6 @@ void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity
   apply_limit(capacity.peak_cost_instance_count_max);
   if (now - egress_failure_time_ < egress_failure_memory) {
     apply_limit(capacity.instance_count_max);
-  }
-}
-
-void SiteAdmission::handle_egress_failure(TimePoint now) {
-  egress_failure_time_ = now;
-  // The speed of a shaped link shows only once the admitted joins exceed it.
-  const double count_max = estimator_.get_link_instance_count_max();
-  const auto count = static_cast<double>(site_.table.get_size());
-  if (site_.settings.is_admission_enabled && count > join_revocation_ratio * count_max) {
-    site_.table.remove_newest_joins(static_cast<std::size_t>(count - link_arrival_share * count_max),
-                                    now - join_revocation_time);
   }
 }
 

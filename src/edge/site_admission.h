@@ -48,6 +48,7 @@ class SiteAdmission final : public AdmissionHandler {
 
   /// Sets the fields of view that admission decides.
   void fill_view(TimePoint now, EdgeView& view) const;
+  void configure_pacer(CpuPacer& pacer) const { estimator_.configure_pacer(pacer); }
   [[nodiscard]] double get_probe_load() const { return estimator_.get_probe_load(); }
   [[nodiscard]] double get_handshake_load() const { return estimator_.get_handshake_load(); }
   void fill_statistics(EdgeStatistics& statistics) const;
@@ -68,7 +69,6 @@ class SiteAdmission final : public AdmissionHandler {
                                        AttachRequest request, Reservation reservation);
   void record_sample(TimePoint now, LoadSample sample);
   void reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const;
-  void handle_egress_failure(TimePoint now);
   void evacuate_sessions();
 
   Site site_;
@@ -80,6 +80,9 @@ class SiteAdmission final : public AdmissionHandler {
   FrameRateLimiter frame_rate_limiter_;
   FrameRateLimit frame_rate_limit_;
   TimePoint egress_failure_time_ = distant_past;
+  /// Rises while frames fail or instances exceed the capacity, and falls otherwise.
+  Duration overload_time_{};
+  TimePoint overload_end_time_ = distant_past;
   /// The highest instance count of the current evacuation, and the number of evacuations that are due.
   std::size_t slow_instance_count_ = 0;
   double evacuation_credit_ = 0;

@@ -6,6 +6,9 @@
 
 namespace twinrender {
 
+/// Exceeds the time slices of a few processes that share a core.
+inline constexpr Duration throttling_stall_time_min = 20ms;
+
 /// The work of all workers since their start, or during an interval.
 struct WorkTotals {
   Duration busy_time{};
@@ -15,9 +18,11 @@ struct WorkTotals {
   /// Ticks that a worker's own delay has made too late for their refresh.
   std::uint64_t missed_tick_count = 0;
   std::uint64_t sent_byte_count = 0;
+  /// How long due frames waited for room in a send queue.
+  Duration link_wait_time{};
 };
 
-/// What only the host of an EdgeNode can measure.
+/// See EdgeHost.
 struct HostSample {
   // Totals since the start, or during an interval.
   Duration cpu_time{};  ///< Of the whole process.
@@ -43,6 +48,8 @@ struct LoadSample {
   std::uint64_t previous_queued_byte_count = 0;
   /// The longest time by which a poll of worker 0 was overdue.
   Duration stall_time{};
+  /// Between the ends of the latest two stalls of at least throttling_stall_time_min.
+  Duration stall_interval{};
 };
 
 }  // namespace twinrender

@@ -85,6 +85,7 @@ struct WorkerCounters {
   Counter predicted_frames;
   Counter retransmitted_frames;
   Counter sent_bytes;
+  Counter link_wait_ns;
   Counter rejected_datagrams;
   Counter rate_limited_inputs;
   Counter renderer_failures;
@@ -94,6 +95,10 @@ struct WorkerCounters {
 struct WorkerContext {
   /// See StreamStatus::is_edge_late.
   [[nodiscard]] bool is_late(TimePoint now) const { return now < lateness_end_time; }
+  /// Returns about how long recent datagrams have waited in the kernel. See SendQueueLimit.
+  [[nodiscard]] Duration get_send_queue_time(TimePoint now) const {
+    return now - 3 * tick_period < link_wait_end_time ? 2 * poll_interval : Duration{};
+  }
 
   const Game& game;
   const RendererSettings renderer_settings;
@@ -110,6 +115,7 @@ struct WorkerContext {
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
   TimePoint lateness_end_time = distant_past;
+  TimePoint link_wait_end_time = distant_past;
   std::size_t long_path_count = 0;  ///< Of the instances whose last update had StreamUpdate::is_path_long.
   bool are_paths_long = false;
 

@@ -24,10 +24,13 @@ class WorkerPool {
     const WorkTotals previous = std::exchange(
         baseline, {Duration(sum_counters(&WorkerCounters::busy_ns)), sum_counters(&WorkerCounters::rendered_frames),
                    sum_counters(&WorkerCounters::run_ticks), sum_counters(&WorkerCounters::missed_ticks),
-                   sum_counters(&WorkerCounters::sent_bytes)});
-    return {baseline.busy_time - previous.busy_time, baseline.frame_count - previous.frame_count,
-            baseline.tick_count - previous.tick_count, baseline.missed_tick_count - previous.missed_tick_count,
-            baseline.sent_byte_count - previous.sent_byte_count};
+                   sum_counters(&WorkerCounters::sent_bytes), Duration(sum_counters(&WorkerCounters::link_wait_ns))});
+    return {baseline.busy_time - previous.busy_time,
+            baseline.frame_count - previous.frame_count,
+            baseline.tick_count - previous.tick_count,
+            baseline.missed_tick_count - previous.missed_tick_count,
+            baseline.sent_byte_count - previous.sent_byte_count,
+            baseline.link_wait_time - previous.link_wait_time};
   }
 
  private:

@@ -22,7 +22,8 @@ class CapacityEstimation : public testing::Test {
                                {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size},
                                host,
                                0,
-                               missed_tick_count > 0 ? 30ms : 0ms},
+                               missed_tick_count > 0 ? 30ms : 0ms,
+                               sample_interval},
                               missed_tick_count > 0);
     }
   }
@@ -118,7 +119,7 @@ TEST_F(CapacityEstimation, does_not_charge_handshakes_to_the_sessions) {
 
 TEST_F(CapacityEstimation, infers_an_unstated_cpu_limit_from_late_frames_and_raises_it_only_by_a_probe) {
   missed_tick_count = 30;
-  record_load(500ms, 50, 100us);
+  record_load(250ms, 50, 100us);
   EXPECT_EQ(get_capacity(), 158U);
   record_load(50ms, 50, 100us);
   EXPECT_EQ(get_capacity(), 47U);

@@ -91,13 +91,13 @@ TEST_F(ServerHealth, doubles_its_hold_time_with_each_relapse_until_it_has_been_h
   EXPECT_NEAR(measure_hold_s(), 14, 2);
 }
 
-TEST(DeliveryFailure, is_a_send_queue_only_if_it_exceeds_one_tick_and_grows) {
-  LoadSample sample = create_sample();
-  sample.host.queued_byte_count = 60'000;
-  EXPECT_EQ(find_delivery_failure(sample), std::nullopt);
-  sample.host.queued_byte_count = 80'000;
+TEST(DeliveryFailure, is_the_link_only_if_frames_were_late_and_mostly_waited_for_it) {
+  LoadSample sample = create_sample({}, 30);
+  sample.work.link_wait_time = 20ms;
+  EXPECT_EQ(find_delivery_failure(sample), SlowCause::late_frames);
+  sample.work.link_wait_time = 30ms;
   EXPECT_EQ(find_delivery_failure(sample), SlowCause::egress);
-  sample.previous_queued_byte_count = 90'000;
+  sample.work.missed_tick_count = 0;
   EXPECT_EQ(find_delivery_failure(sample), std::nullopt);
   sample.host.receive_drop_count = 20;
   EXPECT_EQ(find_delivery_failure(sample), SlowCause::receive_drops);

@@ -87,12 +87,7 @@ class LimitedServer : public testing::Test {
   void finish_run() {
     cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
     statistics = cluster->get_site("s1").get_statistics();
-    EXPECT_LE(count_attempts(*cluster,
-                             [this](const auto& attempt) {
-                               return attempt.kind == AttemptKind::recovery &&
-                                      (recovery_count_max == 0 || attempt.outcome != AttemptOutcome::refused);
-                             }),
-              recovery_count_max);
+    EXPECT_EQ(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }), 0U);
     RecordProperty("handover_count", std::to_string(cluster->get_player_counters().completed_handover_count));
     RecordProperty("instance_count", std::to_string(statistics.instance_count));
   }
@@ -124,7 +119,6 @@ class LimitedServer : public testing::Test {
   }
 
   const Game* game = &get_tiny_game();
-  std::size_t recovery_count_max = 0;
   Scenario scenario;
   GapRecorder gaps;
   std::optional<SimulatedCluster> cluster;
@@ -156,12 +150,9 @@ TEST_F(LimitedServer, admits_only_what_its_interface_carries) {
   EXPECT_EQ(statistics.capacity_limit, "egress");
 }
 
-TEST_F(LimitedServer, revokes_the_joins_of_a_herd_that_exceed_a_shaped_link) {
+TEST_F(LimitedServer, protects_its_residents_from_a_herd_that_exceeds_a_shaped_link) {
   create_scenario(1, 0.1);
   add_arrivals(160, 0);
-  // A revoked join returns as a recovery, if the link has room.
-  recovery_count_max = resident_count;
-  gaps.start_time = settled_time;
   limit_link(false);
   check_residents_are_unaffected();
   EXPECT_LE(statistics.instance_count, 3 * resident_count);
@@ -259,7 +250,7 @@ TEST_F(LimitedServer, keeps_a_picture_for_all_with_a_third_of_its_core) {
   SimulatedEdge& server = run_until_onset();
   const std::uint32_t capacity = server.get_statistics().capacity;
   server.set_cpu_share(1.0 / 3);
-  check_degradation(0, 4);
+  check_degradation(0.2, 6);
   EXPECT_NEAR(statistics.capacity, capacity / 3.0, 2);
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
-#include "edge/admission/cpu_probe.h"
+#include "edge/admission/cpu_pacer.h"
+#include "edge/admission/link_speed_meter.h"
+#include "edge/admission/quota_detector.h"
+#include "edge/admission/resource_estimator.h"
 #include "edge/edge_settings.h"
 
 namespace twinrender {
@@ -35,7 +38,8 @@ class CapacityEstimator {
   [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_least_cost_instance_count_max(); }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
-  [[nodiscard]] double get_probe_load() const { return cpu_probe_.get_load(); }
+  [[nodiscard]] double get_probe_load() const { return quota_detector_.get_probe_load(); }
+  void configure_pacer(CpuPacer& pacer) const;
 
  private:
   [[nodiscard]] std::uint32_t limit_instance_count(double instance_count) const;
@@ -47,9 +51,10 @@ class CapacityEstimator {
   /// Wall-clock time, so it includes the time that other processes or tenants take from a busy worker.
   ResourceEstimator worker_time_;
   ResourceEstimator cpu_time_;
-  CpuProbe cpu_probe_;
-  Duration previous_stall_time_{};
+  double stated_core_count_ = HostSample{}.core_count;
+  QuotaDetector quota_detector_;
   ResourceEstimator egress_;
+  LinkSpeedMeter link_speed_;
 };
 
 }  // namespace twinrender

@@ -1,43 +1,59 @@
 #include "edge/admission/frame_rate_limiter.h"
 
+#include <algorithm>
+#include <array>
+#include <cmath>
+
 namespace twinrender {
 namespace {
 
-/// A client starts its handover within about 800 ms of the request, if another server has room.
-constexpr Duration shedding_timeout = 1200ms;
-constexpr double leaving_share_min = 0.25;
-/// The weights of one sample in the moving average.
+/// The weights of one sample in the moving average. It stays near the low end of a fluctuating capacity, since a
+/// backlog makes frames costlier and thus outlasts its cause.
 constexpr double fast_sample_weight = 0.5;
-constexpr double sample_weight = 0.05;
+constexpr double falling_sample_weight = 0.1;
+constexpr double rising_sample_weight = 0.01;
 /// A capacity that exceeds the applied one by this ratio for this long is no noise, so the average follows it fast.
-constexpr double surplus_ratio = 1.15;
+constexpr double surplus_ratio = 1.4;
 constexpr Duration surplus_time_min = 700ms;
-/// Up to this long after a limit has ended, it returns without another attempt to shed.
+/// Up to this long after a limit has ended, it returns without waiting for a lasting overload.
 constexpr Duration unlimited_time_max = 3s;
 constexpr double hysteresis_share = 0.02;
-/// A limited instance renders every second tick, or if that is not enough, up to every sixth.
-constexpr int tick_step_max = 6;
-/// Up to this step, a longer one is preferred to limiting more than limited_share_max of the instances.
-constexpr int preferred_tick_step_max = 4;
-constexpr double limited_share_max = 0.75;
-constexpr double step_hysteresis_share = 0.05;
+/// The divisors of ticks_per_second, whose frames are evenly spaced, down to the least rate that a client requests.
+constexpr std::array<std::uint8_t, 8> frame_rates{30, 20, 15, 12, 10, 6, 5, 4};
+/// Lower rates are preferred to leaving less than this share of the instances at the full rate.
+constexpr double unlimited_share_min = 1.0 / 3;
+/// That preference takes at most this share of the capacity.
+constexpr double unlimited_capacity_share_max = 0.7;
+
+/// Shares frames_per_s among instance_count instances, at two adjacent frame_rates.
+FrameRateLimit distribute_frames(double frames_per_s, std::size_t instance_count) {
+  const auto count = static_cast<double>(instance_count);
+  std::size_t index = 0;
+  while (index + 2 < frame_rates.size() && count * frame_rates[index + 1] >= frames_per_s) {
+    ++index;
+  }
+  const double lower_rate_count =
+      std::ceil((count * frame_rates[index] - frames_per_s) / (frame_rates[index] - frame_rates[index + 1]));
+  return {instance_count, frame_rates[index], static_cast<std::size_t>(std::clamp(lower_rate_count, 0.0, count)),
+          frame_rates[index + 1]};
+}
 
 }  // namespace
 
 FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDemand& site) {
   const auto demand = static_cast<double>(site.instance_count);
-  if (!mean_capacity_) {
-    const bool is_blocked = static_cast<double>(site.leaving_count) < leaving_share_min * (demand - site.capacity);
-    blocked_time_ = std::clamp(blocked_time_ + (is_blocked ? interval : -interval), Duration{}, shedding_timeout);
-    if (blocked_time_ < shedding_timeout || !site.is_failing) {
-      return {};
-    }
+  if (!mean_capacity_ && !(site.is_overload_lasting && site.is_failing && site.capacity < demand)) {
+    return {};
   }
-  surplus_time_ = site.capacity > surplus_ratio * applied_capacity_ ? surplus_time_ + interval : Duration{};
-  mean_capacity_ = std::lerp(mean_capacity_.value_or(site.capacity), site.capacity,
-                             site.is_failing || surplus_time_ >= surplus_time_min ? fast_sample_weight : sample_weight);
+  const bool has_surplus = site.capacity > std::min(surplus_ratio * applied_capacity_, demand);
+  surplus_time_ = has_surplus ? surplus_time_ + interval : Duration{};
+  const bool is_falling = site.capacity < mean_capacity_;
+  const double weight = (is_falling ? site.is_failing : surplus_time_ >= surplus_time_min) ? fast_sample_weight
+                        : is_falling                                                       ? falling_sample_weight
+                                                                                           : rising_sample_weight;
+  mean_capacity_ = std::lerp(mean_capacity_.value_or(site.capacity), site.capacity, weight);
   if (*mean_capacity_ >= demand) {
-    mean_capacity_ = std::min(*mean_capacity_, surplus_ratio * demand);
+    mean_capacity_ = std::min(*mean_capacity_, (1 + hysteresis_share) * demand);
     applied_capacity_ = demand;
     unlimited_time_ += interval;
     if (unlimited_time_ > unlimited_time_max) {
@@ -49,18 +65,15 @@ FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDema
   if (std::abs(*mean_capacity_ - applied_capacity_) > hysteresis_share * applied_capacity_) {
     applied_capacity_ = *mean_capacity_;
   }
-  const auto count_limited = [&](int step) { return std::ceil((demand - applied_capacity_) * step / (step - 1)); };
-  int tick_step = 2;
-  for (; tick_step < tick_step_max; ++tick_step) {
-    const double share_max = (tick_step < preferred_tick_step_max ? limited_share_max : 1) -
-                             (tick_step < tick_step_ ? step_hysteresis_share : 0);
-    if (count_limited(tick_step) <= share_max * demand) {
-      break;
-    }
-  }
-  tick_step_ = tick_step;
-  return {static_cast<std::size_t>(std::clamp(count_limited(tick_step), 0.0, demand)),
-          static_cast<std::uint8_t>(ticks_per_second / tick_step)};
+  const double unlimited_count_max =
+      (applied_capacity_ * ticks_per_second - demand * frame_rates.back()) / (ticks_per_second - frame_rates.back());
+  const double unlimited_count_min =
+      site.is_overadmitted ? std::max(unlimited_count_max, 0.0)
+                           : std::min(unlimited_share_min * demand, unlimited_capacity_share_max * applied_capacity_);
+  const double unlimited_count =
+      std::floor(std::min(std::max(2 * applied_capacity_ - demand, unlimited_count_min), demand));
+  return distribute_frames((applied_capacity_ - unlimited_count) * ticks_per_second,
+                           site.instance_count - static_cast<std::size_t>(unlimited_count));
 }
 
 }  // namespace twinrender

@@ -45,11 +45,10 @@ std::optional<SlowCause> find_delivery_failure(const LoadSample& sample) {
   };
   const HostSample& host = sample.host;
   const WorkTotals& work = sample.work;
-  // The frames of one tick may all be queued at once, and after a stall those of several.
-  const bool is_queue_growing =
-      sample.stall_time < stall_time_min && host.queued_byte_count > sample.previous_queued_byte_count &&
-      host.queued_byte_count * static_cast<std::uint64_t>(count_ticks(sample.interval)) > work.sent_byte_count;
-  if (is_queue_growing || is_significant(host.overflow_byte_count, work.sent_byte_count)) {
+  // The frames of one tick may wait for a link that still has spare time.
+  const bool is_link_saturated =
+      work.link_wait_time > sample.interval / 2 && is_significant(work.missed_tick_count, work.tick_count);
+  if (is_link_saturated || is_significant(host.overflow_byte_count, work.sent_byte_count)) {
     return SlowCause::egress;
   }
   if (is_significant(work.missed_tick_count, work.tick_count)) {

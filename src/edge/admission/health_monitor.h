@@ -10,15 +10,12 @@ namespace twinrender {
 
 /// How a server fails to deliver in time.
 enum class SlowCause : std::uint8_t {
-  egress,         ///< The kernel's send queue grows or overflows.
+  egress,         ///< Frames wait for the kernel's send queue, or it overflows.
   receive_drops,  ///< A worker's receive buffer overflows.
   late_frames,    ///< Workers start frames too late for their refresh.
   stalls,         ///< Worker 0 does not get the CPU, and the clients' slack still covers that.
 };
 inline constexpr std::array<std::string_view, 4> slow_cause_names{"egress", "receive_drops", "late_frames", "stalls"};
-
-/// Exceeds the time slices of a few processes that share a core.
-inline constexpr Duration throttling_stall_time_min = 20ms;
 
 /// Returns why the server has lost or delayed frames during sample, or nothing if it has not.
 [[nodiscard]] std::optional<SlowCause> find_delivery_failure(const LoadSample& sample);

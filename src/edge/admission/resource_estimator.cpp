@@ -1,41 +1,11 @@
 #include "edge/admission/resource_estimator.h"
 
-#include <utility>
-
 namespace twinrender {
 namespace {
 
 constexpr Duration peak_window = 20s;
-/// Exhausted intervals form a series if they are at most this far apart. A CPU quota's period is usually 100 ms.
-constexpr Duration series_gap_max = 200ms;
-/// See MeasuredSupply::Settings::outage_doubling_age.
-constexpr double outage_load_share = 0.8;
 
 }  // namespace
-
-void MeasuredSupply::record_usage(Duration interval, const ResourceUsage& usage, double previous_load) {
-  supply_age_ += interval;
-  time_since_exhaustion_ += interval;
-  series_.time += interval;
-  series_.amount += usage.delivered_amount;
-  if (!usage.is_exhausted) {
-    return;
-  }
-  if (std::exchange(time_since_exhaustion_, {}) > series_gap_max) {
-    series_ = {};
-    load_before_series_ = previous_load;
-  }
-  if (usage.is_conclusive && series_.time >= settings_.series_time_min && series_.amount > 0) {
-    set_value(series_.amount / to_seconds(series_.time));
-    current_doubling_age_ =
-        supply_ < outage_load_share * load_before_series_ ? settings_.outage_doubling_age : doubling_age;
-  }
-}
-
-double MeasuredSupply::get_value() const {
-  const double age_ratio = to_seconds(supply_age_) / to_seconds(current_doubling_age_);
-  return supply_ * (1 + age_ratio * age_ratio * age_ratio);
-}
 
 double ResourceEstimator::MedianFilter::get_value() const {
   auto sorted_samples = samples_;
@@ -43,22 +13,19 @@ double ResourceEstimator::MedianFilter::get_value() const {
   return sorted_samples[sorted_samples.size() / 2];
 }
 
-ResourceEstimator::ResourceEstimator(double expected_frame_cost, double nominal_supply, double utilization_max,
-                                     const MeasuredSupply::Settings& supply_settings)
+ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, double utilization_max)
     : expected_frame_cost_(expected_frame_cost),
       utilization_max_(utilization_max),
-      measured_supply_(supply_settings),
-      load_max_(utilization_max * nominal_supply),
+      load_max_(utilization_max * supply),
       frame_cost_(expected_frame_cost),
       peak_tick_cost_(peak_window) {
   peak_tick_cost_.add_sample(measured_time_, 0);
 }
 
-void ResourceEstimator::record_usage(Duration interval, const WorkTotals& work, const ResourceUsage& usage) {
+void ResourceEstimator::record_usage(Duration interval, const WorkTotals& work, double amount, double supply) {
   measured_time_ += interval;
-  measured_supply_.record_usage(interval, usage, get_load());
-  load_max_ = utilization_max_ * std::min(usage.nominal_supply, measured_supply_.get_value());
-  const double load = usage.amount / to_seconds(interval);
+  load_max_ = utilization_max_ * supply;
+  const double load = amount / to_seconds(interval);
   load_.add_sample(load);
   if (work.tick_count == 0) {
     idle_interval_load_.add_sample(load);
@@ -70,8 +37,8 @@ void ResourceEstimator::record_usage(Duration interval, const WorkTotals& work, 
   if (work.frame_count > 0) {
     const auto frame_count = static_cast<double>(work.frame_count);
     // With few sessions the difference is mostly noise, hence the lower bound.
-    const double session_amount = std::max(usage.amount - idle_load_ * to_seconds(interval),
-                                           std::min(usage.amount, frame_count * expected_frame_cost_));
+    const double session_amount =
+        std::max(amount - idle_load_ * to_seconds(interval), std::min(amount, frame_count * expected_frame_cost_));
     frame_cost_.add_sample(session_amount / frame_count);
     // Dividing by tick_count keeps the warm-up of many twins from counting as a peak.
     loaded_tick_cost = load < low_load_share * load_max_

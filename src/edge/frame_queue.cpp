@@ -1,0 +1,111 @@
+#include "edge/frame_queue.h"
+
+#include "protocol/prefetch.h"
+
+namespace twinrender {
+namespace {
+
+/// The worker does not keep up while a frame has waited for longer than this, and has less than this left.
+constexpr Duration backlog_wait_time = tick_period / 2;
+/// Gives each instance a picture that is hardly older than at the lowest frame rate.
+constexpr Duration starvation_time = 300ms;
+/// A client probes other servers after a silence of 45 ms.
+constexpr Duration keepalive_interval = 2 * tick_period;
+/// The order by deadline uses the slack of all sessions, so a new backlog leaves this share of them in it. The share
+/// falls to 0 within deferral_time.
+constexpr double ordinary_share_max = 0.75;
+constexpr Duration deferral_time = 500ms;
+/// The backlog of a stall shows no lack of capacity, so it defers nobody.
+constexpr Duration stall_recovery_time = 150ms;
+/// A handover's freeze counts for this long after the switch.
+constexpr Duration handover_window = 1s;
+
+}  // namespace
+
+void FrameQueue::remove_instance(std::size_t index) {
+  const std::int64_t rank = std::exchange(entries_[index], entries_.back()).admission_rank;
+  entries_.pop_back();
+  for (Entry& entry : entries_) {
+    entry.admission_rank -= entry.admission_rank > rank ? 1 : 0;
+  }
+}
+
+void FrameQueue::prefetch_entries() const {
+  prefetch_span(std::span(entries_));
+}
+
+void FrameQueue::finish_frame(TimePoint now, std::size_t index, const PendingFrame& next_frame, bool has_sent) {
+  Entry& entry = entries_[index];
+  entry.send_time = has_sent ? now : entry.send_time;
+  const Tick tick = std::exchange(entry.frame, next_frame).tick;
+  entry.due_time += get_tick_duration(static_cast<std::int64_t>(std::max(next_frame.tick, tick) - tick));
+  entry.twin_time = next_frame.role == StreamRole::twin ? now : entry.twin_time;
+}
+
+void FrameQueue::prioritize_frames(TimePoint now) {
+  const auto unlimited_count = std::ranges::count_if(
+      entries_, [](const Entry& entry) { return entry.frame.has_rendered && !entry.frame.is_rate_limited; });
+  const auto ordinary_count =
+      static_cast<std::int64_t>(ordinary_share_max * static_cast<double>(unlimited_count) *
+                                (1 - to_seconds(now - backlog_start_time_) / to_seconds(deferral_time)));
+  for (DueFrame& frame : due_frames_) {
+    const Entry& entry = entries_[frame.index];
+    const bool has_just_switched = entry.frame.role == StreamRole::displayed && now - entry.twin_time < handover_window;
+    // An arrival gets its first frame only if there is room for it. Otherwise its client asks another server.
+    if (entry.frame.has_rendered && entry.send_time < now - starvation_time) {
+      frame.urgency = FrameUrgency::starved;
+    } else if (has_just_switched || entry.frame.role == StreamRole::handing_over) {
+      frame = {FrameUrgency::handover, entry.admission_rank, frame.index};
+    } else if (entry.frame.is_rate_limited) {
+      frame.urgency = FrameUrgency::rate_limited;
+    } else if (entry.admission_rank >= ordinary_count && now - stall_time_ > stall_recovery_time) {
+      frame = {FrameUrgency::deferred, entry.admission_rank, frame.index};
+    }
+  }
+}
+
+void FrameQueue::send_keepalives(TimePoint now, absl::FunctionRef<void(std::size_t index)> send_status) {
+  // After a stall, most instances are about to send a frame.
+  if (std::max(backlog_start_time_, stall_time_) > now - backlog_wait_time) {
+    return;
+  }
+  for (const DueFrame& frame : due_frames_) {
+    Entry& entry = entries_[frame.index];
+    if (entry.frame.has_rendered && now - entry.due_time > tick_period &&
+        std::max(entry.send_time, entry.keepalive_time) < now - keepalive_interval) {
+      entry.keepalive_time = now;
+      send_status(frame.index);
+    }
+  }
+}
+
+std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick state_tick, Duration send_queue_time,
+                                                         std::size_t count_max) {
+  const TimePoint poll_time = std::min(now, next_poll_time_);
+  bool has_pending_frame = false;
+  bool has_backlog = false;
+  due_frames_.clear();
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    Entry& entry = entries_[index];
+    has_pending_frame = has_pending_frame || entry.frame.deadline != never;
+    if (entry.frame.is_due(now, state_tick, poll_interval_)) {
+      entry.due_time = std::min(entry.due_time, poll_time);
+      has_backlog = has_backlog || (now - entry.due_time > backlog_wait_time &&
+                                    entry.frame.deadline < now + send_queue_time + backlog_wait_time);
+      due_frames_.push_back({FrameUrgency::ordinary, entry.frame.deadline.time_since_epoch().count(), index});
+    } else {
+      entry.due_time = never;
+    }
+  }
+  next_poll_time_ = has_pending_frame ? now + poll_interval_ : never;
+  backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, now) : never;
+  stall_time_ = now - poll_time > tick_period ? now : stall_time_;
+  if (has_backlog) {
+    prioritize_frames(now);
+  }
+  const std::size_t count = std::min(count_max, due_frames_.size());
+  std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(count));
+  return std::span(due_frames_).first(count);
+}
+
+}  // namespace twinrender
