@@ -165,7 +165,7 @@ void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
     sample.work.missed_tick_count = sample.host.receive_drop_count = 0;
     sample.stall_time = {};
   }
-  health_.record_sample(sample);
+  health_.record_sample(sample, estimator_.is_pacing_ineffective());
   lateness_.record_sample(sample, site_.table.get_size());
   if (site_.lag_monitor.can_render(now)) {
     estimator_.record_sample(sample, health_.has_heavy_loss());

@@ -18,7 +18,7 @@ LoadSample create_sample(Duration stall_time = {}, std::uint64_t missed_tick_cou
 class ServerHealth : public testing::Test {
  protected:
   void record_sample(const LoadSample& sample) {
-    monitor.record_sample(sample);
+    monitor.record_sample(sample, has_periodic_stalls);
     evacuated_share += monitor.get_evacuation_share();
   }
 
@@ -38,6 +38,7 @@ class ServerHealth : public testing::Test {
   }
 
   HealthMonitor monitor;
+  bool has_periodic_stalls = false;
   double evacuated_share = 0;
 };
 
@@ -54,10 +55,18 @@ TEST_F(ServerHealth, tolerates_rare_long_pauses) {
   EXPECT_EQ(monitor.get_slow_period_count(), 0U);
 }
 
-TEST_F(ServerHealth, evacuates_all_sessions_within_2_s_if_a_fifth_of_the_ticks_is_lost) {
+TEST_F(ServerHealth, evacuates_all_sessions_within_2_s_if_periodic_stalls_cost_a_fifth_of_the_ticks) {
+  has_periodic_stalls = true;
   record_periods(20, 100ms, create_sample(25ms, 140));
   EXPECT_EQ(monitor.get_slow_cause(), SlowCause::late_frames);
   EXPECT_GE(evacuated_share, 1);
+}
+
+TEST_F(ServerHealth, evacuates_for_another_heavy_loss_only_after_5_s_and_then_over_2_s) {
+  record_periods(50, 100ms, create_sample(25ms, 140));
+  EXPECT_EQ(evacuated_share, 0);
+  record_periods(20, 100ms, create_sample(25ms, 140));
+  EXPECT_NEAR(evacuated_share, 1, 0.1);
 }
 
 TEST_F(ServerHealth, evacuates_nobody_for_occasional_lateness) {

@@ -1,4 +1,4 @@
-// Riders among servers whose hosts or networks stall too rarely for a slow_* condition.
+// Servers whose hosts or networks stall irregularly.
 #include "sites_support.h"
 
 namespace twinrender {
@@ -75,6 +75,34 @@ TEST(StallingServers, stalls_of_all_servers_neither_delay_nor_add_handovers) {
   for (const char* server_id : {"s2-1", "s2-2", "s2-3", "s2-4"}) {
     EXPECT_LE(count_arrivals(cluster, server_id), 0.75 * rider_count);
   }
+}
+
+/// From 3 s on, s1-1 runs only between random stalls for burst_time. Returns the figures of its 30 residents.
+Evaluation saturate_host(Duration burst_time) {
+  Scenario scenario = create_server_street({1, 1}, 200, to_seconds(burst_time) + 12);
+  add_players(scenario, 30, 0, 0);
+  SimulatedCluster cluster = start_cluster(scenario);
+  SeededRandom random(1);
+  cluster.advance_time(3s);
+  while (cluster.get_time() < 3s + burst_time) {
+    const Duration stall_time = from_seconds(random.draw_uniform(0.02, 0.11));
+    cluster.get_site("s1-1").stall(stall_time);
+    cluster.advance_time(stall_time + 20ms);
+  }
+  cluster.run_to_end();
+  return cluster.evaluate_run();
+}
+
+TEST(StallingServers, a_host_that_is_saturated_for_4_s_keeps_its_players) {
+  EXPECT_EQ(saturate_host(4s).get_figure("handover_count"), 0);
+}
+
+TEST(StallingServers, a_host_that_stays_saturated_is_evacuated) {
+  const Evaluation evaluation = saturate_host(30s);
+  record_figure(evaluation, "frozen_handover_count");
+  record_figure(evaluation, "missed_refresh_count");
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 30);
+  EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
 }
 
 }  // namespace

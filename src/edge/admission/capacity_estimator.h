@@ -39,6 +39,7 @@ class CapacityEstimator {
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
   [[nodiscard]] double get_probe_load() const { return quota_detector_.get_probe_load(); }
+  [[nodiscard]] bool is_pacing_ineffective() const { return quota_detector_.is_pacing_ineffective(); }
   void configure_pacer(CpuPacer& pacer) const;
 
  private:

@@ -12,10 +12,9 @@ constexpr Duration score_time_constant = 10s;
 /// Bounds the time that the score takes to decay.
 constexpr double score_max = 2 * HealthMonitor::slow_score;
 constexpr double healthy_score = HealthMonitor::slow_score / 2;
-/// Shedding down to the measured capacity takes less than this. If frames still fail, each failure evacuates
-/// failure_evacuation_share of the sessions.
-constexpr Duration failing_time_max = 1700ms;
-constexpr double failure_evacuation_share = 0.5;
+/// Outlasts the bursts in which a host is saturated, to which an evacuation would only add load.
+constexpr Duration failing_time_max = 5s;
+constexpr double failure_evacuation_share_per_s = 0.5;
 /// Failures are consecutive if they are at most this far apart.
 constexpr Duration failure_gap_max = 300ms;
 /// For a server that is still slow after hold_time_min, if it loses over lasting_loss_share_max or nothing at all.
@@ -24,8 +23,6 @@ constexpr double lasting_evacuation_share_per_s = 0.05;
 constexpr Duration hold_time_min = 12s;
 constexpr Duration hold_time_max = 16 * hold_time_min;
 constexpr double lasting_loss_share_max = 0.03;
-/// A stall every 100 ms reaches this after 1.4 s.
-constexpr double stalls_per_s_max = 8;
 
 /// Returns the share of the ticks or of the bytes that the server has lost.
 double compute_loss_share(const LoadSample& sample) {
@@ -60,7 +57,7 @@ std::optional<SlowCause> find_delivery_failure(const LoadSample& sample) {
   return std::nullopt;
 }
 
-void HealthMonitor::record_sample(const LoadSample& sample) {
+void HealthMonitor::record_sample(const LoadSample& sample, bool has_periodic_stalls) {
   const std::optional<SlowCause> failure = find_delivery_failure(sample);
   const double stall_ratio = std::min(to_seconds(sample.stall_time) / to_seconds(full_weight_stall_time), 1.0);
   const double weight = failure ? 1 : sample.stall_time >= stall_time_min ? stall_ratio : 0;
@@ -91,13 +88,12 @@ void HealthMonitor::record_sample(const LoadSample& sample) {
     slow_cause_.reset();
   }
   slow_time_ = slow_cause_ ? slow_time_ + sample.interval : Duration{};
+  const bool has_lasting_failures = failing_time_ >= failing_time_max && time_since_failure_ <= failure_gap_max;
   evacuation_share_ =
-      is_failing_ && has_heavy_loss() && failing_time_ >= failing_time_max ? failure_evacuation_share : 0;
-  // The slack covers most of such stalls, so no shortage is measured, and nothing else would move the players.
-  const bool has_stalled = sample.stall_time >= throttling_stall_time_min;
-  stalls_per_s_ = stalls_per_s_ / (1 + to_seconds(sample.interval)) + (has_stalled ? 1 : 0);
-  if (has_stalled && stalls_per_s_ > stalls_per_s_max && !has_heavy_loss()) {
-    evacuation_share_ = failure_evacuation_share;
+      has_lasting_failures && has_heavy_loss() ? failure_evacuation_share_per_s * to_seconds(sample.interval) : 0;
+  // Such stalls are no burst, and shedding does not end them.
+  if (has_periodic_stalls && sample.stall_interval <= failure_gap_max) {
+    evacuation_share_ = 1;
   }
   // Occasional lateness would freeze most handovers, which costs the players more than staying.
   const bool should_move = lasting_loss_share_ > lasting_loss_share_max || time_since_failure_ > score_time_constant;

@@ -27,7 +27,8 @@ class HealthMonitor {
   /// From this score on, the server is slow. A single pause of any length stays below it.
   static constexpr double slow_score = 3.5;
 
-  void record_sample(const LoadSample& sample);
+  /// has_periodic_stalls: see QuotaDetector::is_pacing_ineffective().
+  void record_sample(const LoadSample& sample, bool has_periodic_stalls);
 
   /// Returns nothing while the server is healthy.
   [[nodiscard]] std::optional<SlowCause> get_slow_cause() const { return slow_cause_; }
@@ -48,8 +49,6 @@ class HealthMonitor {
   /// Moving averages over 1 s and 10 s.
   double recent_loss_share_ = 0;
   double lasting_loss_share_ = 0;
-  /// Of the stalls of at least throttling_stall_time_min, over 1 s.
-  double stalls_per_s_ = 0;
   Duration time_since_failure_ = 1h;
   /// The length of the latest series of consecutive failures.
   Duration failing_time_{};
