@@ -87,7 +87,7 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
 
 void EdgeNode::run_maintenance(TimePoint now) {
   for (const auto& [session_id, freeze] : exchange_.network_freezes.take_all()) {
-    site_admission_.record_network_freeze(session_id, freeze);
+    site_admission_.get_lateness_meter().record_freeze(session_id, freeze);
   }
   site_admission_.regulate_load(
       now, load_sampler_.take_sample(now - std::exchange(maintenance_time_, now), host_->take_sample()));
@@ -99,6 +99,7 @@ void EdgeNode::run_maintenance(TimePoint now) {
   }
   for (const ReportedStall& stall : exchange_.reported_stalls.take_all()) {
     stalls_.add_report(now, stall);
+    site_admission_.get_lateness_meter().record_gap(stall.session_id, stall.report);
   }
   if (const auto report = stalls_.take_command(now, view_.get_state_tick())) {
     feed_.submit_command(*report);

@@ -41,7 +41,8 @@ class SiteAdmission final : public AdmissionHandler {
   /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions. If
   /// those cannot leave and frames are late, it lowers frame rates.
   void regulate_load(TimePoint now, const LoadSample& sample);
-  void record_network_freeze(SessionId session_id, Duration freeze) { lateness_.record_freeze(session_id, freeze); }
+  /// Takes what the clients report.
+  [[nodiscard]] LatenessMeter& get_lateness_meter() { return lateness_; }
   void start_drain(double sessions_per_s) { drain_rate_ = sessions_per_s; }
   void cancel_drain() { drain_rate_.reset(); }
   void set_migrations_paused(bool is_paused) { are_migrations_paused_ = is_paused; }

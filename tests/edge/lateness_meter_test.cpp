@@ -70,5 +70,18 @@ TEST_F(LatenessMeterTest, counts_the_freeze_of_a_quorum_up_to_the_tolerance_betw
   EXPECT_EQ(meter.get_lateness_ms(), site_lateness_tolerance_ms);
 }
 
+TEST_F(LatenessMeterTest, counts_bridged_gaps_only_if_they_are_long_and_away_from_a_boundary) {
+  const auto record_gaps = [&](const StallReport& report) {
+    for (std::uint64_t session_id = 1; session_id <= session_count; ++session_id) {
+      meter.record_gap(session_id, report);
+    }
+    record_samples(sample_interval, {});
+    return meter.get_lateness_ms();
+  };
+  EXPECT_EQ(record_gaps({.gap_ms = 40}), 0);
+  EXPECT_EQ(record_gaps({.is_near_boundary = true, .gap_ms = 80}), 0);
+  EXPECT_EQ(record_gaps({.gap_ms = 80}), 50);
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -18,6 +18,13 @@ constexpr std::size_t quorum_percent = 5;
 
 }  // namespace
 
+void LatenessMeter::record_gap(SessionId session_id, const StallReport& report) {
+  // The riders of one vehicle meet a boundary's blackout together.
+  if (report.gap_ms * 1ms >= delay_max && !report.is_near_boundary) {
+    record_freeze(session_id, report.gap_ms * 1ms);
+  }
+}
+
 void LatenessMeter::record_sample(const LoadSample& sample, std::size_t session_count) {
   const double decay = to_seconds(time_constant) / to_seconds(time_constant + sample.interval);
   const auto add_delay = [&](Duration& lateness, Duration delay, Duration lateness_max) {

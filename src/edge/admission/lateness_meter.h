@@ -4,6 +4,7 @@
 
 #include "edge/work_totals.h"
 #include "protocol/identifiers.h"
+#include "protocol/stall_messages.h"
 
 namespace twinrender {
 
@@ -12,6 +13,8 @@ namespace twinrender {
 class LatenessMeter {
  public:
   void record_freeze(SessionId session_id, Duration freeze) { reports_[session_id] = {time_, freeze}; }
+  /// Counts a long gap like a freeze, since it freezes an arrival that has not yet learned it.
+  void record_gap(SessionId session_id, const StallReport& report);
   void record_sample(const LoadSample& sample, std::size_t session_count);
   [[nodiscard]] std::uint16_t get_lateness_ms() const;
 
