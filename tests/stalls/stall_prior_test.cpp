@@ -64,6 +64,13 @@ TEST(StallPrior, expects_nothing_far_from_a_boundary_until_positions_cease) {
   EXPECT_EQ(player.move(0, 0, 40s, false), 90ms);
 }
 
+TEST(StallPrior, expects_a_boundary_near_a_handover_at_any_position) {
+  NoisyPlayer player(1);
+  player.prior.set_site_stalls("s1", {.boundary_gaps = gaps});
+  player.prior.set_near_handover(true);
+  EXPECT_EQ(player.move(0, 0, 10s), 90ms);
+}
+
 TEST(StallPrior, ignores_a_tail_far_beyond_the_bulk_of_a_boundarys_gaps) {
   NoisyPlayer player(1);
   player.prior.set_site_stalls("s1", {.boundary_gaps = {{54, 62, 130}}});
@@ -83,6 +90,7 @@ TEST(StallPrior, applies_the_gaps_of_the_named_sites_within_gap_max) {
   NoisyPlayer player(1);
   player.prior.set_site_stalls("s2", {.site_gaps = gaps});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1"), 0ms);
+  player.prior.set_site_stalls("s2", {.site_gaps = gaps});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1", "s2"), 90ms);
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 70ms, "s2"), 60ms);
   player.prior.set_site_stalls("s2", {});
@@ -100,10 +108,10 @@ TEST(StallPrior, own_clean_history_outweighs_the_radios_of_other_sessions) {
 
 TEST(StallPrior, clean_history_outlasts_only_a_sibling_handover) {
   NoisyPlayer player(1);
-  player.prior.set_site_stalls("s1-sibling", {.radio_gap_ms = 70});
-  player.prior.set_site_stalls("s2", {.radio_gap_ms = 70});
   std::ignore = player.move(0, 0, 11s);
+  player.prior.set_site_stalls("s1-sibling", {.radio_gap_ms = 70});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1-sibling"), 0ms);
+  player.prior.set_site_stalls("s2", {.radio_gap_ms = 70});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s2"), 70ms);
 }
 
@@ -117,7 +125,7 @@ TEST(StallPrior, history_is_clean_only_without_a_similar_gap_recently_or_nearby)
   };
   player.prior.set_site_stalls("s1", {.boundary_gaps = gaps});
   EXPECT_FALSE(has_clean_history(0, 0, 2s, 25ms)) << "the session is too young";
-  EXPECT_TRUE(has_clean_history(0, 0, 9s, 100ms)) << "the previous gap is much shorter";
+  EXPECT_TRUE(has_clean_history(0, 0, 4s, 100ms)) << "the previous gap is much shorter";
   EXPECT_FALSE(has_clean_history(0, 0, 60s, 110ms)) << "the previous gap is nearby";
   EXPECT_FALSE(has_clean_history(0, 10, 8s, 100ms)) << "the previous gap is recent";
   EXPECT_TRUE(has_clean_history(80, 10, 12s, 100ms));

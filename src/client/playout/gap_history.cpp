@@ -6,9 +6,8 @@ namespace twinrender {
 namespace {
 
 constexpr Duration gap_lifetime = 60s;
-/// The cause of the gaps has ended after this many of their mean intervals without one, and at least quiet_time_min.
+/// The cause of the gaps has ended after this many of their mean intervals without one, and at least clean_interval.
 constexpr int quiet_interval_count = 8;
-constexpr Duration quiet_time_min = 10s;
 /// Fewer gaps have no typical length or interval.
 constexpr std::size_t sample_count_min = 4;
 
@@ -41,7 +40,7 @@ TimePoint GapHistory::get_expiry_time() const {
     return gaps_.empty() ? never : gaps_.front().time + gap_lifetime;
   }
   return std::min(gaps_.front().time + gap_lifetime,
-                  gaps_.back().time + std::max(quiet_interval_count * get_mean_interval(), quiet_time_min));
+                  gaps_.back().time + std::max(quiet_interval_count * get_mean_interval(), clean_interval));
 }
 
 bool GapHistory::is_random_process() const {
@@ -51,7 +50,7 @@ bool GapHistory::is_random_process() const {
   for (std::size_t index = 1; index < gaps_.size(); ++index) {
     short_interval_count += gaps_[index].time - gaps_[index - 1].time < mean_interval / 2 ? 1 : 0;
   }
-  return gaps_.size() > sample_count_min && mean_interval < quiet_time_min / 2 && short_interval_count >= 2;
+  return gaps_.size() > sample_count_min && mean_interval < clean_interval / 2 && short_interval_count >= 2;
 }
 
 GapForecast GapHistory::compute_forecast() const {

@@ -6,6 +6,9 @@
 
 namespace twinrender {
 
+/// A radio that has had no gap for this long is clean, unless its gaps were as far apart.
+inline constexpr Duration clean_interval = 10s;
+
 /// A run of frames that each arrived later than the slack of a clean link allows.
 struct Gap {
   Duration length{};  ///< The largest of those delays.

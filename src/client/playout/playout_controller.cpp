@@ -28,7 +28,7 @@ constexpr Duration short_gap_max = 70ms;
 /// Gaps of one cause differ by jitter and by their phase against the ticks.
 constexpr Duration gap_margin = 10ms;
 /// The share of the latency budget that random loss bursts get away from a handover.
-constexpr double burst_budget_share = 0.7;
+constexpr double burst_budget_share = 0.75;
 /// An edge waits a tick for a late pose or state, and longer as long as this much slack remains for its own stalls and
 /// the downlink's. It covers nearly all stalls of a virtual CPU.
 constexpr Duration downlink_margin_max = 40ms;

@@ -22,8 +22,7 @@ struct PlayoutConditions {
   bool is_near_handover = false;
   bool is_near_boundary = false;
   bool has_source_failed = false;
-  /// An edge has reported StreamStatus::is_edge_late in the last few seconds.
-  bool is_edge_busy = false;
+  bool is_edge_busy = false;    ///< See StreamStatus::is_edge_late.
   bool are_paths_long = false;  ///< See StreamStatus.
   bool is_codec_lossless = true;
   /// The gap that other sessions' reports predict here, or 0.

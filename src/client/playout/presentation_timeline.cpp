@@ -7,8 +7,6 @@ namespace {
 
 /// Exceeds the difference between two sites' clock estimates, so that a switch causes no correction.
 constexpr Duration drift_tolerance = 7ms;
-/// State lag hides a deferred correction of this size.
-constexpr Duration deferred_error_max = 100ms;
 /// A display time may precede a due time by this much, through rounding and jitter.
 constexpr Duration display_time_tolerance = 1ms;
 /// Of the presentation delay, and of the latch time.
@@ -54,7 +52,9 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
   if (is_phase_locked()) {
     lock_phase(display_time);
   }
-  correct_delay(should_defer_correction ? deferred_error_max : Duration{});
+  if (!should_defer_correction) {
+    correct_delay();
+  }
 }
 
 void PresentationTimeline::lock_phase(TimePoint display_time) {
@@ -68,15 +68,15 @@ Duration PresentationTimeline::get_delay() const {
   return anchor_due_time_ - latch_time_ - clock_.get_seal_time(anchor_tick_);
 }
 
-void PresentationTimeline::correct_delay(Duration tolerance) {
+void PresentationTimeline::correct_delay() {
   const Duration delay = get_delay();
   const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
   // A repeated tick is a missed refresh, so it waits until drift has used up a tick, less the
   // drift of one deferral.
   const bool is_pending = std::exchange(is_target_pending_, false);
   const Duration delay_min = is_pending ? target_delay_ : target_delay_ - tick_period + delay_headroom;
-  const bool is_too_short = delay < delay_min - tolerance;
-  if (is_too_short || delay > target_delay_ + phase_range + drift_tolerance + tolerance) {
+  const bool is_too_short = delay < delay_min;
+  if (is_too_short || delay > target_delay_ + phase_range + drift_tolerance) {
     const Duration error = delay - (is_too_short && !is_pending ? delay_min + delay_headroom : target_delay_);
     anchor_due_time_ -= is_phase_locked() ? refresh_interval_ * divide_down(error, refresh_interval_) : error;
     ++id_;

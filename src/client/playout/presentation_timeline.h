@@ -20,7 +20,7 @@ class PresentationTimeline {
   }
   void add_clock_reading(TimePoint now, const TickClockReading& reading, Duration path_delay);
   /// Follows the display's phase and the tick clock's drift. A correction repeats or skips a tick, so it is put off
-  /// while should_defer_correction, as long as the error stays small.
+  /// while should_defer_correction.
   void handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction);
   /// Sets the delay before the first frame. reach_margin is what other sites require beyond required_delay.
   void choose_delay(Duration required_delay, Duration reach_margin);
@@ -54,8 +54,8 @@ class PresentationTimeline {
   /// True if a tick lasts a whole number of refreshes, so that due times can coincide with refreshes.
   [[nodiscard]] bool is_phase_locked() const;
   void lock_phase(TimePoint display_time);
-  /// Moves the due times to the target delay if they are more than tolerance outside the accepted range.
-  void correct_delay(Duration tolerance);
+  /// Moves the due times to the target delay if they are outside the accepted range.
+  void correct_delay();
 
   Duration refresh_interval_;
   bool has_rate_changed_ = false;  ///< Since the phase was last locked.

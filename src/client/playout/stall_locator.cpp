@@ -7,19 +7,17 @@ namespace {
 constexpr double error_deviation_count = 3;
 /// A vehicle that brakes or turns adds the distance of this much travel.
 constexpr Duration error_travel_time = 500ms;
-/// Until the filter has settled, the player may be in a vehicle whose velocity is unknown.
-constexpr double unsettled_error_m = 30;
-/// While positions are missing, a player may go in any direction, at its last speed plus this.
-constexpr double walking_speed_m_per_s = 1.5;
 
 double get_dot_product(PlanePosition first, PlanePosition second) {
   return first.east_m * second.east_m + first.north_m * second.north_m;
 }
 
 double get_error_m(const PositionFilter& filter, TimePoint now) {
-  const double missing_s = to_seconds(now - filter.limit_to_evidence(now));
-  return error_deviation_count * filter.get_noise_m() + filter.get_speed() * to_seconds(error_travel_time) +
-         missing_s * (filter.get_speed() + walking_speed_m_per_s) + (filter.is_settled() ? 0 : unsettled_error_m);
+  // Before the filter has settled and while positions are missing, the player may be anywhere.
+  if (!filter.is_settled() || filter.limit_to_evidence(now) < now) {
+    return std::numeric_limits<double>::infinity();
+  }
+  return error_deviation_count * filter.get_noise_m() + filter.get_speed() * to_seconds(error_travel_time);
 }
 
 }  // namespace

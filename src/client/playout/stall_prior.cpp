@@ -1,16 +1,16 @@
 #include "client/playout/stall_prior.h"
 
+#include "client/playout/gap_history.h"
 #include "client/playout/stall_locator.h"
 
 namespace twinrender {
 namespace {
 
-constexpr std::size_t site_record_count_max = 16;
 constexpr Duration location_interval = 200ms;
 /// Covers location_interval and the time that the lead takes to rise.
 constexpr Duration forecast_horizon = 1s;
-/// A radio that has had no gap for this long is clean.
-constexpr Duration clean_interval = 10s;
+/// Replaces clean_interval for a session that has never had a gap.
+constexpr Duration initial_clean_interval = 5s;
 
 bool is_much_longer(Duration gap, Duration other_gap) {
   return 2 * gap > 3 * other_gap;
@@ -22,9 +22,6 @@ void StallPrior::set_site_stalls(const std::string& site_id, const SiteStalls& s
   std::erase_if(sites_, [&](const SiteRecord& record) { return record.site_id == site_id; });
   if (stalls == SiteStalls{}) {
     return;
-  }
-  if (sites_.size() == site_record_count_max) {
-    sites_.erase(sites_.begin());
   }
   sites_.push_back({site_id, stalls});
 }
@@ -43,6 +40,8 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
     }
   }
   typical_gap_ms_ = 0;
+  std::erase_if(sites_,
+                [&](const SiteRecord& record) { return record.site_id != site_id && record.site_id != other_site_id; });
   if (sites_.empty() && hotspots_.empty()) {
     return {};
   }
@@ -60,7 +59,7 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
   };
   for (const SiteStalls& stalls : {get_site_stalls(site_id), get_site_stalls(other_site_id)}) {
     gap = std::max(gap, stalls.site_gaps.get_gap(gap_max));
-    add_local_gaps(is_near_boundary_ ? stalls.boundary_gaps : GapProfile{});
+    add_local_gaps(is_near_boundary_ || is_near_handover_ ? stalls.boundary_gaps : GapProfile{});
   }
   std::ranges::for_each(nearby_hotspot_gaps_, add_local_gaps);
   return gap;
@@ -88,8 +87,8 @@ std::optional<StallReport> StallPrior::create_report(TimePoint now, std::uint8_t
   }
   const StallLocator locator(selector_, now, {});
   // A young session must not lengthen a known profile, but after a cluster's start there are no other sessions.
-  const bool is_too_young =
-      now - start_time_.value_or(now) < clean_interval && !get_site_stalls(serving_site_id_).boundary_gaps.is_empty();
+  const bool is_too_young = now - start_time_.value_or(now) < initial_clean_interval &&
+                            !get_site_stalls(serving_site_id_).boundary_gaps.is_empty();
   return StallReport{locator.get_position(), locator.is_near_boundary(), gap_ms, !is_repeated && !is_too_young};
 }
 

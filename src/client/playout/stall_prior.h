@@ -12,9 +12,11 @@ class StallPrior {
 
   void set_site_stalls(const std::string& site_id, const SiteStalls& stalls);
   void set_hotspots(std::vector<Hotspot> hotspots) { hotspots_ = std::move(hotspots); }
+  /// A handover shows a boundary more reliably than the positions do.
+  void set_near_handover(bool is_near) { is_near_handover_ = is_near; }
 
   /// Returns the longest gap of at most gap_max that is likely here or within the next second, on the streams of the
-  /// two sites. It is 0 on a clean link. Either id may be empty.
+  /// two sites. It is 0 on a clean link. Either id may be empty. It forgets the stalls of other sites.
   [[nodiscard]] Duration get_expected_gap(TimePoint now, Duration gap_max, std::string_view site_id,
                                           std::string_view other_site_id = {});
   /// Returns the median gap at the boundary or the hotspots that the last get_expected_gap() has found, or 0.
@@ -42,12 +44,13 @@ class StallPrior {
   void locate_nearby_stalls(TimePoint now);
 
   const SiteSelector& selector_;
-  /// Only sites with stalls, the latest last.
+  /// Only sites with stalls.
   std::vector<SiteRecord> sites_;
   std::vector<Hotspot> hotspots_;
 
   TimePoint location_time_ = distant_past;
   bool is_near_boundary_ = false;
+  bool is_near_handover_ = false;
   std::vector<GapProfile> nearby_hotspot_gaps_;
   int typical_gap_ms_ = 0;
 

@@ -5,8 +5,6 @@ namespace {
 
 /// A longer time without an update is a suspension of the application.
 constexpr Duration pause_min = get_tick_duration(4);
-/// An edge gets no optional work for this long after it was late.
-constexpr Duration edge_lateness_memory = 3s;
 
 }  // namespace
 
@@ -82,7 +80,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
   for (const Stream* stream : attempts_.get_live_streams()) {
     if (stream != nullptr) {
       conditions.round_trip = std::max(conditions.round_trip, stream->get_round_trip());
-      edge_lateness_time_ = stream->get_status().is_edge_late ? now : edge_lateness_time_;
+      conditions.is_edge_busy = conditions.is_edge_busy || stream->get_status().is_edge_late;
       conditions.are_paths_long = conditions.are_paths_long || stream->get_status().are_paths_long;
       frame_rate_max_ = std::min(frame_rate_max_, stream->get_status().frame_rate_max);
       const double distance_m = get_distance_m(context_.selector.get_filter().predict_position(now),
@@ -92,11 +90,11 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
     }
   }
   conditions.has_source_failed = attempts_.get_source() != nullptr && attempts_.get_live_streams()[0] == nullptr;
-  conditions.is_edge_busy = now - edge_lateness_time_ < edge_lateness_memory;
   conditions.budget = context_.rate.plan_budget(
       now, conditions.link, {stream_count, conditions.is_near_handover, frame_rate_max_, protection_.parity_count});
   conditions.state_transit_time = attempts_.get_state_transit_time();
   const Stream* source = attempts_.get_source();
+  context_.stalls.set_near_handover(conditions.is_near_handover);
   conditions.expected_gap =
       context_.stalls.get_expected_gap(now, base_slack + context_.settings.tuning.latency_budget,
                                        source != nullptr ? std::string_view(source->get_site().id) : std::string_view{},

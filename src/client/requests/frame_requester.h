@@ -35,7 +35,6 @@ class FrameRequester {
   TimePoint update_time_ = distant_past;
   int unsent_update_count_ = 0;
   TimePoint wake_time_ = never;  ///< The last result of send_requests().
-  TimePoint edge_lateness_time_ = distant_past;
   std::uint8_t frame_rate_max_ = ticks_per_second;
   LossProtection protection_;
   Tick requested_state_tick_ = 0;

@@ -12,7 +12,7 @@ TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Strea
 std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
                                          const RequestLog& requests) {
   if (std::exchange(stream_epoch_, source.get_stream_epoch()) != source.get_stream_epoch() ||
-      context.requested_tick - measured_tick_ > RequestLog::capacity) {
+      context.requested_tick - measured_tick_ > ticks_per_second) {
     skip_through(context.requested_tick);
   }
   has_counted_pause_ = has_counted_pause_ && source.get_status().is_edge_late;

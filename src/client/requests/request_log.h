@@ -18,17 +18,15 @@ struct SentRequest {
 /// Holds the requests of the last second, by tick.
 class RequestLog {
  public:
-  static constexpr TickCount capacity = 64;
-
-  void add_request(const SentRequest& entry) { entries_[entry.request.tick % capacity] = entry; }
+  void add_request(const SentRequest& entry) { entries_[entry.request.tick % entries_.size()] = entry; }
   /// Returns null if tick was not requested, or too long ago.
   [[nodiscard]] const SentRequest* find_request(Tick tick) const {
-    const SentRequest& entry = entries_[tick % capacity];
+    const SentRequest& entry = entries_[tick % entries_.size()];
     return entry.request.tick == tick ? &entry : nullptr;
   }
 
  private:
-  std::array<SentRequest, capacity> entries_{};
+  std::array<SentRequest, ticks_per_second> entries_{};
 };
 
 }  // namespace twinrender
