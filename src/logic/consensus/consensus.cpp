@@ -158,6 +158,7 @@ class Consensus::Implementation {
   }
 
   void handle_timeout(TimePoint now) {
+    applier.handle_timeout();
     if (is_in_raft()) {
       participant.value().handle_timeout(now);
     } else if (participant && now >= get_suspension_deadline()) {

@@ -22,6 +22,9 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
     state_machine_.restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value().state);
     applied_position_ = log.get_snapshot_position();
   }
+  if (postponed_index_ == last_index && applied_position_.index < last_index) {
+    return;
+  }
   for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit;) {
     applied_position_ = log.get_position(applied_position_.index + 1);
     if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
@@ -30,6 +33,7 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
     }
   }
   deadline_ = applied_position_.index < last_index ? now : never;
+  postponed_index_ = deadline_ != never ? last_index : 0;
 }
 
 bool EntryApplier::advance_snapshot(TimePoint now) {

@@ -12,7 +12,10 @@ class EntryApplier {
 
   /// Applies the entries up to last_index, after the store's snapshot if that is ahead of the state machine.
   /// It stops early after a bounded amount of data, so that the node can send and answer heartbeats in between.
+  /// After such a stop, it does nothing until handle_timeout() or a higher last_index. Otherwise every message would
+  /// lengthen the event loop's turn by that amount, and a restarted node with many peers would miss Raft's timeouts.
   void apply_entries(TimePoint now, LogIndex last_index);
+  void handle_timeout() { postponed_index_ = 0; }
   /// Starts a snapshot if one is due, or adds one part if an entry has been applied since the last. Returns true if
   /// that has passed the snapshot to the store.
   bool advance_snapshot(TimePoint now);
@@ -39,6 +42,7 @@ class EntryApplier {
   LogPosition applied_position_;
   std::optional<PartialSnapshot> partial_snapshot_;
   TimePoint deadline_ = never;
+  LogIndex postponed_index_ = 0;  ///< The last_index of an early stop, or 0.
   bool is_halted_ = false;
 };
 
