@@ -76,20 +76,24 @@ void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
   if (events.is_world_replaced) {
     suspend_subscriptions();
   }
-  builder_.add_tick(events);
+  builder_.add_tick(events, [&] { send_complete_updates(now); });
+  send_complete_updates(now);
+  for (auto& [connection_id, connection] : connections_) {
+    try_start_stream(now, connection_id, connection);
+  }
+}
+
+void FeedServer::send_complete_updates(TimePoint now) {
   // The smallest updates leave first, so that no edge waits for one that sees more.
   std::vector<std::pair<ConnectionId, Bytes>> updates;
   for (const auto& [connection_id, connection] : connections_) {
-    if (connection.is_streaming) {
+    if (connection.is_streaming && builder_.has_complete_update(connection.boot_id)) {
       updates.emplace_back(connection_id, take_update(now, connection));
     }
   }
   std::ranges::stable_sort(updates, {}, [](const auto& update) { return update.second.size(); });
   for (auto& [connection_id, message] : updates) {
     send_update(connection_id, std::move(message));
-  }
-  for (auto& [connection_id, connection] : connections_) {
-    try_start_stream(now, connection_id, connection);
   }
 }
 

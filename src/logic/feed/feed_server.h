@@ -61,6 +61,7 @@ class FeedServer {
   };
 
   void change_subscription(Connection& connection, SubscriptionId subscription_id);
+  void send_complete_updates(TimePoint now);
   void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
   void stop_stream(Connection& connection);
   [[nodiscard]] Bytes take_update(TimePoint now, const Connection& connection);

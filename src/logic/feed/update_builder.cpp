@@ -1,5 +1,6 @@
 #include "logic/feed/update_builder.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/numeric/int128.h>
 
 #include <ranges>
@@ -56,7 +57,7 @@ void UpdateBuilder::set_members(std::vector<FeedNode> members) {
   }
 }
 
-void UpdateBuilder::add_tick(const TickEvents& events) {
+void UpdateBuilder::add_tick(const TickEvents& events, absl::FunctionRef<void()> take_early_updates) {
   if (edges_.empty()) {
     return;
   }
@@ -103,8 +104,21 @@ void UpdateBuilder::add_tick(const TickEvents& events) {
     edge.vacated_cells.clear();
   }
   write_whole_cells();
+  absl::flat_hash_set<const Bytes*> crowd_viewers;
+  for (const auto& [key, tile_counts] : crowded_cells_) {
+    for (const CellView& view : cells_.at(key).get_views()) {
+      crowd_viewers.insert(view.cell_changes);
+    }
+  }
   for (auto& [boot_id, edge] : edges_) {
-    mark_visible_tiles(edge);
+    edge.has_complete_update = !crowd_viewers.contains(&edge.cell_changes);
+  }
+  take_early_updates();
+  for (auto& [boot_id, edge] : edges_) {
+    if (crowd_viewers.contains(&edge.cell_changes)) {
+      mark_visible_tiles(edge);
+      edge.has_complete_update = true;
+    }
   }
   write_crowded_cells();
 }
@@ -258,6 +272,7 @@ void UpdateBuilder::release_neighborhood(Edge& edge, CellKey center) {
 
 Bytes UpdateBuilder::take_update(BootId boot_id, SubscriptionId subscription_id, const TickClockReading& clock) {
   Edge& edge = edges_.at(boot_id);
+  edge.has_complete_update = false;
   FeedUpdate update = std::exchange(edge.update, {});
   update.subscription_id = subscription_id;
   update.clock = clock;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "logic/feed/crowd_interest.h"
@@ -18,8 +20,10 @@ class UpdateBuilder {
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
   void set_corrected_tick(Tick tick) { corrected_tick_ = tick; }
-  /// Adds the last entry's changes to the next update of every subscribed edge.
-  void add_tick(const TickEvents& events);
+  /// Adds the last entry's changes to the next update of every subscribed edge. It calls take_early_updates when
+  /// the updates of the edges that see no crowd are complete. That function may remove edges.
+  void add_tick(const TickEvents& events, absl::FunctionRef<void()> take_early_updates = [] {});
+  [[nodiscard]] bool has_complete_update(BootId boot_id) const { return edges_.at(boot_id).has_complete_update; }
   /// Returns the edge's encoded FeedResponse. Call it once after add_edge() and after each add_tick().
   [[nodiscard]] Bytes take_update(BootId boot_id, SubscriptionId subscription_id, const TickClockReading& clock);
 
@@ -43,6 +47,7 @@ class UpdateBuilder {
     Bytes inputs;
     FeedUpdate update;
     std::uint64_t update_count = 0;
+    bool has_complete_update = false;  ///< From add_tick() until take_update().
   };
 
   [[nodiscard]] Edge* find_edge(BootId boot_id);
