@@ -73,6 +73,22 @@ TEST(EntityStore, timers_run_once_in_a_later_tick) {
   EXPECT_EQ(store.take_due_timer(), std::nullopt);
 }
 
+TEST(EntityStore, timers_that_are_set_repeatedly_run_once_in_id_order) {
+  EntityStore store(15'000);
+  for (Tick tick = 1; tick <= 100; ++tick) {
+    store.begin_tick(tick);
+    ASSERT_EQ(store.take_due_timer(), std::nullopt);
+    for (const api::Tick due_tick : {tick.get_value() + 1, api::Tick{200}}) {
+      store.set_timer(game_entity_bit | 2U, due_tick);
+      store.set_timer(game_entity_bit | 1U, due_tick);
+    }
+  }
+  store.begin_tick(200);
+  EXPECT_EQ(store.take_due_timer(), game_entity_bit | 1U);
+  EXPECT_EQ(store.take_due_timer(), game_entity_bit | 2U);
+  EXPECT_EQ(store.take_due_timer(), std::nullopt);
+}
+
 TEST(EntityStore, game_neither_creates_nor_removes_avatars) {
   EntityStore store(15'000);
   store.put_entity({.id = 1});

@@ -7,6 +7,9 @@
 namespace twinrender {
 namespace {
 
+/// The timer queue is rebuilt when cancellations have made it this many times as large as necessary.
+constexpr std::size_t queued_timer_factor_max = 32;
+
 bool is_avatar(EntityId id) {
   return (id & game_entity_bit) == 0;
 }
@@ -176,36 +179,67 @@ void EntityStore::store_timer(Timer timer) {
   cancel_timer(timer.id);
   hash_ += hash_timer(timer.id, timer.tick);
   timers_.insert(timer);
-  timer_queue_.emplace(timer.tick, timer.id);
+  queue_timer(timer);
+}
+
+void EntityStore::queue_timer(Timer timer) {
+  timer_queue_[timer.tick].push_back(timer.id);
+  ++queued_timer_count_;
+}
+
+bool EntityStore::is_timer_set(Timer timer) const {
+  const Timer* stored = timers_.find(timer.id);
+  return stored != nullptr && stored->tick == timer.tick;
 }
 
 void EntityStore::cancel_timer(EntityId id) {
   if (const Timer* timer = timers_.find(id)) {
     hash_ -= hash_timer(id, timer->tick);
-    timer_queue_.erase({timer->tick, id});
     timers_.erase(id);
   }
 }
 
 std::optional<EntityId> EntityStore::take_due_timer() {
-  if (timer_queue_.empty() || timer_queue_.begin()->first > tick_) {
-    return std::nullopt;
+  if (due_timers_.empty()) {
+    collect_due_timers();
   }
-  const EntityId id = timer_queue_.begin()->second;
-  cancel_timer(id);
-  return id;
+  while (!due_timers_.empty()) {
+    const Timer timer = due_timers_.back();
+    due_timers_.pop_back();
+    if (is_timer_set(timer)) {
+      cancel_timer(timer.id);
+      return timer.id;
+    }
+  }
+  return std::nullopt;
 }
 
 void EntityStore::begin_tick(Tick tick) {
   tick_ = tick;
   changes_.clear();
   relocated_avatars_.clear();
-  std::vector<EntityId> due_ids;
-  for (auto timer = timer_queue_.begin(); timer != timer_queue_.end() && timer->first <= tick; ++timer) {
-    due_ids.push_back(timer->second);
+}
+
+void EntityStore::collect_due_timers() {
+  if (queued_timer_count_ > queued_timer_factor_max * timers_.get_records().size()) {
+    timer_queue_.clear();
+    queued_timer_count_ = 0;
+    for (const Timer& timer : timers_.get_records()) {
+      queue_timer(timer);
+    }
   }
-  timers_.prefetch_records(due_ids);
-  prefetch_entities(due_ids);
+  for (; !timer_queue_.empty() && timer_queue_.begin()->first <= tick_; timer_queue_.erase(timer_queue_.begin())) {
+    const auto& [due_tick, ids] = *timer_queue_.begin();
+    queued_timer_count_ -= ids.size();
+    timers_.prefetch_records(ids);
+    for (const EntityId id : ids) {
+      if (is_timer_set({id, due_tick})) {
+        due_timers_.push_back({id, due_tick});
+      }
+    }
+  }
+  std::ranges::sort(due_timers_, std::greater{}, [](const Timer& timer) { return std::pair(timer.tick, timer.id); });
+  prefetch_entities(std::views::transform(due_timers_, &Timer::id));
 }
 
 void EntityStore::save(WireWriter& writer) const {

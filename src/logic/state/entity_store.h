@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
@@ -78,6 +78,9 @@ class EntityStore final : public World {
   /// Returns null if the cell is empty.
   [[nodiscard]] const Cell* load_query_cell(CellKey key) const;
   void store_timer(Timer timer);
+  void queue_timer(Timer timer);
+  [[nodiscard]] bool is_timer_set(Timer timer) const;
+  void collect_due_timers();
   void cancel_timer(EntityId id);
   [[nodiscard]] std::vector<const Entity*> collect_candidates(WorldPosition center, std::int32_t range_cm,
                                                               std::size_t count_max) const;
@@ -91,7 +94,11 @@ class EntityStore final : public World {
   /// Copies of the cells that find_nearest() has read, which every change updates. The other cells cost nothing.
   mutable absl::node_hash_map<CellKey, Cell> query_cells_;
   SnapshotTable<Timer> timers_;
-  absl::btree_set<std::pair<Tick, EntityId>> timer_queue_;
+  /// The ids whose timer has been set to each tick. Cancelling leaves them, so only timers_ tells which are valid.
+  absl::btree_map<Tick, std::vector<EntityId>> timer_queue_;
+  std::size_t queued_timer_count_ = 0;
+  /// What collect_due_timers() has taken from timer_queue_, in descending order of tick and id.
+  std::vector<Timer> due_timers_;
   std::vector<EntityChange> changes_;
   std::vector<SessionId> relocated_avatars_;
 };
