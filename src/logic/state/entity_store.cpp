@@ -37,11 +37,6 @@ std::vector<EntityId> EntityStore::list_entity_ids() const {
   return ids;
 }
 
-std::span<const EntityId> EntityStore::get_cell_entity_ids(CellKey key) const {
-  const auto cell = cell_ids_.find(key);
-  return cell != cell_ids_.end() ? std::span(cell->second) : std::span<const EntityId>{};
-}
-
 const Cell* EntityStore::load_query_cell(CellKey key) const {
   if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
     return &cell->second;
@@ -129,14 +124,14 @@ void EntityStore::store_entity(Entity entity) {
     *stored = entity;
     if (previous_key != key) {
       remove_from_cell(previous_key, entity.id);
-      add_to_cell(key, entity.id);
+      cell_index_.add_entity(key, entity.id);
       if (is_avatar(entity.id)) {
         relocated_avatars_.emplace_back(entity.id);
       }
     }
   } else {
     entities_.insert(entity);
-    add_to_cell(key, entity.id);
+    cell_index_.add_entity(key, entity.id);
   }
   if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
     cell->second.put_entity(grid_, entity);
@@ -153,19 +148,13 @@ void EntityStore::erase_entity(EntityId id) {
   }
 }
 
-void EntityStore::add_to_cell(CellKey key, EntityId id) {
-  std::vector<EntityId>& ids = cell_ids_[key];
-  ids.insert(ids.begin() + search_id(ids, id).index, id);
-}
-
 void EntityStore::remove_from_cell(CellKey key, EntityId id) {
-  std::vector<EntityId>& ids = cell_ids_.at(key);
-  ids.erase(ids.begin() + search_id(ids, id).index);
-  if (ids.empty()) {
-    cell_ids_.erase(key);
-    query_cells_.erase(key);
-  } else if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
+  cell_index_.remove_entity(key, id);
+  if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
     cell->second.remove_entity(id);
+    if (cell->second.get_entities().empty()) {
+      query_cells_.erase(cell);
+    }
   }
   changes_.push_back({key, id});
 }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "logic/state/cell_index.h"
 #include "logic/state/snapshot_table.h"
 #include "protocol/wire.h"
 #include "world/cell.h"
@@ -49,7 +49,9 @@ class EntityStore final : public World {
   /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
   /// Returns them in ascending order.
-  [[nodiscard]] std::span<const EntityId> get_cell_entity_ids(CellKey key) const;
+  [[nodiscard]] std::span<const EntityId> get_cell_entity_ids(CellKey key) const {
+    return cell_index_.get_entity_ids(key);
+  }
   /// Requires that the entity exists.
   [[nodiscard]] CellKey get_cell_key(EntityId id) const { return grid_.get_cell_key(find_entity(id)->position); }
   /// Returns the current tick's changes, with repeats.
@@ -73,7 +75,6 @@ class EntityStore final : public World {
     Tick tick = 0;
   };
 
-  void add_to_cell(CellKey key, EntityId id);
   void remove_from_cell(CellKey key, EntityId id);
   /// Returns null if the cell is empty.
   [[nodiscard]] const Cell* load_query_cell(CellKey key) const;
@@ -89,8 +90,7 @@ class EntityStore final : public World {
   Tick tick_ = 0;
   std::uint64_t hash_ = 0;
   SnapshotTable<Entity> entities_;
-  /// The ids in each cell that is not empty, in ascending order.
-  absl::flat_hash_map<CellKey, std::vector<EntityId>> cell_ids_;
+  mutable CellIndex cell_index_;
   /// Copies of the cells that find_nearest() has read, which every change updates. The other cells cost nothing.
   mutable absl::node_hash_map<CellKey, Cell> query_cells_;
   SnapshotTable<Timer> timers_;

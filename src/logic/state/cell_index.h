@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "world/grid.h"
+
+namespace twinrender {
+
+/// The ids of the entities in each cell. Changes wait for the next read or for a full batch, whose cache misses
+/// overlap.
+class CellIndex {
+ public:
+  /// id must not be in the cell.
+  void add_entity(CellKey key, EntityId id) { queue_change({key, id, true}); }
+  /// id must be in the cell.
+  void remove_entity(CellKey key, EntityId id) { queue_change({key, id, false}); }
+  /// Returns them in ascending order. The result is valid until the next change.
+  [[nodiscard]] std::span<const EntityId> get_entity_ids(CellKey key);
+
+ private:
+  struct Change {
+    CellKey key = 0;
+    EntityId id = 0;
+    bool is_addition = false;
+  };
+
+  void queue_change(const Change& change);
+  void apply_changes();
+
+  /// Only the cells that are not empty.
+  absl::flat_hash_map<CellKey, std::vector<EntityId>> cells_;
+  std::vector<Change> changes_;
+};
+
+}  // namespace twinrender
