@@ -33,6 +33,19 @@ TEST(FormatMigration, released_snapshot_and_entry_give_the_released_state) {
   EXPECT_THAT(state.get_sites(), ElementsAre(SiteDescriptor{"a", {5, 6}}, SiteDescriptor{"b", {3, 4}}));
 }
 
+TEST(FormatMigration, snapshot_with_a_repeated_session_or_without_its_avatar_is_refused) {
+  const MarkerGame game;
+  Bytes snapshot = parse_hex(version_2_snapshot);
+  // The start of the record of session 2.
+  const auto session = std::ranges::search(snapshot, parse_hex("02000000000000000100000000000000010000000101"));
+  ASSERT_FALSE(session.empty());
+  for (const std::uint8_t session_id : {1, 7}) {
+    session.front() = session_id;
+    EXPECT_THAT([&] { Replica(game).restore_snapshot(snapshot); },
+                testing::ThrowsMessage<InvariantError>(testing::HasSubstr("is repeated or has no avatar")));
+  }
+}
+
 bool has_hotspot_center(ByteView encoding) {
   return !std::ranges::search(encoding, encode_message(hotspot_center)).empty();
 }

@@ -72,6 +72,11 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   entities_ = EntityStore(profile_.view_range_cm);
   const bool is_valid = sessions_.load(reader, version) && entities_.load(reader);
   check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
+  for (const Session& session : sessions_.get_records()) {
+    check_invariant(std::as_const(sessions_).find(session.id) == &session &&
+                        (session.id.get_value() & game_entity_bit) == 0 && entities_.find_entity(session.id) != nullptr,
+                    "the snapshot's session_id={} is repeated or has no avatar", session.id);
+  }
 }
 
 Backup LogicState::create_backup_header() const {

@@ -9,6 +9,7 @@ namespace {
 constexpr unsigned slice_type = 1;
 constexpr unsigned idr_slice_type = 5;
 constexpr unsigned sequence_parameters_type = 7;
+constexpr unsigned frame_number_bit_count_max = 16;
 
 /// Skips emulation prevention bytes.
 class BitReader {
@@ -88,7 +89,11 @@ std::optional<SliceHeader> SliceHeaderReader::read_nal_unit(ByteView nal_unit) {
   if (type == sequence_parameters_type) {
     reader.read_bits(24);      // profile_idc, constraint flags and level_idc
     reader.read_exp_golomb();  // seq_parameter_set_id
-    frame_number_bit_count_ = reader.read_exp_golomb() + 4;
+    const unsigned bit_count = reader.read_exp_golomb() + 4;
+    if (bit_count > frame_number_bit_count_max) {
+      throw std::runtime_error("OpenH264 wrote a log2_max_frame_num above 16");
+    }
+    frame_number_bit_count_ = bit_count;
     picture_order_bit_count_ = reader.read_exp_golomb() == 0 ? reader.read_exp_golomb() + 4 : 0;
   }
   if (type != slice_type && type != idr_slice_type) {

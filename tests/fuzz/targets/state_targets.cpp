@@ -66,6 +66,7 @@ bool run_backup_input(ByteView input) {
                                    .restore_id = 1, .step = RestoreStep::replace, .data = encode_backup(backup)}})
                                .is_world_replaced;
   script.apply_commands({make_tap(1, 2), make_join(3, 5), make_tap(3, 1)});
+  script.apply_commands({CloseCommand{1, 1}, CloseCommand{3, 1}});
   script.apply_empty_entries(2);
   check_round_trip(script.state);
   return is_restored;

@@ -1,6 +1,5 @@
 #include "client/gate/frame_comparison.h"
 #include "fuzz/fuzz_target.h"
-#include "protocol/errors.h"
 #include "video/frame_signature.h"
 #include "video/h264/slice_header.h"
 #include "video/video_clip.h"
@@ -132,8 +131,8 @@ bool read_slice_headers(ByteView input) {
   bool has_slice = false;
   while (!input.empty()) {
     const std::size_t size = std::ranges::search(input.subspan(1), start_code).begin() - input.begin();
-    // The reader trusts its own encoder.
-    try_parse<InvariantError>([&] { has_slice |= reader.read_nal_unit(input.first(size)).has_value(); });
+    // The error ends only the instance.
+    try_parse<std::runtime_error>([&] { has_slice |= reader.read_nal_unit(input.first(size)).has_value(); });
     input = input.subspan(size);
   }
   return has_slice;
