@@ -53,6 +53,9 @@ its promotion. In 2 of 40,008 runs, a wall clock stepped in that second beside a
 pause ended, after 2.85 and 3.5 s. A change of membership now starts the exchange at once. If that exchange is lost, the
 window of 1 s remains.
 
+A leader that noticed the step while it sealed a tick discarded that entry, and its commands waited for their repetition. Two steps
+delayed the switch by 67 to 200 ms in 5 of 12 simulated handovers. It now seals after the refutation, and none was delayed.
+
 A suspended machine whose monotonic clock stops looks the same as a reverted one, and takes the full gate.
 
 Wrong guess: that a reverted leader is harmless until it hears a voter. A review reproduced that it appends other entries at

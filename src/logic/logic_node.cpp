@@ -306,7 +306,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   [[nodiscard]] TimePoint get_seal_deadline() const {
-    return sequencer_ ? clock_.get_clock().get_seal_time(last_sealed_tick_ + 1) : never;
+    // While its clock is suspect, consensus_ would refuse the entry, and the commands would wait for their repetition.
+    return sequencer_ && !consensus_.get_status().is_clock_suspect
+               ? clock_.get_clock().get_seal_time(last_sealed_tick_ + 1)
+               : never;
   }
 
   /// Returns the leader, if it is another node and there are commands for it.
@@ -384,7 +387,8 @@ void LogicNode::handle_disk_completion(TimePoint now, const DiskCompletion& comp
 
 void LogicNode::handle_timeout(TimePoint now) {
   implementation_->process_event(now, [&] {
-    if (now >= implementation_->consensus_.get_deadline()) {
+    // Before a seal, consensus_ must have the chance to suspect its clock.
+    if (now >= std::min(implementation_->consensus_.get_deadline(), implementation_->get_seal_deadline())) {
       implementation_->consensus_.handle_timeout(now);
     }
   });
