@@ -17,10 +17,6 @@ constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
 }  // namespace
 
-bool PendingFrame::is_too_late(TimePoint now) const {
-  return deadline < now - lateness_max;
-}
-
 bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval) const {
   if (now + poll_interval / 2 >= deadline) {
     return true;
@@ -105,11 +101,18 @@ bool FrameSchedule::is_far_from_refresh(TimePoint now) const {
   return seal_deadline > now + tick_period && get_deadline(next_tick_) > now - request_prediction_time_max;
 }
 
+Duration FrameSchedule::get_lateness_max() const {
+  return std::max(downlink_margin_.has_value() ? downlink_margin_.get_value() : Duration{}, lateness_max);
+}
+
+bool FrameSchedule::is_too_late(TimePoint now) const {
+  return get_pending_frame().deadline < now - get_lateness_max();
+}
+
 void FrameSchedule::skip_late_ticks(TimePoint now, Duration poll_interval) {
   // The newest requested tick is rendered even if late: after a rise in path delay, every frame is late.
-  const Duration margin = downlink_margin_.has_value() ? downlink_margin_.get_value() : Duration{};
   const TimePoint deadline_min =
-      now - std::max(margin, now - advance_time_ <= poll_interval ? advanced_lateness_max : lateness_max);
+      now - std::max(get_lateness_max(), now - advance_time_ <= poll_interval ? advanced_lateness_max : Duration{});
   while (next_tick_ != newest_request_tick_ && get_pending_frame().deadline < deadline_min &&
          !is_far_from_refresh(now)) {
     ++next_tick_;

@@ -15,8 +15,6 @@ struct PendingFrame {
   bool is_rate_limited = false;
   bool has_rendered = false;  ///< The instance has had a frame.
 
-  /// True if a frame that leaves now misses its refresh.
-  [[nodiscard]] bool is_too_late(TimePoint now) const;
   [[nodiscard]] bool is_due(TimePoint now, Tick state_tick, Duration poll_interval) const;
 };
 
@@ -38,8 +36,12 @@ class FrameSchedule {
   /// Records that the pending tick has been rendered from state_tick.
   void record_frame(Tick state_tick);
   void finish_tick() { ++next_tick_; }
+  /// True if the pending frame would miss its refresh.
+  [[nodiscard]] bool is_too_late(TimePoint now) const;
 
  private:
+  /// Returns how long after its deadline a frame may leave.
+  [[nodiscard]] Duration get_lateness_max() const;
   void store_request(const FrameRequest& request);
   /// Returns the request for the pending tick. If that is lost, it returns the next later one, or else the latest.
   [[nodiscard]] const FrameRequest& get_request() const;

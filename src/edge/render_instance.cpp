@@ -240,7 +240,7 @@ void RenderInstance::run_tick(TimePoint now, Duration wait_time) {
   if (wait_time > wait_time_max) {
     context_.lateness_end_time = now + lateness_memory;
     context_.counters.missed_ticks.add(std::max(pending.tick, first_tick) - first_tick +
-                                       (pending.is_too_late(now) ? 1 : 0));
+                                       (schedule_.is_too_late(now) ? 1 : 0));
   }
   if (!pending.is_due(now, context_.view->get_state_tick(), context_.poll_interval)) {
     return;

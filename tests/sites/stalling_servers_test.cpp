@@ -85,7 +85,7 @@ Evaluation saturate_host(Duration burst_time) {
   SeededRandom random(1);
   cluster.advance_time(3s);
   while (cluster.get_time() < 3s + burst_time) {
-    const Duration stall_time = from_seconds(random.draw_uniform(0.02, 0.11));
+    const Duration stall_time = from_seconds(random.draw_uniform(0.05, 0.2));
     cluster.get_site("s1-1").stall(stall_time);
     cluster.advance_time(stall_time + 20ms);
   }

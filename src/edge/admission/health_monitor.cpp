@@ -22,7 +22,7 @@ constexpr double lasting_evacuation_share_per_s = 0.05;
 /// The minimum exceeds the 10 s within which a handover back counts as a return.
 constexpr Duration hold_time_min = 12s;
 constexpr Duration hold_time_max = 16 * hold_time_min;
-constexpr double lasting_loss_share_max = 0.03;
+constexpr double lasting_loss_share_max = 0.015;
 
 /// Returns the share of the ticks or of the bytes that the server has lost.
 double compute_loss_share(const LoadSample& sample) {
