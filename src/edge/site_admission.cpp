@@ -157,16 +157,18 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
 
 void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
   // In an outage of the logic tier, frames wait for their state until their deadline, and every client probes. That
-  // makes all servers late at once, and says nothing about this one.
-  if (!site_.lag_monitor.is_current(now)) {
+  // makes all servers late at once, and says nothing about this one. The server's own stall is no such outage.
+  if (!site_.lag_monitor.is_current(now - sample.stall_time)) {
     feed_lag_time_ = now;
   }
-  if (now - feed_lag_time_ < feed_settling_time) {
+  const bool is_feed_settling = now - feed_lag_time_ < feed_settling_time;
+  if (is_feed_settling) {
     sample.work.missed_tick_count = sample.host.receive_drop_count = 0;
-    sample.stall_time = {};
   }
-  health_.record_sample(sample, estimator_.is_pacing_ineffective());
+  // A saturated host delays its feed too, so its stalls still count among siblings.
   lateness_.record_sample(sample, site_.table.get_size());
+  sample.stall_time = is_feed_settling ? Duration{} : sample.stall_time;
+  health_.record_sample(sample, estimator_.is_pacing_ineffective());
   if (site_.lag_monitor.can_render(now)) {
     estimator_.record_sample(sample, health_.has_heavy_loss());
   }
