@@ -62,6 +62,14 @@ Periodic snapshots were the wrong guess: with 40,000 sessions, only the last par
 The smaller feed exposed two costs that grow with the lag. On a link with half the needed rate, the largest lag was 3,350
 ms. It fell to 2,367 ms without failover pings behind queued updates, and to 1,383 ms with compact unconfirmed ticks.
 
+Later cities logged each change's cause. In six runs without faults:
+
+| Changes | Cause | Action |
+| --- | --- | --- |
+| 124 to 215 in each run | All nodes started together, and an edge reached its preferred node up to 2 s after a standby. It returned 6 to 12 s later. | An edge's first subscription waits twice as long as the first answer took, up to 3 s. Beside a running tier, that is still 150 ms. |
+| 98 in one run, and about 270 in another | One learner stalled, in the second run six times at 20% stolen CPU time. Leaving it was right, and returning each time was not. | The return delay grows fourfold with each repeat. |
+| 1,151 in one run with the event | The learners' only thread was about 70% busy on average, and each change added a snapshot to another learner. | [A socket thread, and a cheaper tick](logic-tier-scale.md) |
+
 ## The resulting rules
 
 The world is a grid of cells of half the view range. An edge holds the 5x5 cells around each of its avatars. A cell with
@@ -76,7 +84,7 @@ answer within 250 ms, and only nodes of that cluster or of one restored from its
 | --- | --- | --- |
 | The subscription ends | Subscribe on a node that answers pings. After a start, wait 150 ms for the preferred one. | `disconnected`, `malformed_update` |
 | A tick is 40 ms late, or a pong 60 ms | Ping every 15 ms instead of 250 ms. Also take ticks from a node that does better in two pongs, and change to it if the condition lasts 250 ms or recurs within 1 s. | `late`, `unresponsive` |
-| The preferred node has been healthy for 5 to 10 s | Return to it without a gap. | `preferred_recovered` |
+| The preferred node has been healthy for 5 to 10 s, or up to 160 s after repeated stalls | Return to it without a gap. | `preferred_recovered` |
 | Fewer than two configured nodes advance | Connect to up to two other members, and try the next one after 1 s. | |
 
 While the feed stays unhealthy, subscriptions are eight times the last snapshot's duration apart, from 0.1 to 8 s.

@@ -154,9 +154,9 @@ The tier is congested if any of these holds.
 - At four consecutive seals, more than a quarter (rounded up) of the learners that reply trail by five entries or more.
 - The leader has skipped about three of the last 20 ticks.
 
-The slowest learners and a minority of the voters do not slow the leader, so they can fall behind, and their edges then
-change to another node. A cluster whose commits always take over 50 ms stays at 64 KiB, which is 180,000 inputs per second
-of the bundled game. Below 31 Mbit/s per follower, even that size queues up.
+The slowest learners limit only [a backlog's drain](tier-restart.md#pacing-a-backlog), and a minority of the voters nothing. They
+can fall behind, and their edges then change to another node. A cluster whose commits always take over 50 ms stays at 64 KiB, which is 180,000 inputs per second
+of the bundled game. Below 16 Mbit/s per follower, even that size queues up.
 
 ## Queue limits
 
@@ -170,7 +170,7 @@ of the bundled game. Below 31 Mbit/s per follower, even that size queues up.
 | Inputs that a node forwards per tick | 3 times the entry size limit | The input is dropped. |
 | Entry, and a node's forwarding queue | 2.25 MiB | The command is dropped. |
 | An edge's commands per batch | 1 MiB | The command is dropped. |
-| A node's traffic to peers that catch up, while the log commits | The log's rate for each, and 47 Mbit/s for all | Their messages wait. |
+| A node's traffic to peers that catch up, while the log commits | The log's rate for each, and 12 to 47 Mbit/s for all | Their messages wait. |
 | Uncommitted entries | 60 | The leader seals nothing. |
 | Session without activity | 7,200 entries (120 s), checked every 64 | The session closes. |
 | Tombstone | 3,600 entries (60 s) | It is discarded. |

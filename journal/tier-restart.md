@@ -22,7 +22,7 @@ of the city's log take 5 to 6 s to catch up on paper, instead of about 1 s.
 Retrying a learner's first route after 250 ms also ends the imbalance. A learner that no follower reaches then lagged by
 26 entries once more, so we dropped it.
 
-## What remains
+## What remained
 
 Inputs of the outage take about 4 s to drain, at an entry size limit of about 120 KB against a load of 55 KB. The learners
 are then nearly saturated, and four followers cost the leader 230 Mbit/s. Both need cheaper inputs.
@@ -34,7 +34,7 @@ entries from 56.5 to 53.0 KB, for 0.3 to 0.8 ms of the leader's time: 8 of an in
 would gain more on consecutive ids, which no game must use, so we removed it.
 
 On paper, a 4-byte reference to the session and a packed header give 14 bytes, or 185 Mbit/s. The leader would have to
-prove each reference unique against the joins in flight. We did not build it.
+prove each reference unique against the joins in flight. It was [built later](indexed-inputs.md).
 
 Two runs with compression and the pacer, in which two saturated followers fed 348 edges each, had 7 and 13 elections, and
 their driver fell behind as well. Four later runs with one of the two changes had none, like five with neither. The machine was
@@ -44,5 +44,60 @@ shared, and we did not find the cause.
 
 In the city, all nodes were ready 2.7 s after their start. The inputs of the outage then filled every entry, and the size limit
 ignores the slowest quarter of the learners. 257 edges changed their feed node for lateness, and 3,210 players switched without
-the gate. We inferred that those learners fell behind. Every learner now counts for 10 s after a cold restart, and the next run
-had no such switch. The backlog still takes several seconds, and a player who leaves in that time has unacknowledged inputs.
+the gate. We inferred that those learners fell behind. Every learner then counted for 10 s after a cold restart, and the next run
+had no such switch. The backlog still took 5.5 s, and four players who left in that time had unacknowledged inputs.
+
+## Pacing a backlog
+
+That rule was a special case, and let one slow learner lower the limit to its minimum, which is barely above the city's load.
+
+The roofline is the leader's link. An outage of 4.5 s at 130,000 inputs per second leaves 600,000. With four followers, 21 bytes
+per input and 200 Mbit/s, the tier takes 297,000 per second, so the drain needs at least 3.6 s. With
+[10.5 bytes](indexed-inputs.md) and 165 Mbit/s it takes 490,000, and needs 1.7 s. Applying and feeding take about 1 µs per input,
+which would permit twice that.
+
+Entries now carry their mean size over 30 s. Up to twice that mean, only a congestion of the majority lowers the limit, as
+before. The surplus above it:
+
+- grows while the slowest learner trails by fewer than two entries, and shrinks from three. A learner beyond 30 entries feeds
+  nobody and does not count.
+- ends at 165 Mbit/s from the leader. A follower that catches up shares that budget, and keeps at least 12 Mbit/s. Both together
+  had reached 297 Mbit/s.
+
+Two windups prolonged the drain. During the 0.5 s in which a restarted leader holds inputs, the size limit rose without evidence,
+and the admitted share fell to its minimum, from which it needs 40 ticks to return. The limit now rests during the hold, and the
+share aims at no less than a quarter of an entry.
+
+Rejected on paper:
+
+- **Counting every learner that has edges.** Each stall of 250 ms would cut the limit to a third, and one learner had six in a run.
+- **A fixed share of the majority's limit for the slowest learner.** That limit then meets no congestion and rises, until the share
+  overwhelms the learner too.
+
+In a fluid model, the drain ends within 15% of the bound that the link or the slowest learner sets, and that learner trails by
+at most four entries. On real processes, with three voters, one learner and 40,000 synthetic players on four cores, all killed for 1 s:
+
+| Build | First tick after the start | Backlog drained after | Peak inputs per second |
+| --- | --- | --- | --- |
+| 8e66361, one run | 2.1 s | 7.0 s | 442,000 |
+| With this, the next section and the changes of [the logic tier at 100,000 players](logic-tier-scale.md) up to the socket thread, three runs | 1.2 to 1.4 s | 2.4 to 2.6 s | 590,000 to 620,000 |
+
+The changes were not measured alone on real processes. Two of those three runs had a snapshot every 450 entries, without a clear gain.
+
+## Replay starved the election
+
+In the city's logs, voters needed 0.4 to 1.5 s for their handshakes, and the first leader lost its quorum, which cost 0.8 s.
+Every message made a node replay another 256 KiB, or about 10 ms, so with 16 peers one turn of the event loop exceeded the quorum
+timeout of 100 ms. Replay now continues once per turn, and when the commit index rises, which keeps a learner's
+acknowledgements tied to what it has applied.
+
+At 100,000 players, replaying up to 1,100 entries takes about 4 s on paper, so a restart there may exceed the 5 s limit. It was not run.
+
+## The restart that never recovered
+
+In [one starved run](fault-check.md#the-check-with-several-servers-per-site), six joins were refused to the end. Its report shows
+that the logic tier did resume: no other player broke the limit, and the 15,147 refused handovers had the reason `no_capacity`. That
+host served 90 sessions per edge core, a fifth of the usual, from before the first fault to the end.
+
+We repeated the scenario on four cores beside 40 busy loops, which ended after about 20 s. The tier resumed after each fault, also while
+starved, and all frames were back about 2 s after the loops ended. We found no fault to fix.

@@ -41,6 +41,19 @@ TEST(Replication, paused_follower_gets_each_entry_once) {
   EXPECT_LE(cluster.get_node(leader_id).sent_byte_count - byte_count, 2 * (ticks_per_second + 2) * entry_size);
 }
 
+TEST(Replication, replay_continues_at_timeouts_and_not_at_messages) {
+  TestCluster cluster({.snapshot_interval_entry_count = 10'000, .entry_size = 100'000});
+  cluster.run_for(1s);
+  cluster.start_node(1);
+  TestCluster::Node& node = cluster.get_node(1);
+  const std::uint64_t applied_count = node.applied_count;
+  node.consensus->handle_message(cluster.get_time(), 2, {});
+  EXPECT_EQ(node.applied_count, applied_count);
+  ASSERT_LE(node.consensus->get_deadline(), cluster.get_time());
+  node.consensus->handle_timeout(cluster.get_time());
+  EXPECT_GT(node.applied_count, applied_count);
+}
+
 class RelayTest : public testing::Test {
  protected:
   RelayTest() { cluster.run_for(1s); }

@@ -22,6 +22,26 @@ TEST(CatchUpPacer, never_delays_live_entries) {
   }
 }
 
+TEST(CatchUpPacer, large_live_entries_leave_a_quarter_of_the_shared_rate) {
+  constexpr NodeId follower_count = 4;
+  const Bytes entry(peer_egress_per_entry_max / follower_count);
+  CatchUpPacer pacer;
+  TimePoint now;
+  pacer.record_entry(now, entry.size());
+  for (int index = 0; index < 200; ++index) {
+    std::ignore = pacer.admit_message(now, {follower_count}, entry);
+  }
+  std::size_t sent_size = 0;
+  for (TickCount tick = 0; tick < ticks_per_second; ++tick) {
+    for (NodeId id = 1; id < follower_count; ++id) {
+      ASSERT_TRUE(pacer.admit_message(now, {id}, entry));
+    }
+    pacer.record_entry(now += tick_period, entry.size());
+    sent_size += pacer.take_due_messages(now).size() * entry.size();
+  }
+  EXPECT_NEAR(sent_size, ticks_per_second * (entry.size() + CatchUpPacer::shared_size_per_entry / 4), entry.size());
+}
+
 TEST(CatchUpPacer, peers_share_one_rate_until_commits_stop) {
   constexpr std::size_t entry_size = 10'000;
   constexpr std::size_t message_size = 20'000;

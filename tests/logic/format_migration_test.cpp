@@ -12,6 +12,19 @@ using testing::ElementsAre;
 
 constexpr CoarsePosition hotspot_center{-378'123, 1'449'876};
 
+TEST(FormatMigration, version_4_entry_keeps_its_input_and_limits) {
+  // Tick 3 with the second tap of session 1, a size limit of 2 MiB and a deferred share of 7.
+  constexpr std::string_view entry =
+      "04030000000000000001000000000000000e0001000000000000000002010101000020000700"
+      "0100000000";
+  const MarkerGame game;
+  Replica replica(game);
+  replica.restore_snapshot(parse_hex(version_2_snapshot));
+  ASSERT_NE(replica.apply_entry(parse_hex(entry)), nullptr);
+  EXPECT_EQ(replica.get_state().get_sessions().find(1)->inputs.input_sequence, 2U);
+  EXPECT_EQ(replica.get_limits().value().deferred_share, 7);
+}
+
 TEST(FormatMigration, released_snapshot_and_entry_give_the_released_state) {
   const MarkerGame game;
   Replica replica(game);
