@@ -62,6 +62,8 @@ TEST(StallPrior, expects_nothing_far_from_a_boundary_until_positions_cease) {
   player.prior.set_site_stalls("s1", {.boundary_gaps = gaps});
   EXPECT_EQ(player.move(boundary_east_m - 60, 0, 10s), 0ms);
   EXPECT_EQ(player.move(0, 0, 40s, false), 90ms);
+  player.prior.record_gap(player.now, 100ms);
+  EXPECT_FALSE(player.prior.take_report(player.now).value().is_near_boundary);
 }
 
 TEST(StallPrior, expects_a_boundary_near_a_handover_at_any_position) {

@@ -12,11 +12,7 @@ double get_dot_product(PlanePosition first, PlanePosition second) {
   return first.east_m * second.east_m + first.north_m * second.north_m;
 }
 
-double get_error_m(const PositionFilter& filter, TimePoint now) {
-  // Before the filter has settled and while positions are missing, the player may be anywhere.
-  if (!filter.is_settled() || filter.limit_to_evidence(now) < now) {
-    return std::numeric_limits<double>::infinity();
-  }
+double get_error_m(const PositionFilter& filter) {
   return error_deviation_count * filter.get_noise_m() + filter.get_speed() * to_seconds(error_travel_time);
 }
 
@@ -27,7 +23,7 @@ StallLocator::StallLocator(const SiteSelector& selector, TimePoint now, Duration
       sites_(selector.get_nearby_sites()),
       start_(selector.get_filter().predict_position(now)),
       end_(selector.get_filter().predict_position(now + horizon)),
-      error_m_(get_error_m(selector.get_filter(), now)) {}
+      error_m_(get_error_m(selector.get_filter())) {}
 
 CoarsePosition StallLocator::get_position() const {
   return CoarsePosition::from_degrees(projection_.unproject(start_));

@@ -73,9 +73,12 @@ void StallPrior::locate_nearby_stalls(TimePoint now) {
     return;
   }
   const StallLocator locator(selector_, now, forecast_horizon);
-  is_near_boundary_ = locator.is_near_boundary();
+  // Before the filter has settled and while positions are missing, the player may be anywhere.
+  const bool is_position_unknown =
+      !selector_.get_filter().is_settled() || selector_.get_filter().limit_to_evidence(now) < now;
+  is_near_boundary_ = is_position_unknown || locator.is_near_boundary();
   for (const Hotspot& hotspot : hotspots_) {
-    if (locator.is_near_hotspot(hotspot)) {
+    if (is_position_unknown || locator.is_near_hotspot(hotspot)) {
       nearby_hotspot_gaps_.push_back(hotspot.gaps);
     }
   }
