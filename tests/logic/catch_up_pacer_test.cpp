@@ -39,7 +39,7 @@ TEST(CatchUpPacer, large_live_entries_leave_a_quarter_of_the_shared_rate) {
     pacer.record_entry(now += tick_period, entry.size());
     sent_size += pacer.take_due_messages(now).size() * entry.size();
   }
-  EXPECT_NEAR(sent_size, ticks_per_second * (entry.size() + CatchUpPacer::shared_size_per_entry / 4), entry.size());
+  EXPECT_NEAR(sent_size, ticks_per_second * (entry.size() + CatchUpPacer::shared_size_per_entry / 4.0), entry.size());
 }
 
 TEST(CatchUpPacer, peers_share_one_rate_until_commits_stop) {
