@@ -98,7 +98,7 @@ TEST(StallingServers, a_host_that_is_saturated_for_4_s_keeps_its_players) {
 }
 
 TEST(StallingServers, a_host_that_stays_saturated_is_evacuated) {
-  const Evaluation evaluation = saturate_host(30s);
+  const Evaluation evaluation = saturate_host(9s);
   record_figure(evaluation, "frozen_handover_count");
   record_figure(evaluation, "missed_refresh_count");
   EXPECT_EQ(evaluation.get_figure("handover_count"), 30);

@@ -68,10 +68,10 @@ void HealthMonitor::record_sample(const LoadSample& sample, bool has_periodic_st
   recent_loss_share_ = std::lerp(loss_share, recent_loss_share_, 1 / (1 + to_seconds(sample.interval)));
   time_since_failure_ += sample.interval;
   is_failing_ = failure && time_since_failure_ <= failure_gap_max;
-  if (failure) {
-    failing_time_ = is_failing_ ? failing_time_ + time_since_failure_ : Duration{};
-    time_since_failure_ = {};
-  }
+  time_since_failure_ = failure ? Duration{} : time_since_failure_;
+  const bool has_recent_failure = time_since_failure_ <= failure_gap_max;
+  failing_time_ = std::clamp(failing_time_ + (has_recent_failure ? sample.interval : -sample.interval), Duration{},
+                             2 * failing_time_max);
 
   recovery_time_ += sample.interval;
   if (is_evacuating()) {
@@ -88,7 +88,7 @@ void HealthMonitor::record_sample(const LoadSample& sample, bool has_periodic_st
     slow_cause_.reset();
   }
   slow_time_ = slow_cause_ ? slow_time_ + sample.interval : Duration{};
-  const bool has_lasting_failures = failing_time_ >= failing_time_max && time_since_failure_ <= failure_gap_max;
+  const bool has_lasting_failures = has_recent_failure && failing_time_ > failing_time_max;
   evacuation_share_ =
       has_lasting_failures && has_heavy_loss() ? failure_evacuation_share_per_s * to_seconds(sample.interval) : 0;
   // Such stalls are no burst, and shedding does not end them.

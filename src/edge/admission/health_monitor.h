@@ -50,7 +50,7 @@ class HealthMonitor {
   double recent_loss_share_ = 0;
   double lasting_loss_share_ = 0;
   Duration time_since_failure_ = 1h;
-  /// The length of the latest series of consecutive failures.
+  /// The time with consecutive failures, less the time without.
   Duration failing_time_{};
   bool is_failing_ = false;
   double evacuation_share_ = 0;
