@@ -18,18 +18,39 @@ constexpr SquaredDistance infinite_distance = std::numeric_limits<SquaredDistanc
 
 HWY_INLINE Vector compute_distances(const PackedPosition* positions, PackedPosition center) {
   const hn::RebindToUnsigned<Tag> packed_tag;
-  const auto packed = hn::LoadU(packed_tag, positions);
-  const auto east = hn::Sub(hn::ShiftLeft<16>(packed), hn::Set(packed_tag, center << 16U));
-  const auto north = hn::Sub(packed, hn::Set(packed_tag, center & 0xFFFF0000U));
-  const Vector east_offset = hn::ShiftRight<16>(hn::BitCast(tag, east));
-  const Vector north_offset = hn::ShiftRight<16>(hn::BitCast(tag, north));
-  return hn::Add(hn::Mul(east_offset, east_offset), hn::Mul(north_offset, north_offset));
+  const hn::Repartition<std::int16_t, Tag> coordinate_tag;
+  const auto offsets = hn::Sub(hn::BitCast(coordinate_tag, hn::LoadU(packed_tag, positions)),
+                               hn::BitCast(coordinate_tag, hn::Set(packed_tag, center)));
+  Vector other_squares = hn::Zero(tag);
+  const Vector squares = hn::ReorderWidenMulAccumulate(tag, offsets, offsets, hn::Zero(tag), other_squares);
+  return hn::RearrangeToOddPlusEven(squares, other_squares);
 }
 
+#if HWY_TARGET == HWY_AVX2
+/// For each mask, the indexes of its set bits, in 4 bits each.
+constexpr auto selected_lanes = [] {
+  std::array<std::int32_t, 256> table{};
+  for (std::size_t mask = 0; mask < table.size(); ++mask) {
+    for (int lane = 7; lane >= 0; --lane) {
+      table[mask] = (mask >> lane & 1U) != 0 ? 16 * table[mask] + lane : table[mask];
+    }
+  }
+  return table;
+}();
+
+/// GCC copies the table of Highway 1.0's Compress to the stack in every call.
+HWY_INLINE void store_selected(Vector values, hn::Mask<Tag> is_selected, std::int32_t* output) {
+  std::array<std::uint8_t, 8> mask{};
+  hn::StoreMaskBits(tag, is_selected, mask.data());
+  const Vector lanes = hn::Shr(hn::Set(tag, selected_lanes[mask[0]]), hn::ShiftLeft<2>(hn::Iota(tag, 0)));
+  hn::StoreU(hn::TableLookupLanes(values, hn::IndicesFromVec(tag, hn::And(lanes, hn::Set(tag, 7)))), tag, output);
+}
+#else
 /// CompressStore would be shorter, but its AVX-512 instruction is microcoded on some processors.
 HWY_INLINE void store_selected(Vector values, hn::Mask<Tag> is_selected, std::int32_t* output) {
   hn::StoreU(hn::Compress(values, is_selected), tag, output);
 }
+#endif
 
 void filter(std::span<const NearestEntityQuery::Source> sources, PackedPosition center, SquaredDistance distance_max,
             std::int32_t excluded_reference, Candidates& candidates) {
