@@ -25,6 +25,8 @@ constexpr hn::Repartition<std::uint64_t, decltype(bytes)> groups;
 /// The searches read this many probes of vector_size_max samples, whatever the size of the plane.
 constexpr std::size_t shift_probe_count = 24;
 constexpr std::size_t tone_probe_count = 48;
+/// A fixed number needs no branch.
+constexpr std::size_t votes_per_probe = 12;
 /// Passes over this many samples find them in the first-level cache.
 constexpr std::size_t chunk_size = 12288;
 
@@ -103,14 +105,15 @@ void shift_plane(PlaneSize size, const std::uint8_t* reference, Shift shift, std
 
 void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::uint8_t* tone_table) {
   constexpr std::uint8_t change_bias = 16;
-  constexpr std::size_t capacity = tone_probe_count * vector_size_max;
-  alignas(vector_size_max) std::array<std::uint8_t, capacity + vector_size_max> levels;
-  alignas(vector_size_max) std::array<std::uint8_t, capacity + vector_size_max> changes;
-  std::size_t vote_count = 0;
+  // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
+  // for an earlier store.
+  alignas(vector_size_max) std::array<std::array<std::uint8_t, tone_table_size>, 3> tables{};
+  // The last element stands for the votes that a probe lacks, and changes nothing.
+  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max + 1> levels{};
+  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max + 1> changes{};
   const std::size_t stride = get_probe_stride(samples.size(), tone_probe_count);
   for (std::size_t probe = 0; probe < samples.size(); probe += stride) {
-    alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> probe_levels;
-    alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> probe_changes;
+    std::uint64_t votes = 0;
     for (std::size_t index = probe; index < probe + vector_size_max; index += hn::Lanes(bytes)) {
       const auto level = hn::LoadU(bytes, prediction + index);
       const auto change = hn::Add(hn::Sub(hn::LoadU(bytes, &samples[index]), level), hn::Set(bytes, change_bias));
@@ -120,21 +123,16 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
       const auto is_small = hn::And(hn::Ne(change, hn::Zero(bytes)), hn::Lt(change, hn::Set(bytes, 2 * change_bias)));
       const auto is_start = hn::And(hn::Ne(level, hn::ShiftLeftBytes<1>(bytes, level)), hn::Ne(level, hn::Zero(bytes)));
       const auto is_vote = hn::And(hn::And(is_flat, is_small), is_start);
-      hn::Store(hn::IfThenElseZero(is_vote, level), bytes, &probe_levels[index - probe]);
-      hn::Store(hn::IfThenElseZero(is_vote, change), bytes, &probe_changes[index - probe]);
+      hn::Store(level, bytes, &levels[index - probe]);
+      hn::Store(change, bytes, &changes[index - probe]);
+      std::array<std::uint8_t, sizeof votes> mask{};
+      hn::StoreMaskBits(bytes, is_vote, mask.data());
+      votes |= std::bit_cast<std::uint64_t>(mask) << (index - probe);
     }
-    std::array<std::uint8_t, vector_size_max / 8> masks;
-    pack_block(probe_levels.data(), masks.data(), &levels[vote_count]);
-    vote_count += pack_block(probe_changes.data(), masks.data(), &changes[vote_count]);
-  }
-
-  // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
-  // for an earlier store.
-  alignas(vector_size_max) std::array<std::array<std::uint8_t, tone_table_size>, 3> tables{};
-  for (std::size_t index = 0; index + tables.size() <= vote_count; index += tables.size()) {
-    tables[0][levels[index]] = changes[index];
-    tables[1][levels[index + 1]] = changes[index + 1];
-    tables[2][levels[index + 2]] = changes[index + 2];
+    HWY_UNROLL(12)
+    for (std::size_t count = 0; count < votes_per_probe; ++count, votes &= votes - 1) {
+      tables[count % tables.size()][levels[std::countr_zero(votes)]] = changes[std::countr_zero(votes)];
+    }
   }
   for (std::size_t level = 0; level < tone_table_size; level += hn::Lanes(bytes)) {
     const auto first = hn::Load(bytes, &tables[0][level]);
