@@ -27,6 +27,8 @@ constexpr std::size_t shift_probe_count = 24;
 constexpr std::size_t tone_probe_count = 48;
 /// A fixed number needs no branch.
 constexpr std::size_t votes_per_probe = 12;
+/// Makes a tone change an unsigned number of 4 bits.
+constexpr std::uint8_t change_bias = 8;
 /// Passes over this many samples find them in the first-level cache.
 constexpr std::size_t chunk_size = 12288;
 
@@ -104,7 +106,6 @@ void shift_plane(PlaneSize size, const std::uint8_t* reference, Shift shift, std
 }
 
 void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::uint8_t* tone_table) {
-  constexpr std::uint8_t change_bias = 16;
   // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
   // for an earlier store.
   alignas(vector_size_max) std::array<std::array<std::uint8_t, tone_table_size>, 3> tables{};
@@ -145,11 +146,17 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
   }
 }
 
+HWY_INLINE auto add_change_bias(hn::Vec<decltype(bytes)> changes) {
+  return hn::And(hn::Add(changes, hn::Set(bytes, change_bias)), hn::Set(bytes, 15));
+}
+
 #if HWY_TARGET == HWY_AVX3_DL
 /// With VBMI, a lookup in 256 bytes is two permutes. Highway 1.0 does not expose them.
 void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction) {
-  const std::array quarters{hn::LoadU(bytes, tone_table), hn::LoadU(bytes, tone_table + 64),
-                            hn::LoadU(bytes, tone_table + 128), hn::LoadU(bytes, tone_table + 192)};
+  std::array<hn::Vec<decltype(bytes)>, 4> quarters;
+  for (std::size_t index = 0; index < quarters.size(); ++index) {
+    quarters[index] = hn::Sub(add_change_bias(hn::LoadU(bytes, tone_table + 64 * index)), hn::Set(bytes, change_bias));
+  }
   for (std::size_t index = 0; index < prediction.size(); index += hn::Lanes(bytes)) {
     const auto levels = hn::LoadU(bytes, &prediction[index]);
     const hn::Vec512<std::uint8_t> changes{_mm512_mask_blend_epi8(
@@ -159,18 +166,38 @@ void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction
   }
 }
 #else
+/// Keeps the sign and the low 4 bits. An x86 shuffle ignores the others.
+HWY_INLINE auto to_shuffle(hn::Vec<decltype(bytes)> offsets) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3
+  return offsets;
+#else
+  return hn::And(offsets, hn::Set(bytes, 0x8F));
+#endif
+}
+
+/// A byte of a 16-entry table holds the changes of two levels that are 128 apart. A level selects from its own table
+/// and from all earlier ones, so each table is stored as its XOR with the previous one.
 void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction) {
+  std::array<hn::Vec<decltype(bytes)>, 8> tables;
+  auto previous_pairs = hn::Zero(bytes);
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const auto low = add_change_bias(hn::LoadDup128(bytes, tone_table + 16 * index));
+    const auto high = add_change_bias(hn::LoadDup128(bytes, tone_table + 128 + 16 * index));
+    tables[index] = hn::Xor(hn::Or(low, hn::ShiftLeft<4>(high)), previous_pairs);
+    previous_pairs = hn::Xor(previous_pairs, tables[index]);
+  }
   for (std::size_t index = 0; index < prediction.size(); index += hn::Lanes(bytes)) {
     const auto levels = hn::LoadU(bytes, &prediction[index]);
-    const auto low_bits = hn::And(levels, hn::Set(bytes, 15));
-    const auto high_bits = hn::Xor(levels, low_bits);
-    auto mapped = levels;
-    HWY_UNROLL(16)
-    for (std::size_t first_level = 0; first_level < tone_table_size; first_level += 16) {
-      const auto changes = hn::TableLookupBytes(hn::LoadDup128(bytes, tone_table + first_level), low_bits);
-      mapped = hn::Add(mapped, hn::IfThenElseZero(hn::Eq(high_bits, hn::Set(bytes, first_level)), changes));
+    auto offsets = hn::And(levels, hn::Set(bytes, 127));
+    const auto is_low = hn::Eq(offsets, levels);
+    auto pairs = hn::Zero(bytes);
+    HWY_UNROLL(8)
+    for (const auto table : tables) {
+      pairs = hn::Xor(pairs, hn::TableLookupBytesOr0(table, to_shuffle(offsets)));
+      offsets = hn::Sub(offsets, hn::Set(bytes, 16));
     }
-    hn::StoreU(mapped, bytes, &prediction[index]);
+    const auto changes = hn::IfThenElse(is_low, hn::And(pairs, hn::Set(bytes, 15)), hn::ShiftRight<4>(pairs));
+    hn::StoreU(hn::Add(hn::Sub(levels, hn::Set(bytes, change_bias)), changes), bytes, &prediction[index]);
   }
 }
 #endif

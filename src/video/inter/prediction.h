@@ -18,7 +18,7 @@ struct PlaneSize {
   [[nodiscard]] std::size_t get_sample_count() const { return static_cast<std::size_t>(width) * height; }
 };
 
-/// One byte per luma level, which is added to the prediction. It cancels a change of exposure.
+/// One byte per luma level. Its low 4 bits are a signed change of the prediction, which cancels a change of exposure.
 inline constexpr std::size_t tone_table_size = 256;
 
 /// Returns the shift, among those that round (right, down) up or down, under which reference best matches samples.
