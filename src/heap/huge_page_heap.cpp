@@ -2,12 +2,14 @@
 // In a virtual machine, a TLB miss takes longer than a cache miss, and the first access to a huge page takes several
 // milliseconds. See journal/edge-speed.md.
 #include <jemalloc/jemalloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <condition_variable>
 #include <csignal>
-#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -18,21 +20,32 @@ namespace twinrender {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 /// Holds about 80 new instances of the reference profile.
 constexpr std::size_t reserve_size = 8U << 20U;
 /// Above the sizes that a thread's cache retains.
 constexpr std::size_t block_size = 256U << 10U;
-constexpr std::size_t page_size = 4096;
 constexpr auto refill_interval = 250ms;
+/// The thread may share a core or a CPU quota with a worker, so it pauses after each slow page fault.
+constexpr auto slow_fault_time = 1ms;
+constexpr auto fault_pause = 25ms;
 
 /// Leaves the allocator with reserve_size free bytes that are resident.
 void refill_reserve() {
-  std::array<std::unique_ptr<volatile char[]>, reserve_size / block_size> blocks;
-  for (auto& block : blocks) {
-    block.reset(new (std::nothrow) volatile char[block_size]);
-    for (std::size_t offset = 0; block && offset < block_size; offset += page_size) {
-      block[offset] = 0;
+  std::array<void*, reserve_size / block_size> blocks{};
+  std::ranges::generate(blocks, [] { return mallocx(block_size, MALLOCX_ALIGN(getpagesize())); });
+  for (void* block : blocks) {
+    if (block != nullptr) {
+      dallocx(block, 0);
+    }
+  }
+  // The blocks stay mapped and their contents are unaffected, so other threads may allocate them meanwhile.
+  for (void* block : blocks) {
+    const Clock::time_point start_time = Clock::now();
+    madvise(block, block_size, MADV_POPULATE_WRITE);
+    if (Clock::now() - start_time > slow_fault_time) {
+      std::this_thread::sleep_for(fault_pause);
     }
   }
 }
