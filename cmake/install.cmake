@@ -6,6 +6,10 @@ set(library_names client)
 if(NOT TWINRENDER_CLIENT_ONLY)
   list(APPEND library_names server)
   install(TARGETS twinrender COMPONENT program)
+  # The program contains jemalloc.
+  install(FILES /usr/share/doc/libjemalloc-dev/copyright TYPE DOC RENAME copyright.jemalloc COMPONENT program OPTIONAL)
+  install(TARGETS twinrender_heap EXPORT twinrender)
+  install(FILES src/heap/huge_page_heap.cpp DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT development)
   install(FILES packaging/cluster.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT program)
   install(FILES packaging/twinrender-edge@.service packaging/twinrender-logic@.service
     DESTINATION lib/systemd/system COMPONENT program)

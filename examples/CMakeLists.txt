@@ -5,7 +5,7 @@ project(twinrender_examples LANGUAGES C CXX)
 find_package(twinrender 0.1 REQUIRED)
 
 add_executable(lanterns lanterns.cpp)
-target_link_libraries(lanterns PRIVATE twinrender::server)
+target_link_libraries(lanterns PRIVATE twinrender::server twinrender::heap)
 
 add_executable(play play.c)
 target_link_libraries(play PRIVATE twinrender::client)

@@ -58,10 +58,10 @@ CommitLatency summarize_latencies(std::vector<Duration> latencies) {
 }
 
 /// A snapshot's buffers then reuse the pages of the previous one, without a page fault for every 4 KiB. The process
-/// keeps its peak memory. Call it before any thread starts.
+/// keeps its peak memory. twinrender::heap does the same for a program that links it.
 void retain_freed_memory() {
-  mallopt(M_MMAP_MAX, 0);         // NOLINT(concurrency-mt-unsafe): no other thread runs
-  mallopt(M_TRIM_THRESHOLD, -1);  // NOLINT(concurrency-mt-unsafe): no other thread runs
+  mallopt(M_MMAP_MAX, 0);         // NOLINT(concurrency-mt-unsafe): no other thread uses glibc's allocator
+  mallopt(M_TRIM_THRESHOLD, -1);  // NOLINT(concurrency-mt-unsafe): no other thread uses glibc's allocator
 }
 
 class LogicDaemon {
