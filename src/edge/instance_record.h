@@ -19,6 +19,7 @@ struct InstanceRecord {
   IncarnationId incarnation_id = 0;
   SecretKey session_key{};
   Address address;
+  TimePoint admission_time;  ///< Starts the first lease.
 
   std::atomic<InstanceState> state = InstanceState::reserved;
   std::atomic<StreamRole> role = StreamRole::replacement;

@@ -40,7 +40,7 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
       context_(context),
       record_(std::move(record)),
       input_forwarder_(now),
-      receive_time_(now) {
+      receive_time_(record_->admission_time) {
   run_game_code([&] {
     encoder_.emplace(context);
     renderer_ = context.game.create_renderer(context.renderer_settings);

@@ -147,6 +147,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->identity.attempt_id = request.attempt_id;
   record->session_key = credentials.session_key;
   record->address = address;
+  record->admission_time = now;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
   site_.workers.get_worker(worker_index).add_instance(record);
   site_.table.insert_instance(now, record, std::move(reservation), std::move(attach));
