@@ -109,9 +109,8 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
   // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
   // for an earlier store.
   alignas(vector_size_max) std::array<std::array<std::uint8_t, tone_table_size>, 3> tables{};
-  // The last element stands for the votes that a probe lacks, and changes nothing.
-  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max + 1> levels{};
-  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max + 1> changes{};
+  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> levels;
+  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> changes;
   const std::size_t stride = get_probe_stride(samples.size(), tone_probe_count);
   for (std::size_t probe = 0; probe < samples.size(); probe += stride) {
     std::uint64_t votes = 0;
@@ -124,15 +123,17 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
       const auto is_small = hn::And(hn::Ne(change, hn::Zero(bytes)), hn::Lt(change, hn::Set(bytes, 2 * change_bias)));
       const auto is_start = hn::And(hn::Ne(level, hn::ShiftLeftBytes<1>(bytes, level)), hn::Ne(level, hn::Zero(bytes)));
       const auto is_vote = hn::And(hn::And(is_flat, is_small), is_start);
-      hn::Store(level, bytes, &levels[index - probe]);
-      hn::Store(change, bytes, &changes[index - probe]);
+      hn::Store(hn::IfThenElseZero(is_vote, level), bytes, &levels[index - probe]);
+      hn::Store(hn::IfThenElseZero(is_vote, change), bytes, &changes[index - probe]);
       std::array<std::uint8_t, sizeof votes> mask{};
       hn::StoreMaskBits(bytes, is_vote, mask.data());
       votes |= std::bit_cast<std::uint64_t>(mask) << (index - probe);
     }
     HWY_UNROLL(12)
     for (std::size_t count = 0; count < votes_per_probe; ++count, votes &= votes - 1) {
-      tables[count % tables.size()][levels[std::countr_zero(votes)]] = changes[std::countr_zero(votes)];
+      // The last sample is never a vote. It stands for those that the probe lacks, and changes nothing.
+      const int index = std::countr_zero(votes | std::uint64_t{1} << (vector_size_max - 1));
+      tables[count % tables.size()][levels[index]] = changes[index];
     }
   }
   for (std::size_t level = 0; level < tone_table_size; level += hn::Lanes(bytes)) {
