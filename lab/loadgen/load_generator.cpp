@@ -18,6 +18,7 @@
 #include "loadgen/player_worker.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
+#include "runtime/heap.h"
 #include "runtime/system_random.h"
 
 namespace twinrender {
@@ -32,6 +33,8 @@ constexpr std::size_t spare_player_count = 150;
 /// Covers the start of the threads.
 constexpr Duration start_delay = 200ms;
 constexpr Duration token_margin = 1h;
+/// At the reference profile, with a share of its thread's buffers.
+constexpr std::size_t heap_size_per_player = 128U << 10U;
 
 std::size_t choose_thread_count(std::size_t player_count) {
   cpu_set_t cores;
@@ -160,6 +163,8 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
     create_directories(settings.picture_path.parent_path());
   }
   keep_previous_results(list_previous_results(settings), settings.output_directory);
+  reserve_heap(settings.player_indexes.size() * heap_size_per_player,
+               Clock::now() + (start_time - system_clock::now()) - start_delay / 2);
   OverlapRecorder overlap_recorder;
   const PlayerWorkerSettings worker_settings{
       .scenario = scenario,

@@ -17,6 +17,7 @@
 #include "daemon/status_json.h"
 #include "daemon/worker_loop.h"
 #include "protocol/errors.h"
+#include "runtime/heap.h"
 #include "runtime/system_random.h"
 #include "video/scaled_game.h"
 #include "video/stream_codecs.h"
@@ -28,6 +29,11 @@ using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
 constexpr Duration report_interval = 500ms;
+/// The huge pages hold the replica and about two thirds of max_sessions at the reference profile.
+constexpr std::size_t replica_heap_size = 4U << 20U;
+constexpr std::size_t heap_size_per_session = 60U << 10U;
+constexpr std::size_t reserved_heap_size_max = 48U << 20U;
+constexpr Duration heap_reservation_timeout = 200ms;
 
 template <typename Unit>
 std::int64_t get_unix_time() {
@@ -260,6 +266,9 @@ class EdgeDaemon {
 void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game,
                      const NodeExtension& extension) {
   const EdgeConfig& config = cluster.get_edge(site_id);
+  reserve_heap(
+      std::min(replica_heap_size + config.settings.max_sessions * heap_size_per_session, reserved_heap_size_max),
+      Clock::now() + heap_reservation_timeout);
   check_edge_start(config.settings, game);
   EdgeDaemon(cluster, config, *scale_game(game, config.settings.frame_scale), extension).run();
 }

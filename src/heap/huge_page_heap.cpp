@@ -1,6 +1,6 @@
-// Puts the heap into transparent huge pages, and keeps their page faults away from the threads that have deadlines.
-// In a virtual machine, a TLB miss takes longer than a cache miss, and the first access to a huge page takes several
-// milliseconds. See journal/edge-speed.md.
+// Keeps the heap's page faults away from the threads that have deadlines, and its sessions in transparent huge pages.
+// In a virtual machine, a TLB miss takes longer than a cache miss, but the first access to a huge page takes up to
+// 15 ms. Huge pages are therefore mapped only at the start. See journal/edge-speed.md.
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -14,7 +14,7 @@
 #include <thread>
 
 // All threads share one arena, which keeps freed pages and splits any free extent before it takes new pages.
-const char* malloc_conf = "thp:always,metadata_thp:always,narenas:1,dirty_decay_ms:-1,lg_extent_max_active_fit:64";
+const char* malloc_conf = "narenas:1,oversize_threshold:0,dirty_decay_ms:-1,lg_extent_max_active_fit:64";
 
 namespace twinrender {
 namespace {
@@ -27,9 +27,10 @@ constexpr std::size_t reserve_size = 8U << 20U;
 /// Above the sizes that a thread's cache retains.
 constexpr std::size_t block_size = 256U << 10U;
 constexpr auto refill_interval = 250ms;
-/// The thread may share a core or a CPU quota with a worker, so it pauses after each slow page fault.
-constexpr auto slow_fault_time = 1ms;
-constexpr auto fault_pause = 25ms;
+/// The thread may share a core or a CPU quota with a worker, so it pauses after each block that has page faults.
+constexpr auto resident_block_time_max = 100us;
+constexpr auto fault_pause = 4ms;
+constexpr std::size_t huge_page_size = 2U << 20U;
 
 /// Leaves the allocator with reserve_size free bytes that are resident.
 void refill_reserve() {
@@ -44,7 +45,7 @@ void refill_reserve() {
   for (void* block : blocks) {
     const Clock::time_point start_time = Clock::now();
     madvise(block, block_size, MADV_POPULATE_WRITE);
-    if (Clock::now() - start_time > slow_fault_time) {
+    if (Clock::now() - start_time > resident_block_time_max) {
       std::this_thread::sleep_for(fault_pause);
     }
   }
@@ -71,4 +72,19 @@ std::jthread start_refill_thread() noexcept {
 const std::jthread refill_thread = start_refill_thread();
 
 }  // namespace
+
+/// See runtime/heap.h.
+void map_huge_pages(std::size_t size, Clock::time_point deadline) {
+  const std::size_t page_count = size / huge_page_size + 1;
+  auto* pages = static_cast<char*>(mallocx(page_count * huge_page_size, MALLOCX_ALIGN(huge_page_size)));
+  if (pages == nullptr) {
+    return;
+  }
+  for (std::size_t index = 0; index < page_count && Clock::now() < deadline; ++index) {
+    madvise(pages + index * huge_page_size, huge_page_size, MADV_HUGEPAGE);
+    pages[index * huge_page_size] = 0;
+  }
+  dallocx(pages, 0);
+}
+
 }  // namespace twinrender
