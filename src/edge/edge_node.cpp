@@ -48,6 +48,9 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
     feed_.submit_command(command);
   }
   const bool has_new_state = apply_feed_output(now, feed_.take_output());
+  if (has_new_state) {
+    table_.handle_new_state(now, view_);
+  }
   const bool is_maintenance_due = now - maintenance_time_ >= maintenance_interval;
   if (is_maintenance_due) {
     run_maintenance(now);

@@ -79,6 +79,19 @@ void InstanceTable::reconcile_instances(TimePoint now, const EdgeView& view) {
   }
 }
 
+void InstanceTable::handle_new_state(TimePoint now, const EdgeView& view) {
+  if (now - std::exchange(state_time_, now) < attach_retry_interval) {
+    return;
+  }
+  for (auto& [key, entry] : entries_) {
+    // A join can wait, and a crowd of them may be the cause of the pause.
+    if (!entry.live_tick && entry.attach.source_epoch != 0 && !entry.record->has_ended()) {
+      entry.next_submit_time = now;
+    }
+  }
+  reconcile_instances(now, view);
+}
+
 bool InstanceTable::reconcile_instance(TimePoint now, const EdgeView& view, Entry& entry) {
   const AttachCommand& attach = entry.attach;
   InstanceRecord& record = *entry.record;

@@ -44,6 +44,8 @@ class InstanceTable {
 
   void handle_rejection(const AttachRejection& rejection);
   void reconcile_instances(TimePoint now, const EdgeView& view);
+  /// If the state ends a pause of the feed, it repeats the pending attaches at once, since a failover has lost them.
+  void handle_new_state(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
@@ -91,6 +93,7 @@ class InstanceTable {
   ReservationPool reservation_pool_;
   Entries entries_;
   TimePoint next_orphan_check_time_ = distant_past;
+  TimePoint state_time_ = distant_past;  ///< Of the last handle_new_state().
 };
 
 }  // namespace twinrender

@@ -110,6 +110,18 @@ TEST(Thrashing, the_players_of_nine_partitioned_sites_recover_within_400_ms) {
   EXPECT_LE(record_figure(evaluation, "recovery_p99_ms"), 400);
 }
 
+TEST(Thrashing, a_recovery_whose_attach_is_lost_with_the_leader_takes_at_most_350_ms) {
+  Scenario scenario = create_server_street({4}, 100, 3);
+  add_players(scenario, 40, 0, 0);
+  add_server_faults(scenario, {.at_s = 1, .action = FaultAction::kill}, 0, 1);
+  Fault& leader_fault = scenario.faults.emplace_back(Fault{1, FaultAction::isolate, FaultTarget::logic_leader});
+  for (const double time_s : {1.11, 1.13, 1.15}) {
+    leader_fault.at_s = time_s;
+    SimulatedCluster cluster = start_cluster(scenario);
+    EXPECT_LE(finish_run(cluster).get_figure("recovery_max_ms").value(), 350) << "time_s=" << time_s;
+  }
+}
+
 TEST(Thrashing, a_player_in_a_failed_district_leaves_a_draining_server_within_3_s) {
   Scenario scenario = create_street(11, 12);
   scenario.link.delay_per_km_ms = 1;
