@@ -128,6 +128,14 @@ TEST_F(SiteSearchTest, prefers_a_healthy_sibling_then_a_healthy_neighbor_then_th
   EXPECT_THAT(search_server(AttemptKind::join), StartsWith("0-"));
 }
 
+TEST_F(SiteSearchTest, a_late_join_does_not_wait_for_a_pending_reply) {
+  add_sites(1, 2);
+  statuses.erase("0-0");
+  link_return_time = now + 600ms;
+  EXPECT_EQ(search_server(AttemptKind::join), "0-1");
+  EXPECT_EQ(now, last_reply_time);
+}
+
 TEST_F(SiteSearchTest, prefers_a_slow_server_to_a_distant_one) {
   add_sites(2, 1, get_lateness_penalty_m(lateness_max_ms) + 100);
   statuses["0-0"].lateness_ms = lateness_max_ms;

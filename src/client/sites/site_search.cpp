@@ -203,8 +203,10 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
   const std::uint64_t total_demand_count = demand_count * std::max<std::uint64_t>(silent_server_count, 1);
   absl::InlinedVector<SiteOffer, server_sample_size> offers;
   std::uint64_t spare_count = 0;
-  // In a wide scope some reply is nearly always pending, so a recovery soon settles for the servers that have replied.
-  const bool is_overdue = kind_ == AttemptKind::recovery && now - start_time_ >= reply_timeout;
+  // In a wide scope some reply is nearly always pending, so a search soon settles for the servers that have replied. A
+  // join waits until its first statuses expire.
+  const bool is_overdue =
+      now - start_time_ >= (kind_ == AttemptKind::recovery ? reply_timeout : status_lifetime + reply_timeout);
   bool has_pending_reply = false;
   for (auto sample = samples_.begin(); sample != samples_.end() && spare_count < total_demand_count; ++sample) {
     SiteOffer offer = get_offer(now, *sample, criteria);
