@@ -106,14 +106,12 @@ void shift_plane(PlaneSize size, const std::uint8_t* reference, Shift shift, std
 }
 
 void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::uint8_t* tone_table) {
-  // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
-  // for an earlier store.
-  alignas(vector_size_max) std::array<std::array<std::uint8_t, tone_table_size>, 3> tables{};
-  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> levels;
-  alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> changes;
+  alignas(vector_size_max) std::array<std::array<std::uint8_t, vector_size_max>, tone_probe_count> levels;
+  alignas(vector_size_max) std::array<std::array<std::uint8_t, vector_size_max>, tone_probe_count> changes;
+  std::array<std::array<std::uint8_t, vector_size_max / 8>, tone_probe_count> masks;
+  std::size_t probe_count = 0;
   const std::size_t stride = get_probe_stride(samples.size(), tone_probe_count);
-  for (std::size_t probe = 0; probe < samples.size(); probe += stride) {
-    std::uint64_t votes = 0;
+  for (std::size_t probe = 0; probe < samples.size(); probe += stride, ++probe_count) {
     for (std::size_t index = probe; index < probe + vector_size_max; index += hn::Lanes(bytes)) {
       const auto level = hn::LoadU(bytes, prediction + index);
       const auto change = hn::Add(hn::Sub(hn::LoadU(bytes, &samples[index]), level), hn::Set(bytes, change_bias));
@@ -123,17 +121,22 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
       const auto is_small = hn::And(hn::Ne(change, hn::Zero(bytes)), hn::Lt(change, hn::Set(bytes, 2 * change_bias)));
       const auto is_start = hn::And(hn::Ne(level, hn::ShiftLeftBytes<1>(bytes, level)), hn::Ne(level, hn::Zero(bytes)));
       const auto is_vote = hn::And(hn::And(is_flat, is_small), is_start);
-      hn::Store(hn::IfThenElseZero(is_vote, level), bytes, &levels[index - probe]);
-      hn::Store(hn::IfThenElseZero(is_vote, change), bytes, &changes[index - probe]);
-      std::array<std::uint8_t, sizeof votes> mask{};
-      hn::StoreMaskBits(bytes, is_vote, mask.data());
-      votes |= std::bit_cast<std::uint64_t>(mask) << (index - probe);
+      hn::Store(hn::IfThenElseZero(is_vote, level), bytes, &levels[probe_count][index - probe]);
+      hn::Store(hn::IfThenElseZero(is_vote, change), bytes, &changes[probe_count][index - probe]);
+      hn::StoreMaskBits(bytes, is_vote, &masks[probe_count][(index - probe) / 8]);
     }
+  }
+
+  // Votes go to three tables in turn, where they overwrite each other. Unlike counting, that needs no load which waits
+  // for an earlier store.
+  alignas(vector_size_max) std::array<std::array<std::uint8_t, tone_table_size>, 3> tables{};
+  for (std::size_t probe = 0; probe < probe_count; ++probe) {
+    auto votes = std::bit_cast<std::uint64_t>(masks[probe]);
     HWY_UNROLL(12)
     for (std::size_t count = 0; count < votes_per_probe; ++count, votes &= votes - 1) {
       // The last sample is never a vote. It stands for those that the probe lacks, and changes nothing.
-      const int index = std::countr_zero(votes | std::uint64_t{1} << (vector_size_max - 1));
-      tables[count % tables.size()][levels[index]] = changes[index];
+      const std::size_t index = std::countr_zero(votes | std::uint64_t{1} << (vector_size_max - 1));
+      tables[count % tables.size()][levels[probe][index]] = changes[probe][index];
     }
   }
   for (std::size_t level = 0; level < tone_table_size; level += hn::Lanes(bytes)) {
