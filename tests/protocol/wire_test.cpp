@@ -35,6 +35,18 @@ TEST(Wire, encoding_matches_vector_and_decodes) {
   EXPECT_EQ(decode_message<Message>(encoded), create_message());
 }
 
+TEST(Wire, encoding_is_independent_of_the_preceding_field_count) {
+  std::vector<std::optional<std::uint64_t>> fields;
+  for (std::size_t count = 0; count < 300; ++count) {
+    fields.assign(count, std::nullopt);
+    fields.emplace_back(0x0807'0605'0403'0201);
+    Bytes encoded;
+    WireWriter{encoded}(fields, create_message());
+    ASSERT_EQ(format_hex(encoded), format_hex(encode_message(Varint{count + 1})) + std::string(2 * count, '0') +
+                                       "010102030405060708" + format_hex(encode_message(create_message())));
+  }
+}
+
 TEST(Wire, truncation_is_rejected_and_trailing_bytes_are_ignored) {
   Bytes encoded = encode_message(create_message());
   for (std::size_t size = 0; size < encoded.size(); ++size) {
