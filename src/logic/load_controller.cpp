@@ -35,6 +35,8 @@ constexpr TickCount congestion_gap_tick_count = 6;
 
 /// Only a congestion lowers the limit below this multiple of the mean entry size.
 constexpr double guaranteed_size_factor = 2;
+/// A report is up to a tick old, so the edges of a node with this lag do not find its ticks late yet.
+constexpr TickCount feed_lag_target = 3;
 /// Much longer than a drain, which therefore barely raises the mean.
 constexpr double mean_size_tick_count = 30 * ticks_per_second;
 
@@ -52,12 +54,6 @@ constexpr double offered_ratio_max = 2;
 std::int64_t get_counted_learner_lag(std::span<const std::uint64_t> lags) {
   const auto learner_count = static_cast<std::size_t>(static_cast<double>(lags.size()) * counted_learner_share);
   return learner_count == 0 ? 0 : static_cast<std::int64_t>(lags[learner_count - 1]);
-}
-
-/// A learner beyond the prediction bound supplies no edge with frames, so nobody gains from waiting for it.
-std::int64_t get_slowest_learner_lag(std::span<const std::uint64_t> lags) {
-  const auto end = std::ranges::upper_bound(lags, prediction_tick_count_max);
-  return end == lags.begin() ? 0 : static_cast<std::int64_t>(*std::prev(end));
 }
 
 }  // namespace
@@ -87,10 +83,9 @@ LoadLimits LoadController::get_limits() const {
 }
 
 double LoadController::compute_surplus_limit(const LoadSample& sample) const {
-  const std::int64_t lag = get_slowest_learner_lag(sample.learner_lags) - sample.commit_delay / tick_period;
   double limit = size_limit_;
-  if (lag != learner_lag_allowance) {
-    limit *= lag < learner_lag_allowance ? size_increase : size_decrease;
+  if (sample.feed_lag != feed_lag_target) {
+    limit *= sample.feed_lag < feed_lag_target ? size_increase : size_decrease;
   }
   if (sample.replicated_size > peer_egress_per_entry_max / 2 && previous_entry_size_ > 0) {
     limit =

@@ -104,7 +104,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     // The clock has no epoch while consensus_ is constructed.
     const bool has_reading = clock_.get_clock().get_epoch() != 0 && !consensus_.get_status().is_clock_suspect;
     const TickClockReading reading = has_reading ? clock_.get_clock().read(now_) : TickClockReading{};
-    peers_.send_to_peer(peer, encode_message(PeerEnvelope{reading, kind, body, cluster_id_, replica_.get_report(),
+    ReplicaReport report = replica_.get_report();
+    report.fed_tick = feed_.get_statistics().subscribed_edge_count > 0 ? state_.get_tick() : Tick{};
+    peers_.send_to_peer(peer, encode_message(PeerEnvelope{reading, kind, body, cluster_id_, report,
                                                           has_reading && clock_.is_first_hand()}));
   }
 
@@ -272,6 +274,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     load_controller_->add_sample({.seal_delay = seal_delay,
                                   .commit_delay = sequencer_->get_commit_delay(now_),
                                   .learner_lags = consensus_.list_learner_lags(now_),
+                                  .feed_lag = reports_.get_feed_lag(now_, state_.get_tick()),
                                   .offered_size = sequencer_->take_offered_size(),
                                   .queued_size = sequencer_->get_queued_size(),
                                   .replicated_size = std::exchange(replicated_size_, 0),

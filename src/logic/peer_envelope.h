@@ -12,9 +12,10 @@ struct ReplicaReport {
   RulesVersion rules_version_max = 0;
   Checkpoint checkpoint;   ///< The latest that the node has computed. Its tick is 0 before the first.
   Tick disputed_tick = 0;  ///< Of the last checkpoint about which the node knows a disagreement, or 0.
+  Tick fed_tick = 0;       ///< The applied tick if the node has subscribed edges, and otherwise 0.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.rules_version_max, self.checkpoint, Compact(self.disputed_tick));
+    visit(self.rules_version_max, self.checkpoint, Compact(self.disputed_tick), Compact(self.fed_tick));
   }
 };
 

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "logic/catch_up_pacer.h"
+#include "logic/verification/replica_reports.h"
 
 namespace twinrender {
 namespace {
@@ -61,6 +62,7 @@ TEST(LoadController, deferral_ends_about_one_second_after_the_overload) {
 struct BacklogModel {
   static constexpr double size_per_tick = 48'000;
   static constexpr double outage_tick_count = 240;
+  static constexpr double report_age_tick_count = 1;
   static constexpr int hold_tick_count = 30;
 
   /// Runs until the backlog is below that of a few ticks.
@@ -81,7 +83,7 @@ struct BacklogModel {
           std::clamp(8.0 * controller.get_limits().entry_size - queued_size, 0.0, offered_size);
       backlog_size -= accepted_size;
       queued_size += accepted_size;
-      controller.add_sample({.learner_lags = {0, 0, 0, static_cast<std::uint64_t>(learner_lag)},
+      controller.add_sample({.feed_lag = static_cast<TickCount>(learner_lag + report_age_tick_count),
                              .offered_size = static_cast<std::size_t>(offered_size),
                              .queued_size = static_cast<std::size_t>(queued_size),
                              .replicated_size = static_cast<std::size_t>(replication_factor * entry_size),
@@ -137,10 +139,16 @@ TEST(LoadController, learner_with_a_permanent_lag_leaves_twice_the_mean_load) {
   EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(2));
 }
 
-TEST(LoadController, learner_beyond_the_prediction_bound_does_not_prolong_a_drain) {
-  BacklogModel model{.learner_capacity_factor = 0.9};
-  model.drain_backlog();
-  EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(3));
+TEST(ReplicaReports, feed_lag_ignores_nodes_that_are_silent_idle_or_beyond_the_prediction_bound) {
+  const TimePoint now(1s);
+  ReplicaReports reports;
+  reports.add_report(now - 200ms, 1, {.fed_tick = 90});
+  reports.add_report(now, 2, {});
+  reports.add_report(now, 3, {.fed_tick = 99 - prediction_tick_count_max});
+  EXPECT_EQ(reports.get_feed_lag(now, 100), 0U);
+  reports.add_report(now, 4, {.fed_tick = 95});
+  reports.add_report(now, 5, {.fed_tick = 99});
+  EXPECT_EQ(reports.get_feed_lag(now, 100), 5U);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr Duration report_lifetime = 100ms;
 }  // namespace
 
 void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaReport& report) {
-  rules_reports_[node_id] = {now, report.rules_version_max};
+  last_reports_[node_id] = {now, report.rules_version_max, report.fed_tick};
   // Later hashes are those of a process that has ended or halted.
   for (auto entry = hashes_.upper_bound(report.checkpoint.tick); entry != hashes_.end(); ++entry) {
     entry->second.erase(node_id);
@@ -48,13 +48,24 @@ std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(TimePoint now
   return std::nullopt;
 }
 
+TickCount ReplicaReports::get_feed_lag(TimePoint now, Tick tick) const {
+  Tick slowest_tick = tick;
+  for (const auto& [node_id, report] : last_reports_) {
+    if (report.fed_tick != 0 && report.fed_tick + prediction_tick_count_max >= tick &&
+        has_recent_report(now, node_id)) {
+      slowest_tick = std::min(slowest_tick, report.fed_tick);
+    }
+  }
+  return tick - slowest_tick;
+}
+
 bool ReplicaReports::has_recent_report(TimePoint now, NodeId node_id) const {
-  const auto report = rules_reports_.find(node_id);
-  return report != rules_reports_.end() && now - report->second.time <= report_lifetime;
+  const auto report = last_reports_.find(node_id);
+  return report != last_reports_.end() && now - report->second.time <= report_lifetime;
 }
 
 RulesVersion ReplicaReports::get_version_max(TimePoint now, NodeId node_id) const {
-  return has_recent_report(now, node_id) ? rules_reports_.at(node_id).version_max : 0;
+  return has_recent_report(now, node_id) ? last_reports_.at(node_id).version_max : 0;
 }
 
 RulesVersion ReplicaReports::choose_rules_version(TimePoint now, std::span<const Member> members,

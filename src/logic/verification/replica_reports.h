@@ -24,17 +24,22 @@ class ReplicaReports {
   [[nodiscard]] std::vector<NodeId> list_awaited_members(TimePoint now, std::span<const Member> members,
                                                          RulesVersion current_version) const;
 
+  /// Returns the most ticks by which a node that feeds edges trails tick. A node beyond the prediction bound supplies
+  /// no frames, and does not count.
+  [[nodiscard]] TickCount get_feed_lag(TimePoint now, Tick tick) const;
+
  private:
-  struct RulesReport {
+  struct LastReport {
     TimePoint time;
     RulesVersion version_max = 0;
+    Tick fed_tick = 0;
   };
 
   [[nodiscard]] bool has_recent_report(TimePoint now, NodeId node_id) const;
   /// Returns 0 without a recent report.
   [[nodiscard]] RulesVersion get_version_max(TimePoint now, NodeId node_id) const;
 
-  std::map<NodeId, RulesReport> rules_reports_;
+  std::map<NodeId, LastReport> last_reports_;
   /// Each node's hash, for the recent checkpoints.
   std::map<Tick, std::map<NodeId, std::uint64_t>> hashes_;
 };
