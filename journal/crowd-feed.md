@@ -70,6 +70,8 @@ Later cities logged each change's cause. In six runs without faults:
 | 98 in one run, and about 270 in another | One learner stalled, in the second run six times at 20% stolen CPU time. Leaving it was right, and returning each time was not. | The return delay grows fourfold with each repeat. |
 | 1,151 in one run with the event | The learners' only thread was about 70% busy on average, and each change added a snapshot to another learner. | [A socket thread, and a cheaper tick](logic-tier-scale.md) |
 
+Afterwards, one rush hour had 2 changes and one run with the event had 44.
+
 ## The resulting rules
 
 The world is a grid of cells of half the view range. An edge holds the 5x5 cells around each of its avatars. A cell with

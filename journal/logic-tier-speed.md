@@ -151,10 +151,10 @@ in the entry, so a new leader starts from its predecessor's.
 The tier is congested if any of these holds.
 
 - At four consecutive seals, the oldest uncommitted entry is older than 42 ms.
-- At four consecutive seals, more than a quarter (rounded up) of the learners that reply trail by five entries or more.
+- At four consecutive seals, more than a quarter (rounded up) of the nodes that feed edges trail by five ticks or more.
 - The leader has skipped about three of the last 20 ticks.
 
-The slowest learners limit only [a backlog's drain](tier-restart.md#pacing-a-backlog), and a minority of the voters nothing. They
+The slowest feed nodes limit only [a backlog's drain](tier-restart.md#pacing-a-backlog), and a minority of the voters nothing. They
 can fall behind, and their edges then change to another node. A cluster whose commits always take over 50 ms stays at 64 KiB, which is 180,000 inputs per second
 of the bundled game. Below 16 Mbit/s per follower, even that size queues up.
 

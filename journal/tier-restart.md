@@ -59,8 +59,8 @@ which would permit twice that.
 Entries now carry their mean size over 30 s. Up to twice that mean, only a congestion of the majority lowers the limit, as
 before. The surplus above it:
 
-- grows while the slowest learner trails by fewer than two entries, and shrinks from three. A learner beyond 30 entries feeds
-  nobody and does not count.
+- grows while the slowest node that feeds edges trails by fewer than three ticks, and shrinks from four. A node beyond 30 ticks supplies
+  no frames and does not count.
 - ends at 165 Mbit/s from the leader. A follower that catches up shares that budget, and keeps at least 12 Mbit/s. Both together
   had reached 297 Mbit/s.
 
@@ -83,6 +83,18 @@ at most four entries. On real processes, with three voters, one learner and 40,0
 | With this, the next section and the changes of [the logic tier at 100,000 players](logic-tier-scale.md) up to the socket thread, three runs | 1.2 to 1.4 s | 2.4 to 2.6 s | 590,000 to 620,000 |
 
 The changes were not measured alone on real processes. Two of those three runs had a snapshot every 450 entries, without a clear gain.
+
+That first version measured a learner by its acknowledgements, and the city's drain still took 4.5 s. A trace with five voters and
+three learners on four cores showed a likely cause. Learners that were still replaying acknowledged late, which counted as a congestion. The
+limit fell to its minimum, and then rose by 0.3% per tick for 3 s, as near a known capacity. The admitted share took 0.7 s to return from
+its minimum. Three changes followed:
+
+- Each node reports the tick that it has fed to edges, and that replaces the acknowledgements as a signal. A replaying node has no edges.
+- A congestion that begins with a delay of 75 ms is a stall, and is not remembered as the capacity.
+- The admitted share rises twice as fast.
+
+Together they shortened that setup's drain from 3.7 s in one run to 1.8 and 2.0 s in two, counted from the first tick and with the hold of 0.5 s.
+With the default snapshot interval, it ran at the leader's limit of about 520,000 inputs per second.
 
 ## Replay starved the election
 

@@ -13,10 +13,10 @@ namespace {
 constexpr Duration congested_commit_delay = 5 * tick_period / 2;
 constexpr Duration timely_commit_delay = 3 * tick_period / 2;
 constexpr Duration timely_seal_delay = tick_period / 2;
-/// A learner gets an entry one hop later than a follower, and is busier.
-constexpr std::int64_t learner_lag_allowance = 2;
-/// The slowest learners cause no congestion, since their edges can change to other nodes.
-constexpr double counted_learner_share = 0.75;
+/// The slowest feed nodes cause no congestion, since their edges can change to other nodes.
+constexpr double counted_node_share = 0.75;
+/// A feed node applies an entry later than the leader, and reports that with its next message.
+constexpr Duration ordinary_feed_delay = 2 * tick_period;
 /// A short stall of a thread or a disk is no congestion: a delay must last, and skipped ticks must recur.
 constexpr TickCount delayed_tick_count_max = 3;
 constexpr double skip_rate_max = 0.12;
@@ -30,6 +30,9 @@ constexpr double slow_size_increase = 1.003;
 /// For this long after a congestion, the limit rises slowly above this share of the one at which the congestion began.
 constexpr TickCount congestion_memory_tick_count = 3 * ticks_per_second;
 constexpr double near_limit_share = 0.7;
+/// Large entries raise a delay gradually. A congestion that begins with this delay is a stall or a replay, and says
+/// nothing about the capacity.
+constexpr Duration stall_delay_min = 9 * tick_period / 2;
 /// Congested ticks that are further apart belong to different congestions.
 constexpr TickCount congestion_gap_tick_count = 6;
 
@@ -49,11 +52,19 @@ constexpr double correction_tick_count = 8;
 /// empty.
 constexpr double target_entry_share_min = 0.25;
 constexpr double offered_ratio_min = 1.0 / 16;
-constexpr double offered_ratio_max = 2;
+constexpr double offered_ratio_max = 4;
 
-std::int64_t get_counted_learner_lag(std::span<const std::uint64_t> lags) {
-  const auto learner_count = static_cast<std::size_t>(static_cast<double>(lags.size()) * counted_learner_share);
-  return learner_count == 0 ? 0 : static_cast<std::int64_t>(lags[learner_count - 1]);
+/// Returns by how much the counted feed nodes exceed the ordinary lag.
+Duration compute_feed_delay(std::span<const TickCount> lags) {
+  const auto node_count = static_cast<std::size_t>(static_cast<double>(lags.size()) * counted_node_share);
+  return node_count == 0 ? Duration{}
+                         : get_tick_duration(static_cast<std::int64_t>(lags[node_count - 1])) - ordinary_feed_delay;
+}
+
+/// A node beyond the prediction bound supplies no frames, so nobody gains from waiting for it.
+TickCount find_slowest_feed_lag(std::span<const TickCount> lags) {
+  const auto end = std::ranges::upper_bound(lags, prediction_tick_count_max);
+  return end == lags.begin() ? 0 : *std::prev(end);
 }
 
 }  // namespace
@@ -84,8 +95,8 @@ LoadLimits LoadController::get_limits() const {
 
 double LoadController::compute_surplus_limit(const LoadSample& sample) const {
   double limit = size_limit_;
-  if (sample.feed_lag != feed_lag_target) {
-    limit *= sample.feed_lag < feed_lag_target ? size_increase : size_decrease;
+  if (const TickCount lag = find_slowest_feed_lag(sample.feed_lags); lag != feed_lag_target) {
+    limit *= lag < feed_lag_target ? size_increase : size_decrease;
   }
   if (sample.replicated_size > peer_egress_per_entry_max / 2 && previous_entry_size_ > 0) {
     limit =
@@ -95,9 +106,7 @@ double LoadController::compute_surplus_limit(const LoadSample& sample) const {
 }
 
 void LoadController::update_size_limit(const LoadSample& sample) {
-  const Duration learner_delay =
-      get_tick_duration(get_counted_learner_lag(sample.learner_lags) - learner_lag_allowance);
-  const Duration delay = std::max(sample.commit_delay, learner_delay);
+  const Duration delay = std::max(sample.commit_delay, compute_feed_delay(sample.feed_lags));
   delayed_tick_count_ = delay > congested_commit_delay ? delayed_tick_count_ + 1 : 0;
   const bool has_skipped_tick = sample.seal_delay >= tick_period;
   skip_rate_ += ((has_skipped_tick ? 1 : 0) - skip_rate_) / skip_rate_tick_count;
@@ -116,7 +125,7 @@ void LoadController::update_size_limit(const LoadSample& sample) {
 
 void LoadController::decrease_size_limit(Duration delay) {
   if (std::exchange(ticks_since_congestion_, 0) > congestion_gap_tick_count) {
-    congested_limit_ = size_limit_;
+    congested_limit_ = delay < stall_delay_min ? size_limit_ : std::numeric_limits<double>::infinity();
     delay_max_ = {};
   }
   // A delay that has stopped rising only needs time to drain.

@@ -7,18 +7,17 @@ namespace twinrender {
 
 /// What a leader observes when it seals a tick.
 struct LoadSample {
-  Duration seal_delay{};                    ///< Since the scheduled time of the first tick that was not sealed.
-  Duration commit_delay{};                  ///< The age of the oldest uncommitted entry, or 0.
-  std::vector<std::uint64_t> learner_lags;  ///< See Consensus::list_learner_lags().
-  TickCount feed_lag = 0;                   ///< See ReplicaReports::get_feed_lag().
-  std::size_t offered_size = 0;             ///< Of the new inputs since the previous sample, the dropped ones included.
-  std::size_t queued_size = 0;              ///< Of the commands that wait for an entry.
-  std::size_t replicated_size = 0;          ///< Of the previous entry's encoding, times the number of followers.
-  bool are_inputs_held = false;             ///< The next entry takes no inputs, so it says nothing about the capacity.
+  Duration seal_delay{};             ///< Since the scheduled time of the first tick that was not sealed.
+  Duration commit_delay{};           ///< The age of the oldest uncommitted entry, or 0.
+  std::vector<TickCount> feed_lags;  ///< See ReplicaReports::list_feed_lags().
+  std::size_t offered_size = 0;      ///< Of the new inputs since the previous sample, the dropped ones included.
+  std::size_t queued_size = 0;       ///< Of the commands that wait for an entry.
+  std::size_t replicated_size = 0;   ///< Of the previous entry's encoding, times the number of followers.
+  bool are_inputs_held = false;      ///< The next entry takes no inputs, so it says nothing about the capacity.
 };
 
-/// Keeps a leader's load within what its thread, its links, a majority and most learners can process. One loop fits the
-/// entry size limit to their delays. Another makes the edges defer inputs until the offered ones fit that limit.
+/// Keeps a leader's load within what its thread, its links, a majority and most feed nodes can process. One loop fits
+/// the entry size limit to their delays. Another makes the edges defer inputs until the offered ones fit that limit.
 ///
 /// Entries above twice their mean size drain a backlog. That surplus is further limited to what the slowest feed node
 /// and peer_egress_per_entry_max permit, so a slow node can prolong a drain but cannot throttle the ordinary load.

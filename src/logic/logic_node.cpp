@@ -273,8 +273,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     last_sealed_tick_ = count_ticks(reading.tick_time);
     load_controller_->add_sample({.seal_delay = seal_delay,
                                   .commit_delay = sequencer_->get_commit_delay(now_),
-                                  .learner_lags = consensus_.list_learner_lags(now_),
-                                  .feed_lag = reports_.get_feed_lag(now_, state_.get_tick()),
+                                  .feed_lags = reports_.list_feed_lags(now_, state_.get_tick()),
                                   .offered_size = sequencer_->take_offered_size(),
                                   .queued_size = sequencer_->get_queued_size(),
                                   .replicated_size = std::exchange(replicated_size_, 0),

@@ -98,19 +98,6 @@ TEST(Replication, learners_that_restart_together_return_to_their_followers) {
   }
 }
 
-TEST_F(RelayTest, leader_lists_the_lags_of_the_learners_in_ascending_order) {
-  const Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
-  for (NodeId slow_count = 1; slow_count <= 4; ++slow_count) {
-    cluster.get_node(voter_count + slow_count).disk.set_latency(200ms, 200ms);
-    cluster.run_for(1s);
-    const std::vector<std::uint64_t> lags = leader.list_learner_lags(cluster.get_time());
-    ASSERT_EQ(lags.size(), learner_count);
-    EXPECT_TRUE(std::ranges::is_sorted(lags));
-    EXPECT_LE(lags[learner_count - slow_count - 1], 10U) << "slow_count=" << slow_count;
-    EXPECT_GT(lags[learner_count - slow_count], 10U) << "slow_count=" << slow_count;
-  }
-}
-
 TEST_F(RelayTest, all_learners_follow_a_new_leader) {
   cluster.stop_node(cluster.get_leader_id());
   const std::size_t history_size = cluster.get_history_size();

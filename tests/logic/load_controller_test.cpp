@@ -31,7 +31,7 @@ TEST(LoadController, unused_size_limit_decays_to_three_times_the_load) {
 }
 
 TEST(LoadController, each_kind_of_delay_lowers_the_size_limit_to_its_minimum) {
-  for (const LoadSample& sample : {LoadSample{.seal_delay = 20ms}, {.commit_delay = 50ms}, {.learner_lags = {5, 5}}}) {
+  for (const LoadSample& sample : {LoadSample{.seal_delay = 20ms}, {.commit_delay = 50ms}, {.feed_lags = {5, 5}}}) {
     EXPECT_EQ(repeat_sample({10'000}, sample, 180).entry_size, size_limit_min);
   }
 }
@@ -83,7 +83,7 @@ struct BacklogModel {
           std::clamp(8.0 * controller.get_limits().entry_size - queued_size, 0.0, offered_size);
       backlog_size -= accepted_size;
       queued_size += accepted_size;
-      controller.add_sample({.feed_lag = static_cast<TickCount>(learner_lag + report_age_tick_count),
+      controller.add_sample({.feed_lags = {0, 0, 0, static_cast<TickCount>(learner_lag + report_age_tick_count)},
                              .offered_size = static_cast<std::size_t>(offered_size),
                              .queued_size = static_cast<std::size_t>(queued_size),
                              .replicated_size = static_cast<std::size_t>(replication_factor * entry_size),
@@ -139,16 +139,32 @@ TEST(LoadController, learner_with_a_permanent_lag_leaves_twice_the_mean_load) {
   EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(2));
 }
 
-TEST(ReplicaReports, feed_lag_ignores_nodes_that_are_silent_idle_or_beyond_the_prediction_bound) {
+TEST(LoadController, learner_beyond_the_prediction_bound_does_not_prolong_a_drain) {
+  BacklogModel model{.learner_capacity_factor = 0.9};
+  model.drain_backlog();
+  EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(3));
+}
+
+TEST(LoadController, size_limit_rises_fast_after_a_stall_and_slowly_after_a_gradual_delay) {
+  const auto measure_recovered_limit = [](Duration commit_delay) {
+    LoadController controller(size_limit_min, {10'000});
+    for (int tick = 0; tick < 90; ++tick) {
+      controller.add_sample({.commit_delay = tick < 10 ? commit_delay : 0ms, .queued_size = 100'000});
+    }
+    return controller.get_limits().entry_size;
+  };
+  EXPECT_GT(measure_recovered_limit(150ms), 30'000U);
+  EXPECT_LT(measure_recovered_limit(50ms), 10'000U);
+}
+
+TEST(ReplicaReports, feed_lags_omit_silent_nodes_and_those_without_edges) {
   const TimePoint now(1s);
   ReplicaReports reports;
-  reports.add_report(now - 200ms, 1, {.fed_tick = 90});
+  reports.add_report(now - 300ms, 1, {.fed_tick = 90});
   reports.add_report(now, 2, {});
-  reports.add_report(now, 3, {.fed_tick = 99 - prediction_tick_count_max});
-  EXPECT_EQ(reports.get_feed_lag(now, 100), 0U);
-  reports.add_report(now, 4, {.fed_tick = 95});
-  reports.add_report(now, 5, {.fed_tick = 99});
-  EXPECT_EQ(reports.get_feed_lag(now, 100), 5U);
+  reports.add_report(now, 3, {.fed_tick = 95});
+  reports.add_report(now, 4, {.fed_tick = 101});
+  EXPECT_EQ(reports.list_feed_lags(now, 100), (std::vector<TickCount>{0, 5}));
 }
 
 }  // namespace

@@ -386,11 +386,6 @@ ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
           .is_disk_blocked = node.context.disk_monitor.is_blocked(now)};
 }
 
-std::vector<std::uint64_t> Consensus::list_learner_lags(TimePoint now) const {
-  const RaftLeader* leader = implementation_->get_ready_leader();
-  return leader != nullptr ? leader->list_learner_lags(now) : std::vector<std::uint64_t>{};
-}
-
 const std::vector<Member>& Consensus::get_members() const {
   const MemoryLog& log = implementation_->context.log;
   return log.get_membership_at(log.get_commit_index()).members;

@@ -132,8 +132,6 @@ class Consensus {
 
   [[nodiscard]] ConsensusStatus get_status() const;
   [[nodiscard]] ConsensusDiagnostics get_diagnostics(TimePoint now) const;
-  /// For a leader, returns the number of unacknowledged entries of each learner that replies, in ascending order.
-  [[nodiscard]] std::vector<std::uint64_t> list_learner_lags(TimePoint now) const;
   /// Returns the committed membership.
   [[nodiscard]] const std::vector<Member>& get_members() const;
   /// Returns the voters whose reply the rejoin gate still needs.

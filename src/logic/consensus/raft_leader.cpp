@@ -138,17 +138,6 @@ bool RaftLeader::is_membership_settled() const {
          log.get_commit_index() >= settling_index_;
 }
 
-std::vector<LogIndex> RaftLeader::list_learner_lags(TimePoint now) const {
-  std::vector<LogIndex> lags;
-  for (const Member& member : context_.log.get_latest_members()) {
-    if (!member.is_voter && is_responsive(now, member.id)) {
-      lags.push_back(context_.log.get_last_index() - core_.get_match_index(member.id));
-    }
-  }
-  std::ranges::sort(lags);
-  return lags;
-}
-
 bool RaftLeader::submit_entry(TimePoint now, EntryKind kind, ByteView data) {
   const LogIndex settled_index = std::min(context_.log.get_commit_index(), context_.store.get_durable_index());
   if (now < transfer_deadline_ || context_.log.get_last_index() >= settled_index + pending_entry_count_max) {

@@ -32,8 +32,6 @@ class RaftLeader {
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
   /// See ConsensusStatus::is_membership_settled.
   [[nodiscard]] bool is_membership_settled() const;
-  /// See Consensus::list_learner_lags().
-  [[nodiscard]] std::vector<LogIndex> list_learner_lags(TimePoint now) const;
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
   std::optional<std::string> add_member(TimePoint now, const Member& member);
   std::optional<std::string> remove_member(TimePoint now, NodeId id);

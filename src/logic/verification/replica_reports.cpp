@@ -10,6 +10,8 @@ namespace {
 
 /// Shorter than a restart with another build.
 constexpr Duration report_lifetime = 100ms;
+/// The edges of a node that is silent for longer have changed to another.
+constexpr Duration feed_report_lifetime = 250ms;
 
 }  // namespace
 
@@ -48,15 +50,15 @@ std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(TimePoint now
   return std::nullopt;
 }
 
-TickCount ReplicaReports::get_feed_lag(TimePoint now, Tick tick) const {
-  Tick slowest_tick = tick;
+std::vector<TickCount> ReplicaReports::list_feed_lags(TimePoint now, Tick tick) const {
+  std::vector<TickCount> lags;
   for (const auto& [node_id, report] : last_reports_) {
-    if (report.fed_tick != 0 && report.fed_tick + prediction_tick_count_max >= tick &&
-        has_recent_report(now, node_id)) {
-      slowest_tick = std::min(slowest_tick, report.fed_tick);
+    if (report.fed_tick != 0 && now - report.time <= feed_report_lifetime) {
+      lags.push_back(tick - std::min(tick, report.fed_tick));
     }
   }
-  return tick - slowest_tick;
+  std::ranges::sort(lags);
+  return lags;
 }
 
 bool ReplicaReports::has_recent_report(TimePoint now, NodeId node_id) const {

@@ -24,9 +24,8 @@ class ReplicaReports {
   [[nodiscard]] std::vector<NodeId> list_awaited_members(TimePoint now, std::span<const Member> members,
                                                          RulesVersion current_version) const;
 
-  /// Returns the most ticks by which a node that feeds edges trails tick. A node beyond the prediction bound supplies
-  /// no frames, and does not count.
-  [[nodiscard]] TickCount get_feed_lag(TimePoint now, Tick tick) const;
+  /// Returns the ticks by which each node that feeds edges trails tick, in ascending order.
+  [[nodiscard]] std::vector<TickCount> list_feed_lags(TimePoint now, Tick tick) const;
 
  private:
   struct LastReport {
