@@ -20,7 +20,7 @@ constexpr Duration isolated_loss_interval = 1s;
 /// An uplink delay that exceeds the least one by a poll interval and this is a stall.
 constexpr Duration uplink_jitter_max = 8ms;
 /// Most datagrams take at most this much longer than the downlink's least delay.
-constexpr Duration downlink_jitter = 2ms;
+constexpr Duration downlink_jitter = 1ms;
 constexpr Duration challenge_interval = 25ms;
 constexpr std::size_t resend_shard_count_max = block_data_shard_count_max + 2 * resend_extra_shard_count;
 static_assert(block_data_shard_count_max / parity_group_shard_count * parity_count_max + block_data_shard_count_max +

@@ -38,10 +38,14 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
   const double loss_share = std::max(should_ignore_losses ? 0 : link.loss_share,
                                      conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
   const bool has_bursts = link.has_loss_bursts && !should_ignore_losses;
-  // A frame and its resend may each be this late. An earlier request costs fewer bytes than the parity that it avoids.
+  // A frame and its resend may each be this late, and most wait for only half of the edge's poll interval. An earlier
+  // request costs fewer bytes than the parity that it avoids.
   const Duration lateness = timing.overdue_time + budget.transmission_time;
-  const Duration overdue_time = std::clamp(timing.slack - conditions.round_trip - lateness, lateness * 3 / 4, lateness);
-  const Duration resend_time = overdue_time + conditions.round_trip;
+  const Duration overdue_time =
+      std::clamp(timing.slack - conditions.round_trip - lateness, lateness - default_edge_poll_interval / 2, lateness);
+  // On a link with queues, the request waits for the next frame.
+  const Duration resend_time =
+      std::max(overdue_time, link.has_recent_queue ? tick_period : Duration{}) + conditions.round_trip;
   // The pacing rate includes resends, so they cannot prolong a queue.
   const bool should_resend =
       tuning.is_retransmission_enabled && link.is_settled && timing.pose_lead - conditions.round_trip >= resend_time &&
