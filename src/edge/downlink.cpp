@@ -148,15 +148,16 @@ void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
 void Downlink::resend_frame(TimePoint now, RetainedFrame& retained, std::size_t missing_count,
                             std::size_t extra_count_max) {
   retained.send_time = now;
-  const bool may_be_burst =
-      now - std::exchange(resend_time_, now) >= isolated_loss_interval || retained.parity_count > 0;
+  // A frame without parity may have lost one datagram, and the largest resend would overflow a short queue.
+  const bool is_burst = retained.parity_count > 0;
+  const bool may_be_burst = now - std::exchange(resend_time_, now) >= isolated_loss_interval || is_burst;
   // The first resends of a burst are the largest, since a short slack leaves time for no others.
   const Duration spent = resend_allowance_max - resend_allowance_.get_balance(now);
   const bool is_overloaded = context_.is_late(now) || context_.get_send_queue_time(now) > Duration{};
-  const std::size_t extra_count = !may_be_burst || is_overloaded     ? 0
-                                  : spent < 2 * extra_shards_cost    ? 2 * resend_extra_shard_count
-                                  : spent < resend_allowance_max / 3 ? resend_extra_shard_count
-                                                                     : 0;
+  const std::size_t extra_count = !may_be_burst || is_overloaded              ? 0
+                                  : is_burst && spent < 2 * extra_shards_cost ? 2 * resend_extra_shard_count
+                                  : spent < resend_allowance_max / 3          ? resend_extra_shard_count
+                                                                              : 0;
   resend_allowance_.spend(now, resend_cost + (extra_count > 0 ? extra_shards_cost : Duration{}));
   const std::size_t data_count =
       std::min(get_shard_layout(retained.header.payload_size, shard_size_max).data_count, block_data_shard_count_max);

@@ -45,8 +45,8 @@ TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* cons
       continue;
     }
     ResendRequest resend = stream->create_resend_request(now);
-    const int extra_count = (context_.link.get_estimate().has_loss_bursts ? 2 : 1) * resend_extra_shard_count;
-    resend.extra_shard_count_max = static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count, 0, extra_count));
+    resend.extra_shard_count_max =
+        static_cast<std::uint8_t>(std::clamp<int>(budget.spare_shard_count, 0, 2 * resend_extra_shard_count));
     const Tick settled_tick = std::max<Tick>({stream->get_feedback().decoded_tick, first_frame->tick,
                                               subtract_saturated(context_.requested_tick, requests_per_resend_max)});
     for (Tick tick = settled_tick + 1; tick <= context_.requested_tick; ++tick) {
