@@ -3,7 +3,8 @@
 namespace twinrender {
 namespace {
 
-/// The lengths of the moving averages: of sizes and burst lengths, and of jitter. That of losses is twice the latter.
+/// The lengths of the moving averages: of sizes and burst lengths, and of jitter. Those of losses and pairs are twice
+/// the latter.
 constexpr int short_sample_count = 8;
 constexpr int long_sample_count = 128;
 constexpr Duration capacity_time_constant = 400ms;
@@ -29,9 +30,10 @@ void LinkEstimator::record_shard(TimePoint now, const ShardArrival& arrival) {
     square_error_sum_ = 0;
     queue_end_time_ = now;
   } else if (arrival.pairs.size > 0) {
-    // Only new pairs displace old ones, since a link whose frames are single datagrams has not become faster.
+    // A wide link has few pairs, and their spacing is small beside the jitter, so only new ones displace them.
     const Duration age = now - std::exchange(pair_time_, now);
-    const double weight = get_weight(std::min(age, estimate_.needs_pairs ? capacity_time_constant : tick_period));
+    const double weight =
+        estimate_.needs_pairs ? get_weight(std::min(age, capacity_time_constant)) : 1 - 1.0 / (2 * long_sample_count);
     const double error = arrival.pairs.ns - arrival.pairs.size * capacity_.get_ns_per_byte();
     square_error_sum_ = weight * square_error_sum_ + error * error;
     capacity_.add_sample(weight, arrival.pairs);
