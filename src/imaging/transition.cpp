@@ -16,11 +16,10 @@ constexpr float block_flicker_limit = 3;
 constexpr float frame_flicker_limit = 1;
 /// A block offset decays by at most this many levels per tick, which is half of the visible rate.
 constexpr float block_offset_step_max = 0.5F;
-/// A block that turns white or black loses its offset at once. An offset above clipped_offset_max therefore takes at
+/// A block that turns white or black loses its offset at once. An offset above block_flicker_limit therefore takes at
 /// most headroom_share of the headroom within motion_radius blocks.
-constexpr float clipped_offset_max = 4.5F;
-constexpr float headroom_share = 0.3F;
-constexpr std::size_t motion_radius = 3;
+constexpr float headroom_share = 0.4F;
+constexpr std::size_t motion_radius = 5;
 constexpr float white = 255;
 
 /// Returns the mean of luma * opacity in each block. alpha is empty for an opaque frame.
@@ -81,8 +80,8 @@ void Transition::choose_block_offsets(ByteView twin, float block_offset_max) {
   for (std::size_t index = 0; index < means.size(); ++index) {
     float& offset = block_offsets_[index];
     const float headroom =
-        std::abs(offset) > clipped_offset_max ? get_headroom(means, format_.width / block_size, index, offset > 0) : 0;
-    const float limit = std::min(std::max(headroom_share * headroom, clipped_offset_max), block_offset_max);
+        std::abs(offset) > block_flicker_limit ? get_headroom(means, format_.width / block_size, index, offset > 0) : 0;
+    const float limit = std::min(std::max(headroom_share * headroom, block_flicker_limit), block_offset_max);
     offset = std::clamp(offset, -limit, limit);
     tail_tick_count_ = std::max<Tick>(tail_tick_count_, static_cast<int>(std::abs(offset) / block_offset_step_max));
   }

@@ -8,7 +8,7 @@ namespace twinrender {
 
 /// Transition's block_offset_max for a lossy codec, whose two streams have unrelated quantization errors. A larger one
 /// lets poorer streams switch, but leaves a stronger trace of those errors on screen. See journal/lossy-gate.md.
-inline constexpr float lossy_block_offset_max = 24;
+inline constexpr float lossy_block_offset_max = 20;
 /// The gate's limit on Transition::predict_flicker() for a lossy codec. It is below 1, since quantization errors change
 /// from frame to frame, which a prediction from one pair omits. See journal/lossy-gate.md.
 inline constexpr float lossy_predicted_flicker_max = 0.8F;
