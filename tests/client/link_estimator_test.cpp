@@ -48,8 +48,10 @@ TEST_F(LinkEstimatorTest, pairs_show_the_capacity_before_a_queue_forms) {
   EXPECT_TRUE(link.is_settled);
   EXPECT_NEAR(get_kbit_per_s(link), 1500, 15);
   EXPECT_FALSE(link.is_congested());
-  EXPECT_TRUE(link.needs_pairs);
-  EXPECT_FALSE(send_frames(3s, 100'000).needs_pairs);
+  EXPECT_FALSE(link.needs_pairs);
+  EXPECT_TRUE(estimator.update_estimate(departure_time + 200ms).needs_pairs);
+  send_frames(3s, 100'000);
+  EXPECT_FALSE(estimator.update_estimate(departure_time + 200ms).needs_pairs);
 }
 
 TEST_F(LinkEstimatorTest, the_capacity_outlasts_frames_without_pairs) {

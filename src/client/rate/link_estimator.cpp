@@ -32,8 +32,9 @@ void LinkEstimator::record_shard(TimePoint now, const ShardArrival& arrival) {
   } else if (arrival.pairs.size > 0) {
     // A wide link has few pairs, and their spacing is small beside the jitter, so only new ones displace them.
     const Duration age = now - std::exchange(pair_time_, now);
-    const double weight =
-        estimate_.needs_pairs ? get_weight(std::min(age, capacity_time_constant)) : 1 - 1.0 / (2 * long_sample_count);
+    const double weight = estimate_.needs_pairs || estimate_.is_narrow
+                              ? get_weight(std::min(age, capacity_time_constant))
+                              : 1 - 1.0 / (2 * long_sample_count);
     const double error = arrival.pairs.ns - arrival.pairs.size * capacity_.get_ns_per_byte();
     square_error_sum_ = weight * square_error_sum_ + error * error;
     capacity_.add_sample(weight, arrival.pairs);
@@ -113,10 +114,12 @@ const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
   const bool is_silent = estimate_.has_recent_queue && now - arrival_time_ > 2 * tick_period;
   estimate_.silence_time = is_silent ? now - arrival_time_ : Duration{};
   estimate_.is_settled = std::cmp_greater_equal(frame_count_, count_ticks(capacity_time_constant));
-  const bool is_link_narrow = from_seconds(estimate_.ns_per_byte * estimate_.frame_size_max / 1e9) > queue_time_min;
-  // A known queue shows the capacity by itself, and may have no room for more packets.
-  estimate_.needs_pairs =
-      !estimate_.is_congested() && (!estimate_.is_settled || delayed_frame_count_ > 1 || is_link_narrow);
+  estimate_.is_narrow = from_seconds(estimate_.ns_per_byte * estimate_.frame_size_max / 1e9) > queue_time_min;
+  // Empty shards take room in a short queue, so a measured link gets them only now and then, or to explain a delay.
+  const bool is_sample_due =
+      estimate_.is_narrow ? now - pair_time_ > get_tick_duration(short_sample_count) || busy_.duration >= busy_time_min
+                          : delayed_frame_count_ > 1;
+  estimate_.needs_pairs = !estimate_.is_congested() && (!estimate_.is_settled || is_sample_due);
   recent_burst_count_ = now - burst_time_ < evidence_lifetime ? recent_burst_count_ : 0;
   estimate_.time_since_loss = now - loss_time_;
   estimate_.has_loss_bursts = recent_burst_count_ > 0;

@@ -16,6 +16,8 @@ struct LinkEstimate {
   bool has_recent_queue = false;
   /// How long a link with a recent queue has delivered nothing, or 0.
   Duration silence_time{};
+  /// The largest frame occupies the link for longer than queue_time_min.
+  bool is_narrow = false;
   /// See StreamUpdate::should_send_pairs.
   bool needs_pairs = true;
   /// False until enough frames have arrived to measure a bottleneck.

@@ -24,7 +24,8 @@ TimePoint ResendRequester::get_resend_time(TimePoint now, const Stream& stream, 
     return never;
   }
   // While the downlink still delivers earlier frames, this one is delayed rather than lost.
-  return std::max({overdue_start_time + (link.needs_pairs ? link.excess_delay : Duration{}), newest->time + tick_period,
+  return std::max({overdue_start_time + (link.needs_pairs || link.is_narrow ? link.excess_delay : Duration{}),
+                   newest->time + tick_period,
                    stream.get_receive_time() + context_.rate.get_budget().transmission_time});
 }
 
