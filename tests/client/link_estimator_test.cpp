@@ -117,6 +117,9 @@ TEST(UplinkController, only_a_delay_that_keeps_rising_lowers_the_update_rate) {
   delay += 200ms;
   EXPECT_EQ(record_delays(400ms, {}), 1);
   EXPECT_EQ(record_delays(1s, 3ms), 6);
+  while (record_delays(tick_period, {}) > 1) {
+  }
+  EXPECT_EQ(record_delays(3 * tick_period, 10ms), 2);
   EXPECT_EQ(record_delays(4s, {}), 1);
 }
 

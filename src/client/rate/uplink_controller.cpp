@@ -14,12 +14,16 @@ void UplinkController::record_delay(TimePoint now, Duration delay) {
   if (!delay_) {
     delay_.emplace(now, delay);
   }
-  if (delay_->add_sample(now, delay) && delay - delay_->get_path_delay() > tick_period) {
+  const bool is_rising = delay_->add_sample(now, delay);
+  const Duration excess_delay = delay - delay_->get_path_delay();
+  // A delay that follows a probe needs no further evidence of its cause.
+  if (excess_delay > tick_period && (is_rising || now - probe_time_ < probe_interval)) {
     update_interval_ = std::min(2 * update_interval_, update_interval_max);
     change_time_ = now;
-  } else if (now - change_time_ >= probe_interval && delay - delay_->get_path_delay() < queue_time_min) {
-    update_interval_ = std::max(update_interval_ - 1, 1);
-    change_time_ = now;
+    probe_time_ = distant_past;
+  } else if (update_interval_ > 1 && now - change_time_ >= probe_interval && excess_delay < queue_time_min) {
+    --update_interval_;
+    change_time_ = probe_time_ = now;
   }
 }
 

@@ -17,6 +17,7 @@ class UplinkController {
  private:
   std::optional<OneWayDelay> delay_;
   TimePoint change_time_ = distant_past;
+  TimePoint probe_time_ = distant_past;  ///< When the interval fell, unless it has risen since.
   int update_interval_ = 1;
 };
 
