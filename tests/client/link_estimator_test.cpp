@@ -64,10 +64,10 @@ TEST_F(LinkEstimatorTest, the_capacity_outlasts_frames_without_pairs) {
 
 TEST_F(LinkEstimatorTest, a_burst_counts_as_one_loss_and_an_outage_has_no_length) {
   estimator.record_losses(send_time, 40, 0);
-  EXPECT_EQ(estimator.update_estimate(send_time).mean_burst_length, 0);
+  EXPECT_EQ(estimator.update_estimate(send_time).mean_burst_length, 1);
   estimator.record_losses(send_time, 6, 0);
   const LinkEstimate& link = estimator.update_estimate(send_time);
-  EXPECT_EQ(link.mean_burst_length, 6);
+  EXPECT_EQ(link.mean_burst_length, 3.5);
   EXPECT_LT(link.loss_share, 0.01);
   EXPECT_TRUE(link.has_loss_bursts);
   EXPECT_FALSE(estimator.update_estimate(send_time + 13s).has_loss_bursts);

@@ -34,8 +34,8 @@ struct LinkEstimate {
   /// Several datagrams have recently been lost in one tick, and more often than two streams do in one blackout.
   bool has_loss_bursts = false;
   bool has_frequent_bursts = false;
-  /// In frames. Outages do not count.
-  double mean_burst_length = 0;
+  /// In frames. Outages do not count. It starts from one single loss, or a chance pair would be a long burst.
+  double mean_burst_length = 1;
 
   /// Of the data shards of one frame: the mean, the mean deviation and the recent maximum.
   double frame_size = 0;
@@ -92,7 +92,7 @@ class LinkEstimator {
   TimePoint loss_time_ = distant_past;
   TimePoint burst_time_ = distant_past;
   std::uint64_t recent_burst_count_ = 0;
-  int burst_count_ = 0;  ///< In LinkEstimate::mean_burst_length.
+  int burst_count_ = 1;  ///< In LinkEstimate::mean_burst_length.
   std::uint64_t lost_datagram_count_ = 0;
 };
 
