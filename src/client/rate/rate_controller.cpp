@@ -70,14 +70,13 @@ bool RateController::confirm_overload(TimePoint now, const LinkEstimate& link, i
   const Duration elapsed = std::min(now - std::exchange(plan_time_, now), tick_period);
   if (std::exchange(stream_count_, stream_count) != stream_count || can_lower_quality(link, stream_count)) {
     backlog_time_ = {};
-  } else if (get_frame_share(link, stream_count) < 1 && link.queue_time + link.silence_time > queue_time_max) {
-    backlog_time_ = queue_time_max;
   } else {
     const double load = stream_count * link.frame_size / (utilization_max * get_capacity(link));
+    backlog_time_ = std::max(backlog_time_, link.queue_time + link.silence_time);
     backlog_time_ = std::clamp(backlog_time_ + from_seconds((load - 1) * to_seconds(elapsed)), {}, queue_time_max);
   }
   is_overloaded_ = backlog_time_ == queue_time_max || (is_overloaded_ && backlog_time_ > Duration{});
-  return is_overloaded_;
+  return is_overloaded_ && get_frame_share(link, stream_count) < 1;
 }
 
 const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate& link, const StreamDemand& demand) {

@@ -54,7 +54,7 @@ class RateController {
   double signature_size_ = 0;
   int stream_count_ = 1;
   TimePoint plan_time_ = distant_past;
-  /// The queue that the full frame rate would have built. An overload lasts from its upper limit until it is 0.
+  /// The measured queue plus what the full frame rate would add. An overload lasts from its upper limit until it is 0.
   Duration backlog_time_{};
   bool is_overloaded_ = false;
   ByteBudget budget_;
