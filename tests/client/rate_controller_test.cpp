@@ -76,9 +76,9 @@ TEST_F(RateControllerTest, large_frames_that_the_lead_hides_omit_no_frame) {
 
 TEST_F(RateControllerTest, a_longer_queue_or_silence_lowers_the_frame_rate_further) {
   LinkEstimate link = create_link(400, 750);
-  link.queue_time = 400ms;
+  link.queue_time = link.excess_delay = 400ms;
   EXPECT_NEAR(plan_ticks(1, link).frame_rate, 30, 1);
-  link.queue_time = 2s;
+  link.queue_time = link.excess_delay = 2s;
   EXPECT_NEAR(plan_ticks(1, link).frame_rate, 10, 1);
   link = {.silence_time = 1800ms, .frame_size = 750};
   EXPECT_NEAR(plan_ticks(1, link).frame_rate, 12, 1);

@@ -59,7 +59,9 @@ bool RateController::can_lower_quality(const LinkEstimate& link, int stream_coun
 }
 
 double RateController::get_frame_share(const LinkEstimate& link, int stream_count) const {
-  const double share = get_usable_size(link) / std::max(stream_count * link.frame_size, 1.0);
+  // Behind a queue, the mean lags the frames that caused it.
+  const double frame_size = link.frame_size + (link.is_congested() ? link.frame_size_deviation : 0);
+  const double share = get_usable_size(link) / std::max(stream_count * frame_size, 1.0);
   // The full frame rate is worth half of the spare capacity that utilization_max leaves.
   return share >= (link.is_congested() ? 1 : (1 + utilization_max) / 2) || can_lower_quality(link, stream_count)
              ? 1
@@ -72,7 +74,7 @@ bool RateController::confirm_overload(TimePoint now, const LinkEstimate& link, i
     backlog_time_ = {};
   } else {
     const double load = stream_count * link.frame_size / (utilization_max * get_capacity(link));
-    backlog_time_ = std::max(backlog_time_, link.queue_time + link.silence_time);
+    backlog_time_ = std::max(backlog_time_, (link.is_congested() ? link.excess_delay : Duration{}) + link.silence_time);
     backlog_time_ = std::clamp(backlog_time_ + from_seconds((load - 1) * to_seconds(elapsed)), {}, queue_time_max);
   }
   is_overloaded_ = backlog_time_ == queue_time_max || (is_overloaded_ && backlog_time_ > Duration{});
