@@ -27,7 +27,8 @@ struct PlayoutConditions {
   bool is_codec_lossless = true;
   /// The gap that other sessions' reports predict here, or 0.
   Duration expected_gap{};
-  Duration typical_gap{};  ///< See StallPrior::get_typical_gap().
+  Duration typical_gap{};          ///< See StallPrior::get_typical_gap().
+  bool has_boundary_gaps = false;  ///< See StallPrior.
   LinkEstimate link;
   ByteBudget budget;
 };
