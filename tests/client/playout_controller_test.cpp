@@ -116,7 +116,7 @@ TEST_F(Playout, near_a_handover_the_frame_of_an_input_keeps_the_slack_for_typica
   conditions.expected_gap = conditions.typical_gap = 60ms;
   EXPECT_EQ(run_for({}).state_lag_min, 0U);
   conditions.is_near_handover = true;
-  EXPECT_EQ(run_for({}).state_lag_min, 3U);
+  EXPECT_EQ(run_for({}).state_lag_min, 2U);
 }
 
 TEST_F(Playout, recurring_pauses_of_an_edge_earn_slack_but_no_input_latency) {

@@ -159,7 +159,7 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
                                  get_state_lag(gap_slack_, conditions.presentation_delay - gap_margin / 5));
   // A handover is too short to move the percentiles of latency much, so there the typical gaps come first.
   const Duration required_slack =
-      std::max(conditions.is_near_handover ? typical_gap + gap_margin : forecast.typical_length - gap_margin,
+      std::max(conditions.is_near_handover ? typical_gap + gap_margin / 2 : forecast.typical_length - gap_margin,
                get_slack_floor(conditions));
   timing_.state_lag_min = get_state_lag(std::min(required_slack, gap_slack_), conditions.presentation_delay);
   const Duration state_lead =

@@ -146,7 +146,8 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
   SentRequest sent{update.request, now, timing.round_trip,
                    protection_.overdue_time.value_or(timing.overdue_time) - timing.overdue_time};
-  for (; unsent_update_count_ > 0; --unsent_update_count_, sent.request.tick -= 1) {
+  for (int count = std::min(std::exchange(unsent_update_count_, 0), context_.uplink.get_update_interval()); count > 0;
+       --count, sent.request.tick -= 1) {
     if (is_tick_rendered(sent.request.tick, update.frame_rate, session_id)) {
       requests_.add_request(sent);
     }
