@@ -239,6 +239,13 @@ TEST_F(Playout, lead_is_given_back_gradually_once_the_gaps_have_ended) {
   expect_clean_timing(run_for({}));
 }
 
+TEST_F(Playout, gaps_at_the_start_and_the_end_of_one_event_are_soon_forgotten) {
+  record_gaps({70});
+  run_for(1s);
+  EXPECT_GT(record_gaps({70}).slack, 70ms);
+  expect_clean_timing(run_for(11s));
+}
+
 TEST_F(Playout, an_expected_gap_is_bridged_without_own_evidence) {
   conditions.expected_gap = 50ms;
   const RequestPlan plan = run_for({});

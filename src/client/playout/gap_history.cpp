@@ -31,21 +31,19 @@ const GapForecast& GapHistory::update_forecast(TimePoint now) {
   return forecast_ = compute_forecast();
 }
 
-Duration GapHistory::get_mean_interval() const {
-  return (gaps_.back().time - gaps_.front().time) / (std::ssize(gaps_) - 1);
-}
-
 TimePoint GapHistory::get_expiry_time() const {
   if (gaps_.size() < 2) {
     return gaps_.empty() ? never : gaps_.front().time + gap_lifetime;
   }
+  // The start and the end of one event are two gaps, so a few gaps are remembered for fewer of their intervals.
+  const Duration time_per_gap = (gaps_.back().time - gaps_.front().time) / std::ssize(gaps_);
   return std::min(gaps_.front().time + gap_lifetime,
-                  gaps_.back().time + std::max(quiet_interval_count * get_mean_interval(), clean_interval));
+                  gaps_.back().time + std::max(quiet_interval_count * time_per_gap, clean_interval));
 }
 
 bool GapHistory::is_random_process() const {
   // Two fifths of a Poisson process's intervals are below half of their mean, and none of a periodic one's.
-  const Duration mean_interval = get_mean_interval();
+  const Duration mean_interval = (gaps_.back().time - gaps_.front().time) / (std::ssize(gaps_) - 1);
   int short_interval_count = 0;
   for (std::size_t index = 1; index < gaps_.size(); ++index) {
     short_interval_count += gaps_[index].time - gaps_[index - 1].time < mean_interval / 2 ? 1 : 0;

@@ -37,8 +37,7 @@ class GapHistory {
     TimePoint time;
   };
 
-  /// These two require two gaps.
-  [[nodiscard]] Duration get_mean_interval() const;
+  /// Requires two gaps.
   [[nodiscard]] bool is_random_process() const;
   [[nodiscard]] TimePoint get_expiry_time() const;
   [[nodiscard]] GapForecast compute_forecast() const;
