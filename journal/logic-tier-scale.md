@@ -43,11 +43,12 @@ three or four barriers per tick on cores that the tunnel shares.
 ## Snapshots
 
 With 40,000 players, one voter and one learner on four cores, updates took 8.8 / 11.7 / 14.2 ms (median, p99, maximum) without snapshots. With one
-every 450 entries, twice the default rate, they took 8.2 / 12.1 / 18.9 ms. Each is one run of 30 s. So a snapshot delays about one tick, by 5 ms.
+every 450 entries, they took 8.2 / 12.1 / 18.9 ms. Each is one run of 30 s. So a snapshot delays about one tick, by 5 ms.
 
 ## Separate machines
 
-`benchmark logic --load 2.5 --crowd 15000 --players-per-server 56 --learners 12` for 60 s on 40 machines, one run each:
+`benchmark logic --load 2.5 --crowd 15000 --players-per-server 56 --learners 12` for 60 s on 40 machines, one run each, with a snapshot
+every 900 entries:
 
 | Build | Inputs applied | Updates, p50 / p99 | Slowest learner's main thread, running and waiting for a core |
 | --- | --- | --- | --- |

@@ -94,7 +94,7 @@ its minimum. Three changes followed:
 - The admitted share rises twice as fast.
 
 Together they shortened that setup's drain from 3.7 s in one run to 1.8 and 2.0 s in two, counted from the first tick and with the hold of 0.5 s.
-With the default snapshot interval, it ran at the leader's limit of about 520,000 inputs per second.
+With a snapshot every 900 entries, it ran at the leader's limit of about 520,000 inputs per second.
 
 ## Replay starved the election
 
@@ -103,7 +103,10 @@ Every message made a node replay another 256 KiB, or about 10 ms, so with 16 pee
 timeout of 100 ms. Replay now continues once per turn, and when the commit index rises, which keeps a learner's
 acknowledgements tied to what it has applied.
 
-At 100,000 players, replaying up to 1,100 entries takes about 4 s on paper, so a restart there may exceed the 5 s limit. It was not run.
+On 17 machines with 40,000 synthetic players, the first tick then came 0.5 s after the nodes had loaded their files, without a failed election. The
+drain ended 2.7 and 2.4 s after the first tick in two restarts, before the last changes of the previous section. It waited for the slowest learner's
+replay, which took 2.3 s. So the default snapshot interval is now 450 entries, which shortens the longest replay from about 1,100 to 650 entries
+on paper, and doubles the snapshots' writes. A restart at 100,000 players was not run.
 
 ## The restart that never recovered
 

@@ -54,7 +54,7 @@ struct ConsensusSettings {
   /// The operator's statement that the cluster is new, with seed_members as its first membership. It has no effect on
   /// a disk that holds a log.
   bool should_bootstrap = false;
-  std::uint64_t snapshot_interval_entry_count = 900;
+  std::uint64_t snapshot_interval_entry_count = 450;
   std::uint32_t random_seed = 0;
   /// Must outlive the node. If it is null, every start takes the full rejoin gate.
   IntactDiskRecord* intact_disk_record = nullptr;
