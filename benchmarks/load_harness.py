@@ -90,6 +90,8 @@ class LoadCluster:
         """Starts three voters and the sites s1, s2, ..., and moves the calling process to logic_cores."""
         node_ids = (1, 2, 3)
         config = 'keys_directory = "keys"\n'
+        if any("admission = false" in edge.extra_toml for edge in edges):
+            config += "emulation = true\n"
         sites = "site_id,latitude,longitude,max_sessions,backhaul_ms\n"
         for node_id in node_ids:
             config += (f'[[logic]]\nid = {node_id}\ndata_directory = "data/{node_id}"\n'

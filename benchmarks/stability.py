@@ -17,7 +17,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from load_harness import ALLOWED_CORES, REFRESHES_PER_S, Edge, LoadCluster, PlayerGroup
+from load_harness import ALLOWED_CORES, REFRESHES_PER_S, Edge, LoadCluster, PlayerGroup, read_stolen_ms
 from radio_conditions import print_table
 
 TRIGGER_START_S = 10
@@ -52,6 +52,7 @@ class Trigger:
 
 
 TRIGGERS = {
+    "none": Trigger(),
     "cpu-theft": Trigger(steal_cpu_time),
     "burst-loss": Trigger(extra_toml=f"[[link_events]]\nstart_s = {TRIGGER_START_S}\nend_s = {TRIGGER_END_S}\n"
                                      "loss_percent = 20\nloss_burst_packets = 4"),
@@ -65,23 +66,23 @@ TRIGGERS = {
 
 
 @contextmanager
-def start_cluster(arguments: argparse.Namespace, name: str, site_count: int = 1) -> Iterator[LoadCluster]:
+def start_cluster(program: Path, directory: Path, edge_toml: str, site_count: int = 1) -> Iterator[LoadCluster]:
     os.sched_setaffinity(0, ALLOWED_CORES)
     with ExitStack() as cleanup:
-        cluster = LoadCluster(arguments.program, arguments.output / name, cleanup)
-        edges = [Edge([0], extra_toml=arguments.edge_toml), Edge([1])]
+        cluster = LoadCluster(program, directory, cleanup)
+        edges = [Edge([0], extra_toml=edge_toml), Edge([1])]
         cluster.start_servers(edges[:site_count], OTHER_CORES)
         yield cluster
 
 
 def measure_edge(cluster: LoadCluster, window: range) -> list[float]:
-    """Returns the bytes per rendered frame and the CPU percentage of s1."""
+    """Returns the bytes per rendered frame, the CPU percentage and the rendered frames per second of s1."""
     cluster.sleep_until(window.start)
     first = cluster.fetch_metrics(0)
     cluster.sleep_until(window.stop)
     change = {name: value - first.get(name, 0) for name, value in cluster.fetch_metrics(0).items()}
     return [change["edge_sent_bytes_total"] / change["edge_rendered_frames_total"],
-            100 * change["cpu_seconds_total"] / len(window)]
+            100 * change["cpu_seconds_total"] / len(window), change["edge_rendered_frames_total"] / len(window)]
 
 
 def read_table(cluster: LoadCluster, name: str) -> Iterator[dict[str, str]]:
@@ -105,29 +106,37 @@ def measure_missed_percents(cluster: LoadCluster, windows: Sequence[range]) -> l
                       / (len(players) * len(window) * REFRESHES_PER_S)) for window in windows]
 
 
-def calibrate_player_count(arguments: argparse.Namespace) -> int:
-    group = PlayerGroup("residents", 400, OTHER_CORES)
-    with start_cluster(arguments, "calibration") as cluster:
-        cluster.start_players([group], BEFORE.stop + 1)
-        return round(group.player_count * 100 * UTILIZATION / measure_edge(cluster, BEFORE)[1])
+def calibrate_player_count(program: Path, output: Path, edge_toml: str) -> int:
+    """Takes two runs, since the cost of a session falls as their number rises."""
+    player_count = 400
+    for run_number in (1, 2):
+        with start_cluster(program, output / f"calibration-{run_number}", edge_toml) as cluster:
+            cluster.start_players([PlayerGroup("residents", player_count, OTHER_CORES)], BEFORE.stop + 1)
+            _, cpu_percent, frames_per_s = measure_edge(cluster, BEFORE)
+        player_count = round(frames_per_s / REFRESHES_PER_S * 100 * UTILIZATION / cpu_percent)
+    return player_count
 
 
 def run_trigger(arguments: argparse.Namespace, residents: PlayerGroup, name: str,
                 run_number: int) -> tuple[list[str], list[str]]:
     """Returns the row's cells and the names of the missed limits."""
     trigger = TRIGGERS[name]
-    with start_cluster(arguments, f"{name}-{run_number}", trigger.site_count) as cluster:
+    with start_cluster(arguments.program, arguments.output / f"{name}-{run_number}", arguments.edge_toml,
+                       trigger.site_count) as cluster:
         groups = [replace(residents, extra_toml=trigger.extra_toml, site_index=0), *filter(None, [trigger.visitors])]
         cluster.start_players(groups, DURATION_S)
+        cluster.sleep_until(BEFORE.start)
+        initial_stolen_ms = read_stolen_ms()
         edge_before = measure_edge(cluster, BEFORE)
         trigger.start(cluster)
         levels = {figure: pair for figure, *pair in zip(("bytes", "cpu"), edge_before, measure_edge(cluster, AFTER))}
+        stolen_ms = read_stolen_ms() - initial_stolen_ms
         cluster.wait_for_players()
     levels["tap_latency"] = measure_tap_latencies(cluster, [BEFORE, AFTER])
     missed_before, missed_after = measure_missed_percents(cluster, [BEFORE, range(TRIGGER_END_S + 3, AFTER.stop)])
     misses = [figure for figure, (before, after) in levels.items() if after > 1.1 * before]
     return ([name, str(residents.player_count), f"{missed_before:.3f} / {missed_after:.3f}",
-             *(f"{before:.0f} / {after:.0f}" for before, after in levels.values())],
+             *(f"{before:.0f} / {after:.0f}" for before, after in levels.values()), f"{stolen_ms:.0f}"],
             misses + ["missed_refreshes"] * (missed_after > missed_before + 0.05))
 
 
@@ -142,8 +151,10 @@ def main() -> int:
     arguments = parser.parse_args()
     if len(ALLOWED_CORES) < 4:
         parser.error(f"the affinity mask has {len(ALLOWED_CORES)} cores, and the runs need 4")
-    residents = PlayerGroup("residents", arguments.players or calibrate_player_count(arguments), OTHER_CORES)
-    return print_table(["Trigger", "Players", "Missed %", "Bytes per frame", "CPU %", "Tap p50, ms", "Missed limits"],
+    player_count = arguments.players or calibrate_player_count(arguments.program, arguments.output, arguments.edge_toml)
+    residents = PlayerGroup("residents", player_count, OTHER_CORES)
+    return print_table(["Trigger", "Players", "Missed %", "Bytes per frame", "CPU %", "Tap p50, ms", "Stolen, ms",
+                        "Missed limits"],
                        (run_trigger(arguments, residents, name, run_number)
                         for run_number in range(1, arguments.runs + 1) for name in arguments.triggers))
 

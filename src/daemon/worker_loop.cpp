@@ -36,6 +36,7 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
   // This ends an idle worker's poll(), although the socket is not connected.
   const std::stop_callback interrupt_poll(stop_token, [this] { shutdown(socket_->get_descriptor(), SHUT_RD); });
   while (!stop_token.stop_requested()) {
+    const TimePoint start_time = Clock::now();
     if (run_pass(node, poll_site)) {
       continue;
     }
@@ -44,7 +45,9 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
       pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};
       poll(&descriptor, 1, static_cast<int>(std::min((now - activity_time_) / 10, idle_timeout_max) / 1ms));
     } else {
-      const Duration idle_time = poll_interval - (now - origin) % poll_interval;
+      // A pass that overruns a poll time must not omit that poll, or datagrams would wait for two intervals.
+      const TimePoint poll_time = start_time + poll_interval - (start_time - origin) % poll_interval;
+      const Duration idle_time = std::max(poll_time - now, Duration{});
       if (poll_site && node.get_probe_load() > 0) {
         const Duration probe_time =
             std::min(idle_time, std::chrono::round<Duration>(node.get_probe_load() * poll_interval));

@@ -37,7 +37,8 @@ class EdgeNode {
     host_ = &host;
     load_sampler_.set_baseline(host.take_sample());
   }
-  /// Returns the share of each poll interval that worker 0 should spend in a busy loop, if it is idle. See CpuProbe.
+  /// Returns the share of each poll interval that worker 0 should spend in a busy loop, if it is idle. See
+  /// QuotaDetector.
   [[nodiscard]] double get_probe_load() const { return site_admission_.get_probe_load(); }
   /// Returns the share of worker 0's time that handshakes may take.
   [[nodiscard]] double get_handshake_load() const { return site_admission_.get_handshake_load(); }

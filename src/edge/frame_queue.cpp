@@ -15,8 +15,8 @@ constexpr Duration keepalive_interval = 2 * tick_period;
 /// falls to 0 within deferral_time.
 constexpr double ordinary_share_max = 0.75;
 constexpr Duration deferral_time = 500ms;
-/// The backlog of a stall shows no lack of capacity, so it defers nobody.
-constexpr Duration stall_recovery_time = 150ms;
+/// The backlog of a stall shows no lack of capacity, so it defers nobody for this long.
+constexpr Duration stall_recovery_time = 250ms;
 /// A handover's freeze counts for this long after the switch.
 constexpr Duration handover_window = 1s;
 
@@ -44,34 +44,33 @@ void FrameQueue::finish_frame(TimePoint now, std::size_t index, const PendingFra
 
 void FrameQueue::prioritize_frames(TimePoint now) {
   const auto unlimited_count = std::ranges::count_if(
-      entries_, [](const Entry& entry) { return entry.frame.has_rendered && !entry.frame.is_rate_limited; });
+      entries_, [](const Entry& entry) { return entry.frame.is_established && !entry.frame.is_rate_limited; });
   const auto ordinary_count =
       static_cast<std::int64_t>(ordinary_share_max * static_cast<double>(unlimited_count) *
-                                (1 - to_seconds(now - backlog_start_time_) / to_seconds(deferral_time)));
+                                (1 - to_seconds(now - deferral_start_time_) / to_seconds(deferral_time)));
   for (DueFrame& frame : due_frames_) {
     const Entry& entry = entries_[frame.index];
     const bool has_just_switched = entry.frame.role == StreamRole::displayed && now - entry.twin_time < handover_window;
-    // An arrival gets its first frame only if there is room for it. Otherwise its client asks another server.
-    if (entry.frame.has_rendered && entry.send_time < now - starvation_time) {
+    // A join or twin gets its first frame only if there is room for it. Otherwise its client asks another server.
+    if (entry.frame.is_established && entry.send_time < now - starvation_time) {
       frame.urgency = FrameUrgency::starved;
     } else if (has_just_switched || entry.frame.role == StreamRole::handing_over) {
       frame = {FrameUrgency::handover, entry.admission_rank, frame.index};
-    } else if (entry.frame.is_rate_limited) {
+    } else if (entry.frame.is_rate_limited && now >= deferral_start_time_) {
       frame.urgency = FrameUrgency::rate_limited;
-    } else if (entry.admission_rank >= ordinary_count && now - stall_time_ > stall_recovery_time) {
+    } else if (entry.admission_rank >= ordinary_count && now >= deferral_start_time_) {
       frame = {FrameUrgency::deferred, entry.admission_rank, frame.index};
     }
   }
 }
 
 void FrameQueue::send_keepalives(TimePoint now, absl::FunctionRef<void(std::size_t index)> send_status) {
-  // After a stall, most instances are about to send a frame.
-  if (std::max(backlog_start_time_, stall_time_) > now - backlog_wait_time) {
+  if (now < deferral_start_time_) {
     return;
   }
   for (const DueFrame& frame : due_frames_) {
     Entry& entry = entries_[frame.index];
-    if (entry.frame.has_rendered && now - entry.due_time > tick_period &&
+    if (entry.frame.is_established && now - entry.due_time > tick_period &&
         std::max(entry.send_time, entry.keepalive_time) < now - keepalive_interval) {
       entry.keepalive_time = now;
       send_status(frame.index);
@@ -98,10 +97,16 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
     }
   }
   next_poll_time_ = has_pending_frame ? now + poll_interval_ : never;
-  backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, now) : never;
   stall_time_ = now - poll_time > tick_period ? now : stall_time_;
   if (has_backlog) {
+    // The slack covers a short backlog, unless a send queue has already used a part of it.
+    const Duration tolerated_time = send_queue_time > Duration{} ? Duration{} : tick_period;
+    if (deferral_start_time_ == never) {
+      deferral_start_time_ = std::max(now + tolerated_time, stall_time_ + stall_recovery_time);
+    }
     prioritize_frames(now);
+  } else {
+    deferral_start_time_ = never;
   }
   const std::size_t count = std::min(count_max, due_frames_.size());
   std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(count));

@@ -56,7 +56,7 @@ class FrameQueue {
     TimePoint due_time = never;
     TimePoint twin_time = distant_past;  ///< When the instance last ran as a twin.
     std::int64_t admission_rank = 0;     ///< 0 for the oldest instance.
-    TimePoint send_time = never;         ///< Of the last tick that was not omitted.
+    TimePoint send_time = distant_past;  ///< Of the last tick that was not omitted.
     TimePoint keepalive_time = distant_past;
   };
 
@@ -66,8 +66,8 @@ class FrameQueue {
   Duration poll_interval_;
   std::vector<Entry> entries_;
   std::vector<DueFrame> due_frames_;
-  TimePoint backlog_start_time_ = never;  ///< never without a backlog.
-  TimePoint stall_time_ = distant_past;   ///< When a poll was last overdue by more than a tick.
+  TimePoint stall_time_ = distant_past;    ///< When a poll was last overdue by more than a tick.
+  TimePoint deferral_start_time_ = never;  ///< never without a backlog.
   /// When the next poll is expected, or never if no frame is pending.
   TimePoint next_poll_time_ = never;
 };

@@ -13,7 +13,7 @@ struct PendingFrame {
   bool has_pose = false;
   StreamRole role{};
   bool is_rate_limited = false;
-  bool has_rendered = false;  ///< The instance has had a frame.
+  bool is_established = false;  ///< The instance has had a frame, or is a recovery.
 
   [[nodiscard]] bool is_due(TimePoint now, Tick state_tick, Duration poll_interval) const;
 };

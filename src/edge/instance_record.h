@@ -20,6 +20,7 @@ struct InstanceRecord {
   SecretKey session_key{};
   Address address;
   TimePoint admission_time;  ///< Starts the first lease.
+  bool is_recovery = false;
 
   std::atomic<InstanceState> state = InstanceState::reserved;
   std::atomic<StreamRole> role = StreamRole::replacement;

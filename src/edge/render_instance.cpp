@@ -10,8 +10,7 @@ namespace {
 
 /// A twin is granted before the gate can have seen enough matching frames.
 constexpr std::uint64_t ungranted_frame_count = 4;
-/// Covers the ticks that a lowered frame rate omits. Catching up a whole outage would stall the worker's other
-/// sessions.
+/// Covers the ticks that 10 frames per second omit. Catching up a whole outage would stall the worker's other sessions.
 constexpr TickCount advanced_tick_count_max = 5;
 /// A twin waits this many ticks for the pose history, then warms up without it.
 constexpr std::uint32_t pose_history_wait_tick_count = 30;

@@ -25,7 +25,7 @@ class RenderInstance {
     PendingFrame frame = schedule_.get_pending_frame();
     frame.role = record_->role;
     frame.is_rate_limited = record_->frame_rate_max < ticks_per_second;
-    frame.has_rendered = frame_count_ > 0;
+    frame.is_established = frame_count_ > 0 || record_->is_recovery;
     return frame;
   }
   /// Renders and sends the pending frame if it is due. For a tick that has no frame it sends the status alone.

@@ -16,6 +16,9 @@ constexpr Duration egress_failure_memory = 30s;
 /// handovers still end within 3 s of its start.
 constexpr Duration lasting_overload_time = 1100ms;
 constexpr Duration overload_gap_max = 150ms;
+/// See LoadSample::has_arrival_burst.
+constexpr double arrival_burst_share = 0.05;
+constexpr Duration arrival_time_constant = 500ms;
 /// An effect that all players see doubles all their frames at once, so arrivals get only this share of the link.
 constexpr double link_arrival_share = 0.5;
 
@@ -148,10 +151,12 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->session_key = credentials.session_key;
   record->address = address;
   record->admission_time = now;
+  record->is_recovery = request.kind == AttemptKind::recovery;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
   site_.workers.get_worker(worker_index).add_instance(record);
   site_.table.insert_instance(now, record, std::move(reservation), std::move(attach));
   ++admitted_count_;
+  ++recent_arrival_count_;
   peak_instance_count_ = std::max(peak_instance_count_, site_.table.get_size());
   return record.get();
 }
@@ -170,6 +175,8 @@ void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
   lateness_.record_sample(sample, site_.table.get_size());
   sample.stall_time = is_feed_settling ? Duration{} : sample.stall_time;
   health_.record_sample(sample, estimator_.is_pacing_ineffective());
+  sample.has_arrival_burst = recent_arrival_count_ > arrival_burst_share * static_cast<double>(site_.table.get_size());
+  recent_arrival_count_ /= 1 + to_seconds(sample.interval) / to_seconds(arrival_time_constant);
   if (site_.lag_monitor.can_render(now)) {
     estimator_.record_sample(sample, health_.has_heavy_loss());
   }

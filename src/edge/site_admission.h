@@ -91,6 +91,7 @@ class SiteAdmission final : public AdmissionHandler {
   double departure_credit_ = 0;
   bool are_migrations_paused_ = false;
 
+  double recent_arrival_count_ = 0;  ///< Decays exponentially.
   std::uint64_t admitted_count_ = 0;
   std::uint64_t refused_count_ = 0;
   std::size_t peak_instance_count_ = 0;

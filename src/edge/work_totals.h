@@ -50,6 +50,8 @@ struct LoadSample {
   Duration stall_time{};
   /// Between the ends of the latest two stalls of at least throttling_stall_time_min.
   Duration stall_interval{};
+  /// Many instances are new. Their allocations and first frames inflate the cost per frame.
+  bool has_arrival_burst = false;
 };
 
 }  // namespace twinrender

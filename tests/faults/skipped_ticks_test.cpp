@@ -80,7 +80,10 @@ TEST_F(SkippedTicks, of_a_long_stall_cost_at_most_5_calls_per_frame) {
 TEST_F(SkippedTicks, of_a_lowered_frame_rate_reach_the_renderer) {
   SimulatedEdge& edge = start_edge();
   edge.set_cpu_share(0.5);
-  cluster->advance_time(4s);
+  // Until the rates are lowered, the worker defers the newest sessions for more than 5 ticks.
+  cluster->advance_time(2s);
+  counts = {};
+  cluster->advance_time(2s);
   EXPECT_GT(edge.get_statistics().limited_instance_count, 0U);
   EXPECT_EQ(counts.gap_count, 0);
   EXPECT_GT(counts.advanced_count, 0);

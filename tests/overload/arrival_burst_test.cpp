@@ -259,6 +259,19 @@ TEST(LoadedSite, sheds_sessions_when_their_cost_rises) {
   EXPECT_NEAR(count_served_players(cluster, "s1") * 400e-6 * ticks_per_second, 0.91, 0.04);
 }
 
+TEST(LoadedSite, does_not_take_the_cost_of_a_join_herd_for_a_peak) {
+  Scenario scenario = create_street(1, 6);
+  for (std::size_t index = 0; index < resident_count; ++index) {
+    add_player(scenario, 0, 0).waypoints.front().time_s = index < resident_count / 2 ? 1 : 3;
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.get_site("s1").set_frame_cost(500us);
+  cluster.advance_time(1500ms);
+  cluster.get_site("s1").set_frame_cost(250us);
+  cluster.advance_time(3s);
+  EXPECT_EQ(count_served_players(cluster, "s1"), resident_count);
+}
+
 TEST(LoadedSite, does_not_refill_between_peaks_of_the_cost) {
   Scenario scenario = create_loaded_site(35);
   add_players(scenario, 30, 0, 0);

@@ -144,6 +144,7 @@ TEST_F(Stability, twice_the_capacity_keeps_the_goodput) {
   // Without admission, the inputs of the excess sessions take CPU time, and sparse frames are larger.
   is_admission_enabled = false;
   const EdgeLoad unlimited = measure_overload(resident_count * 5 / 2);
+  RecordProperty("peak_frames_per_s", std::to_string(peak.frames_per_s));
   RecordProperty("frame_ratio", std::to_string(unlimited.frames_per_s / peak.frames_per_s));
   RecordProperty("byte_ratio", std::to_string(unlimited.bytes_per_frame / peak.bytes_per_frame));
   EXPECT_GE(unlimited.frames_per_s, 0.8 * peak.frames_per_s);

@@ -35,13 +35,13 @@ void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_l
   const auto exclude_handshakes = [&](Duration time) {
     return to_seconds(std::max(time - host.handshake_time, Duration{}));
   };
-  worker_time_.record_usage(sample.interval, work, exclude_handshakes(work.busy_time), worker_count_);
+  worker_time_.record_usage(sample, exclude_handshakes(work.busy_time), worker_count_);
   stated_core_count_ = host.core_count;
   quota_detector_.record_sample(sample, cpu_time_.get_load(), has_heavy_loss);
-  cpu_time_.record_usage(sample.interval, work, exclude_handshakes(host.cpu_time - host.probe_time),
+  cpu_time_.record_usage(sample, exclude_handshakes(host.cpu_time - host.probe_time),
                          std::min(host.core_count, quota_detector_.get_quota()));
   link_speed_.record_sample(sample, egress_.get_load());
-  egress_.record_usage(sample.interval, work, static_cast<double>(work.sent_byte_count),
+  egress_.record_usage(sample, static_cast<double>(work.sent_byte_count),
                        std::min(host.link_bytes_per_s, link_speed_.get_bytes_per_s()));
 }
 

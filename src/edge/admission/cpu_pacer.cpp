@@ -7,9 +7,10 @@
 namespace twinrender {
 namespace {
 
-/// The bucket holds the quota of this time, which is therefore the longest stall. Half of it bounds the debt, so that a
-/// burst of other work, such as a snapshot, delays frames by no more.
-constexpr Duration burst_time = tick_period;
+/// The bucket holds the quota of burst_time. It forgives a debt beyond that of debt_time, so that other work, such as a
+/// snapshot, delays frames by no more. Their sum bounds the stall at the start of an overload.
+constexpr Duration burst_time = 9ms;
+constexpr Duration debt_time = 4ms;
 
 }  // namespace
 
@@ -23,8 +24,8 @@ std::size_t CpuPacer::count_allowed_frames(TimePoint now, const EdgeHost& host) 
   const Duration cpu_time = host.read_cpu_time();
   balance_s_ += load_max * to_seconds(now - std::exchange(time_, now)) -
                 to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time));
-  const double balance_max_s = load_max * to_seconds(burst_time);
-  balance_s_ = std::clamp(balance_s_, -balance_max_s / 2 - frame_cost_s, balance_max_s);
+  balance_s_ =
+      std::clamp(balance_s_, -load_max * to_seconds(debt_time) - frame_cost_s, load_max * to_seconds(burst_time));
   return static_cast<std::size_t>(std::ceil(std::max(balance_s_, 0.0) / frame_cost_s));
 }
 

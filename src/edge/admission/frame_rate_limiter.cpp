@@ -45,7 +45,9 @@ FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDema
   if (!mean_capacity_ && !(site.is_overload_lasting && site.is_failing && site.capacity < demand)) {
     return {};
   }
-  const bool has_surplus = site.capacity > std::min(surplus_ratio * applied_capacity_, demand);
+  // Each rise lowers the cost per frame, which reveals more capacity.
+  const double ratio = surplus_time_ >= surplus_time_min ? 1 : surplus_ratio;
+  const bool has_surplus = site.capacity > std::min(ratio * applied_capacity_, demand);
   surplus_time_ = has_surplus ? surplus_time_ + interval : Duration{};
   const bool is_falling = site.capacity < mean_capacity_;
   const double weight = (is_falling ? site.is_failing : surplus_time_ >= surplus_time_min) ? fast_sample_weight

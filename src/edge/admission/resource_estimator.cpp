@@ -22,7 +22,9 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, 
   peak_tick_cost_.add_sample(measured_time_, 0);
 }
 
-void ResourceEstimator::record_usage(Duration interval, const WorkTotals& work, double amount, double supply) {
+void ResourceEstimator::record_usage(const LoadSample& sample, double amount, double supply) {
+  const Duration interval = sample.interval;
+  const WorkTotals& work = sample.work;
   measured_time_ += interval;
   load_max_ = utilization_max_ * supply;
   const double load = amount / to_seconds(interval);
@@ -41,7 +43,7 @@ void ResourceEstimator::record_usage(Duration interval, const WorkTotals& work, 
         std::max(amount - idle_load_ * to_seconds(interval), std::min(amount, frame_count * expected_frame_cost_));
     frame_cost_.add_sample(session_amount / frame_count);
     // Dividing by tick_count keeps the warm-up of many twins from counting as a peak.
-    loaded_tick_cost = load < low_load_share * load_max_
+    loaded_tick_cost = sample.has_arrival_burst || load < low_load_share * load_max_
                            ? 0
                            : session_amount / static_cast<double>(std::max(work.frame_count, work.tick_count));
   }

@@ -18,8 +18,8 @@ class ResourceEstimator {
  public:
   ResourceEstimator(double expected_frame_cost, double supply, double utilization_max);
 
-  /// amount was used during interval, and supply is the load that the resource allows now.
-  void record_usage(Duration interval, const WorkTotals& work, double amount, double supply);
+  /// amount was used during sample, and supply is the load that the resource allows now.
+  void record_usage(const LoadSample& sample, double amount, double supply);
 
   [[nodiscard]] double get_load() const { return load_.get_value(); }
   [[nodiscard]] double get_spare_load() const { return load_max_ / utilization_max_ - get_load(); }
@@ -56,7 +56,7 @@ class ResourceEstimator {
   double idle_load_ = 0;
   MedianFilter idle_interval_load_{0};
   MedianFilter frame_cost_;
-  /// Each sample is 0 at a low load.
+  /// Each sample is 0 at a low load and in an arrival burst.
   MedianFilter loaded_tick_cost_{0};
   WindowedExtremum<double, std::greater<>> peak_tick_cost_;
   TimePoint measured_time_;
