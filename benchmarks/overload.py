@@ -57,8 +57,8 @@ def set_quota(cluster: LoadCluster, core_count: float) -> None:
     (group / "cgroup.procs").write_text(str(edge.pid))
 
 
-def lower_quota(cluster: LoadCluster) -> None:
-    set_quota(cluster, CPU_SHARE * measure_core_usage(cluster))
+def lower_quota(cluster: LoadCluster, cpu_share: float = CPU_SHARE) -> None:
+    set_quota(cluster, cpu_share * measure_core_usage(cluster))
 
 
 def stop_periodically(cluster: LoadCluster) -> None:
@@ -125,6 +125,7 @@ EXPERIMENTS = {
     "shaped-ramp": Experiment(ONE_EDGE, create_herd(100, 300, 10), limit_egress, ONSET_S),
     "shaped-herd": Experiment(ONE_EDGE, create_herd(100, 300), limit_egress, ONSET_S),
     "evacuation-quota": Experiment(TWO_EDGES, create_residents(140), lower_quota),
+    "evacuation-quarter": Experiment(TWO_EDGES, create_residents(140), lambda cluster: lower_quota(cluster, 0.25)),
     "evacuation-stop": Experiment(TWO_EDGES, create_residents(140), stop_periodically),
     "full-quota": Experiment(COSTLY_EDGES[:1], create_residents(80), lower_quota, unaffected_percent_min=20),
     "full-quota-cheap": Experiment(ONE_EDGE, create_residents(300), lower_quota, unaffected_percent_min=20),

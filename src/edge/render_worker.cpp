@@ -121,7 +121,7 @@ bool RenderWorker::check_send_queue(TimePoint now, const RenderLimits& limits) {
 std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame> frames, const RenderLimits& limits) {
   absl::InlinedVector<const RenderInstance*, 64> batch;
   for (const DueFrame& frame : frames) {
-    if (frame.urgency == FrameUrgency::starved || batch.size() < limits.frame_count_max) {
+    if (frame.urgency <= FrameUrgency::handover || batch.size() < limits.frame_count_max) {
       batch.push_back(instances_[frame.index].get());
     }
   }

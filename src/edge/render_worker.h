@@ -11,7 +11,7 @@ namespace twinrender {
 
 /// What the CPU quota and the link allow one poll to render. The frames of starved instances are exempt.
 struct RenderLimits {
-  std::size_t frame_count_max;                            ///< See CpuPacer.
+  std::size_t frame_count_max;                            ///< See CpuPacer. Handovers are exempt too.
   absl::FunctionRef<std::uint64_t()> measure_send_queue;  ///< See EdgeHost.
 };
 

@@ -48,7 +48,8 @@ struct LoadSample {
   std::uint64_t previous_queued_byte_count = 0;
   /// The longest time by which a poll of worker 0 was overdue.
   Duration stall_time{};
-  /// Between the ends of the latest two stalls of at least throttling_stall_time_min.
+  /// Between the ends of the latest two stalls of at least throttling_stall_time_min. It is 0 if no poll lay between
+  /// them, as when every pass is slow.
   Duration stall_interval{};
   /// Many instances are new. Their allocations and first frames inflate the cost per frame.
   bool has_arrival_burst = false;

@@ -245,6 +245,36 @@ TEST_F(LimitedServer, halves_the_frame_rate_of_the_fewest_players_under_an_unsta
   check_degradation(0.2, 2);
 }
 
+TEST_F(LimitedServer, paces_itself_to_a_stated_quota_so_that_its_oldest_players_miss_nothing) {
+  create_scenario(1, 0.2, 8);
+  gaps.start_time = onset_time;
+  run_until_onset(1s).get_host().set_cpu_quota(0.3, true);
+  cluster->advance_time(onset_time - 1s);
+  // The demand becomes 1.33 times the quota.
+  cluster->get_site("s1").set_frame_cost(from_seconds(0.4 / (resident_count * ticks_per_second)));
+  check_degradation(0.2, ticks_per_second / 2);
+}
+
+TEST_F(LimitedServer, causes_no_recovery_with_a_quarter_of_its_cpu_time) {
+  create_scenario(2, 0.4);
+  gaps.start_time = onset_time + 5s;
+  run_until_onset().get_host().set_cpu_quota(0.1, true);
+  check_residents_are_unaffected();
+}
+
+TEST_F(LimitedServer, keeps_its_players_through_3_s_of_irregular_stalls) {
+  create_scenario(2, 0.2, 10);
+  gaps.start_time = onset_time + 4s;
+  run_until_onset();
+  SeededRandom random(1);
+  while (cluster->get_time() < onset_time + 3s) {
+    const Duration period = from_seconds(random.draw_uniform(0.08, 0.25));
+    stall_periodically(from_seconds(random.draw_uniform(0.02, 0.07)), period, period);
+  }
+  check_residents_are_unaffected();
+  EXPECT_EQ(cluster->get_player_counters().completed_handover_count, 0U);
+}
+
 TEST_F(LimitedServer, keeps_a_picture_for_all_with_a_third_of_its_core) {
   create_scenario(1, 0.8);
   SimulatedEdge& server = run_until_onset();

@@ -10,6 +10,8 @@ namespace {
 
 /// The kernel accounts a quota in slices, so it throttles a little before the quota is used.
 constexpr double paced_quota_share = 0.97;
+/// Pacing wakes the workers with cold caches at every poll, which would take most of a smaller quota.
+constexpr double paced_quota_min = 0.25;
 constexpr double handshake_load_min = 0.02;
 constexpr double handshake_load_max = 0.3;
 
@@ -49,8 +51,9 @@ void CapacityEstimator::configure_pacer(CpuPacer& pacer) const {
   const double unlimited = HostSample{}.core_count;
   const double quota =
       std::min(stated_core_count_, quota_detector_.is_pacing_ineffective() ? unlimited : quota_detector_.get_quota());
-  pacer.set_limit(quota < worker_count_ ? paced_quota_share * quota + get_probe_load() : unlimited,
-                  cpu_time_.get_frame_cost());
+  pacer.set_limit(
+      quota >= paced_quota_min && quota < worker_count_ ? paced_quota_share * quota + get_probe_load() : unlimited,
+      cpu_time_.get_frame_cost());
 }
 
 double CapacityEstimator::get_handshake_load() const {

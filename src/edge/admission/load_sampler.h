@@ -13,10 +13,12 @@ class LoadSampler {
   void set_baseline(const HostSample& host) { host_ = host; }
 
   void record_poll(TimePoint now) {
-    const Duration delay = now - std::exchange(poll_time_, now).value_or(now) - poll_interval_;
+    const TimePoint previous_time = std::exchange(poll_time_, now).value_or(now);
+    const Duration delay = now - previous_time - poll_interval_;
     stall_time_ = std::max(stall_time_, delay);
     if (delay >= throttling_stall_time_min) {
-      stall_interval_ = now - std::exchange(stall_end_time_, now);
+      stall_interval_ = previous_time == stall_end_time_ ? Duration{} : now - stall_end_time_;
+      stall_end_time_ = now;
     }
   }
 

@@ -20,6 +20,9 @@ constexpr Duration stall_threshold_max = 15ms;
 /// A step also spends what the sessions have left of the quota's current period, which adds up to this ratio.
 constexpr double carryover_ratio = 1.03;
 constexpr double success_ratio = 1.06;
+/// After this many successful steps in a row the limit has probably ended, so the load ratio grows with each further
+/// one.
+constexpr int slow_step_count = 3;
 constexpr Duration step_time = 300ms;
 /// Each failed step lengthens the pause by pause_time_min.
 constexpr Duration pause_time_min = 500ms;
@@ -39,7 +42,7 @@ bool QuotaDetector::is_pacing_ineffective() const {
 void QuotaDetector::record_stalls(const LoadSample& sample, bool has_heavy_loss) {
   series_.add_sample(sample);
   time_since_stall_ += sample.interval;
-  if (sample.stall_time < throttling_stall_time_min) {
+  if (sample.stall_time < throttling_stall_time_min || sample.stall_interval == Duration{}) {
     stall_count_ = time_since_stall_ / 2 > stall_interval_ ? 0 : stall_count_;
     return;
   }
@@ -53,7 +56,7 @@ void QuotaDetector::record_stalls(const LoadSample& sample, bool has_heavy_loss)
   if (++stall_count_ >= measuring_stall_count && (has_heavy_loss || std::isfinite(quota_))) {
     quota_ = series_.get_load();
     step_ = {};
-    failed_step_count_ = 0;
+    failed_step_count_ = successful_step_count_ = 0;
     probe_load_.reset();
   }
 }
@@ -71,14 +74,17 @@ void QuotaDetector::advance_probe(const LoadSample& sample, double session_load)
   }
   const double received_load = std::exchange(step_, {}).get_load();
   const bool has_probed = std::exchange(probe_load_, std::nullopt).has_value();
-  if (!has_stalled && received_load >= success_ratio * quota_) {
+  const bool has_succeeded = !has_stalled && received_load >= success_ratio * quota_;
+  successful_step_count_ = has_succeeded ? successful_step_count_ + 1 : 0;
+  if (has_succeeded) {
     quota_ = received_load / carryover_ratio;
     failed_step_count_ = 0;
   } else if (has_probed) {
     failed_step_count_ = std::min(failed_step_count_ + 1, failed_step_count_max);
     return;
   }
-  const double load = load_ratio * quota_ - session_load;
+  const double load =
+      std::pow(load_ratio, 1 + 2 * std::max(successful_step_count_ + 1 - slow_step_count, 0)) * quota_ - session_load;
   // At a low load, or near the stated supply, the measured quota does not limit admission.
   if (session_load >= low_load_share * quota_ && load <= 1 - low_load_share &&
       session_load + load <= sample.host.core_count) {

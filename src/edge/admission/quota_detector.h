@@ -18,7 +18,7 @@ class QuotaDetector {
 
   /// Returns the quota in cores, or infinity.
   [[nodiscard]] double get_quota() const { return quota_; }
-  /// True while the stalls continue in spite of pacing, which then only delays frames.
+  /// True while the stalls continue after the quota was measured. Pacing then only delays frames.
   [[nodiscard]] bool is_pacing_ineffective() const;
   /// Returns the share of a core that the probe should take now.
   [[nodiscard]] double get_probe_load() const { return probe_load_.value_or(0); }
@@ -48,6 +48,7 @@ class QuotaDetector {
   Usage step_;
   Duration usual_stall_time_{};
   int failed_step_count_ = 0;
+  int successful_step_count_ = 0;
   std::optional<double> probe_load_;  ///< Absent in a pause.
 };
 
