@@ -32,9 +32,11 @@ constexpr auto resident_block_time_max = 100us;
 constexpr auto fault_pause = 4ms;
 constexpr std::size_t huge_page_size = 2U << 20U;
 
-/// Leaves the allocator with reserve_size free bytes that are resident.
-void refill_reserve() {
-  std::array<void*, reserve_size / block_size> blocks{};
+using Blocks = std::array<void*, reserve_size / block_size>;
+
+/// Leaves the allocator with reserve_size free bytes that are resident, and returns their addresses.
+Blocks refill_reserve(const Blocks& resident_blocks) {
+  Blocks blocks{};
   std::ranges::generate(blocks, [] { return mallocx(block_size, MALLOCX_ALIGN(getpagesize())); });
   for (void* block : blocks) {
     if (block != nullptr) {
@@ -43,12 +45,16 @@ void refill_reserve() {
   }
   // The blocks stay mapped and their contents are unaffected, so other threads may allocate them meanwhile.
   for (void* block : blocks) {
+    if (std::ranges::count(resident_blocks, block) > 0) {
+      continue;
+    }
     const Clock::time_point start_time = Clock::now();
     madvise(block, block_size, MADV_POPULATE_WRITE);
     if (Clock::now() - start_time > resident_block_time_max) {
       std::this_thread::sleep_for(fault_pause);
     }
   }
+  return blocks;
 }
 
 std::jthread start_refill_thread() noexcept {
@@ -61,8 +67,9 @@ std::jthread start_refill_thread() noexcept {
     std::mutex mutex;
     std::condition_variable_any timer;
     std::unique_lock lock(mutex);
+    Blocks blocks{};
     while (!timer.wait_for(lock, stop_token, refill_interval, [&] { return stop_token.stop_requested(); })) {
-      refill_reserve();
+      blocks = refill_reserve(blocks);
     }
   });
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
