@@ -27,6 +27,8 @@ TEST(RateController, an_unlimited_link_limits_nothing_until_large_frames_meet_a_
   EXPECT_EQ(budget.queueing_time, 0ms);
   link.has_loss_bursts = true;
   EXPECT_NEAR(controller.plan_budget(start_time, link, {}).pacing_kbit_per_s, 3 * 2880, 10);
+  link.frame_size = link.frame_size_max = 600;
+  EXPECT_GT(controller.plan_budget(start_time, link, {}).pacing_kbit_per_s, 4000U);
 }
 
 TEST(RateController, both_lossy_streams_and_their_signatures_fit_before_the_twin_starts) {

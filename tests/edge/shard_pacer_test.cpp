@@ -42,6 +42,17 @@ TEST_F(ShardPacerTest, holds_no_shard_for_more_than_100_ms_at_any_rate) {
   EXPECT_LE(take_bursts().size(), 26U);
 }
 
+TEST_F(ShardPacerTest, a_backlog_leaves_no_room_for_parity) {
+  constexpr std::size_t shard_size = 1000 - packet_overhead_size;
+  EXPECT_GE(pacer.count_fitting_shards(now, shard_size), shard_count_max);
+  pacer.set_rate(2000);
+  EXPECT_EQ(pacer.count_fitting_shards(now, shard_size), 4U);
+  push_shards(1, 5);
+  EXPECT_EQ(pacer.count_fitting_shards(now, shard_size), 0U);
+  EXPECT_FALSE(pacer.take_burst(now).empty());
+  EXPECT_EQ(pacer.count_fitting_shards(now, shard_size), 0U);
+}
+
 TEST_F(ShardPacerTest, a_resend_overtakes_later_frames) {
   pacer.set_rate(1000);
   push_shards(5, 4);

@@ -55,6 +55,13 @@ TEST(InterStream, hands_over_without_a_freeze_in_two_thirds_of_the_bytes_of_tile
   EXPECT_LT(1.5 * inter.get_figure("bytes_per_frame").value(), tile.get_figure("bytes_per_frame").value());
 }
 
+TEST(InterStream, takes_at_most_1000_bytes_per_frame_on_a_round_trip_of_9_ms) {
+  Scenario scenario = create_street(1, 6);
+  scenario.link = {.base_delay_ms = 4.5};
+  add_players(scenario, 8, 0, 0);
+  EXPECT_LE(run_scenario(scenario, get_creatures_game()).get_figure("bytes_per_frame").value(), 1000);
+}
+
 TEST(InterStream, displays_only_exact_frames_and_resumes_under_heavy_loss) {
   for (const bool is_retransmission_enabled : {true, false}) {
     Scenario scenario = create_video_riders(5, "inter");
@@ -112,6 +119,12 @@ TEST(H264Stream, hands_over_through_the_signature_gate) {
   EXPECT_LE(evaluation.get_figure("flicker_p99").value(), 1);
   // The bitrate is 2,083 bytes per frame, without parity and twins.
   EXPECT_THAT(evaluation.get_figure("bytes_per_frame").value(), testing::AllOf(testing::Gt(2000), testing::Lt(4200)));
+}
+
+TEST(H264Stream, hands_over_on_a_link_of_half_its_bitrate) {
+  Scenario scenario = create_video_riders(8, "h264");
+  scenario.link = {.bandwidth_kbit_per_s = 1500, .queue_packets = 8};
+  expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 8);
 }
 
 TEST(H264Stream, rejects_a_defective_twin_and_accepts_one_with_other_noise) {

@@ -115,8 +115,11 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
   if (has_large_frames) {
     // A loss burst without a queue may be the overflow of a short one, which the pairs' spacing does not show.
     if (link.has_loss_bursts) {
-      send_size = std::min(
-          send_size, demand.stream_count * std::max(large_frame_count * link.frame_size, link.frame_size_max / 2));
+      // One burst per poll overflows no queue, and leaves small frames room for their parity and resends.
+      const auto size_min =
+          static_cast<double>(paced_burst_shard_count * datagram_size_max * (tick_period / default_edge_poll_interval));
+      send_size = std::min(send_size, demand.stream_count * std::max({large_frame_count * link.frame_size,
+                                                                      link.frame_size_max / 2, size_min}));
     }
     budget_.pacing_kbit_per_s = static_cast<std::uint32_t>(to_kbit_per_s(send_size / demand.stream_count)) + 1;
   }
