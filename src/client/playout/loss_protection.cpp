@@ -54,7 +54,7 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
   int parity_count = 0;
   if (!tuning.is_adaptive_parity_enabled) {
     parity_count = get_parity_count(link.data_shard_count, clean_loss_share, residual_share);
-  } else if (!should_resend || timing.slack < resend_time + lateness || has_bursts ||
+  } else if (!should_resend || timing.slack < resend_time + std::max(lateness, 2 * link.jitter) || has_bursts ||
              link.data_shard_count * loss_share >= lossy_loss_share) {
     parity_count = get_parity_count(
         link.data_shard_count, loss_share,
