@@ -227,7 +227,8 @@ void Downlink::send_paced_shards(TimePoint now) {
       send_datagrams(address_, context_.plaintext.size() + stream_overhead_size);
     }
     RetainedFrame& retained = retained_frames_[shard.tick % retained_frames_.size()];
-    retained.first_send_time = retained.send_time = now;
+    // A request that crosses a frame during its transmission must not resend it.
+    retained.first_send_time = retained.send_time = std::max(now, pacer_.get_idle_time());
   }
   context_.has_paced_shards = context_.has_paced_shards || !pacer_.is_empty();
 }

@@ -25,6 +25,8 @@ class ShardPacer {
     return shards_.empty() && kbit_per_s_ == 0 && shard_count <= unlimited_burst_shard_count;
   }
   [[nodiscard]] bool is_empty() const { return shards_.empty(); }
+  /// Returns when the link has carried the shards that were taken.
+  [[nodiscard]] TimePoint get_idle_time() const { return burst_time_; }
   [[nodiscard]] bool has_shard(Tick tick) const { return std::ranges::binary_search(shards_, tick, {}, get_tick); }
 
   /// Returns how many more shards of shard_size bytes can leave within a tick from now.
