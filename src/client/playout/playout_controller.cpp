@@ -76,10 +76,10 @@ Duration PlayoutController::choose_slack(const PlayoutConditions& conditions, co
   const Duration gap =
       std::max(forecast.recurring_length, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
-  const bool is_path_noisy =
-      timing_.is_path_long || gap > base_slack + get_jitter_margin(conditions.link) || needs_resends;
+  const Duration jitter_margin = get_jitter_margin(conditions.link);
+  const bool is_path_noisy = timing_.is_path_long || gap > base_slack + jitter_margin || needs_resends;
   Duration slack{};
-  if (conditions.is_near_handover && (is_path_noisy || conditions.are_paths_long)) {
+  if (conditions.is_near_handover && (is_path_noisy || conditions.are_paths_long || jitter_margin > Duration{})) {
     slack = slack_max;
   } else if (timing_.has_unbounded_gaps) {
     slack = base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget));
