@@ -64,13 +64,6 @@ TEST_F(Playout, a_distant_site_on_the_reference_link_gets_parity_instead_of_lead
   EXPECT_EQ(plan.protection.parity_count, 1);
 }
 
-TEST_F(Playout, a_city_with_blackouts_gets_time_for_a_second_resend_request) {
-  conditions.has_boundary_gaps = true;
-  const RequestPlan plan = run_for(1s);
-  EXPECT_EQ(plan.slack, 31ms);
-  EXPECT_EQ(plan.state_lag, 0U);
-}
-
 TEST_F(Playout, a_long_path_gets_more_slack_and_more_again_near_a_handover) {
   for (const Duration excess : {4ms, 8ms, 20ms}) {
     conditions.round_trip = 8ms + excess;

@@ -85,9 +85,6 @@ Duration PlayoutController::choose_slack(const PlayoutConditions& conditions, co
     slack = base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget));
   } else if (is_path_noisy) {
     slack = std::max(gap + gap_margin, base_slack + path_margin + (needs_resends ? conditions.round_trip : Duration{}));
-  } else if (conditions.has_boundary_gaps) {
-    // The pose age of a clean link leaves so little slack that about 3% of its resends are late.
-    slack = base_slack + gap_margin / 2;
   }
   // A frame that has been requested before an input cannot include it.
   const Duration lead_max = timing_.input_latency_max - tick_period - conditions.latch_time;

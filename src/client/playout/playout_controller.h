@@ -27,8 +27,7 @@ struct PlayoutConditions {
   bool is_codec_lossless = true;
   /// The gap that other sessions' reports predict here, or 0.
   Duration expected_gap{};
-  Duration typical_gap{};          ///< See StallPrior::get_typical_gap().
-  bool has_boundary_gaps = false;  ///< See StallPrior.
+  Duration typical_gap{};  ///< See StallPrior::get_typical_gap().
   LinkEstimate link;
   ByteBudget budget;
 };

@@ -21,10 +21,6 @@ class StallPrior {
                                           std::string_view other_site_id = {});
   /// Returns the median gap at the boundary or the hotspots that the last get_expected_gap() has found, or 0.
   [[nodiscard]] Duration get_typical_gap() const { return typical_gap_ms_ * 1ms; }
-  /// True if the city's radios black out at its cell boundaries.
-  [[nodiscard]] bool has_boundary_gaps() const {
-    return std::ranges::any_of(sites_, [](const SiteRecord& site) { return !site.stalls.boundary_gaps.is_empty(); });
-  }
 
   /// Call it at the end of a gap on the displayed stream. gap is how much later than usual its latest frame arrived.
   void record_gap(TimePoint now, Duration gap);

@@ -99,7 +99,6 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
       context_.stalls.get_expected_gap(now, base_slack + context_.settings.tuning.latency_budget,
                                        source != nullptr ? std::string_view(source->get_site().id) : std::string_view{},
                                        attempts_.get_destination_site_id());
-  conditions.has_boundary_gaps = context_.stalls.has_boundary_gaps();
   conditions.typical_gap = context_.stalls.get_typical_gap();
   return conditions;
 }
