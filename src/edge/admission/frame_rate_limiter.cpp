@@ -9,12 +9,14 @@ namespace {
 
 /// The weights of one sample in the moving average. It stays near the low end of a fluctuating capacity, since a
 /// backlog makes frames costlier and thus outlasts its cause.
-constexpr double fast_sample_weight = 0.5;
+constexpr double failing_sample_weight = 0.5;
 constexpr double falling_sample_weight = 0.1;
 constexpr double rising_sample_weight = 0.01;
-/// A capacity that exceeds the applied one by this ratio for this long is no noise, so the average follows it fast.
+/// A capacity that exceeds the applied one by this ratio for this long is no noise, so the average rises by
+/// surplus_rise_per_s times the demand. It does not jump, since a shared core looks empty until it is saturated.
 constexpr double surplus_ratio = 1.4;
 constexpr Duration surplus_time_min = 700ms;
+constexpr double surplus_rise_per_s = 0.6;
 /// Up to this long after a limit has ended, it returns without waiting for a lasting overload.
 constexpr Duration unlimited_time_max = 3s;
 constexpr double hysteresis_share = 0.02;
@@ -47,13 +49,13 @@ FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDema
   }
   // Each rise lowers the cost per frame, which reveals more capacity.
   const double ratio = surplus_time_ >= surplus_time_min ? 1 : surplus_ratio;
-  const bool has_surplus = site.capacity > std::min(ratio * applied_capacity_, demand);
+  const bool has_surplus = !site.is_failing && site.capacity > std::min(ratio * applied_capacity_, demand);
   surplus_time_ = has_surplus ? surplus_time_ + interval : Duration{};
-  const bool is_falling = site.capacity < mean_capacity_;
-  const double weight = (is_falling ? site.is_failing : surplus_time_ >= surplus_time_min) ? fast_sample_weight
-                        : is_falling                                                       ? falling_sample_weight
-                                                                                           : rising_sample_weight;
-  mean_capacity_ = std::lerp(mean_capacity_.value_or(site.capacity), site.capacity, weight);
+  const double mean = mean_capacity_.value_or(site.capacity);
+  const double falling_weight = site.is_failing ? failing_sample_weight : falling_sample_weight;
+  mean_capacity_ = surplus_time_ >= surplus_time_min
+                       ? std::min(mean + surplus_rise_per_s * demand * to_seconds(interval), site.capacity)
+                       : std::lerp(mean, site.capacity, site.capacity < mean ? falling_weight : rising_sample_weight);
   if (*mean_capacity_ >= demand) {
     mean_capacity_ = std::min(*mean_capacity_, (1 + hysteresis_share) * demand);
     applied_capacity_ = demand;

@@ -4,6 +4,9 @@ namespace twinrender {
 namespace {
 
 constexpr Duration peak_window = 20s;
+/// The cost of an arrival burst ends with it, so its peak lasts only briefly and counts up to burst_peak_ratio_max.
+constexpr Duration burst_peak_window = 1s;
+constexpr double burst_peak_ratio_max = 1.25;
 
 }  // namespace
 
@@ -18,7 +21,9 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, 
       utilization_max_(utilization_max),
       load_max_(utilization_max * supply),
       frame_cost_(expected_frame_cost),
-      peak_tick_cost_(peak_window) {
+      peak_tick_cost_(peak_window),
+      burst_peak_tick_cost_(burst_peak_window) {
+  burst_peak_tick_cost_.add_sample(measured_time_, 0);
   peak_tick_cost_.add_sample(measured_time_, 0);
 }
 
@@ -43,16 +48,19 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
         std::max(amount - idle_load_ * to_seconds(interval), std::min(amount, frame_count * expected_frame_cost_));
     frame_cost_.add_sample(session_amount / frame_count);
     // Dividing by tick_count keeps the warm-up of many twins from counting as a peak.
-    loaded_tick_cost = sample.has_arrival_burst || load < low_load_share * load_max_
+    loaded_tick_cost = load < low_load_share * load_max_
                            ? 0
                            : session_amount / static_cast<double>(std::max(work.frame_count, work.tick_count));
   }
   loaded_tick_cost_.add_sample(loaded_tick_cost);
-  peak_tick_cost_.add_sample(measured_time_, loaded_tick_cost_.get_value());
+  burst_peak_tick_cost_.add_sample(measured_time_, loaded_tick_cost_.get_value());
+  peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst ? 0 : loaded_tick_cost_.get_value());
 }
 
 double ResourceEstimator::get_peak_cost_instance_count_max() const {
-  return count_instances(std::min(peak_tick_cost_.get_value(), get_frame_cost() / low_load_share));
+  return count_instances(
+      std::max(std::min(peak_tick_cost_.get_value(), get_frame_cost() / low_load_share),
+               std::min(burst_peak_tick_cost_.get_value(), get_frame_cost() * burst_peak_ratio_max)));
 }
 
 double ResourceEstimator::count_instances(double frame_cost) const {

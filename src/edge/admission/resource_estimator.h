@@ -56,9 +56,10 @@ class ResourceEstimator {
   double idle_load_ = 0;
   MedianFilter idle_interval_load_{0};
   MedianFilter frame_cost_;
-  /// Each sample is 0 at a low load and in an arrival burst.
+  /// Each sample is 0 at a low load.
   MedianFilter loaded_tick_cost_{0};
   WindowedExtremum<double, std::greater<>> peak_tick_cost_;
+  WindowedExtremum<double, std::greater<>> burst_peak_tick_cost_;
   TimePoint measured_time_;
 };
 
