@@ -222,7 +222,8 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
     fail_attempt(now, *reason);
   } else if (is_replacing_source()) {
     enter_twin_state(now);
-  } else if (context_.rate.get_budget().should_cancel_twin) {
+  } else if (context_.rate.get_budget().should_cancel_twin && !source_->get_status().should_evacuate) {
+    // The stalls of a slow source look like a queue on the link, so they cancel no evacuation.
     fail_attempt(now, AttemptReason::link_congested);
   } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
     fail_attempt(now, AttemptReason::twin_lossy);
@@ -381,7 +382,8 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
 }
 
 Duration AttemptStateMachine::get_response_timeout() const {
-  return (health_ == SourceHealth::healthy ? step_timeout : reply_timeout) + attempt_->destination.round_trip;
+  // A source that is only suspect may be silent for the radio, like the destination.
+  return (has_source_failed() ? reply_timeout : step_timeout) + attempt_->destination.round_trip;
 }
 
 Stream* AttemptStateMachine::get_displayable_twin(TimePoint now) const {
