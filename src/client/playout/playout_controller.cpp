@@ -32,6 +32,8 @@ constexpr double burst_budget_share = 0.75;
 /// An edge waits a tick for a late pose or state, and longer as long as this much slack remains for its own stalls and
 /// the downlink's. It covers nearly all stalls of a virtual CPU.
 constexpr Duration downlink_margin_max = 40ms;
+/// Keeps the state lag from alternating between two values.
+constexpr Duration state_lag_hysteresis = 2ms;
 /// The lead falls by 1 ms in this many, so that the requests never pause.
 constexpr int release_time_per_lead = 4;
 constexpr Duration overdue_time_min = 8ms;
@@ -151,12 +153,11 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
     return std::min(static_cast<TickCount>(std::clamp(gap_lag, clean_lag, clean_lag + count_ticks(budget))),
                     state_lag_max);
   };
-  // The hysteresis keeps the state lag from alternating between two values.
   timing_.state_lag = std::clamp(timing_.state_lag, get_state_lag(gap_slack_, conditions.presentation_delay),
-                                 get_state_lag(gap_slack_, conditions.presentation_delay - gap_margin / 5));
+                                 get_state_lag(gap_slack_, conditions.presentation_delay - state_lag_hysteresis));
   // A handover is too short to move the percentiles of latency much, so there the typical gaps come first.
   const Duration required_slack =
-      std::max(conditions.is_near_handover ? typical_gap + gap_margin / 2 : forecast.typical_length - gap_margin,
+      std::max(conditions.is_near_handover ? typical_gap + feed_margin : forecast.typical_length - gap_margin,
                get_slack_floor(conditions));
   timing_.state_lag_min = get_state_lag(std::min(required_slack, gap_slack_), conditions.presentation_delay);
   const Duration state_lead =
