@@ -1,6 +1,7 @@
 # The playout controller
 
 [Stable playout](stable-playout.md) has since changed the rounding of the lead, the parity and the limits on slack.
+[Input deadlines](input-deadlines.md) then replaced those limits, the fitted tail and the repetition of inputs.
 
 ## Problem
 

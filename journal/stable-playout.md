@@ -33,6 +33,7 @@ In a city on 211 machines, the cap on pose age also left only 17 ms of slack. 20
 - **A long path gets 20 ms more slack, and 60 ms near a handover.** Distance is allowed for, since any added lead breaks the
   reference guard on pose age.
 - **Slack stays within a measured input latency,** unless typical radio gaps need more.
+  [Input deadlines](input-deadlines.md) have replaced this rule and the 60 ms.
 
 ## What failed
 

@@ -113,7 +113,8 @@ Clients get the results in handshake replies and in `SiteUpdate`: longer gaps at
 | Pauses of an edge | That edge, also while it is empty | 1 per 50 s | 32 s | p99.5, on its streams |
 | Most radios of an edge | That edge | 1 per 50 s and player | 32 s | 8 ms less than the median session's, until 10 s without a gap of their own |
 
-Memory is the time constant of the evidence. If p99.5 exceeds a client's latency budget, it takes p90 or the median. It
+Memory is the time constant of the evidence. If p99.5 exceeds a client's latency budget, it takes p90 or the median. At
+boundaries and hotspots it takes at most twice p90 less the median, since hosts' stalls lengthen the tail. It
 widens boundaries and hotspots by the error of its positions, about 15 m.
 
 - Gaps must occur in three episodes of 3 s (two for a hotspot), and the busiest 3 s do not count, so one event teaches nothing.

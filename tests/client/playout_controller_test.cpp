@@ -88,6 +88,13 @@ TEST_F(Playout, the_long_paths_of_other_sessions_add_slack_only_near_a_handover)
   expect_clean_timing(run_for({}));
 }
 
+TEST_F(Playout, jitter_above_the_reference_link_adds_all_slack_only_near_a_handover) {
+  conditions.link.jitter = 7ms;
+  EXPECT_LT(run_for(1s).slack, 35ms);
+  conditions.is_near_handover = true;
+  EXPECT_GE(run_for({}).slack, 100ms);
+}
+
 TEST_F(Playout, the_lead_leaves_an_unrequested_frame_within_the_limit_on_input_latency) {
   conditions.are_paths_long = conditions.is_near_handover = true;
   for (conditions.latch_time = 2ms; conditions.latch_time < 40ms; conditions.latch_time += 9ms) {

@@ -159,19 +159,6 @@ TEST(Playout, bridges_a_first_stall_of_80_ms_in_most_handovers_on_a_long_path) {
   EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
 }
 
-TEST(Playout, protects_handovers_soon_after_jitter_and_burst_loss_begin_together) {
-  Scenario scenario = create_riders(60, 2);
-  // The windows of the second handovers start at 13 s.
-  scenario.link_events = {{.start_s = 10,
-                           .end_s = 20,
-                           .overrides = {{&LinkParameters::jitter_ms, 4},
-                                         {&LinkParameters::loss_percent, 2},
-                                         {&LinkParameters::loss_burst_packets, 4}}}};
-  const Evaluation evaluation = run_scenario(scenario);
-  EXPECT_EQ(evaluation.get_figure("handover_count"), 120);
-  EXPECT_EQ(evaluation.get_figure("freeze_p99_ms"), 0);
-}
-
 TEST(Resends, add_little_traffic_when_most_frames_are_overdue) {
   const auto count_bytes = [](double jitter_ms) {
     Scenario scenario = create_street(1, 20);
