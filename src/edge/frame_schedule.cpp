@@ -12,6 +12,8 @@ constexpr Duration advanced_lateness_max = 60ms;
 /// A state that would still trail by this many ticks at the deadline has stalled, so waiting only loses margin.
 constexpr TickCount stalled_state_tick_count = 3;
 constexpr Duration render_budget_max = 1s;
+/// An update confirms the ticks of at most this time after its own, which bounds the loop of skip_late_ticks().
+constexpr Duration update_age_max = 10s;
 /// Bounds the distance of a tick from the first one of its timeline, so that time arithmetic cannot overflow.
 constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
@@ -64,7 +66,8 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     advance_time_ = now;
   }
   store_request(update.request);
-  confirmed_tick_ = tick + static_cast<TickCount>(std::max<std::int64_t>(count_ticks(now - get_deadline(tick)), 0));
+  confirmed_tick_ =
+      tick + static_cast<TickCount>(count_ticks(std::clamp(now - get_deadline(tick), Duration{}, update_age_max)));
 }
 
 void FrameSchedule::add_repeated_request(const FrameRequest& request) {

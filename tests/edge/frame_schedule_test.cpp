@@ -28,6 +28,15 @@ TEST(FrameSchedule, renders_once_pose_and_state_have_arrived) {
   EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 14ms, 499, poll_interval));
 }
 
+TEST(FrameSchedule, request_for_a_tick_sealed_a_day_ago_does_not_visit_every_tick_since) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time + 24h, create_update(1), poll_interval, start_time);
+  schedule.finish_tick();
+  schedule.skip_late_ticks(start_time + 24h, poll_interval);
+  EXPECT_LT(schedule.get_state_tick_max(), 1000U);
+  EXPECT_EQ(schedule.get_pending_frame().deadline, never);
+}
+
 TEST(FrameSchedule, state_lag_needs_an_older_state_but_never_one_before_the_last_frame) {
   FrameSchedule schedule;
   StreamUpdate update = create_update(500);
