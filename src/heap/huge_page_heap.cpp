@@ -89,7 +89,7 @@ void map_huge_pages(std::size_t size, Clock::time_point deadline) {
   }
   for (std::size_t index = 0; index < page_count && Clock::now() < deadline; ++index) {
     madvise(pages + index * huge_page_size, huge_page_size, MADV_HUGEPAGE);
-    pages[index * huge_page_size] = 0;
+    madvise(pages + index * huge_page_size, huge_page_size, MADV_POPULATE_WRITE);
   }
   dallocx(pages, 0);
 }
