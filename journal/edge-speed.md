@@ -110,7 +110,7 @@ pair scatters by about 3%.
 | Prefetching the sprites' images | None: the stall moved | No |
 | `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 3 to 5% | No |
 | mimalloc | 1%, 7%; with its large pages 6 to 8% | No |
-| jemalloc with huge pages | 6%, in an overloaded pair | No |
+| jemalloc with huge pages | 6%, in an overloaded pair | Later; see [the heap](#the-heap) |
 | Waking every 8 ms | None in three runs of 2,000 players, which all failed the guard on predicted frames | No |
 
 The allocators' gains showed only on a loaded machine, and not in three runs on an idle one. Large pages also need an
@@ -128,3 +128,81 @@ cold cache lines, plus the time to use them 3 µs later, with 4 KB pages:
 Prefetches at intervals of about 10 ns were not dropped. About 430 ns of a first access is its address translation, or 200
 ns with huge pages. A frame reads about 28 KB of its session's state, and the shared tables are cold after each sleep. The
 profile remains flat: the kernel has 32%, and no function more than 4.3%. Kernel bypass is untried.
+
+## Reaching 1.3 times
+
+Machines of one type turned out to have two processors: Zen 5 with AVX-512, and Zen 3, whose AVX2 code we had not profiled
+in a running edge. Each cell is the median and range of the sessions per core, alternating with 7415513.
+
+| Processor and build | Runs | Edge | 7415513 | Ratio | Load generator | 7415513 | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Zen 3, idle, 2,000 players, before the AVX2 changes | 4 | 513 (475 to 516) | 438 (414 to 444) | 1.17 | 585 | 443 | 1.32 |
+| The same, after them | 3 | 585 (545 to 594) | 408 (403 to 434) | **1.43** | 622 | 419 | **1.48** |
+| Zen 5, four cores of a busy machine, 532 players | 3 | 617 (615 to 695) | 530 (526 to 536) | **1.17** | 637 | 438 | 1.45 |
+
+**The edge meets the target on Zen 3 and misses it on Zen 5**, where the kernel alone takes 11 to 13 µs of a profiled frame.
+The edge also sends 125 command batches per second where 7415513 sent 60, for [tap latency](tap-latency.md). TLS and its
+sends take about 2 µs per frame there.
+
+### Each change alone
+
+The percentages are medians of five rounds on Zen 3. In each, eight builds ran at once with 400 players, and each build lacked
+one more change. The times are those of the affected functions in profiles, per frame.
+
+| Change | Edge | Load generator | Kept |
+| --- | --- | --- | --- |
+| jemalloc, with the whole heap in huge pages | 3%; on Zen 5, 0 to 11% in eight pairs | 6%; on Zen 5, 4 to 9% | Yes |
+| Preloading positions and the batch's sessions, not whole versions; prefetching the retained frame | 2% | | Yes |
+| Collecting a message's fields in a buffer on the stack | 1% | None | Yes |
+| No second load of a prefetched reference; the decoder's load overlaps its parsing | Below 1%; 0.3 µs on Zen 5 | None; 0.5 µs on Zen 5 | Yes |
+| Sprite images without padding, prefetched | Below 1%; 0.3 µs on Zen 5 | | Yes |
+| Prefetching the socket's message headers | Within the noise; 0.3 µs on Zen 5 | None | Yes |
+| Unused workers wake once per second instead of ten times | Within the noise | | Yes |
+| [Waking the generator every 1.5 ms](load-generator.md#fewer-wake-ups) | | 6% | Yes |
+| AVX2: an own table in place of Highway's `Compress` | Over 2 µs | | Yes |
+| AVX2: tone changes of 4 bits, looked up with 8 shuffles | 2.0 µs, with the same bytes | The same function | Yes |
+| AVX2: the first 12 tone votes of a probe, without packing | 0.7 µs, for 0.5% more bytes; none on Zen 5 | | Yes |
+| 6 or 9 votes; one per 8 samples | Up to 0.3 µs more, for 3%, 1% and 5% more bytes | | No |
+| AVX2: skipping exact blocks of 32 samples instead of 64 | None: listing them takes longer | None | No |
+| Prefetches in place of loads for long spans | None, although 2.5 times as fast in a loop | 1% | No |
+| The program's code in huge pages, with `MADV_COLLAPSE` | None | 1% | No |
+| Prefetching the backdrop; a projection without branches | None | | No |
+| Waking the edge every 5 ms | 0 to 3%, for 2 to 4 times the missed refreshes | | No |
+| Every 8 ms | None in two runs, which failed the guards on pose age and predicted frames | | No |
+
+### The heap
+
+We first put the whole heap of every process into huge pages. That was a mistake. The city's hosts back memory lazily, so the
+first access to a huge page took about 15 ms there, and 6.5 ms on the development machine. While all players joined, the median
+load generator stalled for 15 to 17 ms in each second instead of 5 to 8, and the p99 of the event's joins rose from 0.3 to 1.5 s.
+Other changes were in those runs too. A thread that mapped four huge pages in a row also stalled a worker on its core for 9 to 28 ms.
+
+Now an edge maps 4 MiB plus 60 KiB per `max_sessions` before it listens, at most 48 MiB, and a load generator 128 KiB per
+player. Everything else has small pages, of which a paced thread keeps 8 MiB resident. That thread has the normal priority,
+because it briefly holds the allocator's lock. The mapping takes 1 to 3% of an edge's CPU time in a run of 20 s, and is counted.
+
+| Anonymous memory with 135 players, MB | glibc | Now |
+| --- | --- | --- |
+| Edge with `max_sessions = 420` | 19 | 37 |
+| Load generator | 14 | 26 |
+| Logic node | 4 | 13 |
+
+No process returns memory. With one arena, 24 simulator seeds on four threads took 4.5 s of CPU time instead of 5.2.
+
+### A host of the city
+
+Four edges, one load generator with 220 players, and three voters shared four Zen 5 cores. Each cell is the median of three
+alternating runs, per process. The join is the first 6 s.
+
+| | Edge before | Edge now | Generator before | Generator now |
+| --- | --- | --- | --- | --- |
+| CPU time, ms per second | 122 | 115 | 458 | 402 |
+| Sleeps per second | 272 | 259 | 1,784 | 1,253 |
+| Workers' page faults during the join | 1,509 | 81 | 4,208 | 131 |
+| Later, per second | 46 | 0.5 | 89 | 0.4 |
+
+A request, its frame and a feed update cross no thread on such an edge: worker 0 reads the socket and the feed, renders and
+sends, in one of its 250 wake-ups per second.
+
+Untried: kernel bypass, and a connected socket per client, which would save the route lookup (0.8 µs) and cost a system call per
+frame. Merging datagrams to players who share a socket would help only the load generator's players.

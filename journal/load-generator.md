@@ -87,3 +87,19 @@ players saturated, so such a generator gets two.
 Turns were meant to keep every gap below 2 s. But a player who resumes causes a burst of work, and suspended players keep
 their instances, so the edges' estimated capacity fell and they began to shed. A run with suspended players no longer has
 its scenario's workload, and violates `history`.
+
+## Fewer wake-ups
+
+A wake-up costs about 50 µs, with its cold caches. The interval is now 1.5 ms. Uplink datagrams have their own timers, which
+expire after the clients have run, so their estimated mean wait stays at about 0.8 ms. No datagram leaves early.
+
+| Interval, 135 players on one thread, three simultaneous pairs each | CPU time | Bytes per frame |
+| --- | --- | --- |
+| 2 ms | −9% | +11% |
+| **1.5 ms, with separate uplink timers** | −5% | −4% |
+
+The price is more late decodes. With 2,000 players on an idle machine, they are 0.3 to 0.5% of the frames, against 0.04 to 0.25%
+for 7415513, whose threads have 143 players instead of 222. The p99 lag is 1.9 ms instead of 1.4. The p99 freeze with late
+decodes was 33 ms in two of seven runs and otherwise 17 ms, as it always was for 7415513.
+
+With [the other changes](edge-speed.md#reaching-13-times), a core plays about 1.45 times the players of 7415513, which meets the target.
