@@ -138,6 +138,7 @@ in a running edge. Each cell is the median and range of the sessions per core, a
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Zen 3, idle, 2,000 players, before the AVX2 changes | 4 | 513 (475 to 516) | 438 (414 to 444) | 1.17 | 585 | 443 | 1.32 |
 | The same, after them | 3 | 585 (545 to 594) | 408 (403 to 434) | **1.43** | 622 | 419 | **1.48** |
+| Zen 5, 20 shared cores, 2,000 players | 3 | 582 (567 to 601) | 480 (464 to 504) | **1.21** | 582 | 392 | 1.48 |
 | Zen 5, four cores of a busy machine, 532 players | 3 | 617 (615 to 695) | 530 (526 to 536) | **1.17** | 637 | 438 | 1.45 |
 
 **The edge meets the target on Zen 3 and misses it on Zen 5**, where the kernel alone takes 11 to 13 µs of a profiled frame.
