@@ -87,12 +87,30 @@ Simulated rush hour of 800 players on 19 servers, about 615 handovers, with stal
 | 5 | 5; 1,157 | 0; 669 |
 | All, where the past predicts nothing | 17; 2,107 | 24; 1,995 |
 
-No handover was overdue in these runs.
+No handover was overdue in these runs. On real processes, with 300 players on 8 servers of which 3 stalled like that, those took 0 of
+226 handovers instead of 87 of 224, and the misses fell from 522 to 342. No handover froze in either run.
+
+Three later corrections:
+
+- Residents learned to bridge a network's stalls and stopped reporting freezes, so an arrival froze. Shared gaps of 50 ms now count too.
+- A server's own stall of over 10 ticks made its feed look late, which excused the next second. A simulated host whose players missed
+  20% of their refreshes was never evacuated.
+- Ticks counted as missed 12 ms after their deadline, although the client's downlink margin was longer.
+
+## When to evacuate
+
+In three rush hours, 40 of 331, 348 of 584 and 371 of 624 frozen handovers left a slow server. Many began during a saturation of the host
+that ended within 4 s. Irregular losses therefore evacuate only after 5 s, over 2 s. The client announces such a handover for 0.5 s like
+any other, so that its slack is in place, and omits it if the request ends meanwhile or its own device stalls. Simulated, 13 of 40
+evacuations still froze with stalls of 25 ms in every 100, and 28 with 60 ms.
+
+The wait made the detection of a quota matter. A process that overruns its quota loses a whole period, so its stalls did not look
+periodic. With 3 of 8 real servers limited to 75%, 3 of 7 runs missed 0.17 to 1.6% from 3 s on. A doubled interval now continues a series.
 
 ## Limits
 
-- A handover that leaves a throttled server usually counts as frozen, since the throttling lies in its window. Waiting
-  0.5 s at a lowered frame rate would avoid that and cost the players more refreshes, so it was not built.
+- A handover that leaves a throttled server often freezes, since the throttling lies in its window.
+- Freezes that only the clients see divert arrivals to siblings, and evacuate nobody.
 - On real processes a quota of 75% moves 54 to 70 of 70 players. The cost of a frame rises as sessions leave, since
   wake-ups and the feed do not shrink with them.
 - In a simulated crowd with nearly full neighbours and one limited server, 125 handovers were cancelled for their
@@ -109,6 +127,7 @@ outage does not count.
 | Evidence | Behavior |
 | --- | --- |
 | About four failed samples in 10 s, or stalls for 14% of the time | A `slow_*` [condition](../docs/operations.md). Arrivals prefer a healthy sibling or close neighbour. |
-| Over 10% lost for 1.7 s, or 8 stalls of 20 ms per second | All players are asked to leave (`source_slow`). |
-| Still slow after 12 s, with over 3% lost or nothing | 5% leave per second. |
+| Nine periodic stalls of 20 ms, at most 300 ms apart | All players are asked to leave (`source_slow`). |
+| Failures for 5 s, with over 10% lost | Half of them leave per second. |
+| Still slow after 12 s, with over 1.5% lost or nothing | 5% leave per second. |
 | Healthy for 12 s | It returns. Each relapse doubles that time, up to 192 s. |

@@ -36,6 +36,17 @@ for one reply after another. A status now stays usable during its refresh, and a
 that have replied. With 15 ms of jitter and nearly full neighbours, four runs had a p99 of 717 to 850 ms before, 683 to 800 ms
 with the first change, and 650 to 767 ms with both.
 
+When the leader failed 100 ms after the edges, the city's p99 was 417 ms. An attach that was lost with the leader waited up to 100 ms for
+its periodic repetition, so it is now repeated when the feed resumes. Nine sites cut off, 72 players, one run each:
+
+| The leader fails after | 50 ms | 100 ms | 130 ms | 160 ms | 200 ms |
+| --- | --- | --- | --- | --- | --- |
+| Recovery p99 before | 283 | 333 | 383 | 433 | 417 |
+| After | 267 | 300 | 317 | 367 | 400 |
+
+A join also takes the servers that have replied, after 530 ms. Among 80 nearly full servers that stalled for 15 to 250 ms, that cut its p99
+from 1,304 to 835 ms.
+
 ## Shared lag
 
 A witness that is at least half as far behind as the source shows that the lag is shared. The player then stays until

@@ -47,7 +47,10 @@ void QuotaDetector::record_stalls(const LoadSample& sample, bool has_heavy_loss)
     return;
   }
   time_since_stall_ = {};
-  const Duration deviation = abs(std::exchange(stall_interval_, sample.stall_interval) - sample.stall_interval);
+  const Duration previous_interval = std::exchange(stall_interval_, sample.stall_interval);
+  const Duration difference = abs(stall_interval_ - previous_interval);
+  // A process that has overrun its quota loses a whole period, which doubles the interval.
+  const Duration deviation = std::min(difference, abs(difference - std::min(stall_interval_, previous_interval)));
   if (stall_count_ == 0 || deviation > stall_interval_tolerance) {
     series_ = {};
     // The previous stall belongs to the new series.
