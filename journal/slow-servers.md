@@ -106,6 +106,7 @@ evacuations still froze with stalls of 25 ms in every 100, and 28 with 60 ms.
 
 The wait made the detection of a quota matter. A process that overruns its quota loses a whole period, so its stalls did not look
 periodic. With 3 of 8 real servers limited to 75%, 3 of 7 runs missed 0.17 to 1.6% from 3 s on. A doubled interval now continues a series.
+Six runs then missed 0, 0.001, 0.013, 0.035, 0.052 and 0.32%: such stalls still take longer to count, and they interrupt the clients' probes.
 
 ## Limits
 
