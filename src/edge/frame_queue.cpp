@@ -51,8 +51,10 @@ void FrameQueue::prioritize_frames(TimePoint now) {
   for (DueFrame& frame : due_frames_) {
     const Entry& entry = entries_[frame.index];
     const bool has_just_switched = entry.frame.role == StreamRole::displayed && now - entry.twin_time < handover_window;
-    // A join or twin gets its first frame only if there is room for it. Otherwise its client asks another server.
-    if (entry.frame.is_established && entry.send_time < now - starvation_time) {
+    if (frame.urgency == FrameUrgency::arrival) {
+      continue;
+    }
+    if (entry.send_time < now - starvation_time) {
       frame.urgency = FrameUrgency::starved;
     } else if (has_just_switched || entry.frame.role == StreamRole::handing_over) {
       frame = {FrameUrgency::handover, entry.admission_rank, frame.index};
@@ -78,7 +80,7 @@ void FrameQueue::send_keepalives(TimePoint now, absl::FunctionRef<void(std::size
   }
 }
 
-std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick state_tick, Duration send_queue_time,
+std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick state_tick, Duration expected_delay,
                                                          std::size_t count_max) {
   const TimePoint poll_time = std::min(now, next_poll_time_);
   bool has_pending_frame = false;
@@ -90,8 +92,12 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
     if (entry.frame.is_due(now, state_tick, poll_interval_)) {
       entry.due_time = std::min(entry.due_time, poll_time);
       has_backlog = has_backlog || (now - entry.due_time > backlog_wait_time &&
-                                    entry.frame.deadline < now + send_queue_time + backlog_wait_time);
-      due_frames_.push_back({FrameUrgency::ordinary, entry.frame.deadline.time_since_epoch().count(), index});
+                                    entry.frame.deadline < now + expected_delay + backlog_wait_time);
+      // A join or twin gets its first frame only if there is room for it. Otherwise its client asks another server.
+      due_frames_.push_back(
+          entry.frame.is_established
+              ? DueFrame{FrameUrgency::ordinary, entry.frame.deadline.time_since_epoch().count(), index}
+              : DueFrame{FrameUrgency::arrival, entry.admission_rank, index});
     } else {
       entry.due_time = never;
     }
@@ -99,8 +105,8 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
   next_poll_time_ = has_pending_frame ? now + poll_interval_ : never;
   stall_time_ = now - poll_time > tick_period ? now : stall_time_;
   if (has_backlog) {
-    // The slack covers a short backlog, unless a send queue has already used a part of it.
-    const Duration tolerated_time = send_queue_time > Duration{} ? Duration{} : tick_period;
+    // The slack covers a short backlog, unless a send queue or a quota's stall takes a part of it.
+    const Duration tolerated_time = expected_delay > Duration{} ? Duration{} : tick_period;
     if (deferral_start_time_ == never) {
       deferral_start_time_ = std::max(now + tolerated_time, stall_time_ + stall_recovery_time);
     }

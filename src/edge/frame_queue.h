@@ -13,6 +13,7 @@ enum class FrameUrgency : std::uint8_t {
   ordinary,
   deferred,  ///< Gets only the capacity that older sessions leave.
   rate_limited,
+  arrival,
 };
 
 struct DueFrame {
@@ -38,8 +39,9 @@ class FrameQueue {
   /// Records that the instance has run, and that next_frame is now pending. has_sent is false for an omitted tick.
   void finish_frame(TimePoint now, std::size_t index, const PendingFrame& next_frame, bool has_sent);
 
-  /// Returns the first count_max due frames, which stay valid until the next call.
-  [[nodiscard]] std::span<const DueFrame> collect_due_frames(TimePoint now, Tick state_tick, Duration send_queue_time,
+  /// Returns the first count_max due frames, which stay valid until the next call. expected_delay is what the link or
+  /// the CPU quota may add to each.
+  [[nodiscard]] std::span<const DueFrame> collect_due_frames(TimePoint now, Tick state_tick, Duration expected_delay,
                                                              std::size_t count_max);
   /// Calls send_status with the index of each instance that a backlog has kept silent for so long that its client would
   /// soon suspect a failure.

@@ -125,6 +125,7 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
       batch.push_back(instances_[frame.index].get());
     }
   }
+  pacing_time_ = batch.size() < frames.size() ? now : pacing_time_;
   prefetch_instances(batch);
   for (std::size_t position = 0; position < batch.size(); ++position) {
     if (frames[position].urgency != FrameUrgency::starved && !check_send_queue(now, limits)) {
@@ -161,10 +162,12 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
   }
 
   std::size_t frame_count = 0;
+  const Duration expected_delay =
+      now - pacing_time_ < tick_period ? 2 * context_.poll_interval : context_.get_send_queue_time(now);
   // An instance that has fallen behind has another tick due at once, hence the outer loop.
   while (frame_count < frame_count_max) {
-    const std::span<const DueFrame> frames = queue_.collect_due_frames(
-        now, context_.view->get_state_tick(), context_.get_send_queue_time(now), frame_count_max - frame_count);
+    const std::span<const DueFrame> frames =
+        queue_.collect_due_frames(now, context_.view->get_state_tick(), expected_delay, frame_count_max - frame_count);
     const std::size_t count = run_due_frames(now, frames, limits);
     frame_count += count;
     limits.frame_count_max -= std::min(count, limits.frame_count_max);

@@ -46,6 +46,7 @@ class RenderWorker {
   FrameQueue queue_{context_.poll_interval};
   absl::flat_hash_map<RoutingId, std::size_t> indexes_;
   SendQueueLimit send_queue_limit_;
+  TimePoint pacing_time_ = distant_past;  ///< When RenderLimits::frame_count_max last held back a frame.
   TimePoint update_time_ = distant_past;
   LongPathDetector long_paths_;
   TimePoint next_end_check_time_ = distant_past;

@@ -12,6 +12,8 @@ namespace {
 constexpr double paced_quota_share = 0.97;
 /// Pacing wakes the workers with cold caches at every poll, which would take most of a smaller quota.
 constexpr double paced_quota_min = 0.25;
+/// Paced frames cost more, so arrivals leave further slack under a quota.
+constexpr double quota_arrival_share = 0.9;
 constexpr double handshake_load_min = 0.02;
 constexpr double handshake_load_max = 0.3;
 
@@ -75,7 +77,8 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
       .limit_name = "max_sessions"};
   for (const auto& [name, resource] :
        {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_}, std::pair{"egress", &egress_}}) {
-    const double peak_count = resource->get_peak_cost_instance_count_max();
+    const bool is_quota = resource == &cpu_time_ && stated_core_count_ < worker_count_;
+    const double peak_count = resource->get_peak_cost_instance_count_max() * (is_quota ? quota_arrival_share : 1);
     const double count = resource->get_instance_count_max();
     estimate.overload_instance_count_max =
         std::min(estimate.overload_instance_count_max, count * std::midpoint(1.0, 1 / utilization_max_));

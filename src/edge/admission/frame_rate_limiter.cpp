@@ -24,7 +24,9 @@ constexpr double hysteresis_share = 0.02;
 constexpr std::array<std::uint8_t, 8> frame_rates{30, 20, 15, 12, 10, 6, 5, 4};
 /// Lower rates are preferred to leaving less than this share of the instances at the full rate.
 constexpr double unlimited_share_min = 1.0 / 3;
-/// That preference takes at most this share of the capacity.
+/// That preference takes at most unlimited_capacity_share_max of the capacity, but all of it for protected_share of the
+/// instances.
+constexpr double protected_share = 0.25;
 constexpr double unlimited_capacity_share_max = 0.7;
 
 /// Shares frames_per_s among instance_count instances, at two adjacent frame_rates.
@@ -44,7 +46,8 @@ FrameRateLimit distribute_frames(double frames_per_s, std::size_t instance_count
 
 FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDemand& site) {
   const auto demand = static_cast<double>(site.instance_count);
-  if (!mean_capacity_ && !(site.is_overload_lasting && site.is_failing && site.capacity < demand)) {
+  const bool should_start = site.is_overload_lasting && site.is_failing && site.capacity < demand;
+  if (!mean_capacity_ && !should_start) {
     return {};
   }
   // Each rise lowers the cost per frame, which reveals more capacity.
@@ -72,8 +75,10 @@ FrameRateLimit FrameRateLimiter::compute_limit(Duration interval, const SiteDema
   const double unlimited_count_max =
       (applied_capacity_ * ticks_per_second - demand * frame_rates.back()) / (ticks_per_second - frame_rates.back());
   const double unlimited_count_min =
-      site.is_overadmitted ? std::max(unlimited_count_max, 0.0)
-                           : std::min(unlimited_share_min * demand, unlimited_capacity_share_max * applied_capacity_);
+      site.is_overadmitted
+          ? std::max(unlimited_count_max, 0.0)
+          : std::clamp(unlimited_capacity_share_max * applied_capacity_,
+                       std::min(protected_share * demand, applied_capacity_), unlimited_share_min * demand);
   const double unlimited_count =
       std::floor(std::min(std::max(2 * applied_capacity_ - demand, unlimited_count_min), demand));
   return distribute_frames((applied_capacity_ - unlimited_count) * ticks_per_second,
