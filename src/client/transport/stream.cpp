@@ -10,6 +10,12 @@ constexpr int repeat_count = 3;
 /// A longer round trip comes from a suspended application or a paused edge.
 constexpr Duration round_trip_max = 10s;
 
+/// The time of a tick above tick_max would overflow.
+bool has_valid_ticks(const StreamStatus& status) {
+  return status.state_tick <= tick_max &&
+         std::ranges::all_of(status.acknowledged_ticks, [](Tick tick) { return tick <= tick_max; });
+}
+
 }  // namespace
 
 Stream::Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec, DatagramSender& sender,
@@ -53,6 +59,10 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
                  [&](const StreamEnd& end) { observations.end = end; },
              },
              *message);
+  if (observations.status && !has_valid_ticks(*observations.status)) {
+    result.reset();
+    return result;
+  }
   receive_time_ = now;
   losses_.record_packet(opened->packet_number);
   if (observations.status) {
