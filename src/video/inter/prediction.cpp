@@ -182,9 +182,10 @@ HWY_INLINE auto to_shuffle(hn::Vec<decltype(bytes)> offsets) {
 /// A byte of a 16-entry table holds the changes of two levels that are 128 apart. A level selects from its own table
 /// and from all earlier ones, so each table is stored as its XOR with the previous one.
 void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction) {
-  std::array<hn::Vec<decltype(bytes)>, 8> tables;
+  // The constructor of std::array lacks the target attribute that a NEON vector requires.
+  hn::Vec<decltype(bytes)> tables[8];
   auto previous_pairs = hn::Zero(bytes);
-  for (std::size_t index = 0; index < tables.size(); ++index) {
+  for (std::size_t index = 0; index < std::size(tables); ++index) {
     const auto low = add_change_bias(hn::LoadDup128(bytes, tone_table + 16 * index));
     const auto high = add_change_bias(hn::LoadDup128(bytes, tone_table + 128 + 16 * index));
     tables[index] = hn::Xor(hn::Or(low, hn::ShiftLeft<4>(high)), previous_pairs);
