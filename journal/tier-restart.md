@@ -59,8 +59,7 @@ which would permit twice that.
 Entries now carry their mean size over 30 s. Up to twice that mean, only a congestion of the majority lowers the limit, as
 before. The surplus above it:
 
-- grows while the slowest node that feeds edges trails by fewer than three ticks, and shrinks from four. A node beyond 30 ticks supplies
-  no frames and does not count.
+- grows while the slowest node that feeds edges trails by fewer than three ticks, and shrinks from four.
 - ends at 165 Mbit/s from the leader. A follower that catches up shares that budget, and keeps at least 12 Mbit/s. Both together
   had reached 297 Mbit/s.
 
@@ -107,6 +106,17 @@ On 17 machines with 40,000 synthetic players, the first tick then came 0.5 s aft
 drain ended 2.7 and 2.4 s after the first tick in two restarts, before the last changes of the previous section. It waited for the slowest learner's
 replay, which took 2.3 s. So the default snapshot interval is now 450 entries, which shortens the longest replay from about 1,100 to 650 entries
 on paper, and doubles the snapshots' writes. A restart at 100,000 players was not run.
+
+## The city afterwards
+
+Two runs with 40,000 players kept every promise. Frames resumed after at most 2.9 and 3.0 s instead of 4.8 s, and tap latency was normal 2.5 to 4 s
+after the first frames, instead of 5.5 s. Two faults remained:
+
+- In one run, about 590 players switched without the gate because their source lagged. The surplus then ignored nodes that trailed by over 30 ticks,
+  on the wrong assumption that their edges had left. We infer that late learners could not catch up beside the full drain. Every node with edges
+  now counts; those runs precede that change.
+- The new leader sent 251 and 260 Mbit/s for a second. Its budget assumes one copy per follower. We suspect that replaying learners time out on their
+  relays, so that the leader sends to them too. This is not fixed.
 
 ## The restart that never recovered
 

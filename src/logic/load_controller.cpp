@@ -61,12 +61,6 @@ Duration compute_feed_delay(std::span<const TickCount> lags) {
                          : get_tick_duration(static_cast<std::int64_t>(lags[node_count - 1])) - ordinary_feed_delay;
 }
 
-/// A node beyond the prediction bound supplies no frames, so nobody gains from waiting for it.
-TickCount find_slowest_feed_lag(std::span<const TickCount> lags) {
-  const auto end = std::ranges::upper_bound(lags, prediction_tick_count_max);
-  return end == lags.begin() ? 0 : *std::prev(end);
-}
-
 }  // namespace
 
 LoadController::LoadController(std::size_t size_limit_min, const LoadLimits& limits)
@@ -95,7 +89,7 @@ LoadLimits LoadController::get_limits() const {
 
 double LoadController::compute_surplus_limit(const LoadSample& sample) const {
   double limit = size_limit_;
-  if (const TickCount lag = find_slowest_feed_lag(sample.feed_lags); lag != feed_lag_target) {
+  if (const TickCount lag = sample.feed_lags.empty() ? 0 : sample.feed_lags.back(); lag != feed_lag_target) {
     limit *= lag < feed_lag_target ? size_increase : size_decrease;
   }
   if (sample.replicated_size > peer_egress_per_entry_max / 2 && previous_entry_size_ > 0) {

@@ -139,10 +139,9 @@ TEST(LoadController, learner_with_a_permanent_lag_leaves_twice_the_mean_load) {
   EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(2));
 }
 
-TEST(LoadController, learner_beyond_the_prediction_bound_does_not_prolong_a_drain) {
-  BacklogModel model{.learner_capacity_factor = 0.9};
-  model.drain_backlog();
-  EXPECT_LT(model.drain_tick_count, BacklogModel::compute_tick_count_min(3));
+TEST(LoadController, feed_node_that_starts_far_behind_limits_the_surplus) {
+  const LoadSample sample{.feed_lags = {0, 0, 0, 100}, .queued_size = 100'000};
+  EXPECT_NEAR(repeat_sample({.entry_size = 9000, .mean_entry_size = 3000}, sample, 30).entry_size, 6000, 200);
 }
 
 TEST(LoadController, size_limit_rises_fast_after_a_stall_and_slowly_after_a_gradual_delay) {
