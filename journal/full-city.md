@@ -123,7 +123,7 @@ are slow, and the event floods the feed.
 ## Several servers per site, on three sets of machines
 
 4 cores each, 5 voters and 12 learners on their own machines, 732 to 783 servers. The first set ran 72 s and the second 120 s.
-[The benchmarks](../docs/benchmarks.md#the-connected-city) have the third. A further start of 230 machines failed.
+The third ran 120 s too. A further start of 230 machines failed.
 
 The harness is milder than that of the runs above. A load generator's lag no longer delays a frame's arrival, up to 2 ms of
 bundling count toward the emulated downlink, and decoding happens at the refresh.
@@ -139,6 +139,10 @@ bundling count toward the emulated downlink, and decoding happens at the refresh
 | | Rush hour | 185 | 270 | 17 / 200 | 1.22% | 0.055% | 148 | 21% | One host, 41% stolen, had a third |
 | 2, with one load | Faults | 185 | 292 | 117 / 183 | 5.96% | 0.104% | 3,976 | 23% | 1,825 evacuations; 3,210 ungated switches after the restart |
 | | Rush hour | 185 | 271 | 50 / 350 | 2.25% | 0.058% | 141 | 20% | Three hosts, 19 to 36% stolen |
+| 3, 6f14e2a | Rush hour, weighted | 205 | 270 | 50 / 283, 17 / 167, 0 / 50 | 2.14%, 1.23%, 0.34% | 0.069%, 0.021%, 0.017% | 135 to 145 | 20% | One to three hosts |
+| | Rush hour, equal weights | 227 | 270 | 33 / 200, 0 / 67 without one host | 2.29%, 0.56% | 0.140%, 0.015% | 138 | 21% | The same |
+| | Event, weighted and equal, each without one host | 205, 227 | 270 | 50 / 150, 0 / 33 | 3.84%, 0.55% | 0.095%, 0.031% | 215, 137 | | Saturated learners |
+| | Faults, equal weights | 227 | 283 | 67 / 400 | 4.37% | 0.130% | 4,164 | 23% | Five hosts; too little slack for blackouts |
 
 The runs with the event or faults also broke the recovery promise for 3 to 57 gaps, and those of the second set left inputs of 1
 to 30 players unacknowledged.
@@ -178,8 +182,42 @@ to the tunnel's, on half of the hosts, changed nothing.
 - **Waiting for every learner** for 10 s after a cold restart cut the ungated switches from 3,210 to 0, in one run each, on
   different sets. In the third set's run, the leader's power was cut at 102 s instead of at the peak.
 
+## From p99 50 ms to 0
+
+We had blamed stolen time, and planned to give players hosts of their own. That was mostly wrong. A real-time probe on each virtual
+CPU of 29 loaded machines showed that the hypervisor stalls single CPUs independently, mostly for 4 to 16 ms and never for over
+42 ms, even at 26 to 33% stolen time. A host without any stall of 16 ms had the most frozen handovers: it was 76% busy on
+average, and saturated whenever a tram arrived. In four of five earlier runs, hosts whose busy and stolen time summed to under 50%
+froze at most 0.5% of their servers' handovers, and the others 1 to 4%. The tunnel takes about 70 µs to send a packet and as long to
+receive one, whatever its size.
+
+**Placement** now models bundles. Servers of a site run in groups on one host, and players who visit the same groups form a cohort.
+5,000 players on 25 hosts for 120 s, one run each on the same machines, with the product unchanged:
+
+| Placement | Generator threads | Packets per second and host, modelled for the city | Busy, median / maximum | Most stolen | Frozen |
+| --- | --- | --- | --- | --- | --- |
+| Each player alone | 2 | About 4,500 | 53 / 76% | 26% | 2.75% |
+| Cohorts, single servers | 1 | 1,660 | 50 / 73% | 40% | 5.68% |
+| Cohorts, pairs | 1 | 1,130 | 40 / 52% | 14% | 0.04% |
+| **Cohorts, pairs** | 2 | | 39 / 55% | 19% | 0.04% |
+| Cohorts, triples | 1 | 900 | 41 / 69% | 12% | 0.13% |
+
+The worst host decides the last column, so the busy share is the better evidence. Pairs also keep a larger site on several hosts.
+Hedging each wake-up over two CPUs was not built, since [more slack](stable-playout.md) covers those stalls.
+
+The city then ran with this placement, that slack, [arrivals steered by lateness](slow-servers.md), [cheaper frames](edge-speed.md)
+and 231 district hosts at once, so their shares of the gain there are not known. [The benchmarks](../docs/benchmarks.md#the-connected-city)
+list every run. Equal weights sufficed, so the weights by speed have not been tried in a city. Speed correlates at 0.35 to 0.74 between runs.
+
+| Miss | Cause | Remedy |
+| --- | --- | --- |
+| Set 1: 108 and 142 joins took over 2 s with the crowd | Very likely first use of huge pages, which takes 8 ms each on these machines | They are mapped before a node listens. Join p99 396 to 114 ms on 42 machines, 1,412 to 130 in the city. |
+| Set 1: recovery p99 417 ms | An attach that was lost with the leader waited for its periodic repetition | It is repeated when the feed resumes: 350 and 367 ms |
+| Set 2: the tier's restart caused 591 ungated switches in one run, and 1 in the other | See [the restart](tier-restart.md) | |
+
 ### What remains
 
-In the two worst complete rush hours, the players of three hosts had about 65% of the frozen handovers. A simulated device shares
-its host's stolen time, so the next step is to give players hosts without servers or with more spare CPU. With 40 ms blackouts,
-the radio alone froze 1.3% of the handovers, probably because the limit on input latency leaves little slack beyond the blackout.
+- A host that loses over 30% of its CPU time for long still freezes its own simulated players.
+- Most other frozen handovers were on one link between two hosts. It carries at most 96 streams, or about 45 Mbit/s, but rose to
+  167 and 213 Mbit/s, where a link drops packets. We infer that each session answers the shared loss with parity and resends.
+- The recovery figure also counts several thousand short gaps on the servers with limited CPU time, so its maximum says more than its p99.
