@@ -12,7 +12,7 @@ struct LoadSample {
   std::vector<TickCount> feed_lags;  ///< See ReplicaReports::list_feed_lags().
   std::size_t offered_size = 0;      ///< Of the new inputs since the previous sample, the dropped ones included.
   std::size_t queued_size = 0;       ///< Of the commands that wait for an entry.
-  std::size_t replicated_size = 0;   ///< Of the previous entry's encoding, times the number of followers.
+  std::size_t replicated_size = 0;   ///< Of all messages to peers since the previous sample.
   bool are_inputs_held = false;      ///< The next entry takes no inputs, so it says nothing about the capacity.
 };
 

@@ -271,13 +271,15 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const Duration seal_delay = now_ - get_seal_deadline();
     const TickClockReading reading = clock_.get_clock().read(now_);
     last_sealed_tick_ = count_ticks(reading.tick_time);
-    load_controller_->add_sample({.seal_delay = seal_delay,
-                                  .commit_delay = sequencer_->get_commit_delay(now_),
-                                  .feed_lags = reports_.list_feed_lags(now_, state_.get_tick()),
-                                  .offered_size = sequencer_->take_offered_size(),
-                                  .queued_size = sequencer_->get_queued_size(),
-                                  .replicated_size = std::exchange(replicated_size_, 0),
-                                  .are_inputs_held = sequencer_->are_inputs_held(last_sealed_tick_)});
+    load_controller_->add_sample(
+        {.seal_delay = seal_delay,
+         .commit_delay = sequencer_->get_commit_delay(now_),
+         .feed_lags = reports_.list_feed_lags(now_, state_.get_tick()),
+         .offered_size = sequencer_->take_offered_size(),
+         .queued_size = sequencer_->get_queued_size(),
+         .replicated_size =
+             statistics_.peer_byte_count - std::exchange(sampled_peer_byte_count_, statistics_.peer_byte_count),
+         .are_inputs_held = sequencer_->are_inputs_held(last_sealed_tick_)});
     sequencer_->set_limits(load_controller_->get_limits());
     if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
       return;
@@ -298,9 +300,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                            .clock_epoch = reading.epoch,
                            .rules_version = sealed_rules_version_,
                            .checkpoint = checkpoint};
-    Bytes entry = sequencer_->seal_entry(now_, header);
-    replicated_size_ = entry.size() * (std::ranges::count(members, true, &Member::is_voter) - 1);
-    if (!consensus_.submit_entry(now_, std::move(entry))) {
+    if (!consensus_.submit_entry(now_, sequencer_->seal_entry(now_, header))) {
       sequencer_->discard_last_entry();
     } else if (checkpoint) {
       sealed_checkpoint_tick_ = checkpoint->tick;
@@ -348,7 +348,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::optional<Sequencer> sequencer_;
   std::optional<OperatorRequests> operator_requests_;
   std::optional<LoadController> load_controller_;
-  std::size_t replicated_size_ = 0;  ///< See LoadSample.
+  std::uint64_t sampled_peer_byte_count_ = 0;
   std::uint64_t leader_term_ = 0;
   Tick last_sealed_tick_ = 0;
   RulesVersion sealed_rules_version_ = 0;
