@@ -110,13 +110,14 @@ on paper, and doubles the snapshots' writes. A restart at 100,000 players was no
 ## The city afterwards
 
 Two runs with 40,000 players kept every promise. Frames resumed after at most 2.9 and 3.0 s instead of 4.8 s, and tap latency was normal 2.5 to 4 s
-after the first frames, instead of 5.5 s. Two faults remained:
+after the first frames, instead of 5.5 s. They showed two faults, whose fixes came later:
 
 - In one run, about 590 players switched without the gate because their source lagged. The surplus then ignored nodes that trailed by over 30 ticks,
-  on the wrong assumption that their edges had left. We infer that late learners could not catch up beside the full drain. Every node with edges
-  now counts; those runs precede that change.
-- The new leader sent 251 and 260 Mbit/s for a second. Its budget assumes one copy per follower. We suspect that replaying learners time out on their
-  relays, so that the leader sends to them too. This is not fixed.
+  on the wrong assumption that their edges had left. Those feeds had resumed, and then lagged or stopped for about 1 s, by when clients no longer
+  blamed the restart. Every node with edges now counts, and for 8 s after a restart a client tolerates 1.3 s without any state instead of 0.8 s. More would leave
+  inputs unacknowledged for over 2 s when the edge has really lost its feed.
+- The new leader sent 251 and 260 Mbit/s for a second. Its budget assumed one copy per follower. We suspect that replaying learners time out on their
+  relays, so that the leader sends to them too. The budget now counts the bytes that it really sent.
 
 ## The restart that never recovered
 

@@ -133,12 +133,15 @@ TEST_F(FailureDetectorTest, a_logic_restart_excuses_a_feed_that_has_not_resumed)
   EXPECT_EQ(run_with_stalled_feed(), 2500ms);
 }
 
-TEST_F(FailureDetectorTest, a_feed_that_resumes_after_a_logic_restart_and_stalls_fails_within_a_second) {
+TEST_F(FailureDetectorTest,
+       a_feed_that_resumes_after_a_logic_restart_and_stalls_leaves_time_to_acknowledge_inputs_within_2_s) {
   source.clock_epoch = 1;
   ASSERT_EQ(assess_health(), SourceHealth::healthy);
   source.clock_epoch = 2;
   ASSERT_EQ(run_until_failure(300ms, [&] { deliver_state({}); }), std::nullopt);
-  EXPECT_LT(run_with_stalled_feed().value_or(Duration::max()), 1s);
+  const Duration failure_delay = run_with_stalled_feed().value_or(Duration::max());
+  EXPECT_GT(failure_delay, 1100ms);
+  EXPECT_LT(failure_delay, 1400ms);
 }
 
 }  // namespace

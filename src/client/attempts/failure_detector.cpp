@@ -12,6 +12,9 @@ constexpr Duration reconnect_spread_max = 1s;
 /// How long the evidence of a shared lag holds. After a restart of the logic tier, it leaves as much again for the
 /// election and a recovery within the limit of 5 s.
 constexpr Duration shared_lag_duration = 2500ms;
+/// After a restart, logic nodes replay their logs and drain the inputs of the outage for up to this long. Any of them
+/// may stop its feeds meanwhile.
+constexpr Duration backlog_duration_max = 8s;
 /// The limit of 2 s, less a recovery of 400 ms and one that fails after 450 ms.
 constexpr Duration shared_lag_gap_max = 1150ms;
 /// Bounds what a queue on the downlink adds to the timeout, which leaves time for two recoveries within 2 s.
@@ -37,6 +40,7 @@ SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& s
   if (const std::uint64_t previous = std::exchange(clock_epoch_, source.clock_epoch);
       previous != 0 && previous != clock_epoch_) {
     restart_end_time_ = now + shared_lag_duration;
+    backlog_end_time_ = now + backlog_duration_max;
   }
   const SourceHealth health = assess_silence(now, source);
   return health == SourceHealth::healthy ? assess_lag(now, source, current_tick) : health;
@@ -71,7 +75,7 @@ SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& sour
   is_source_behind_ = is_stale || source.feed_delay > slow_feed_delay;
   if (has_advanced && !is_source_behind_) {
     // The feed has resumed, so a restart of the logic tier excuses a later lag only as a shared one.
-    shared_lag_end_time_ = std::max(shared_lag_end_time_, std::exchange(restart_end_time_, distant_past));
+    restart_end_time_ = distant_past;
   }
   if (!is_source_behind_ || (lead_ && source.state_tick >= lead_->witness_state_tick)) {
     lead_.reset();
@@ -98,8 +102,9 @@ TimePoint FailureDetector::get_lag_tolerance_end_time(TimePoint now) const {
     return distant_past;
   }
   // A feed that has stopped, as in a district's partition, is left sooner than one that is only slow.
-  return std::max(restart_end_time_,
-                  std::min(progress_time_ + reconnect_spread_max / 2, rendering_time_ + shared_lag_gap_max));
+  const TimePoint stop_end_time =
+      progress_time_ + (now < backlog_end_time_ ? reconnect_spread_max : reconnect_spread_max / 2);
+  return std::max(restart_end_time_, std::min(stop_end_time, rendering_time_ + shared_lag_gap_max));
 }
 
 }  // namespace twinrender

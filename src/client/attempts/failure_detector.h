@@ -45,7 +45,7 @@ class FailureDetector {
   [[nodiscard]] Tick get_required_state_tick() const { return lead_ ? lead_->required_state_tick : 0; }
   /// True if another server has recently lagged with the source, or the logic tier has just restarted.
   [[nodiscard]] bool is_lag_shared(TimePoint now) const {
-    return now < std::max(shared_lag_end_time_, restart_end_time_);
+    return now < std::max(shared_lag_end_time_, backlog_end_time_);
   }
 
  private:
@@ -74,6 +74,7 @@ class FailureDetector {
   std::uint64_t clock_epoch_ = 0;
   TimePoint shared_lag_end_time_ = distant_past;
   TimePoint restart_end_time_ = distant_past;
+  TimePoint backlog_end_time_ = distant_past;
 };
 
 }  // namespace twinrender
