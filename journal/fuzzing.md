@@ -28,6 +28,10 @@ value at every offset found it in the next run. libFuzzer's length limit also ne
 | Reading, then `tests/security/` | 1,000 attempt reports became 1,000 log records | 16, then 4 per second |
 | Reading, then seeds of `requests` | `/members/remove` with an id of 1.5 removed member 1, and 1e300 was an undefined conversion. 119,000 inputs without such a seed had missed it. | An id must be a positive integer |
 | Reading | A status reply had the same conversion, and its addresses went to the resolver | Both are rejected |
+| `migration` | A snapshot with a session but without its avatar crashed the game's rules. A restore would have crashed every voter. | Such a snapshot or backup is refused |
+| `feed_response`, from a seed | A worker visited every tick between a requested one and its clock. A player could do the same by requesting tick 1. | An update confirms at most 10 s |
+| `downlink` | Signed overflow in the seal time of an acknowledged tick | A status with a tick above 2^36 is malformed |
+| `slice_header` | A shift by 33 bits. Only the edge's own encoder writes this input. | Over 16 bits is an error |
 
 The [dependency review](dependency-review.md) has the repeated nonces, and what ASan and TSan found in the daemons.
 
@@ -68,10 +72,37 @@ at commit `d5aab53`, from the earlier corpora.
 
 At that commit, all 619 tests passed under ASan and UBSan, and the 178 tests of the threaded modules under TSan.
 
+Before 0.2.0, every parser added since ff23b87 ran for 10 minutes, and so did the network targets whose formats had changed most.
+Those with a finding ran after its fix.
+
+| Target | Executions | Coverage |
+| --- | --- | --- |
+| `frames` | 2,576,560 | 1,115 |
+| `inter` | 1,948,711 + 2,568,315 | 314 |
+| `h264` | 86,355 | 113 |
+| `signatures` | 6,346,154 + 7,839,115 | 291 |
+| `slice_header` | 5,717,558 | 100 |
+| `cell_edits` | 21,870,329 | 156 |
+| `relay_bundle` | 22,844,539 | 61 |
+| `migration` | 3,458,222 + 3,235,543 | 4,239 |
+| `backup` | 1,055,414 + 1,078,748 | 3,528 |
+| `traces` | 383,116 | 659 |
+| `results` | 102,726 | 2,311 |
+| `uplink` | 47,511 | 17,854 |
+| `downlink` | 42,881 | 18,093 |
+| `feed_response` | 60,602 | 17,078 |
+
+At `16f0f66` and `c515e2f`, TSan reported nothing on real processes: the `faults` preset with 30 players, 15 faults, 3 workers per edge
+and 2 load generator threads, and 27 tests of the cluster, backup, certificate and dashboard commands. One backup test failed in the
+first round, which lacked the node program that blocks its disk. A planted race in a separate program was reported.
+
 ## Gaps
 
 - Coverage of the network targets was still rising.
-- `peer` and `storage` accept an `InvariantError`, since those sources are trusted for meaning.
+- `peer` and `storage` accept an `InvariantError`, since those sources are trusted for meaning. So does `migration`, and `peer`
+  accepts the exit of a node whose peers claim another cluster id.
+- Debian's OpenH264 is not instrumented, so `h264` gets no coverage from inside the decoder.
+- The intact-disk record has no target. Only its own user can write it.
 - `scenario` skips inputs with a slash or a backslash, so that it opens no file outside its directory.
 - `requests` and `status` start behind cpp-httplib, which parses HTTP and decodes the query string.
 - `connection` does not wait for an emulated delay, so most delayed messages are never delivered.
@@ -85,6 +116,10 @@ At that commit, all 619 tests passed under ASan and UBSan, and the 178 tests of 
 | `feed_request`, `feed_response`, `peer` | The messages of real edges and logic nodes |
 | `decoders` | Frame codecs, shard assembly, TLS framing, and every message's syntax |
 | `cell_edits` | The changes of a cell in a feed update |
+| `frames`, `inter`, `h264` | Shards through assembly and decoding, and chains of encoded frames |
+| `signatures`, `slice_header` | Two signatures through the gate and the blend; an H.264 byte stream |
+| `migration`, `backup` | Snapshots and entries of every version; a restore, which must leave a state that runs and restarts |
+| `relay_bundle`, `traces` | Bundles between hosts; recorded links and head motion |
 | `game` | Commands with the bundled game's payloads, and poses for its renderer |
 | `storage` | Log segments and snapshots, with valid or invalid checksums |
 | `scenario`, `configuration` | TOML and CSV files, host lists, key files, credentials and address text |

@@ -156,7 +156,9 @@ bool run_network_input(ByteView input) {
 /// A logic node trusts what a well-formed peer message says, and stops if that contradicts its own state.
 bool run_peer_input(ByteView input) {
   bool is_handed_over = false;
-  try_parse<InvariantError>([&] { is_handed_over = run_network_input<Channel::peer>(input); });
+  // A node whose peers claim another cluster id exits with an InputError.
+  try_parse<InputError>(
+      [&] { try_parse<InvariantError>([&] { is_handed_over = run_network_input<Channel::peer>(input); }); });
   return is_handed_over;
 }
 
