@@ -57,7 +57,8 @@ class ShardPacer {
     const double bytes_per_s = std::max(
         drain_bytes_per_s_, kbit_per_s_ == 0 ? unlimited_burst_shard_count * datagram_size_max / poll_interval_s
                                              : kbit_per_s_ * 1000.0 / 8);
-    burst_time_ = std::max(burst_time_, now - poll_interval_ / 2);
+    // A worker that encodes large frames polls about once per tick, and must still reach the rate.
+    burst_time_ = std::max(burst_time_, now - (has_waiting_shards_ ? tick_period : poll_interval_ / 2));
     const TimePoint end_time = now + poll_interval_ / 2;
     auto end = shards_.begin();
     for (; end != shards_.end() &&
@@ -70,6 +71,7 @@ class ShardPacer {
     std::vector<QueuedShard> burst(std::make_move_iterator(shards_.begin()), std::make_move_iterator(end));
     shards_.erase(shards_.begin(), end);
     drain_bytes_per_s_ = shards_.empty() ? 0 : drain_bytes_per_s_;
+    has_waiting_shards_ = kbit_per_s_ > 0 && !shards_.empty();
     return burst;
   }
 
@@ -85,6 +87,7 @@ class ShardPacer {
   std::uint32_t kbit_per_s_ = 0;
   std::vector<QueuedShard> shards_;
   std::size_t queued_size_ = 0;
+  bool has_waiting_shards_ = false;  ///< The rate held some back from the last burst.
   /// The rate that drains the largest backlog since the queue was empty in time.
   double drain_bytes_per_s_ = 0;
   /// When the link has carried the shards that were taken.

@@ -36,6 +36,14 @@ TEST_F(ShardPacerTest, keeps_the_rate_in_short_bursts) {
   EXPECT_THAT(counts, testing::AllOf(testing::SizeIs(10), testing::Each(testing::Le(5))));
 }
 
+TEST_F(ShardPacerTest, keeps_the_rate_if_the_worker_polls_once_per_tick) {
+  pacer.set_rate(8000);
+  push_shards(1, 40);
+  EXPECT_LE(pacer.take_burst(now).size(), 5U);
+  EXPECT_NEAR(pacer.take_burst(now + tick_period).size(), 15, 2);
+  EXPECT_LE(pacer.take_burst(now + 1s).size(), 19U);
+}
+
 TEST_F(ShardPacerTest, holds_no_shard_for_more_than_100_ms_at_any_rate) {
   pacer.set_rate(1);
   push_shards(1, 100);
