@@ -81,3 +81,14 @@ abandoned command. In the sixth, a partial partition kept the third voter from a
 and so an outage, although the two healthy voters could exchange messages. Passing leadership on would shorten it; not built.
 That correction also excused the time in which a diverged leader is paused and cut off, although the others elect a new one.
 It now counts only running leaders.
+
+## A restart between two samples
+
+Seeds 713286 and 714963 reported gaps of 2.67 s against the limit of 2 s. In both, a cold copy restarts every voter while
+the serving edge is cut off from the logic tier. The client [waits 2.5 s](thrashing.md) for its feed, as the limit of 5 s after
+a restart of the tier allows, and had frames again 2.82 and 3.02 s after the restart. The monitor samples every 10 ms and
+the copy takes no time, so no restart was recorded. It now also samples when the last running voter crashes.
+
+The first guess was a regression in the client, but 8e66361 fails both seeds too. Two alternatives were rejected. Sampling at
+every crash would also grant 5 s to the immediate restart of one voter while another is isolated. A downtime for the copy
+would remove the immediate restart from the faults, and miss a random restart that is shorter than 10 ms.

@@ -48,6 +48,12 @@ void OutageMonitor::take_sample(Duration time) {
   }
 }
 
+void OutageMonitor::handle_logic_crash(Duration time) {
+  if (std::ranges::none_of(logic_nodes_, [this](const auto& node) { return is_voter(*node) && node->is_running(); })) {
+    take_sample(time);
+  }
+}
+
 bool OutageMonitor::is_voter(const SimulatedLogicNode& node) const {
   return std::ranges::any_of(voter_sets_, [&](VoterSet voters) { return (voters >> (node.get_id() - 1) & 1U) != 0; });
 }

@@ -32,6 +32,8 @@ class OutageMonitor {
 
   /// A recorded interval spans only the samples that saw it, so it is never longer than the true one.
   void take_sample(Duration time);
+  /// Takes a sample if no voter runs, since a restart of the whole tier may be shorter than the sampling interval.
+  void handle_logic_crash(Duration time);
   [[nodiscard]] const std::vector<QuorumLoss>& get_quorum_losses() const { return quorum_losses_; }
   [[nodiscard]] const std::vector<FaultRecord>& get_edge_failures() const { return edge_failures_; }
 

@@ -133,9 +133,14 @@ void SimulatedCluster::add_logic_node(NodeId id, bool should_bootstrap) {
                          .first_tick = options_.first_tick,
                          .entry_size_limit_min = options_.entry_size_limit_min};
   const NodeClock clock = draw_clock();
+  const auto handle_crash = [this] {
+    if (outage_monitor_) {
+      outage_monitor_->handle_logic_crash(get_time());
+    }
+  };
   logic_nodes_.push_back(
       std::make_unique<SimulatedLogicNode>(context_, clock, allocate_endpoint(), settings, logic_nodes_,
-                                           std::bind_front(&SimulatedCluster::check_logic_state, this)));
+                                           std::bind_front(&SimulatedCluster::check_logic_state, this), handle_crash));
 }
 
 Member SimulatedCluster::add_voter_node() {

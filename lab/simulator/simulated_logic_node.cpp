@@ -11,11 +11,13 @@ constexpr std::uint64_t diverged_entry_count_max = 2 * ticks_per_second;
 }  // namespace
 
 SimulatedLogicNode::SimulatedLogicNode(SimulationContext& context, NodeClock clock, EndpointIndex endpoint,
-                                       LogicSettings settings, const LogicNodeList& peers, TickObserver observer)
+                                       LogicSettings settings, const LogicNodeList& peers, TickObserver observer,
+                                       CrashObserver crash_observer)
     : SimulatedServer(context, fmt::format("logic:{}", settings.consensus.node_id), clock, endpoint),
       settings_(std::move(settings)),
       peers_(peers),
       observer_(std::move(observer)),
+      crash_observer_(std::move(crash_observer)),
       disk_([this] { return read_clock(); }, context.random()),
       disk_record_(context.planted_bug == PlantedBug::old_disk_skips_gate),
       peer_links_(context, *this),
@@ -151,6 +153,7 @@ void SimulatedLogicNode::handle_crash() {
   observed_status_ = {};
   has_unnoticed_lost_time_ = false;
   check_recorded_wall_clock();
+  crash_observer_();
 }
 
 void SimulatedLogicNode::handle_timer() {

@@ -38,10 +38,11 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
  public:
   /// Receives the node after each event that changed its applied tick.
   using TickObserver = std::function<void(SimulatedLogicNode&, Tick)>;
+  using CrashObserver = std::function<void()>;
 
   /// settings.consensus.should_bootstrap applies only to the first start.
   SimulatedLogicNode(SimulationContext& context, NodeClock clock, EndpointIndex endpoint, LogicSettings settings,
-                     const LogicNodeList& peers, TickObserver observer);
+                     const LogicNodeList& peers, TickObserver observer, CrashObserver crash_observer);
 
   [[nodiscard]] NodeId get_id() const { return settings_.consensus.node_id; }
   /// Requires is_running(). Change the node only from inside execute().
@@ -116,6 +117,7 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   LogicSettings settings_;
   const LogicNodeList& peers_;
   TickObserver observer_;
+  CrashObserver crash_observer_;
   SimulatedDisk disk_;
   SimulatedIntactDiskRecord disk_record_;
   DiskContents disk_contents_ = DiskContents::unproven;

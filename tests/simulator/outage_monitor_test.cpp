@@ -61,6 +61,26 @@ TEST_F(OutageMonitorTest, voter_with_an_intact_disk_counts_from_its_restart) {
   EXPECT_TRUE(run_for_one_second().empty());
 }
 
+TEST_F(OutageMonitorTest, restart_of_all_voters_between_two_samples_is_an_outage_of_zero_length) {
+  cluster.advance_time(13ms);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+
+  const auto& losses = run_for_one_second();
+  ASSERT_EQ(losses.size(), 1);
+  EXPECT_EQ(losses[0].start_time, 13ms);
+  EXPECT_EQ(losses[0].end_time, 13ms);
+  EXPECT_TRUE(losses[0].includes_restart);
+}
+
+TEST_F(OutageMonitorTest, restart_between_two_samples_is_no_outage_if_one_voter_keeps_running) {
+  get_voter(0).crash();
+  get_voter(1).crash();
+  get_voter(0).start();
+  get_voter(1).start();
+  EXPECT_TRUE(run_for_one_second().empty());
+}
+
 TEST_F(OutageMonitorTest, blocked_leader_disk_is_no_outage) {
   cluster.find_leader()->set_disk_blocked(true);
   EXPECT_TRUE(run_for_one_second().empty());

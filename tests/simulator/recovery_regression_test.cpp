@@ -35,6 +35,19 @@ TEST(Recovery, player_leaves_a_source_and_a_twin_that_both_lose_their_feeds) {
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s3", 1s));
 }
 
+TEST(Recovery, player_leaves_a_source_whose_feed_does_not_resume_after_an_immediate_logic_restart) {
+  Scenario scenario = create_street(2, 8);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(1s);
+  block_logic_tier(cluster, "s1");
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 3500ms));
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST(Recovery, slower_replacement_costs_no_refresh_if_the_lagging_source_catches_up) {
   Scenario scenario = create_street(2, 5);
   scenario.sites[1].backhaul_ms = 60;
