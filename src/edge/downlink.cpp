@@ -86,6 +86,7 @@ void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
   parity_count_ = context_.view->is_parity_disabled ? 0 : std::min<std::size_t>(update.parity_count, parity_count_max);
   set_path_long(update.is_path_long);
   should_send_pairs_ = update.should_send_pairs;
+  blocked_tick_ = std::max<Tick>(blocked_tick_, update.feedback.blocked_tick);
   pacer_.set_rate(update.pacing_kbit_per_s);
 }
 
@@ -129,17 +130,18 @@ void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
 void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
   const TimePoint send_time_max = record_uplink_delay(now, resend.send_time) - resend.round_trip_ms * 1ms -
                                   downlink_jitter - context_.get_send_queue_time(now);
-  // A stall delivers the frames that it has held at its end.
-  if (stall_end_time_ > send_time_max || context_.view->is_egress_limited) {
+  if (context_.view->is_egress_limited) {
     return;
   }
   for (const auto& [request, missing_count] : resend.requests) {
     RetainedFrame& retained = retained_frames_[request.tick % retained_frames_.size()];
     // On a lossy link, a further resend does not wait for the outcome of the previous one.
     const TimePoint send_time = retained.parity_count > 0 ? retained.first_send_time : retained.send_time;
+    // A stall delivers the frames that it has held at its end, but none after a later one.
+    const bool may_be_held = stall_end_time_ > send_time_max && request.tick >= blocked_tick_;
     if (retained.header.tick == request.tick && !retained.padded_payload.empty() && send_time <= send_time_max &&
-        now - retained.send_time >= resend_interval_min && resend_allowance_.get_balance(now) >= resend_cost &&
-        missing_count > 0 && !pacer_.has_shard(request.tick)) {
+        !may_be_held && now - retained.send_time >= resend_interval_min &&
+        resend_allowance_.get_balance(now) >= resend_cost && missing_count > 0 && !pacer_.has_shard(request.tick)) {
       resend_frame(now, retained, missing_count, resend.extra_shard_count_max);
     }
   }

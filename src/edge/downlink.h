@@ -87,6 +87,7 @@ class Downlink {
   /// The uplink's least delay plus the offset between the clocks.
   WindowedMinimum<Duration> uplink_delay_{1s};
   TimePoint stall_end_time_ = distant_past;  ///< When a message last arrived that the path or the worker had held.
+  Tick blocked_tick_ = 0;                    ///< See DecoderFeedback.
   ShardPacer pacer_;
 };
 

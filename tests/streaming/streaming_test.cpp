@@ -90,6 +90,21 @@ TEST(InterStream, a_blackout_misses_as_few_refreshes_as_with_independent_frames)
   EXPECT_LT(count_missed_refreshes("inter"), tile_count + 10);
 }
 
+TEST(InterStream, a_worker_that_reads_its_socket_late_still_resends_a_lost_reference) {
+  Scenario scenario = create_street(1, 10);
+  scenario.warmup_s = 2;
+  scenario.link = {.base_delay_ms = 12, .loss_percent = 10};
+  scenario.client.is_adaptive_parity_enabled = false;
+  // Like the encoding of a large frame.
+  scenario.node_stalls.push_back({FaultTarget::edge_site, 0, 0, 10, 0.024, 0.022});
+  add_players(scenario, 8, 0, 0);
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  cluster.run_to_end();
+  // Parity leaves about 1% of the frames lost.
+  const EdgeStatistics statistics = cluster.get_site("s1").get_statistics();
+  EXPECT_GT(statistics.retransmitted_frame_count, statistics.rendered_frame_count / 100);
+}
+
 TEST(InterStream, paces_frames_of_several_erasure_blocks) {
   Scenario scenario = create_video_riders(1, "inter");
   scenario.frame_scale = 10;
