@@ -18,6 +18,11 @@ void SessionChecker::add_process(std::string name, SessionId session_id) {
 }
 
 void SessionChecker::record_restore(Tick restored_tick, Tick last_tick, Tick copied_tick_max) {
+  for (const Process& process : processes_) {
+    if (has_opening(process)) {
+      last_open_restore_indexes_[process.session_id] = restores_.size();
+    }
+  }
   ledger_.roll_back(restored_tick, last_tick);
   restores_.push_back({restored_tick, last_tick, copied_tick_max});
 }
@@ -123,10 +128,15 @@ void SessionChecker::check_start(const Process& process, Processes predecessors)
 }
 
 void SessionChecker::check_opening(const Process& process) const {
-  const Restore* restore = find_restore(process.first_state_tick);
   // A join may open the session again, which loses nothing unless an input was acknowledged.
-  check_invariant(restore == nullptr || !ledger_.get_session(process.session_id).opening_ticks.empty() ||
-                      process.last_state_tick <= restore->last_tick,
+  if (process.last_state_tick == 0 || has_opening(process)) {
+    return;
+  }
+  const auto restore_index = last_open_restore_indexes_.find(process.session_id);
+  check_invariant(restore_index != last_open_restore_indexes_.end(),
+                  "{} displayed state_tick={}, but its session was never opened", process.name,
+                  process.last_state_tick);
+  check_invariant(process.last_state_tick <= restores_[restore_index->second].last_tick,
                   "{} displayed state_tick={} after a restore rolled back the opening of its session", process.name,
                   process.last_state_tick);
 }
@@ -167,6 +177,10 @@ void SessionChecker::check_end(const Process& process, bool has_successor) const
                               restores_.begin() + process.end_restore_index, has_lost_state),
                   "{} ended with reason={}, but was not replaced and lost nothing in a restore", process.name,
                   get_name(*process.end_reason));
+}
+
+bool SessionChecker::has_opening(const Process& process) const {
+  return !ledger_.get_session(process.session_id).opening_ticks.empty();
 }
 
 const SessionChecker::Restore* SessionChecker::find_restore(Tick rolled_back_tick) const {

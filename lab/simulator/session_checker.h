@@ -76,11 +76,14 @@ class SessionChecker final : public HistorySink {
   void check_opening(const Process& process) const;
   void check_replacement(const Process& process, Processes successors) const;
   void check_end(const Process& process, bool has_successor) const;
+  [[nodiscard]] bool has_opening(const Process& process) const;
   [[nodiscard]] const Restore* find_restore(Tick rolled_back_tick) const;
 
   InputLedger& ledger_;
   std::vector<Process> processes_;
   std::vector<Restore> restores_;
+  /// The last restore before which the ledger had an opening of the session.
+  std::map<SessionId, std::size_t> last_open_restore_indexes_;
 };
 
 }  // namespace twinrender

@@ -174,5 +174,27 @@ TEST_F(SessionCheckerTest, requires_the_end_of_a_session_that_lost_its_opening) 
   EXPECT_FALSE(has_violation());
 }
 
+TEST_F(SessionCheckerTest, ends_a_reopened_session_only_at_the_restore_that_takes_its_last_opening) {
+  checker.add_process("p2", session_id.get_value() + 1);
+  ledger.record_opening(writer_id, 20, session_id.get_value() + 1);
+  display_frame(1, 21);
+  checker.record_restore(15, 30);
+  ledger.record_opening(writer_id, 40, session_id.get_value() + 1);
+  display_frame(1, 50);
+  checker.record_restore(35, 50);
+  EXPECT_FALSE(has_violation());
+  display_frame(1, 51);
+  EXPECT_TRUE(has_violation());
+  checker.record_restore(55, 60);
+  EXPECT_TRUE(has_violation());
+}
+
+TEST_F(SessionCheckerTest, rejects_a_frame_of_a_session_that_was_never_opened) {
+  checker.add_process("p2", session_id.get_value() + 1);
+  EXPECT_FALSE(has_violation());
+  display_frame(1, 21);
+  EXPECT_TRUE(has_violation());
+}
+
 }  // namespace
 }  // namespace twinrender
