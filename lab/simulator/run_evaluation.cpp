@@ -36,6 +36,10 @@ void excuse_blocked_inputs(const Scenario& scenario, const SimulatedDevice& devi
   for (const OutageMonitor::QuorumLoss& loss : monitor.get_quorum_losses()) {
     outages.push_back({to_seconds(loss.start_time), to_seconds(loss.end_time)});
   }
+  // No acknowledgement can follow a rollback. The limit starts again there, for the client to report the end.
+  if (const std::optional<double> rollback_time_s = device.get_rollback_time_s()) {
+    outages.push_back({*rollback_time_s, *rollback_time_s});
+  }
   std::ranges::sort(outages);
   const double leave_s = std::min(scenario.players[player.player_index].waypoints.back().time_s, scenario.duration_s);
   std::erase_if(player.unacknowledged_created_us, [&](std::int64_t created_us) {

@@ -284,6 +284,9 @@ void SimulatedCluster::handle_client_event(std::size_t player_index, const Clien
   } else if (const auto* end = std::get_if<SessionExpired>(&event)) {
     context_.trace.log("{} ends with reason={}", scenario_.players[player_index].id, get_name(end->reason));
     context_.trace.count_event(get_name(end->reason));
+    if (end->reason == AttemptReason::session_rolled_back) {
+      devices_[player_index]->set_rollback_time_s(to_seconds(last_restore_time_));
+    }
     if (session_checker_.record_session_end(player_index, end->reason)) {
       context_.scheduler.schedule_after({}, [this, player_index] { devices_[player_index]->leave(); });
     }
@@ -306,6 +309,7 @@ void SimulatedCluster::record_disk_restore(Tick restored_tick, Tick copied_tick_
   context_.trace.log("the logic tier is restored from tick={} to tick={}", applied_tick_, restored_tick);
   ++context_.restore_count;
   context_.trace.count_event("cold copies restored");
+  last_restore_time_ = get_time();
   context_.ledger.rewind(restored_tick);
   invariant_checker_.record_restore(restored_tick);
   session_checker_.record_restore(restored_tick, std::exchange(applied_tick_, restored_tick), copied_tick_max);
@@ -317,6 +321,7 @@ void SimulatedCluster::record_backup_restore(Tick restore_tick) {
   context_.trace.log("the backup of tick={} is restored at tick={}", backup_tick, restore_tick);
   context_.trace.count_event("backups restored");
   backup_restore_tick_ = restore_tick;
+  last_restore_time_ = get_time();
   invariant_checker_.record_restore(restore_tick - 1);
   session_checker_.record_restore(backup_tick, restore_tick);
 }

@@ -130,6 +130,7 @@ class SimulatedCluster {
   std::pair<NodeId, std::uint64_t> diverged_run_;  ///< The id and crash count of the last diverged node.
   std::optional<Tick> expected_backup_tick_;
   Tick backup_restore_tick_ = 0;  ///< Of the last entry that replaced the world.
+  Duration last_restore_time_{};  ///< Of a backup or a cold copy.
   HistoryChecker history_checker_;
   InvariantChecker invariant_checker_;
   SessionChecker session_checker_;

@@ -51,6 +51,9 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   [[nodiscard]] const std::vector<Outage>& get_outages() const { return outages_; }
   /// Returns the scenario time of the first call to leave().
   [[nodiscard]] std::optional<double> get_leave_time_s() const { return leave_time_s_; }
+  /// The scenario time of the restore that ended the session with session_rolled_back.
+  void set_rollback_time_s(double time_s) { rollback_time_s_ = time_s; }
+  [[nodiscard]] std::optional<double> get_rollback_time_s() const { return rollback_time_s_; }
 
   /// datagram enters the emulated downlink.
   void receive_datagram(const Address& source, ByteView datagram);
@@ -71,6 +74,7 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   SimulatedPlayer player_;
   std::vector<Outage> outages_;
   std::optional<double> leave_time_s_;
+  std::optional<double> rollback_time_s_;
 };
 
 }  // namespace twinrender

@@ -68,6 +68,36 @@ TEST_P(Restore, rolls_back_an_application_that_restarted_after_the_copy) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, Restore, testing::Values(RestoreMethod::backup, RestoreMethod::cold_copy));
 
+/// Drops all datagrams of a player around the restore that ends its session. The checkers count that as no outage.
+bool has_input_violation(Duration loss_before_restore, Duration loss_after_restore) {
+  Scenario scenario = create_street(1, 20);
+  add_player(scenario, 0, 20);
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  const auto backup = std::make_shared<Backup>();
+  EXPECT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}));
+  cluster.advance_time(2s);
+  cluster.set_datagram_filter([](const RadioDatagram&) { return false; });
+  cluster.advance_time(loss_before_restore);
+  EXPECT_TRUE(run_procedure(cluster, restore_backup(cluster, backup)));
+  cluster.advance_time(loss_after_restore);
+  cluster.set_datagram_filter({});
+  cluster.advance_time(1s);
+  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p1")), AttemptReason::session_rolled_back);
+  return !cluster.evaluate_run().violations.get_entry(Promise::inputs).examples.empty();
+}
+
+TEST(RolledBackSession, needs_no_acknowledgement_of_an_input_that_was_not_due_at_the_restore) {
+  EXPECT_FALSE(has_input_violation(1500ms, 1s));
+}
+
+TEST(RolledBackSession, input_that_was_overdue_at_the_restore_is_a_violation) {
+  EXPECT_TRUE(has_input_violation(2500ms, 0s));
+}
+
+TEST(RolledBackSession, late_end_with_pending_inputs_is_a_violation) {
+  EXPECT_TRUE(has_input_violation(500ms, 2s));
+}
+
 TEST(AbandonedCommand, late_effect_fails_the_run) {
   SimulatedCluster cluster(create_street(1, 20), get_tiny_game());
   const auto backup = std::make_shared<Backup>();
