@@ -42,3 +42,16 @@ One core sustains 60 frames per second at 1280x720, and not at 1920x1080.
 Enlarging the 128x72 frame would move the camera in steps of `frame_scale` pixels and give an encoder nothing to lose.
 `ScaledCanvas` moves the camera by single pixels, projects the ground per pixel, and adds a noise texture to every surface. Sprites
 still move in steps of `frame_scale` pixels, and there is no luma history.
+
+## A worker that polls once per frame
+
+With many busy cores, a 720p frame takes 10 to 14 ms. On an otherwise idle machine, 3 of 211 handovers froze on the reference link, and 7 of 70 with burst loss.
+Traces of the lossy case showed two causes.
+
+- The pacer released one poll interval's shards per frame, so half of the frames queued behind a backlog and a third lost their parity.
+  It now makes up for up to a tick: 0.5%.
+- Requests that arrived over 12 ms late looked like the end of a stall, so the edge rejected them. A lost frame then cost 3 or 4
+  refreshes until the recovery frame, with 80 ms of slack unused. A frame that a later one has overtaken is now resent regardless.
+
+OpenH264's slice threads were not tried. A frame that takes a whole tick still misses refreshes: 6 players on 8 cores of a busy
+machine froze 14 of 61 handovers.

@@ -69,3 +69,38 @@ differences in two bands of rows. Each value now has 16 bits and sums 8 luma or 
 a different Walsh function per value. The size is unchanged. Wider values of the old sums would take 1,664 bytes.
 `lossy_gate_experiment 5 1000 20 3000` matched 60 of 60 healthy and noisy twins and none of 360 defective ones. The healthy cell
 luma p99 rose from 2 to 2.25, against the limit of 6.
+
+## Coarse streams
+
+Two streams of 640x360 px on 1.5 Mbit/s get 385 kbit/s each, and only 45 to 55% of the handovers completed. Larger offsets had
+flickered. Printing the offending blocks showed why: a white spark entered each, and the added levels clipped. The fitted gain,
+my first suspect, was not the cause. Healthy twins of `lossy_gate_experiment`, which taps at the start and includes a crowd:
+
+| Blend | kbit/s | Accepted | Flicker p99 |
+| --- | --- | --- | --- |
+| Offsets up to 6 | 385 | 6 of 24 | 0.77 |
+| Up to 13 | 385 | 14 of 24 | 1.07 |
+| The same without the gain | 385 | 14 of 24 | 1.06 |
+| Up to 24, decaying by half a level per tick | 385 | 22 of 30 | 2.65 |
+| Mixed with white or black, within 0.3 of the headroom of 3 blocks | 450 | 33 of 48 | 0.79 |
+
+I then recorded the block means of 223 simulated overlaps on the street, and replayed policies on them:
+
+| Radius in blocks | Share of the headroom | Offset that needs none | Accepted | Flicker above 1 |
+| --- | --- | --- | --- | --- |
+| No check, offsets up to 6 | | | 95 | 0 |
+| 3 | 0.3 | 4.5 | 223 | 3 |
+| 5 | 0.4 | 4 | 222 | 2 |
+| **5** | **0.4** | **3** | **222** | **0** |
+| The whole frame | 1 | 3 | 211 | 0 |
+
+The limits were chosen on those overlaps. On others, the flicker p99 was 0.80 to 0.85 at 1.5 Mbit/s and 0.78 to **1.06** at 2.5 in the
+simulator, and **1.32** and 0.79 on real processes. Raising the limit with each match, trying pairs without signatures, and dropping
+the check late in an attempt gained nothing, and neither did OpenH264's high complexity. A cross-fade would bound the flicker and
+leave no trace, but was not built, since it displays two streams at a time.
+
+The price is a trace fixed to the screen: 2.3 levels root mean square against 1.5, and in the worst block 12 at the median and 19
+at p99 against 6. Near white or black the gate is stricter than before, which no scene with large black areas has tested.
+
+`lossy_gate_experiment 5 5000 100 1000 3000 8000` accepted 300 of 300 healthy and noisy twins at each bitrate, and the signatures
+rejected all 1,800 defective ones. The healthy twins' flicker p99 was 1.12, 0.58 and 0.48.

@@ -118,3 +118,56 @@ simulated handovers froze, with a tap p99 of 144 ms: the rendering time makes th
 | A scene cut after a still picture, now encoded again as a keyframe | 195 ms of the bitrate | 85 ms |
 
 The recorded drives were not repeated. The restructuring added about 190 lines, and `src/client` still has about 220 constants.
+
+## Narrow links, traced
+
+At the default frame size, 1.5 Mbit/s froze 4 of 226 simulated handovers. Each row is a cause that a trace of every shard showed.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| Parity, sized by earlier frames, filled the pacer when frames grew | The edge sends only what fits into a tick | 4 of 226 frozen | 0 |
+| Frames of one datagram form no pairs, so the capacity expired, and a resend of 9 shards overflowed the queue | Only new pairs displace old ones, and that resend has 5 shards | 0.034% missed at 5 Mbit/s | 0.0007% |
+| 20 Mbit/s stayed within the jitter, and two unpaced streams overflowed 8 packets | 256 pairs on a wide link | 2 of 228 frozen | 0 |
+| Requests crossed frames that had just left the pacer, and their resends delayed the next frames | A frame counts as sent after its transmission | 9 of 226 frozen | 0 |
+| Queued frames were resent on the LTE drive | After a queue, only a later frame proves a loss | 8,019 missed | 7,586 |
+
+The smaller resend first applied until the client had seen a burst. With 1% loss in bursts of 3, that froze 7 of 2,393 handovers, mostly
+at a session's first burst. Now the edge sends the large one if the frame had parity: 4 of 2,391. 50 Mbit/s behind 8 packets is still not
+detected, and froze 1 of 227.
+
+The estimator lost 15 of its 43 constants and 55 lines. A queue's delivery rate replaces the pairs' totals, so probing is their ordinary
+decay. `OneWayDelay` serves both directions. One backlog replaces three overload timers, and the drain has no floor. That alone
+left the LTE drive as it was, at 8,840 missed against 8,670. Twelve variants of the drain, the silence rule and the share for parity gave 7,260
+to 8,060. The drives now miss 1.22, 1.30 and 1.49 times their bounds.
+
+`queue_of_any_depth_drains_and_the_frame_rate_returns` holds at its own seed, but `inter` exceeds one of its limits in 6 of 30 others:
+a turn of the head triples the frames while the feedback is 130 ms old.
+
+## Bytes per frame
+
+300 players on the reference link, on real processes, took 1,065 bytes:
+
+| Part | Bytes |
+| --- | --- |
+| Image | 524 |
+| Header and status | 80 |
+| Shard header and encryption | 51 |
+| Parity on a clean link | 283 |
+| Parity near a handover | 114 |
+| Resends | 10 |
+| Twins | 3 |
+
+Half of the frames were sent twice, because a round trip above 8.4 ms left a resend less than 8 ms of margin. In the simulator, with
+3.5 ms one way and 868,000 frames:
+
+| Variant | Bytes | Missed refreshes |
+| --- | --- | --- |
+| Unchanged | 900 | 16 |
+| 1.5 ms less margin | 817 | 22 |
+| The request up to 2 ms earlier | 816 | 18 |
+| The same, and the edge assumes 1 ms of jitter instead of 3 | 823 | 6 |
+
+Real processes then took 821 bytes and missed 15 refreshes for the radio, against 1,023 with 17 and 1,065 with 25. A run that assumed 2 ms
+missed 39. With 2 and 3 ms of jitter, the change raised the simulated misses from 113 to 186 and from 423 to 864. The margin is
+now at least twice the measured jitter: 38 and 24, at 1,293 and 1,689 bytes. Packing the status flags would save about 10 bytes, and was not
+built. Neither was splitting a frame into two shards with one of parity, which adds a datagram.

@@ -42,3 +42,20 @@ the next frame arrives. The limit is `unacknowledged_tick_count_max`.
 **With resends and a slack of at least one round trip, a chain missed exactly as many refreshes as `tile`, in every case run.**
 Zero needs a slack of the loss plus a round trip, for any codec. With less slack, limit 0 equals `tile`. Without losses it cost no
 more bytes at a round trip of one tick (836), and 30% more at two (1,087; `tile` took 2,907).
+
+## In the whole system
+
+Missed refreshes per player, of 40 in the simulator, for one event that nobody has learned:
+
+| Event | One way | `tile` | `inter` | `h264` |
+| --- | --- | --- | --- | --- |
+| Blackout of 17 ms | 3 ms | 0.18 | 0.08 | 0.05 |
+| 40 ms | 3 ms | 1.6 | 1.5 | 2.0 |
+| 100 ms | 3 ms | 5.3 | 5.2 | 5.6 |
+| 200 ms | 3 ms | 11.3 | 11.2 | 12.1 |
+| 100 ms | 12 ms | 3.0 | 3.1 | 3.3 |
+| 50% loss for 300 ms | 3 ms | 2.7 | 2.3 | 3.5 |
+| The same | 12 ms | 2.7 | 2.0 | 2.9 |
+
+`h264` first missed 7.9 and 5.6 in the last two rows. A loss burst had its small frames paced at three times their rate, which left no
+room for parity or resends. The pacing rate now has a floor of one burst per poll.
