@@ -101,6 +101,8 @@ first round, which lacked the node program that blocks its disk. A planted race 
 - Coverage of the network targets was still rising.
 - `peer` and `storage` accept an `InvariantError`, since those sources are trusted for meaning. So does `migration`, and `peer`
   accepts the exit of a node whose peers claim another cluster id.
+- `peer` has no complete run at 0.2.0. It stops at a signed overflow in `start_leading` with a tick near 2^48 from a forged peer
+  message. That is not fixed: only a logic node can send one.
 - Debian's OpenH264 is not instrumented, so `h264` gets no coverage from inside the decoder.
 - The intact-disk record has no target. Only its own user can write it.
 - `scenario` skips inputs with a slash or a backslash, so that it opens no file outside its directory.
