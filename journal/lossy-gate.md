@@ -94,7 +94,7 @@ I then recorded the block means of 223 simulated overlaps on the street, and rep
 | **5** | **0.4** | **3** | **222** | **0** |
 | The whole frame | 1 | 3 | 211 | 0 |
 
-The limits were chosen on those overlaps. On others, the flicker p99 was 0.80 to 0.85 at 1.5 Mbit/s and 0.78 to **1.06** at 2.5 in the
+The limits were chosen on those overlaps. On others, the flicker p99 was 0.80 to **1.31** at 1.5 Mbit/s and 0.78 to **1.06** at 2.5 in the
 simulator, and **1.32** and 0.79 on real processes. Raising the limit with each match, trying pairs without signatures, and dropping
 the check late in an attempt gained nothing, and neither did OpenH264's high complexity. A cross-fade would bound the flicker and
 leave no trace, but was not built, since it displays two streams at a time.

@@ -135,7 +135,7 @@ The smaller resend first applied until the client had seen a burst. With 1% loss
 at a session's first burst. Now the edge sends the large one if the frame had parity: 4 of 2,391. 50 Mbit/s behind 8 packets is still not
 detected, and froze 1 of 227.
 
-The estimator lost 15 of its 43 constants and 55 lines. A queue's delivery rate replaces the pairs' totals, so probing is their ordinary
+The estimator lost 15 of its 43 constants, but only 15 lines. A queue's delivery rate replaces the pairs' totals, so probing is their ordinary
 decay. `OneWayDelay` serves both directions. One backlog replaces three overload timers, and the drain has no floor. That alone
 left the LTE drive as it was, at 8,840 missed against 8,670. Twelve variants of the drain, the silence rule and the share for parity gave 7,260
 to 8,060. The drives now miss 1.22, 1.30 and 1.49 times their bounds.
