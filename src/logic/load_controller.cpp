@@ -70,7 +70,7 @@ LoadController::LoadController(std::size_t size_limit_min, const LoadLimits& lim
       mean_entry_size_(limits.mean_entry_size != 0 ? limits.mean_entry_size : size_limit_ / guaranteed_size_factor),
       ticks_since_congestion_(congestion_memory_tick_count) {}
 
-void LoadController::add_sample(const LoadSample& sample) {
+void LoadController::add_sample(const SealSample& sample) {
   if (!sample.are_inputs_held) {
     const double ceiling = std::max(guaranteed_size_factor * mean_entry_size_, compute_surplus_limit(sample));
     update_size_limit(sample);
@@ -87,7 +87,7 @@ LoadLimits LoadController::get_limits() const {
           static_cast<std::uint32_t>(std::ceil(mean_entry_size_))};
 }
 
-double LoadController::compute_surplus_limit(const LoadSample& sample) const {
+double LoadController::compute_surplus_limit(const SealSample& sample) const {
   double limit = size_limit_;
   if (const TickCount lag = sample.feed_lags.empty() ? 0 : sample.feed_lags.back(); lag != feed_lag_target) {
     limit *= lag < feed_lag_target ? size_increase : size_decrease;
@@ -99,7 +99,7 @@ double LoadController::compute_surplus_limit(const LoadSample& sample) const {
   return limit;
 }
 
-void LoadController::update_size_limit(const LoadSample& sample) {
+void LoadController::update_size_limit(const SealSample& sample) {
   const Duration delay = std::max(sample.commit_delay, compute_feed_delay(sample.feed_lags));
   delayed_tick_count_ = delay > congested_commit_delay ? delayed_tick_count_ + 1 : 0;
   const bool has_skipped_tick = sample.seal_delay >= tick_period;
@@ -131,7 +131,7 @@ bool LoadController::is_near_congested_limit() const {
   return size_limit_ > near_limit_share * congested_limit_;
 }
 
-void LoadController::update_admitted_share(const LoadSample& sample) {
+void LoadController::update_admitted_share(const SealSample& sample) {
   const double queued_entry_count = static_cast<double>(sample.queued_size) / size_limit_;
   if (admitted_share_ == 1 && queued_entry_count < queued_entry_count_max) {
     return;

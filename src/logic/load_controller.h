@@ -6,7 +6,7 @@
 namespace twinrender {
 
 /// What a leader observes when it seals a tick.
-struct LoadSample {
+struct SealSample {
   Duration seal_delay{};             ///< Since the scheduled time of the first tick that was not sealed.
   Duration commit_delay{};           ///< The age of the oldest uncommitted entry, or 0.
   std::vector<TickCount> feed_lags;  ///< See ReplicaReports::list_feed_lags().
@@ -26,15 +26,15 @@ class LoadController {
   /// limits are those of the last applied entry, so a new leader continues where its predecessor stopped.
   LoadController(std::size_t size_limit_min, const LoadLimits& limits);
 
-  void add_sample(const LoadSample& sample);
+  void add_sample(const SealSample& sample);
   [[nodiscard]] LoadLimits get_limits() const;
 
  private:
-  void update_size_limit(const LoadSample& sample);
-  [[nodiscard]] double compute_surplus_limit(const LoadSample& sample) const;
+  void update_size_limit(const SealSample& sample);
+  [[nodiscard]] double compute_surplus_limit(const SealSample& sample) const;
   void decrease_size_limit(Duration delay);
   [[nodiscard]] bool is_near_congested_limit() const;
-  void update_admitted_share(const LoadSample& sample);
+  void update_admitted_share(const SealSample& sample);
 
   double size_limit_min_;
   double size_limit_;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t size_limit_min = 1000;
 
-LoadLimits repeat_sample(const LoadLimits& limits, const LoadSample& sample, int tick_count) {
+LoadLimits repeat_sample(const LoadLimits& limits, const SealSample& sample, int tick_count) {
   LoadController controller(size_limit_min, limits);
   for (int tick = 0; tick < tick_count; ++tick) {
     controller.add_sample(sample);
@@ -31,7 +31,7 @@ TEST(LoadController, unused_size_limit_decays_to_three_times_the_load) {
 }
 
 TEST(LoadController, each_kind_of_delay_lowers_the_size_limit_to_its_minimum) {
-  for (const LoadSample& sample : {LoadSample{.seal_delay = 20ms}, {.commit_delay = 50ms}, {.feed_lags = {5, 5}}}) {
+  for (const SealSample& sample : {SealSample{.seal_delay = 20ms}, {.commit_delay = 50ms}, {.feed_lags = {5, 5}}}) {
     EXPECT_EQ(repeat_sample({10'000}, sample, 180).entry_size, size_limit_min);
   }
 }
@@ -140,7 +140,7 @@ TEST(LoadController, learner_with_a_permanent_lag_leaves_twice_the_mean_load) {
 }
 
 TEST(LoadController, feed_node_that_starts_far_behind_limits_the_surplus) {
-  const LoadSample sample{.feed_lags = {0, 0, 0, 100}, .queued_size = 100'000};
+  const SealSample sample{.feed_lags = {0, 0, 0, 100}, .queued_size = 100'000};
   EXPECT_NEAR(repeat_sample({.entry_size = 9000, .mean_entry_size = 3000}, sample, 30).entry_size, 6000, 200);
 }
 
