@@ -45,6 +45,29 @@ With stalls, later runs had a tap p99 of 153 and 155. The connected city on the 
 handovers in three rush hours, and 0.15 to 0.23% of its taps took over 150 ms. With blackouts and faults, the radio froze 0.11%,
 and 99.1% of the blackouts from 20 to 100 s cost no refresh. Other machines and other changes contributed to that.
 
+## Real processes
+
+2,000 players, two runs at a time on 16 cores each. [The manual](../docs/radio-links.md#figures) has the 27 runs of b97ce20, seeds
+1 to 3. All met every limit, and an independent checker gave the same verdicts and figures. Bursts of 20 ms froze 0.4 to 0.6% of
+the handovers, blackouts of 26 to 88 ms up to 0.2%, and the other conditions none. The other runs:
+
+| Build | Condition, seed | Stolen | Freeze p99 / p99.9 | Missed % | Tap p99 | Missed limits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7415513 | Reference, 1 | About 4% | 350 / 833 | 8.0 | 419 | Nearly all |
+| | Blackout 40, 1 | About 4% | 383 / 583 | 8.8 | 406 | Nearly all |
+| | Reference, 2 and 3 | 0 | 0 / 0 | 0.0003, 0.0002 | 96, 94 | |
+| | Blackout 40, 2 and 3 | 0 | 0 / 0, 0 / 50 | 0.0002, 0.0003 | 129, 124 | |
+| 5f9993f | Reference, 7 | 0.1% | 0 / 0 | 0.0055 | 94 | |
+| | Reference, 9 | 5.2% | 0 / 0 | 0.034 | 134 | Tap latency, pose age, predicted frames |
+| | Blackout 40, 9 | 5.2% | 0 / 0 | 0.012 | 148 | Missed refreshes |
+| | The same on longer paths, 7 | 0.1% | 0 / 0 | 0.0002 | 151 | Tap latency |
+| | Blackout 26–88, 8 | 3.6% | 0 / 0 | 0.029 | 170 | Missed refreshes |
+| | Backhauls, 8 | 3.6% | 0 / 17 | 0.055 | 136 | Missed refreshes |
+| | Bursts of 4, and of 20 ms, 8 | 0.1% | 0 / 0, 0 / 33 | 0.0025, 0.022 | 198, 198 | |
+| | Stall 80, and edge pauses, 7 | 0.1% | 0 / 0 | 0.005, 0.0011 | 195, 148 | |
+
+On a quiet machine 7415513 misses a tenth as many refreshes, since it sends parity with every frame, at 1,420 to 1,500 bytes.
+
 ## Freeze against tap latency
 
 Freeze p99 / tap p99 by `latency_budget_ms`, in the same simulation. Bold meets the freeze limit and the tap guard.
@@ -103,4 +126,4 @@ into an outage.
   cannot soon tell such bursts from independent loss, which must keep the reference link's pose age.
 - **A step from 3 to 30 ms one way** adds 54 ms to 25 ms of slack, and freezes two refreshes. Bridging it needs a lead of 62 ms, and
   so a pose age of 69 ms in about 4% of the reference link's frames.
-- About 3% of a clean link's resends are late on real processes, which misses 0.002 to 0.004% of the refreshes.
+- 2 to 3% of a clean link's resends are late on real processes, which misses 0.002 to 0.003% of the refreshes.
