@@ -213,7 +213,7 @@ list every run. Equal weights sufficed, so the weights by speed have not been tr
 | --- | --- | --- |
 | Set 1: 108 and 142 joins took over 2 s with the crowd | Very likely first use of huge pages, which takes 8 ms each on these machines | They are mapped before a node listens. Join p99 396 to 114 ms on 42 machines, 1,412 to 130 in the city. |
 | Set 1: recovery p99 417 ms | An attach that was lost with the leader waited for its periodic repetition | It is repeated when the feed resumes: 350 and 367 ms |
-| Set 2: the tier's restart caused 591 ungated switches in one run, and 1 in the other | See [the restart](tier-restart.md) | |
+| Set 2: the tier's restart caused 591 ungated switches in one run, and 1 in the other | Feeds resumed, and lagged again during the drain | [Every feed node limits the drain, and clients wait longer](tier-restart.md): 27 and 2 in set 3, where the guard allows 28 |
 
 ### What remains
 
@@ -221,3 +221,4 @@ list every run. Equal weights sufficed, so the weights by speed have not been tr
 - Most other frozen handovers were on one link between two hosts. It carries at most 96 streams, or about 45 Mbit/s, but rose to
   167 and 213 Mbit/s, where a link drops packets. We infer that each session answers the shared loss with parity and resends.
 - The recovery figure also counts several thousand short gaps on the servers with limited CPU time, so its maximum says more than its p99.
+- During a restart's drain, a voter still sends up to 305 Mbit/s for a second, probably to learners whose relays are replaying.
