@@ -1,4 +1,4 @@
-# Two wrong oracles around restores
+# Wrong oracles around restores
 
 Seeds 703088 and 703421 on 3 voters failed in a run of 40,000. In both, the product was right. The corrections change no trace.
 
@@ -27,3 +27,13 @@ although the session no longer existed. With the restore 400 ms later, all 84 ar
 The drain was slow for three reasons. The restarted leader held inputs until 8.1 s, a small entry size limit made it drop some,
 and the edge's repeats count against the limit of 120 inputs per second, which left 2 per tick. Exempting repeats would
 shorten the drain, but would raise what one client can send to the logic tier; not built.
+
+## A buffered frame after predicted frames
+
+In seed 806072 on 5 voters, from a later run, the log stalls at tick 529, and p3's frames up to tick 547 are predicted from that
+state. Ticks 546 to 548 then apply 12 of its inputs, and tick 549 restores a backup of tick 529. p3 receives frame 548 with
+`input_sequence` 25, then frame 549 with 13, and rightly ends: otherwise it would display inputs that vanish and are applied again.
+
+The checker accepts a lost input that a buffered frame can show, but counted the buffer's 16 ticks from the displayed state tick,
+which gave 545. The buffer holds frames by their own tick, and the state tick jumps when a prediction ends. The checker now counts
+from the displayed frame's tick. Without prediction the limit is the same, and the session must still have lost an applied input.

@@ -62,6 +62,7 @@ void SessionChecker::record_frame(std::size_t player_index, const FrameRecord& f
   Process& process = processes_.at(player_index);
   process.first_state_tick = process.first_state_tick == 0 ? frame.state_tick : process.first_state_tick;
   process.last_state_tick = frame.state_tick;
+  process.last_frame_tick = frame.tick;
 }
 
 void SessionChecker::check_sessions() const {
@@ -159,7 +160,7 @@ void SessionChecker::check_end(const Process& process, bool has_successor) const
                   get_name(*process.end_reason));
   // The client learns of an applied input from its acknowledgement, or from a frame that may still be in its buffer.
   const Tick known_tick = std::max(process.acknowledged_ticks.empty() ? 0 : process.acknowledged_ticks.back(),
-                                   process.last_state_tick + buffered_tick_count_max);
+                                   process.last_frame_tick + buffered_tick_count_max);
   const auto has_lost_state = [&](const Restore& restore) {
     const bool has_lost_input =
         std::ranges::any_of(ledger_.get_session(process.session_id).discarded_input_ticks,

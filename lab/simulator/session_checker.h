@@ -51,6 +51,7 @@ class SessionChecker final : public HistorySink {
     /// Of the displayed frames, or 0.
     Tick first_state_tick = 0;
     Tick last_state_tick = 0;
+    Tick last_frame_tick = 0;
     std::optional<bool> is_resumed;
     std::optional<AttemptReason> end_reason;
     /// The restores with indexes in this range happened while the process ran.

@@ -128,6 +128,16 @@ TEST_F(SessionCheckerTest, requires_the_end_of_a_session_that_lost_an_acknowledg
   EXPECT_TRUE(has_violation());
 }
 
+TEST_F(SessionCheckerTest, accepts_a_rollback_only_if_a_buffered_frame_can_show_the_lost_input) {
+  apply_input(40, 'b');
+  checker.record_restore(10, 41);
+  end_process(AttemptReason::session_rolled_back);
+  checker.record_frame(0, {.tick = 23, .state_tick = 10});
+  EXPECT_TRUE(has_violation());
+  checker.record_frame(0, {.tick = 24, .state_tick = 10});
+  EXPECT_FALSE(has_violation());
+}
+
 TEST_F(SessionCheckerTest, rejects_another_reason_than_a_rollback_after_a_restore) {
   checker.record_restore(4, 30);
   for (const AttemptReason reason :
