@@ -79,6 +79,21 @@ continued 2.7 s behind, and no frame came until the next election, 8.7 s later. 
   could accumulate in the same way. A follower that hears its leader now ignores other readings of that epoch.
 
 If every running voter loses equal time, no reading is left. Frames resumed 4.1 s after a simulated suspension of 10 s.
+That was the best case. The tick clock steps back within its epoch, and the estimates of the edge and of the client each
+outlast it by 2 to 4 s, in series. A client near a handover then deferred the correction of its timeline, and the handover
+could not complete without it. Seed 807211 on 3 voters found it, with 1.5 s of lost time:
+
+| Design | From the voters' return to the last player's first frame |
+| --- | --- |
+| Wait for both windows | 10.2 s, and 5.5 s for the two players whose correction was not deferred |
+| The client follows a step that no round trip explains, and defers no correction above 200 ms | 2.1 s |
+| **A feed connection also follows a step that a pong proves** | 0.47 s, the ticks that were displayed as predictions |
+
+One node's lost time must not move a healthy player's clock. An edge still ignores a clock 250 ms behind its published tick,
+and a client keeps its estimate while any stream's state is within 200 ms of it.
+
+Seed 809498 had the deferral alone. A suspended client anchored its timeline at the first reading of a new epoch, which had
+waited 2.2 s in its socket. Its first frame came 8.3 s after it resumed, and now comes after 14 ms.
 
 A fourth path, a restart with the longest log, was [closed later](storage-limits.md#second-review).
 

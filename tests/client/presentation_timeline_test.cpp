@@ -35,6 +35,29 @@ TEST_F(PresentationTimelineTest, drift_is_corrected_only_after_a_deferral) {
   EXPECT_GT(timeline.get_delay(), PresentationTimeline::default_delay - tick_period);
 }
 
+TEST_F(PresentationTimelineTest, a_stale_first_reading_is_corrected_despite_a_deferral) {
+  timeline.add_clock_reading(now, {1, now.time_since_epoch() - 2s}, {});
+  run_refreshes(1, tick_period, true);
+  EXPECT_LT(timeline.get_delay(), PresentationTimeline::default_delay + tick_period);
+}
+
+TEST_F(PresentationTimelineTest, the_clock_steps_back_only_if_no_delay_or_state_explains_the_estimate) {
+  run_refreshes(1, tick_period);
+  const Tick tick = timeline.get_current_tick(now);
+  const TickClockReading reading{1, now.time_since_epoch() - 2s};
+  const Tick earlier_tick = get_sealing_tick(reading);
+  timeline.follow_clock_step(now, reading, 2s, earlier_tick);
+  EXPECT_EQ(timeline.get_current_tick(now), tick);
+
+  PresentationTimeline with_current_state = timeline;
+  with_current_state.follow_clock_step(now, {1, now.time_since_epoch()}, 10ms, tick);
+  with_current_state.follow_clock_step(now, reading, 10ms, earlier_tick);
+  EXPECT_EQ(with_current_state.get_current_tick(now), tick);
+
+  timeline.follow_clock_step(now, reading, 10ms, earlier_tick);
+  EXPECT_EQ(timeline.get_current_tick(now), earlier_tick);
+}
+
 TEST_F(PresentationTimelineTest, a_frame_is_due_before_an_early_request_for_it) {
   latch_time = 65ms;
   run_refreshes(10, tick_period);

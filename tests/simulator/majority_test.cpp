@@ -83,6 +83,29 @@ TEST(LostTime, does_not_set_the_clock_back_if_the_leader_is_suspended_with_a_fol
   EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
+TEST(LostTime, of_all_voters_sets_the_clocks_of_edges_and_clients_back) {
+  for (Duration resume_time = 3500ms; resume_time < 5500ms; resume_time += 500ms) {
+    Scenario scenario = create_street(2, 12);
+    add_player(scenario, 0, 0);
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(2s);
+    for (const auto& node : cluster.get_logic_nodes()) {
+      node->pause();
+      cluster.schedule_at(resume_time, [&node, suspension_time = node->read_clock()] {
+        node->rewind_monotonic_clock(suspension_time);
+        node->resume();
+      });
+    }
+    // The clock first repeats the 500 ms of ticks that the player has displayed as predictions.
+    cluster.advance_time(resume_time + 1s - cluster.get_time());
+    const auto missed_refresh_count = cluster.get_player_counters().missed_refresh_count;
+    cluster.run_to_end();
+    SCOPED_TRACE(fmt::format("resume_time_ms={}", resume_time / 1ms));
+    EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, missed_refresh_count);
+    EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+  }
+}
+
 TEST_F(RunningMajority, copies_a_snapshot_over_a_slow_link) {
   SimulatedLogicNode& follower = get_follower();
   cluster.advance_time(5s);

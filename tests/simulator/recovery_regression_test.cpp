@@ -208,6 +208,19 @@ TEST(Recovery, logic_outage_starts_one_round_of_probes) {
   EXPECT_EQ(probe_count, 4);
 }
 
+TEST(Recovery, player_resumes_near_a_handover_with_a_stale_reading_of_a_new_clock_epoch) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::warming));
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+  cluster.advance_time(100ms);
+  cluster.get_player("p1").suspend(2s);
+  cluster.advance_time(2200ms);
+  const auto missed_refresh_count = cluster.get_player_counters().missed_refresh_count;
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 2s));
+  EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, missed_refresh_count);
+}
+
 TEST(Recovery, cold_restart_of_the_logic_tier_replaces_no_instance) {
   for (Duration downtime = 100ms; downtime <= 1500ms; downtime += 100ms) {
     Scenario scenario = create_street(3, 5);

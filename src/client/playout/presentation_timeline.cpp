@@ -9,7 +9,7 @@ namespace {
 constexpr Duration drift_tolerance = 7ms;
 /// A display time may precede a due time by this much, through rounding and jitter.
 constexpr Duration display_time_tolerance = 1ms;
-/// Of the presentation delay, and of the latch time.
+/// Of the presentation delay, of the latch time, and of an error that counts as drift.
 constexpr Duration delay_max = 200ms;
 /// Keeps a small rise of the required delay from needing state lag.
 constexpr Duration delay_headroom = 3ms;
@@ -39,6 +39,16 @@ void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReadi
   ++id_;
 }
 
+void PresentationTimeline::follow_clock_step(TimePoint now, const TickClockReading& reading, Duration round_trip,
+                                             Tick state_tick) {
+  newest_state_tick_ = std::max(newest_state_tick_, state_tick);
+  if (is_started() && reading.epoch == clock_epoch_ && now - get_seal_time(newest_state_tick_) > delay_max &&
+      is_valid_reading(reading) && clock_.read(now).tick_time - reading.tick_time > round_trip + delay_max) {
+    clock_ = {};
+    clock_.add_reading(now, reading, {});
+  }
+}
+
 void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction) {
   last_display_time_ = display_time;
   latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, delay_max));
@@ -52,7 +62,7 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
   if (is_phase_locked()) {
     lock_phase(display_time);
   }
-  if (!should_defer_correction) {
+  if (!should_defer_correction || std::chrono::abs(get_delay() - target_delay_) > delay_max) {
     correct_delay();
   }
 }

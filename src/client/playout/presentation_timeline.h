@@ -19,8 +19,11 @@ class PresentationTimeline {
     has_rate_changed_ = std::exchange(refresh_interval_, refresh_interval) != refresh_interval || has_rate_changed_;
   }
   void add_clock_reading(TimePoint now, const TickClockReading& reading, Duration path_delay);
+  /// Replaces the clock estimate with reading if the tick clock has lost time: the estimate is far ahead of reading,
+  /// whose age is at most round_trip, and of every stream's state_tick.
+  void follow_clock_step(TimePoint now, const TickClockReading& reading, Duration round_trip, Tick state_tick);
   /// Follows the display's phase and the tick clock's drift. A correction repeats or skips a tick, so it is put off
-  /// while should_defer_correction.
+  /// while should_defer_correction, unless the error is so large that no frame could be displayed.
   void handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction);
   /// Sets the delay before the first frame. reach_margin is what other sites require beyond required_delay.
   void choose_delay(Duration required_delay, Duration reach_margin);
@@ -61,6 +64,7 @@ class PresentationTimeline {
   bool has_rate_changed_ = false;  ///< Since the phase was last locked.
   TickClock clock_;
   std::uint64_t clock_epoch_ = 0;
+  Tick newest_state_tick_ = 0;
   WindowedExtremum<Duration, std::greater<>> required_delays_{5s};
   Duration reach_margin_{};
   Duration target_delay_ = default_delay;

@@ -47,6 +47,8 @@ void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservati
   }
   inputs.handle_acknowledgements(now, status, events);
   if (observations.round_trip) {
+    timeline.follow_clock_step(observations.round_trip->time, status.clock, observations.round_trip->round_trip,
+                               status.state_tick);
     handle_round_trip(*observations.round_trip, status.clock);
   }
 }

@@ -13,6 +13,8 @@ constexpr Duration initial_ping_interval = 10ms;
 constexpr Duration queued_ping_interval = 500ms;
 /// Beyond the round trip.
 constexpr Duration pong_timeout = 60ms;
+/// Prediction covers a clock estimate that is ahead by at most this, until its window expires.
+constexpr Duration clock_error_max = get_tick_duration(prediction_tick_count_max / 2);
 constexpr std::size_t pending_state_count_max = prediction_tick_count_max;
 
 }  // namespace
@@ -34,6 +36,11 @@ bool FeedConnection::handle_pong(TimePoint now, const FeedPong& pong) {
   ++pong_count_;
   first_pong_time_ = std::min(first_pong_time_, now);
   earlier_answer_ = std::exchange(last_answer_, {ping_time, pong.applied_tick});
+  // The node read its clock after ping_time, so only lost time explains a reading behind the estimate for ping_time.
+  if (pong.clock.epoch == clock_.get_epoch() &&
+      clock_.read(ping_time).tick_time - pong.clock.tick_time > clock_error_max) {
+    clock_ = {};
+  }
   record_response(now, pong.clock, pong.applied_tick);
   return true;
 }
