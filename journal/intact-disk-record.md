@@ -106,6 +106,18 @@ A fourth path, a restart with the longest log, was [closed later](storage-limits
 A start without a record costs one more round trip and one sync: a simulated reboot of all nodes went from 204 to 226 ms
 at the median.
 
+## A repaired log
+
+**Problem.** A corrupt segment stays in the directory until a snapshot covers it, and every start that loaded it refused the
+record. In seed 808986 on 3 voters, a node had copied its lost entries again, and restarted 3.7 s later beside a dead voter.
+Commits stopped for 6.3 s more, until that voter returned.
+
+| Option | Result |
+| --- | --- |
+| Ignore damage if the log covers the recorded state | Rejected: a lost record can bring back replaced entries of a higher term, which rank above the recorded position. |
+| Rewrite the segment after the copy | Rejected: one more write path that a crash can interrupt. |
+| **A damaged log must contain the recorded position itself** | Chosen. An entry loads only after its predecessor, so the log holds all earlier ones. That seed has a leader 27 ms after the restart. |
+
 ## Exposing a skipped gate
 
 Independent faults exposed a planted record that confirms any disk in 3 of 320 simulator seeds. Half of the seeds now draw a

@@ -7,6 +7,7 @@
 #include "consensus/seed_range.h"
 #include "consensus/test_cluster.h"
 #include "logic/consensus/peer_messages.h"
+#include "logic/consensus/storage_format.h"
 #include "runtime/shared_memory_disk_record.h"
 
 namespace twinrender {
@@ -25,6 +26,18 @@ struct KillableCluster : TestCluster {
   }
 
   ConsensusDiagnostics get_diagnostics(NodeId id) { return get_node(id).consensus->get_diagnostics(get_time()); }
+
+  /// Flips one bit in the middle of the largest log segment.
+  void restart_follower_with_corrupt_segment() {
+    stop_node(follower_id);
+    SimulatedDisk::Files files = get_node(follower_id).disk.get_files();
+    const auto get_segment_size = [](const auto& file) {
+      return parse_segment_name(file.first) ? file.second.size() : 0;
+    };
+    Bytes& segment = std::ranges::max_element(files, {}, get_segment_size)->second;
+    segment[segment.size() / 2] ^= 1U;
+    restart_with_files(follower_id, files);
+  }
 
   void expect_follower_to_await(NodeId awaited_id) {
     run_for(2s);
@@ -80,6 +93,23 @@ TEST(IntactDisk, old_or_empty_disk_takes_the_full_gate_also_at_its_second_start)
     cluster.start_node(cluster.follower_id);
     cluster.expect_follower_to_await(cluster.leader_id);
   }
+}
+
+TEST(IntactDisk, corrupt_segment_takes_the_full_gate) {
+  KillableCluster cluster;
+  cluster.stop_node(cluster.leader_id);
+  cluster.restart_follower_with_corrupt_segment();
+  cluster.expect_follower_to_await(cluster.leader_id);
+}
+
+TEST(IntactDisk, corrupt_segment_whose_entries_were_copied_again_needs_no_dead_voter) {
+  KillableCluster cluster;
+  cluster.restart_follower_with_corrupt_segment();
+  ASSERT_TRUE(cluster.wait_for_progress({cluster.follower_id}, 1s));
+  cluster.stop_node(cluster.leader_id);
+  cluster.start_node(cluster.follower_id);
+  ASSERT_THAT(cluster.get_diagnostics(cluster.follower_id).damaged_files, testing::SizeIs(1));
+  EXPECT_TRUE(cluster.wait_for_progress({cluster.follower_id, cluster.other_id}, 400ms));
 }
 
 TEST(IntactDisk, disk_that_lacks_only_the_term_of_a_vote_takes_the_full_gate) {

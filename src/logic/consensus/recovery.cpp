@@ -10,6 +10,17 @@
 #include "protocol/wire.h"
 
 namespace twinrender {
+namespace {
+
+bool holds_recorded_state(const LogStore& store, const DiskState& recorded) {
+  // A damaged segment remains on disk until a snapshot covers it, also after its entries were copied again. Damage can
+  // bring back replaced entries of a higher term, so only the recorded position itself proves such a log complete.
+  const bool is_log_complete =
+      !store.has_lost_entries() || store.get_log().has_position({recorded.last_entry_term, recorded.last_entry_index});
+  return is_log_complete && store.get_missing_files().empty() && store.get_durable_state().covers_state(recorded);
+}
+
+}  // namespace
 
 Recovery::Recovery(TimePoint now, ConsensusContext& context, const ReplicatedStateMachine& state_machine)
     : context_(context) {
@@ -46,8 +57,8 @@ void Recovery::start_first_gate(TimePoint now) {
   const std::optional<RecordContents> recorded =
       record != nullptr ? record->load_contents(store.get_durable_state()) : std::nullopt;
   if (recorded && recorded->freshness.generation == store.get_generation() &&
-      store.get_durable_state().covers_state(recorded->disk_state) && !store.has_lost_entries() &&
-      store.get_missing_files().empty() && context_.lost_time_detector.try_resume(recorded->freshness.clock_offsets)) {
+      holds_recorded_state(store, recorded->disk_state) &&
+      context_.lost_time_detector.try_resume(recorded->freshness.clock_offsets)) {
     context_.covers_record = true;
     context_.generation = recorded->freshness.generation;
     // A record cannot confirm itself.
