@@ -62,6 +62,9 @@ below, until a change of the feed made the first case lose its picture for just 
   2,326 to 1,073, measured together with the wait.
 - The 2.5 s after a restart first covered a feed that had resumed and was then cut off. In 1 of 40,008 runs, an input
   stayed unacknowledged for over 2 s. Once the feed has resumed, only the rule for a shared lag applies.
+- Each restart began the 2.5 s again, also for a source that had failed before it. In seed 809098 on 3 voters, three
+  restores kept a player for 6.3 s on an edge without a feed. A restart now excuses no source that is already overdue against a
+  witness, and that player's recovery starts 0.1 s after the first election.
 - The source's own reply to a probe first counted as a second lagging server.
 
 ## Probes

@@ -29,8 +29,8 @@ class FailureDetectorTest : public testing::Test {
     source.state_tick = static_cast<Tick>(count_ticks(now.time_since_epoch() - lag));
   }
   void record_current_witness() { detector.record_witness(now, get_current_tick(), get_current_tick()); }
-  std::optional<Duration> run_with_stalled_feed() {
-    return run_until_failure(5s, [&] {
+  std::optional<Duration> run_with_stalled_feed(Duration duration = 5s) {
+    return run_until_failure(duration, [&] {
       deliver_status();
       record_current_witness();
     });
@@ -131,6 +131,23 @@ TEST_F(FailureDetectorTest, a_logic_restart_excuses_a_feed_that_has_not_resumed)
   ASSERT_EQ(assess_health(), SourceHealth::healthy);
   source.clock_epoch = 2;
   EXPECT_EQ(run_with_stalled_feed(), 2500ms);
+}
+
+TEST_F(FailureDetectorTest, a_logic_restart_does_not_excuse_a_feed_that_had_already_failed) {
+  source.clock_epoch = 1;
+  ASSERT_NE(run_with_stalled_feed(), std::nullopt);
+  now += 1s;
+  source.clock_epoch = 2;
+  EXPECT_EQ(run_with_stalled_feed(), 0ms);
+}
+
+TEST_F(FailureDetectorTest, a_second_logic_restart_does_not_extend_the_timeout_of_a_feed_that_never_resumed) {
+  source.clock_epoch = 1;
+  ASSERT_EQ(assess_health(), SourceHealth::healthy);
+  source.clock_epoch = 2;
+  ASSERT_EQ(run_with_stalled_feed(2s), std::nullopt);
+  source.clock_epoch = 3;
+  EXPECT_EQ(run_with_stalled_feed(), 500ms);
 }
 
 TEST_F(FailureDetectorTest,

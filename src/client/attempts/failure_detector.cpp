@@ -39,7 +39,10 @@ SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& s
   }
   if (const std::uint64_t previous = std::exchange(clock_epoch_, source.clock_epoch);
       previous != 0 && previous != clock_epoch_) {
-    restart_end_time_ = now + shared_lag_duration;
+    // A restart does not explain a lag whose timeout had already expired.
+    if (!lead_ || now < lead_->deadline) {
+      restart_end_time_ = now + shared_lag_duration;
+    }
     backlog_end_time_ = now + backlog_duration_max;
   }
   const SourceHealth health = assess_silence(now, source);
