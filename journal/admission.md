@@ -194,7 +194,8 @@ factor of two. The right column has the runs of the last three builds.
 | One worker per core by default | One per 400 sessions shed 4,374 sessions on mostly idle machines. |
 
 A shaper without a stated speed shows no queue until it is about 97% full, so residents lose refreshes when it is first
-found. A slow start would avoid that, and would delay a crowd's joins beyond 2 s.
+found. A slow start would avoid that, and would delay a crowd's joins beyond 2 s. [Priority in the worker](overload-priority.md) has since
+replaced the revocation of joins and the yielding of lowered sessions.
 
 ## Wrong guesses
 

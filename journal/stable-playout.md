@@ -71,7 +71,7 @@ triggers in `tests/radios/stability_test.cpp` leave 16 to 20% of the refreshes m
 The CPU baselines scatter by as much as those misses. The cause of the two runs with missed refreshes is unknown.
 
 At twice the capacity, the simulated edge keeps 95% of its frames with admission. **Without admission it keeps 87%**, at 1,332 bytes per frame
-against 865. Before its frame rate limiter applied there, it kept 38%.
+against 865. Before its frame rate limiter applied there, it kept 38%. [Later runs](overload-priority.md#results) repeat both.
 
 A step from 3 to 30 ms one way adds 54 ms to a round trip with 25 ms of slack, and freezes for 33 ms. Bridging it needs a lead
 of 62 ms, which exceeds the guard on pose age.
