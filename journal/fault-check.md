@@ -427,7 +427,7 @@ Sessions do not expire while the logic tier is down.
 
 ## The check with several servers per site
 
-This is the latest check. A model that had written none of the code wrote 12 scenarios; between the rounds it changed two rules
+A model that had written none of the code wrote 12 scenarios; between the rounds it changed two rules
 of the [stall prior](stall-prior.md). Causes are model-labelled. A scenario has 320 to 360 players, 13 servers at 6 sites, three
 trams, and 36 s with 5 s of warm-up. Six have a crowd of 80 to 120 that taps 8 times a second. Each ran once per round on real
 processes, with `--history`, on virtual machines with 8 cores.
@@ -478,5 +478,41 @@ Of the tests that changed since 7415513, these are looser:
 
 `PathDelay.change_just_before_a_request` now bounds the freeze by the step less the slack. With the whole slack of 26 ms, the step
 from 3 to 15 ms exceeded that bound by one refresh, so it deducts the edge's poll interval.
+
+Not checked: membership changes, power loss on real disks, and runs across hosts.
+
+## The check of version 0.3.0
+
+This is the latest check. A model that had read each commit, and changed only a type's name and one declaration, wrote 16 scenarios.
+Causes are model-labelled. Each has 320 players, or 40 with H.264, on 13 servers at 6 sites, for 48 s with 20 s of warm-up. They
+kill, pause, isolate, drain and limit servers and whole sites, and fail leaders, learners and the whole tier, also with old and empty
+disks. Four have 40 ms blackouts or 2% loss in bursts of 20 ms. Each ran once per round with a new seed, on real processes that shared four cores.
+
+`twinrender check` and the second implementation checked the first six [promises](#promises), and old and empty disks by digest.
+They agreed in every verdict and figure. **All 38 runs held every promise but the freeze limit, which five broke.**
+
+| Commit | Passed | Frozen handovers | Longest gap at an edge fault | Most stolen time | Failed, at a p99 of 17 or 33 ms |
+| --- | --- | --- | --- | --- | --- |
+| b97ce20 | 14 of 16 | 12 of 3,940 | 350 ms | 0.9% | Learners, 3 of 217; disks, 5 of 239 |
+| fc4d170 | 14 of 16 | 21 of 3,923 | 333 ms | 0.9% | Learners, 17 of 197; H.264, 1 of 40 |
+| 1b19a46, six with logic faults | 5 of 6 | 13 of 1,470 | 333 ms | 2.8% | Disks, 11 of 239 |
+
+In all five, the listed worst freezes were late edges within 200 ms of a logic process's start, which takes about 80 ms of CPU time
+before its replay. 8e66361 froze 8 of 216 in the first round's learner scenario. With the restarted nodes on other cores, that round's
+two scenarios froze none, so we blame the shared cores. The later failures were not repeated that way.
+
+A server limited to 30% of its CPU time lost 59 players without the gate. A restart of the tier made the load generator lag by up
+to 188 ms. Data that ff23b87, 7415513 and 8e66361 had stored during play opened in b97ce20 with the same number of applied inputs.
+
+Of the tests that changed since 8e66361, these are looser:
+
+| Test | Change |
+| --- | --- |
+| `FailureDetectorTest`, a feed that stops again after a restart | It fails within 1.4 s in place of 1 s. |
+| `ServerHealth`, a fifth of the ticks lost | It evacuates within 2 s only if the stalls are periodic, and otherwise after 5 s. |
+| `Playout`, gaps beyond the budget | They must cost nothing only beyond twice the budget. The unit tests bound each input's latency, not the mean. |
+| `StallPrior` | Its profile's p90 rose from 50 to 60 ms, so that the tail still counts. |
+| The `peer` fuzz target | It accepts an `InputError`. |
+| Three [simulator](simulator-oracles.md) [oracles](restore-oracles.md) | An instant restart of all voters is an outage, a rollback restarts the limit on inputs, and buffered frames count from the displayed tick. Each was wrong before. |
 
 Not checked: membership changes, power loss on real disks, and runs across hosts.
