@@ -83,3 +83,8 @@ runs whose timeline we read had recovered within 3 s, and began to miss later, s
 | Off | **83%, 75%, 87%** (simulated: 91%) | **+26%, +33%, +25%** (simulated: +14%) |
 
 Without admission, each excess session still costs its inputs, and its 4 frames per second are about three times as large as others.
+
+## A lower `utilization_max`
+
+`arrival-burst --cpu-limited` with three seeds missed 0.049, 0.102 and 0.004% at 0.9. At 0.85 it missed 0.001, 0.052 and 0.198%, and the last
+run froze 13 of 281 handovers, possibly because another measurement shared its cores. Four tests also fail at 0.85, so the default stays.

@@ -128,7 +128,7 @@ typedef enum twinrender_event_type {
   TWINRENDER_EVENT_RECOVERY_FINISHED = 4,
   TWINRENDER_EVENT_JOIN_REFUSED = 5,  ///< reason. No site admits the player, and the client keeps trying.
   /// reason. The handle has ended. After "session_closed", a new one needs new credentials. "session_replaced": another
-  /// handle has resumed the session. "session_rolled_back": a restore has lost acknowledged inputs or this
+  /// handle has resumed the session. "session_rolled_back": a restore has lost applied inputs or this
   /// handle's join, and a new handle with the same credentials continues from the restored state.
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
