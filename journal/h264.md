@@ -53,5 +53,13 @@ Traces of the lossy case showed two causes.
 - Requests that arrived over 12 ms late looked like the end of a stall, so the edge rejected them. A lost frame then cost 3 or 4
   refreshes until the recovery frame, with 80 ms of slack unused. A frame that a later one has overtaken is now resent regardless.
 
+| After both changes | Machine | Frozen | Freeze p99 | `get_frame` p99 |
+| --- | --- | --- | --- | --- |
+| Reference link, 6 players | 12 cores | 0 of 93 | 0 | 0.82 ms |
+| 10 players | 32 cores, 8.6% stolen | 26 of 209 | 267 ms | 3.0 ms |
+| 7 players | 12 cores, shared with another load for most of the run | 14 of 112 | 33 ms | 1.4 ms |
+| 13 players | 32 idle cores | 0 of 208 | 0 | 0.74 ms |
+| Burst loss, 10 players | 32 idle cores | 0 of 70 | 0 | 0.84 ms |
+
 OpenH264's slice threads were not tried. A frame that takes a whole tick still misses refreshes: 6 players on 8 cores of a busy
 machine froze 14 of 61 handovers.
