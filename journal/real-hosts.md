@@ -55,3 +55,9 @@ units in cells and `sep=` lines are refused with the line and the value.
 
 toml++ limits nested values but not the parts of a dotted key. A limit on dots per line would refuse long arrays, so a
 scan skips strings and comments and counts the dots of each key.
+
+## Rush hour with 15% of the CPU time stolen
+
+Two of [twelve runs](../docs/benchmarks.md#rush-hour-on-one-machine) failed, and their lists of violations were not kept. Seed 1 later
+froze none of 1,730 handovers on seven idle cores. On four cores, too few for it, the load generator suspended players, which broke
+`history`, `inputs`, `recovery` and `freeze`. All 4.3 million displayed frames still equalled the rendered ones.
