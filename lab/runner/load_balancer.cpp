@@ -100,7 +100,12 @@ std::vector<Cohort> create_cohorts(const Scenario& scenario, const ServerForecas
   return cohorts;
 }
 
-/// Includes the players who never leave a group, and takes every other cohort to be on a host of its own.
+/// Returns what stream_count of the cohort's streams add to their group's host, beyond their sessions. A cohort that
+/// never leaves the group is taken to run there, and any other on a host of its own.
+double estimate_cohort_load(const Cohort& cohort, double stream_count) {
+  return cohort.stream_counts.size() == 1 ? player_load * stream_count : compute_network_load(stream_count);
+}
+
 std::vector<Load> estimate_group_loads(std::span<const std::size_t> group_indexes, std::span<const Cohort> cohorts) {
   std::vector<Load> loads(std::ranges::max(group_indexes) + 1);
   for (std::size_t sample = 0; sample < sample_count; ++sample) {
@@ -109,9 +114,7 @@ std::vector<Load> estimate_group_loads(std::span<const std::size_t> group_indexe
     }
     for (const Cohort& cohort : cohorts) {
       for (const auto& [group_index, counts] : cohort.stream_counts) {
-        const double count = counts[sample];
-        loads[group_index][sample] +=
-            count + (cohort.stream_counts.size() == 1 ? player_load * count : compute_network_load(count));
+        loads[group_index][sample] += counts[sample] + estimate_cohort_load(cohort, counts[sample]);
       }
     }
   }
@@ -146,9 +149,7 @@ class LoadBalancer {
     for (const Cohort& cohort : cohorts) {
       for (const auto& [group_index, counts] : cohort.stream_counts) {
         Load estimate;
-        std::ranges::transform(counts, estimate.begin(), [&](double count) {
-          return cohort.stream_counts.size() == 1 ? player_load * count : compute_network_load(count);
-        });
+        std::ranges::transform(counts, estimate.begin(), std::bind_front(estimate_cohort_load, std::cref(cohort)));
         add_load(group_hosts_[group_index], estimate, -1);
       }
     }

@@ -58,7 +58,7 @@ Duration get_required_delay(const LinkEstimate& link, Duration state_transit_tim
 
 void PlayoutController::record_gap(TimePoint now, const Gap& gap) {
   // The whole budget would not even halve the freeze of a longer gap.
-  if (gap.length <= 2 * (base_slack + tuning_.latency_budget)) {
+  if (gap.length <= 2 * get_slack_max()) {
     gaps_.record_gap(now, gap);
   }
 }
@@ -74,7 +74,7 @@ Duration PlayoutController::get_slack_floor(const PlayoutConditions& conditions)
 }
 
 Duration PlayoutController::choose_slack(const PlayoutConditions& conditions, const GapForecast& forecast) const {
-  const Duration slack_max = base_slack + tuning_.latency_budget;
+  const Duration slack_max = get_slack_max();
   const Duration gap =
       std::max(forecast.recurring_length, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
@@ -104,7 +104,7 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   timing_.is_path_long = now - long_path_time_ < long_path_memory;
   GapForecast forecast = gaps_.update_forecast(now);
   // Gaps that freeze the picture anyway are not worth a later input.
-  if (forecast.typical_length > base_slack + tuning_.latency_budget) {
+  if (forecast.typical_length > get_slack_max()) {
     forecast.typical_length = {};
   }
   timing_.has_unbounded_gaps = forecast.is_random && conditions.link.has_frequent_bursts;

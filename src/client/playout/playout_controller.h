@@ -70,6 +70,7 @@ class PlayoutController {
   [[nodiscard]] const RequestTiming& get_timing() const { return timing_; }
 
  private:
+  [[nodiscard]] Duration get_slack_max() const { return base_slack + tuning_.latency_budget; }
   /// Returns the slack that even the frame of an input keeps.
   [[nodiscard]] Duration get_slack_floor(const PlayoutConditions& conditions) const;
   /// Returns the slack if base_slack is too little, and otherwise 0.
