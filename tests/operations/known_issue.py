@@ -1,0 +1,18 @@
+"""Expected failures, for the entries of the README's known issues."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+
+@contextmanager
+def expect_known_failure() -> Iterator[None]:
+    """Marks one assertion of correct behavior as an expected failure. The test fails once the assertion holds.
+
+    Unlike unittest.expectedFailure, it excuses no failure of the steps that establish the trigger.
+    """
+    try:
+        yield
+    except AssertionError as error:
+        print(f"expected failure: {error}")
+    else:
+        raise AssertionError("the assertion holds: remove expect_known_failure and the README's known issue")
