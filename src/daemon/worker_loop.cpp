@@ -1,6 +1,5 @@
 #include "daemon/worker_loop.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <thread>
@@ -42,8 +41,7 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
     }
     const TimePoint now = Clock::now();
     if (!poll_site && now - activity_time_ > idle_threshold) {
-      pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};
-      poll(&descriptor, 1, static_cast<int>(std::min((now - activity_time_) / 10, idle_timeout_max) / 1ms));
+      socket_->wait_for_datagram(std::min((now - activity_time_) / 10, idle_timeout_max));
     } else {
       // A pass that overruns a poll time must not omit that poll, or datagrams would wait for two intervals.
       const TimePoint poll_time = start_time + poll_interval - (start_time - origin) % poll_interval;
@@ -130,7 +128,7 @@ void WorkerLoop::send_segments(const Address& destination, ByteView data, std::s
 
 std::uint64_t WorkerLoop::count_dropped_datagrams() const {
   const UdpCounters counters = socket_->get_counters();
-  return counters.send_drop_count + counters.receive_drop_count;
+  return counters.send_drop_count + counters.receive_drop_count + counters.oversized_datagram_count;
 }
 
 }  // namespace twinrender

@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -157,7 +158,10 @@ std::size_t send_separately(int descriptor, msghdr header, const MessageSlot& sl
   for (std::size_t offset = 0; offset < slot.data.iov_len; offset += slot.segment_size) {
     datagram = {static_cast<std::uint8_t*>(slot.data.iov_base) + offset,
                 std::min(slot.segment_size, slot.data.iov_len - offset)};
-    drop_count += sendmsg(descriptor, &header, 0) < 0 ? 1 : 0;
+    drop_count +=
+        call_ignoring_queued_errors(descriptor, [&] { return static_cast<int>(sendmsg(descriptor, &header, 0)); }) < 0
+            ? 1
+            : 0;
   }
   return drop_count;
 }
@@ -320,6 +324,9 @@ void UdpSocket::flush() {
     });
     if (sent_count > 0) {
       index += sent_count;
+      if (index < state.queued_count) {
+        discard_queued_errors(state.descriptor);
+      }
     } else if (const MessageSlot& slot = state.outgoing.slots[index++];
                slot.datagram_count > 1 && is_offload_error(errno)) {
       state.send_drop_count += send_separately(state.descriptor, state.outgoing.headers[index - 1].msg_hdr, slot);
@@ -382,6 +389,14 @@ std::size_t UdpSocket::receive(DatagramHandler handler, BatchPreview preview, st
   return datagram_count;
 }
 
+void UdpSocket::wait_for_datagram(Duration timeout) const {
+  pollfd request{.fd = state_->descriptor, .events = POLLIN};
+  // poll() returns at once while the error queue has an entry, even one that no longer fails any call.
+  if (poll(&request, 1, static_cast<int>(timeout / 1ms)) > 0 && (request.revents & POLLERR) != 0) {
+    discard_queued_errors(state_->descriptor);
+  }
+}
+
 TimePoint UdpSocket::get_receive_time() const {
   const State& state = *state_;
   const timespec time =
@@ -402,8 +417,8 @@ Address UdpSocket::get_local_address() const {
 UdpCounters UdpSocket::get_counters() const {
   const MemoryCounters memory = read_memory_counters(state_->descriptor);
   // The kernel accounts a datagram at about twice its size.
-  return {state_->send_drop_count, state_->truncated_count + memory[SK_MEMINFO_DROPS], state_->overflow_byte_count,
-          memory[SK_MEMINFO_WMEM_ALLOC] / 2};
+  return {state_->send_drop_count, memory[SK_MEMINFO_DROPS], state_->overflow_byte_count,
+          memory[SK_MEMINFO_WMEM_ALLOC] / 2, state_->truncated_count};
 }
 
 std::size_t UdpSocket::get_buffer_size() const {

@@ -23,13 +23,15 @@ struct UdpOptions {
 struct UdpCounters {
   /// Datagrams that the kernel refused: a queue was full or it had no route.
   std::uint64_t send_drop_count = 0;
-  /// Messages that were too long, or that the kernel dropped since its receive buffer was full. A message holds
-  /// several datagrams only with offload.
+  /// Messages that the kernel dropped since its receive buffer was full. A message holds several datagrams only with
+  /// offload.
   std::uint64_t receive_drop_count = 0;
   /// Bytes that did not fit the send buffer or, for a socket of a group, the interface's queue.
   std::uint64_t overflow_byte_count = 0;
   /// An estimate of the bytes that wait in those queues now.
   std::uint64_t queued_byte_count = 0;
+  /// Received datagrams that were too long. Anyone can send them, so they say nothing about the receiver's load.
+  std::uint64_t oversized_datagram_count = 0;
 };
 
 /// A non-blocking UDP socket. Calls come from one thread, except for the const ones.
@@ -64,6 +66,9 @@ class UdpSocket final : public DatagramSender {
   }
   /// Calls preview before handler for each batch, so that the caller can prefetch the state that the batch needs.
   std::size_t receive(DatagramHandler handler, BatchPreview preview, std::size_t message_count_max = 1024);
+
+  /// Blocks until a datagram or an ICMP error arrives, or for timeout. It discards the error.
+  void wait_for_datagram(Duration timeout) const;
 
   /// Returns when the kernel received the handler's datagram. Requires UdpOptions::has_receive_times.
   [[nodiscard]] TimePoint get_receive_time() const;

@@ -96,20 +96,25 @@ TEST_P(UdpTransfer, delivers_where_the_kernel_refuses_to_segment) {
   EXPECT_EQ(sender.get_counters().send_drop_count, 0U);
 }
 
-TEST(UdpSocket, oversized_and_overflowing_datagrams_are_counted) {
+TEST(UdpSocket, oversized_and_overflowing_datagrams_are_counted_separately) {
   UdpSocket sender(get_loopback_address());
   UdpSocket receiver(get_loopback_address(), {.is_offload_enabled = false});
   const int buffer_size = 8192;
   ASSERT_EQ(setsockopt(receiver.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
   sender.send_datagram(receiver.get_local_address(), Bytes(2000));
+  sender.flush();
+  ASSERT_TRUE(wait_until_readable(receiver));
+  EXPECT_EQ(receiver.receive([](const Address&, MutableByteView) {}), 0U);
+  EXPECT_EQ(receiver.get_counters().receive_drop_count, 0U);
   sender.send_segments(receiver.get_local_address(), Bytes(100'000), 1000);
   sender.flush();
   std::size_t received_count = 0;
-  while (received_count + receiver.get_counters().receive_drop_count < 101 && wait_until_readable(receiver)) {
+  while (received_count + receiver.get_counters().receive_drop_count < 100 && wait_until_readable(receiver)) {
     received_count += receiver.receive([](const Address&, MutableByteView data) { EXPECT_EQ(data.size(), 1000U); });
   }
   EXPECT_LT(received_count, 100U);
-  EXPECT_EQ(received_count + receiver.get_counters().receive_drop_count, 101U);
+  EXPECT_EQ(received_count + receiver.get_counters().receive_drop_count, 100U);
+  EXPECT_EQ(receiver.get_counters().oversized_datagram_count, 1U);
 }
 
 TEST(UdpSocket, ipv6_carries_datagrams) {
@@ -162,6 +167,22 @@ TEST(UdpGroup, a_closed_port_of_one_peer_costs_the_others_no_datagram) {
   peer.send_datagram(server_address, expected[0]);
   peer.flush();
   EXPECT_EQ(receive_datagrams(*group[0], 1, peer.get_local_address()), expected);
+}
+
+TEST(UdpGroup, an_icmp_error_within_a_batch_does_not_stay_queued) {
+  const auto group = UdpSocket::open_group(get_loopback_address(), 1);
+  UdpSocket peer(get_loopback_address());
+  // A socket that is connected elsewhere reserves its port, and the kernel answers other senders with an ICMP error.
+  const UdpSocket unreachable_peer(get_loopback_address());
+  const SocketAddress peer_address = to_socket_address(peer.get_local_address());
+  ASSERT_EQ(connect(unreachable_peer.get_descriptor(), &peer_address.generic, sizeof peer_address), 0);
+  group[0]->send_datagram(unreachable_peer.get_local_address(), Bytes{9});
+  group[0]->send_datagram(peer.get_local_address(), Bytes{9});
+  group[0]->flush();
+  EXPECT_EQ(receive_datagrams(peer, 1, group[0]->get_local_address()).size(), 1U);
+  group[0]->receive([](const Address&, MutableByteView) {});
+  pollfd request{group[0]->get_descriptor(), POLLIN};
+  EXPECT_EQ(poll(&request, 1, 0), 0);
 }
 
 TEST(UdpGroup, address_in_use_cannot_be_shared) {
