@@ -94,7 +94,7 @@ void run_logic_tick(benchmark::State& state) {
   };
   const double subscribe_us = measure_cpu_time_us([&] {
     for (const BootId boot_id : boot_ids) {
-      city.builder.add_edge(boot_id);
+      city.builder.add_edge(boot_id, city.logic.get_profile().visible_entity_count_max);
     }
     state.counters["subscribe_bytes"] = take_updates();
   });
@@ -142,7 +142,7 @@ void run_logic_snapshot(benchmark::State& state) {
 void run_edge_tick(benchmark::State& state) {
   WarmCity city(state);
   const BootId boot_id = city.generator.get_central_edge();
-  city.builder.add_edge(boot_id);
+  city.builder.add_edge(boot_id, city.logic.get_profile().visible_entity_count_max);
   std::deque<WorldVersionPointer> versions{std::make_shared<WorldVersion>(city.game->get_profile())};
   absl::flat_hash_map<SessionId, VisibilityCache> caches;
   std::vector<const Entity*> entities;

@@ -14,7 +14,7 @@
 
 namespace twinrender {
 
-inline constexpr std::uint8_t feed_protocol_version = 4;
+inline constexpr std::uint8_t feed_protocol_version = 5;
 
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;
@@ -35,10 +35,13 @@ struct FeedRequest {
   /// The newest that the edge has passed to its clients. See AdvanceClockCommand.
   Tick seen_tick = 0;
   std::uint64_t seen_clock_epoch = 0;
+  /// That of the edge's GameProfile, which may differ from the node's. It selects the tiles of crowded cells.
+  std::uint32_t visible_entity_count_max = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
-          self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch));
+          self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch),
+          Compact(self.visible_entity_count_max));
   }
 };
 

@@ -30,7 +30,7 @@ class ReplicaSet : public LogicScript {
     if (versions[boot_id]) {
       builder_.remove_edge(boot_id);
     }
-    builder_.add_edge(boot_id);
+    builder_.add_edge(boot_id, game.get_profile().visible_entity_count_max);
     versions[boot_id] = std::make_shared<WorldVersion>(game.get_profile(), should_corrupt_entities);
     receive_update(boot_id);
   }

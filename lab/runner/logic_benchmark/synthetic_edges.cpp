@@ -31,6 +31,7 @@ void DriverStatistics::merge(const DriverStatistics& other) {
 SyntheticEdges::SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
                                const std::atomic<BenchmarkPhase>& phase)
     : view_range_cm_(profile.view_range_cm),
+      visible_entity_count_max_(profile.visible_entity_count_max),
       city_(city),
       phase_(phase),
       local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name) {}
@@ -109,7 +110,8 @@ void SyntheticEdges::send_request(const Edge& edge, ByteView commands, bool shou
                       .boot_id = edge.index,
                       .subscription_id = 1,
                       .received_update_count = edge.received_update_count,
-                      .commands = commands};
+                      .commands = commands,
+                      .visible_entity_count_max = visible_entity_count_max_};
   if (should_ping) {
     request.ping_time = Clock::now().time_since_epoch();
   }

@@ -58,6 +58,7 @@ class SyntheticEdges {
   void handle_message(Edge& edge, ByteView message);
 
   std::int32_t view_range_cm_;
+  std::uint32_t visible_entity_count_max_;
   SyntheticCity& city_;
   const std::atomic<BenchmarkPhase>& phase_;
   LocalNode local_node_;

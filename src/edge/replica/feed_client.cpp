@@ -7,6 +7,7 @@ namespace twinrender {
 FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& profile, MessageSender& sender)
     : settings_(settings),
       view_range_cm_(profile.view_range_cm),
+      visible_entity_count_max_(profile.visible_entity_count_max),
       sender_(sender),
       empty_world_(profile, settings.should_corrupt_hidden_state),
       connections_(settings.feed_node_count + (settings.feed_node_ids.empty() ? 0 : spare_feed_node_count)),
@@ -160,6 +161,7 @@ void FeedClient::send_requests(TimePoint now) {
     if (auto request =
             connections_[id] ? connections_[id]->take_request(now, ping_interval, !commands.empty()) : std::nullopt) {
       request->view_range_cm = view_range_cm_;
+      request->visible_entity_count_max = visible_entity_count_max_;
       request->boot_id = settings_.boot_id;
       request->commands = commands;
       request->cluster_id = cluster_choice_.get_cluster_id().value_or(0);

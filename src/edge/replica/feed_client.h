@@ -81,6 +81,7 @@ class FeedClient {
 
   FeedClientSettings settings_;
   std::int32_t view_range_cm_;
+  std::uint32_t visible_entity_count_max_;
   MessageSender& sender_;
   WorldVersion empty_world_;
   /// Indexed by connection id, and empty while disconnected.

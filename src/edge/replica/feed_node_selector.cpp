@@ -27,6 +27,8 @@ constexpr int backoff_factor = 8;
 constexpr Duration backoff_min = 100ms;
 constexpr Duration backoff_max = 8s;
 constexpr Duration candidate_timeout_min = 500ms;
+/// Each timeout doubles the next one up to this, which must exceed the transmission time of any snapshot.
+constexpr Duration candidate_timeout_max = 128s;
 
 /// The edge returns to its preferred node when that has been healthy for one to two times this.
 constexpr Duration return_delay_min = 5s;
@@ -78,8 +80,10 @@ void FeedNodeSelector::poll(TimePoint now) {
     last_unhealthy_time_ = now;
   }
   if (now - last_unhealthy_time_ >= recovery_duration) {
-    snapshot_duration_ = {};
-    if (is_attempt_due(now)) {
+    // A return awaits its snapshot, since the next attempt would need one of the same size.
+    const bool is_returning = candidate_id_ && pending_reason_ == FeedChangeReason::preferred_recovered;
+    snapshot_duration_ = is_returning ? snapshot_duration_ : Duration{};
+    if (is_attempt_due(now) && (!is_returning || has_candidate_delivered_)) {
       end_subscription(candidate_id_);
     }
   }
@@ -89,6 +93,7 @@ void FeedNodeSelector::poll(TimePoint now) {
   }
   if (is_return_due) {
     preferred_unhealthy_time_ = now;
+    return_retry_delay_ = std::min(2 * std::max(return_retry_delay_, return_delay_min), return_delay_max);
     pending_reason_ = FeedChangeReason::preferred_recovered;
     start_candidate(now, preferred_id_);
   } else if (const std::optional<ConnectionId> replacement_id = choose_replacement(now)) {
@@ -100,7 +105,7 @@ void FeedNodeSelector::poll(TimePoint now) {
 }
 
 Duration FeedNodeSelector::get_candidate_timeout() const {
-  return std::clamp(2 * snapshot_duration_, candidate_timeout_min, backoff_max);
+  return std::clamp(2 * snapshot_duration_, candidate_timeout_min, candidate_timeout_max);
 }
 
 /// Returns true if the candidate has timed out, or else if the backoff has ended.
@@ -119,7 +124,7 @@ bool FeedNodeSelector::should_return_to_preferred(TimePoint now) {
       preferred->get_applied_tick() + standby_lag_max < connections_[*active_id_]->get_delivered_tick()) {
     preferred_unhealthy_time_ = now;
   }
-  const Duration delay = std::max(return_delay_, return_delay_min);
+  const Duration delay = std::max({return_delay_, return_retry_delay_, return_delay_min});
   return now - preferred_unhealthy_time_ >= delay + Duration(search_offset_ % delay.count());
 }
 
@@ -176,6 +181,9 @@ void FeedNodeSelector::handle_update(TimePoint now, ConnectionId connection_id) 
 }
 
 void FeedNodeSelector::update_return_delay(TimePoint now) {
+  if (candidate_id_ == preferred_id_) {
+    return_retry_delay_ = {};
+  }
   if (pending_reason_ == FeedChangeReason::preferred_recovered) {
     return_time_ = now;
   } else if (active_id_ == preferred_id_) {

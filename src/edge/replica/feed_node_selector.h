@@ -71,7 +71,8 @@ class FeedNodeSelector {
   TimePoint preferred_unhealthy_time_ = distant_past;
   TimePoint start_time_ = never;
   TimePoint return_time_ = distant_past;
-  Duration return_delay_{};  ///< 0 until the edge has left the preferred node for a stall.
+  Duration return_retry_delay_{};  ///< Doubles with each attempt to return, until one succeeds.
+  Duration return_delay_{};        ///< 0 until the edge has left the preferred node for a stall.
   FeedChangeReason pending_reason_{};
   FeedChangeReason last_change_reason_{};
   std::uint64_t promotion_count_ = 0;

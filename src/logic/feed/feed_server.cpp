@@ -12,16 +12,13 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
   }
   auto entry = connections_.find(connection_id);
   if (entry == connections_.end()) {
-    entry = connections_.emplace(connection_id, Connection{.boot_id = request.boot_id}).first;
+    entry = connections_.emplace(connection_id, Connection{request.boot_id, request.visible_entity_count_max}).first;
   }
   Connection& connection = entry->second;
   if (request.boot_id != connection.boot_id || request.received_update_count > connection.sent_update_count) {
     return false;
   }
-  while (connection.unacknowledged_sizes.size() > connection.sent_update_count - request.received_update_count) {
-    connection.unacknowledged_byte_count -= connection.unacknowledged_sizes.front();
-    connection.unacknowledged_sizes.pop_front();
-  }
+  connection.window.retain_newest_updates(connection.sent_update_count - request.received_update_count);
   const bool is_accepted = is_edge_accepted(request);
   if (is_accepted && request.subscription_id != connection.subscription_id) {
     change_subscription(connection, request.subscription_id);
@@ -115,14 +112,14 @@ void FeedServer::suspend_subscriptions() {
 
 void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection) {
   if (!is_enabled_ || state_.get_tick() == 0 || connection.subscription_id == 0 || connection.is_superseded ||
-      connection.is_streaming || !connection.unacknowledged_sizes.empty()) {
+      connection.is_streaming || !connection.window.is_empty()) {
     return;
   }
   const Duration snapshot_interval = tick_period / static_cast<int>(get_snapshots_per_tick_max(connections_.size()));
   if (snapshot_allowance_.get_balance(now) >= snapshot_interval) {
     snapshot_allowance_.spend(now, snapshot_interval);
     connection.is_streaming = true;
-    builder_.add_edge(connection.boot_id);
+    builder_.add_edge(connection.boot_id, connection.visible_entity_count_max);
     ++statistics_.snapshot_count;
     send_update(connection_id, take_update(now, connection));
   }
@@ -141,12 +138,10 @@ Bytes FeedServer::take_update(TimePoint now, const Connection& connection) {
 void FeedServer::send_update(ConnectionId connection_id, Bytes message) {
   Connection& connection = connections_.at(connection_id);
   ++connection.sent_update_count;
-  connection.unacknowledged_sizes.push_back(message.size());
-  connection.unacknowledged_byte_count += message.size();
+  connection.window.add_update(message.size());
   statistics_.byte_count += message.size();
   sender_.send_message(connection_id, std::move(message));
-  if (connection.unacknowledged_sizes.size() >= unacknowledged_update_count_max ||
-      connection.unacknowledged_byte_count >= unacknowledged_byte_count_max) {
+  if (connection.window.is_full()) {
     stop_stream(connection);
   }
 }

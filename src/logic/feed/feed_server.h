@@ -2,16 +2,13 @@
 
 #include <map>
 
+#include "logic/feed/send_window.h"
 #include "logic/feed/update_builder.h"
 #include "protocol/burst_allowance.h"
 #include "protocol/environment.h"
 
 namespace twinrender {
 
-/// An edge with this many updates or bytes unacknowledged gets nothing more until it has acknowledged all, and then a
-/// snapshot. Older ticks than these are beyond the prediction bound anyway.
-inline constexpr std::size_t unacknowledged_update_count_max = prediction_tick_count_max;
-inline constexpr std::size_t unacknowledged_byte_count_max = 16U << 20U;
 /// Further subscriptions wait, so that another node's failure does not delay the edges of this one. The limit
 /// rises with the connections, a third of which subscribe, so that all edges resume within 200 ms of a restart.
 constexpr std::size_t get_snapshots_per_tick_max(std::size_t connection_count) {
@@ -51,13 +48,14 @@ class FeedServer {
  private:
   struct Connection {
     BootId boot_id = 0;
+    std::uint32_t visible_entity_count_max = 0;
     SubscriptionId subscription_id = 0;
     /// The edge has subscribed again on a newer connection, so subscription_id is not served.
     bool is_superseded = false;
     bool is_streaming = false;
     std::uint64_t sent_update_count = 0;
-    std::deque<std::size_t> unacknowledged_sizes;
-    std::size_t unacknowledged_byte_count = 0;
+    /// Once it is full, the edge gets nothing more until it has acknowledged all updates, and then a snapshot.
+    SendWindow window;
   };
 
   void change_subscription(Connection& connection, SubscriptionId subscription_id);

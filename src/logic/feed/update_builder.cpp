@@ -27,8 +27,9 @@ UpdateBuilder::Edge* UpdateBuilder::find_edge(BootId boot_id) {
   return entry == edges_.end() ? nullptr : &entry->second;
 }
 
-void UpdateBuilder::add_edge(BootId boot_id) {
+void UpdateBuilder::add_edge(BootId boot_id, std::uint32_t visible_entity_count_max) {
   Edge& edge = edges_[boot_id];
+  edge.visible_entity_count_max = visible_entity_count_max;
   edge.update.is_snapshot = true;
   edge.update.members = members_;
   for (const SessionId session_id : state_.get_sessions().list_sessions(boot_id)) {
@@ -191,8 +192,7 @@ void UpdateBuilder::mark_visible_tiles(Edge& edge) {
   entities.prefetch_entities(std::views::keys(edge.avatars));
   for (auto& [session_id, avatar] : edge.avatars) {
     const WorldPosition position = entities.find_entity(session_id)->position;
-    const CrowdInterest interest(entities.get_grid(), views, position,
-                                 std::size_t{state_.get_profile().visible_entity_count_max} + 1);
+    const CrowdInterest interest(entities.get_grid(), views, position, std::size_t{edge.visible_entity_count_max} + 1);
     if (std::exchange(avatar.marked_position, position) != position ||
         session_id.get_value() % tile_retention_entry_count == phase) {
       avatar.marked_distance = 0;

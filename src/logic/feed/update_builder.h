@@ -15,7 +15,8 @@ class UpdateBuilder {
   explicit UpdateBuilder(const LogicState& state) : state_(state) {}
 
   /// Starts the edge's interest, and makes its next update a snapshot. Requires that it is not subscribed.
-  void add_edge(BootId boot_id);
+  /// visible_entity_count_max is that of FeedRequest.
+  void add_edge(BootId boot_id, std::uint32_t visible_entity_count_max);
   void remove_edge(BootId boot_id);
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
@@ -38,6 +39,7 @@ class UpdateBuilder {
   };
 
   struct Edge {
+    std::uint32_t visible_entity_count_max = 0;
     absl::flat_hash_map<SessionId, Avatar> avatars;
     absl::flat_hash_map<CellKey, std::uint32_t> avatar_counts;
     /// The neighborhoods that avatars have left in this tick. They are released last, so that a cell that stays
