@@ -18,6 +18,7 @@ struct InstanceRecord {
   StreamIdentity identity;
   IncarnationId incarnation_id = 0;
   SecretKey session_key{};
+  std::uint32_t token_key_id = 0;
   Address address;
   TimePoint admission_time;  ///< Starts the first lease.
   bool is_recovery = false;

@@ -185,6 +185,20 @@ void InstanceTable::drop_newest_twin() {
   }
 }
 
+void InstanceTable::end_instances_of_key(std::uint32_t token_key_id) {
+  for (const auto& [key, entry] : entries_) {
+    if (entry.record->token_key_id == token_key_id) {
+      entry.record->mark_ended();
+    }
+  }
+}
+
+bool InstanceTable::has_instance_of_key(std::uint32_t token_key_id) const {
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    return entry.second.record->token_key_id == token_key_id && !entry.second.record->has_ended();
+  });
+}
+
 void InstanceTable::request_departures(std::size_t count) {
   for (auto entry = entries_.begin(); entry != entries_.end() && count > 0; ++entry) {
     count -= entry->second.record->should_leave.exchange(true) ? 0 : 1;

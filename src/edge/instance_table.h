@@ -47,6 +47,8 @@ class InstanceTable {
   /// If the state ends a pause of the feed, it repeats the pending attaches at once, since a failover has lost them.
   void handle_new_state(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
+  void end_instances_of_key(std::uint32_t token_key_id);
+  [[nodiscard]] bool has_instance_of_key(std::uint32_t token_key_id) const;
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
   /// Asks the count oldest displayed instances to hand over, and withdraws the request from all others. An overloaded

@@ -149,6 +149,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->incarnation_id = request.incarnation_id;
   record->identity.attempt_id = request.attempt_id;
   record->session_key = credentials.session_key;
+  record->token_key_id = credentials.token.key_id;
   record->address = address;
   record->admission_time = now;
   record->is_recovery = request.kind == AttemptKind::recovery;
