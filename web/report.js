@@ -35,14 +35,17 @@ function drawVerdict() {
 }
 
 function createGapTile() {
-  const gapsMs = report.timelines.gap_max_ms;
-  const gapMs = findMaximum(gapsMs);
-  const second = gapsMs.indexOf(gapMs);
-  const names = events
-    .filter((event) => event.start_s <= second + 1 + gapMs / 1000 && event.end_s >= second - gapMs / 1000)
-    .map((event) => event.action);
-  return { label: "Longest gap between frames", value: formatNumber(gapMs, " ms", 0),
-    note: [`at ${second} s`, ...new Set(names)].join("; ") };
+  const gap = report.longest_gap;
+  return { label: "Longest gap between frames", value: formatNumber(gap?.length_ms ?? 0, " ms", 0),
+    note: gap ? `at ${gap.time_s} s on ${gap.site_id}; ${gap.cause.replace("_", " ")}` : "" };
+}
+
+function createMissedRefreshTile() {
+  const totalCount = computeSum(report.timelines.missed_refreshes);
+  const excludedCount = totalCount - report.missed_refresh_count;
+  const excludedNote = excludedCount > 0 ? `${formatNumber(excludedCount)} in faults, outages and the warm-up` : "";
+  return { label: "Missed refreshes", value: formatNumber(totalCount),
+    note: [formatCounts(report.freezes.missed_refreshes), excludedNote].filter(Boolean).join("; ") };
 }
 
 function drawSummary() {
@@ -65,8 +68,7 @@ function drawSummary() {
     { label: "Pose age p99", value: formatMs("pose_age_p99_ms"), note: `p50 ${formatMs("pose_age_p50_ms")}` },
     { label: "Recoveries", value: formatNumber(computeSum(Object.values(report.attempts.recovery?.completed ?? {}))),
       note: `ungated switches. Edge faults made ${report.recovery_count} gaps, up to ${formatMs("recovery_max_ms")}` },
-    { label: "Missed refreshes", value: formatNumber(computeSum(Object.values(report.freezes.missed_refreshes))),
-      note: formatCounts(report.freezes.missed_refreshes) },
+    createMissedRefreshTile(),
     createGapTile(),
   ]);
 }

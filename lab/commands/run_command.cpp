@@ -56,14 +56,21 @@ int execute_run(const RunOptions& options) try {
   RunSettings settings = options.settings;
   settings.program = fs::read_symlink("/proc/self/exe");
   const Scenario scenario = load_scenario(settings.scenario_path);
+  settings.scenario_digest = compute_scenario_digest(settings.scenario_path);
   if (!options.hosts_path.empty()) {
     settings.distributed = load_distributed_settings(options);
   }
   const OutputDirectory output(options.output_directory);
   if (!settings.distributed) {
     const OutputLayout run = output.begin_run(settings.scenario_path);
+    if (settings.is_history_enabled) {
+      // The user may edit the original during the run.
+      run.copy_scenario(settings.scenario_path);
+      settings.scenario_path = run.get_scenario_path();
+    }
     std::ignore = run_host(scenario, settings, run);  // The report includes the failures.
-    return publish_report(output, run, report_run(scenario, settings.scenario_path, run, std::array{run}, {}));
+    return publish_report(
+        output, run, report_run(scenario, settings.scenario_path, settings.scenario_digest, run, std::array{run}, {}));
   }
   // `report` and --resume read the checkpoints of a killed host, so a host writes to the output directory itself.
   if (!options.distributed.should_resume) {
@@ -120,7 +127,9 @@ int execute_report(const ReportOptions& options) {
   }
   const OutputDirectory output(options.output_directory);
   const OutputLayout run = output.begin_run(options.scenario_path);
-  return publish_report(output, run, report_run(scenario, options.scenario_path, run, host_outputs, faults));
+  return publish_report(output, run,
+                        report_run(scenario, options.scenario_path, compute_scenario_digest(options.scenario_path), run,
+                                   host_outputs, faults));
 }
 
 struct CheckOptions {

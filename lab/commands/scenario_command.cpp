@@ -4,6 +4,7 @@
 
 #include "commands/lab_commands.h"
 #include "protocol/errors.h"
+#include "runner/scenario_cluster.h"
 #include "scenario/generator/generator.h"
 #include "scenario/scenario_limits.h"
 #include "scenario/site_load.h"
@@ -20,9 +21,7 @@ struct GenerateArguments {
   bool is_forced = false;
 };
 
-/// Loads the scenario, which checks it, and prints what it contains.
-void print_summary(const std::filesystem::path& path) {
-  const Scenario scenario = load_scenario(path);
+void print_summary(const Scenario& scenario) {
   std::size_t waypoint_count = 0;
   double distance_m = 0;
   double tap_count = 0;
@@ -75,7 +74,7 @@ void run_generate(const CLI::App& command, GenerateArguments& arguments) {
   arguments.options.preset = preset;
   const std::filesystem::path path =
       write_generated_scenario(arguments.options, arguments.output_directory, arguments.is_forced);
-  print_summary(path);
+  print_summary(load_scenario(path));
   fmt::print("written to {}\n", path.string());
 }
 
@@ -146,14 +145,18 @@ void add_generate_command(CLI::App& parent) {
 
 }  // namespace
 
-void add_scenario_command(CLI::App& app, CommandContext& /*context*/) {
+void add_scenario_command(CLI::App& app, CommandContext& context) {
   CLI::App* command = app.add_subcommand("scenario", "Generate and validate scenarios")->require_subcommand(1);
   add_generate_command(*command);
 
   const auto path = std::make_shared<std::filesystem::path>();
   CLI::App* validate = command->add_subcommand("validate", "Check a scenario and print a summary");
   validate->add_option("file", *path, "The scenario's TOML file")->required();
-  validate->callback([path] { print_summary(*path); });
+  validate->callback([path, &context] {
+    const Scenario scenario = load_scenario(*path);
+    check_scenario_edges(scenario, context.game);
+    print_summary(scenario);
+  });
 }
 
 }  // namespace twinrender

@@ -2,10 +2,12 @@
 #include <thread>
 
 #include "commands/lab_commands.h"
+#include "history/fault_schedule.h"
 #include "history/history_recorder.h"
 #include "history/history_tables.h"
 #include "history/report_format.h"
 #include "protocol/errors.h"
+#include "runner/scenario_cluster.h"
 #include "simulator/random_simulation.h"
 #include "simulator/simulated_cluster.h"
 
@@ -91,6 +93,7 @@ void check_no_table_exists(const std::filesystem::path& history_directory) {
 /// Returns whether every promise held.
 bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
   Scenario scenario = load_scenario(arguments.scenario_path);
+  check_scenario_edges(scenario, game);
   scenario.seed = arguments.seed.value_or(scenario.seed);
   std::optional<HistoryRecorder> recorder;
   if (!arguments.history_directory.empty()) {
@@ -105,7 +108,9 @@ bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
                             .history = recorder ? &*recorder : nullptr,
                             .log_stream = arguments.get_log_stream()});
   cluster.run_to_end();
-  const Evaluation evaluation = cluster.evaluate_run();
+  Evaluation evaluation = cluster.evaluate_run();
+  check_fault_count(scenario, cluster.get_fault_records().size(), evaluation.violations);
+  check_node_returns(scenario, cluster.get_fault_records(), evaluation.violations);
   if (recorder) {
     recorder->finish();
     write_faults(arguments.history_directory / "faults.csv", cluster.get_fault_records());

@@ -20,7 +20,10 @@ std::optional<ResolvedTarget> find_voter(const Scenario& scenario, std::size_t f
   for (std::size_t offset = 0; leader_index && offset < scenario.logic_voters; ++offset) {
     const std::size_t logic_index = (fault_index + offset) % scenario.logic_voters;
     if ((logic_index == *leader_index) == targets_leader && !cluster.has_active_fault(logic_index)) {
-      return ResolvedTarget{targets_leader ? "logic:leader" : "logic:follower", {logic_index}};
+      return ResolvedTarget{targets_leader ? "logic:leader" : "logic:follower",
+                            {logic_index},
+                            std::nullopt,
+                            static_cast<std::uint32_t>(logic_index + 1)};
     }
   }
   return std::nullopt;
@@ -53,7 +56,8 @@ std::optional<ResolvedTarget> resolve_fault_target(const Scenario& scenario, std
 }
 
 std::string format_logic_target(const Scenario& scenario, std::size_t logic_index) {
-  return fmt::format("{}{}", logic_index < scenario.logic_voters ? logic_target_prefix : "learner:", logic_index + 1);
+  return fmt::format("{}{}", logic_index < scenario.logic_voters ? logic_target_prefix : learner_target_prefix,
+                     logic_index + 1);
 }
 
 std::string format_edge_target(const Scenario& scenario, std::size_t site_index) {
@@ -67,11 +71,6 @@ std::vector<double> list_stall_times_s(const NodeStall& stall, const Scenario& s
     times_s.push_back(time_s);
   }
   return times_s;
-}
-
-std::optional<double> get_fault_duration_s(const Fault& fault) {
-  const bool is_restart = fault.action == FaultAction::restart || is_data_loss(fault.action);
-  return is_restart ? fault.duration_s.value_or(0) : fault.duration_s;
 }
 
 }  // namespace twinrender

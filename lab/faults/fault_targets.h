@@ -21,6 +21,7 @@ struct ResolvedTarget {
   std::string name;
   std::vector<std::size_t> logic_indexes;
   std::optional<std::size_t> site_index;
+  std::optional<std::uint32_t> node_id;  ///< See FaultRecord.
 };
 
 /// Returns the nodes that scenario.faults[fault_index] affects if it starts now, or nothing if no node has its role.
@@ -31,18 +32,10 @@ struct ResolvedTarget {
 [[nodiscard]] std::string format_logic_target(const Scenario& scenario, std::size_t logic_index);
 [[nodiscard]] std::string format_edge_target(const Scenario& scenario, std::size_t site_index);
 
-/// The record of such a fault ends when its nodes have caught up. Any other ends when the fault is removed.
-[[nodiscard]] constexpr bool is_data_loss(FaultAction action) {
-  return action == FaultAction::restart_empty_disk || action == FaultAction::restart_old_disk;
-}
-
 /// FaultAction::limit_cpu measures the use of this interval before at_s, and then renews the quota once per period, as
 /// Linux does by default.
 inline constexpr Duration cpu_measurement_interval = 1s;
 inline constexpr Duration cpu_quota_period = 100ms;
-
-/// Returns nothing if fault lasts for the rest of the run.
-[[nodiscard]] std::optional<double> get_fault_duration_s(const Fault& fault);
 
 /// Returns the start of each pause of stall within the scenario.
 [[nodiscard]] std::vector<double> list_stall_times_s(const NodeStall& stall, const Scenario& scenario);

@@ -9,6 +9,8 @@ namespace twinrender {
 namespace {
 
 constexpr double saturated_utilization = 0.98;
+/// An edge takes several samples per second.
+constexpr std::int64_t sample_interval_max_us = 5 * second_us;
 
 /// What the players observed of one site, which does not rely on what its edge reports.
 struct SiteUsage {
@@ -83,6 +85,40 @@ void check_capacity(const Scenario& scenario, const HistorySummary& summary, std
   }
   for (const auto& [site_id, loads] : loads_by_site_id) {
     violations.add(Promise::history, "site_id=\"{}\" of site_load is not in the scenario", site_id);
+  }
+}
+
+void check_load_samples(const Scenario& scenario, const HistorySummary& summary,
+                        std::span<const SiteLoadRecord> site_loads, Violations& violations) {
+  std::map<std::string_view, std::set<std::int64_t>> sample_times_us;
+  for (const SiteLoadRecord& load : site_loads) {
+    sample_times_us[load.site_id].insert(load.time_us);
+  }
+  std::map<std::string_view, std::int64_t> unsampled_times_us;
+  for (const PlayerSummary& player : summary.players) {
+    std::int64_t time_us = 0;
+    const FrameRun* previous = nullptr;
+    for (const FrameRun& run : player.runs) {
+      const std::string_view site_id = scenario.sites[run.site_index].id;
+      const std::set<std::int64_t>& times_us = sample_times_us[site_id];
+      // An edge may have been stopped during a long gap.
+      if (previous == nullptr || previous->site_index != run.site_index ||
+          run.first_display_us - previous->last_display_us > second_us) {
+        time_us = run.first_display_us;
+      }
+      previous = &run;
+      for (auto next = times_us.upper_bound(time_us);
+           next != times_us.end() && *next <= std::min(run.last_display_us, time_us + sample_interval_max_us); ++next) {
+        time_us = *next;
+      }
+      if (run.last_display_us - time_us > sample_interval_max_us) {
+        unsampled_times_us.emplace(site_id, time_us);
+      }
+    }
+  }
+  for (const auto& [site_id, time_us] : unsampled_times_us) {
+    violations.add(Promise::history, "{} served without a site_load row for over {} s from time_us={}", site_id,
+                   sample_interval_max_us / second_us, time_us);
   }
 }
 

@@ -11,4 +11,9 @@ namespace twinrender {
 void check_capacity(const Scenario& scenario, const HistorySummary& summary, std::span<const SiteLoadRecord> site_loads,
                     Violations& violations);
 
+/// Checks that real edges have load samples while they serve, without which check_capacity() cannot see an overload.
+/// The indexes in summary must be valid in the scenario.
+void check_load_samples(const Scenario& scenario, const HistorySummary& summary,
+                        std::span<const SiteLoadRecord> site_loads, Violations& violations);
+
 }  // namespace twinrender

@@ -81,10 +81,7 @@ PlayerTotals evaluate_players(const Scenario& scenario, const HistorySummary& su
 /// A history with too few taps or faults would pass the other checks without exercising them.
 void check_workload(const Scenario& scenario, const HistorySummary& summary, std::size_t fault_count,
                     Violations& violations) {
-  if (fault_count < scenario.faults.size()) {
-    violations.add(Promise::history, "{} of the scenario's {} faults were injected", fault_count,
-                   scenario.faults.size());
-  }
+  check_fault_count(scenario, fault_count, violations);
   double expected_count = 0;
   for (const ScenarioPlayer& player : scenario.players) {
     for (const TapInterval& taps : player.taps) {
@@ -267,10 +264,12 @@ Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summ
   check_rollbacks(summary, faults, evaluation.violations);
   evaluation.violations.merge(summary.violations);
   check_workload(scenario, summary, faults.size(), evaluation.violations);
+  check_node_returns(scenario, faults, evaluation.violations);
   PlayerTotals totals = evaluate_players(scenario, summary, faults, evaluation.violations);
   check_capacity(scenario, summary, site_loads, evaluation.violations);
   evaluation.figures = compute_figures(scenario, summary, totals);
   evaluation.freezes = std::move(totals.freezes);
+  evaluation.longest_gap = std::move(totals.longest_gap);
   evaluation.timelines = std::move(totals.timelines);
   add_frame_timelines(summary, evaluation.timelines);
   evaluate_site_loads(scenario, site_loads, evaluation);

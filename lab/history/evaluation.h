@@ -29,6 +29,7 @@ struct Evaluation {
   std::vector<GuardResult> real_conditions_guards;
   std::vector<ReasonCount> reason_counts;
   FreezeBreakdown freezes;
+  LongestGap longest_gap;
   std::map<std::string, Distribution> distributions;
   std::map<std::string, std::vector<double>> timelines;  ///< One value per second of scenario time.
 
@@ -37,7 +38,7 @@ struct Evaluation {
 };
 
 /// Attributes each gap to a fault, an outage or nothing, and checks the promises that depend on that.
-/// A fault's target is edge:SITE_ID, logic:all, or logic:ANYTHING for one voter; any other target explains no gap.
+/// A fault's target is edge:SITE_ID, logic:all, or one voter by id or role; any other target explains no gap.
 /// A fault that makes an edge fail is any action but drain. Outages are quorum losses and total-loss link events.
 [[nodiscard]] Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summary,
                                           std::span<const FaultRecord> faults,

@@ -1,8 +1,12 @@
 #include "history/fault_schedule.h"
 
 #include <limits>
+#include <map>
+#include <ranges>
+#include <set>
 
 #include "history/definitions.h"
+#include "scenario/link_schedule.h"
 
 namespace twinrender {
 namespace {
@@ -10,89 +14,181 @@ namespace {
 constexpr double recovery_limit_us = 2 * second_us;
 constexpr double logic_restart_limit_us = 5 * second_us;
 
-bool drops_everything(const LinkEvent& event) {
-  return std::ranges::count(event.overrides, std::pair(&LinkParameters::loss_percent, 100.0)) > 0;
+bool has_action(const FaultRecord& fault, FaultAction action) {
+  return fault.action == get_enum_name(fault_action_names, action);
+}
+
+TimeInterval get_fault_interval(const FaultRecord& fault) {
+  return {static_cast<double>(fault.start_us),
+          fault.end_us ? static_cast<double>(*fault.end_us) : std::numeric_limits<double>::infinity()};
+}
+
+/// Returns the start and end of each maximal interval in which predicate holds. It changes only at boundaries.
+std::vector<std::pair<double, double>> list_intervals(const std::set<double>& boundaries, const auto& predicate) {
+  std::vector<std::pair<double, double>> intervals;
+  for (auto first = std::ranges::find_if(boundaries, predicate); first != boundaries.end();) {
+    const auto last = std::find_if_not(first, boundaries.end(), predicate);
+    intervals.emplace_back(*first, last != boundaries.end() ? *last : *boundaries.rbegin());
+    first = std::find_if(last, boundaries.end(), predicate);
+  }
+  return intervals;
+}
+
+/// Returns the fault intervals of each distinct voter.
+std::map<std::string, std::vector<TimeInterval>> group_voter_faults(std::span<const FaultRecord> faults,
+                                                                    std::size_t voter_count) {
+  std::map<std::string, std::vector<TimeInterval>> intervals;
+  for (const FaultRecord& fault : faults) {
+    const bool is_role = fault.target == "logic:leader" || fault.target == "logic:follower";
+    if (is_role && !fault.node_id) {
+      // A role never selects a voter with an active fault.
+      intervals[fmt::format("{} {}", fault.target, intervals.size())].push_back(get_fault_interval(fault));
+    }
+    for (std::size_t node_id = 1; node_id <= voter_count; ++node_id) {
+      const std::string target = fmt::format("{}{}", logic_target_prefix, node_id);
+      if (fault.target == target || fault.target == all_logic_target || (is_role && fault.node_id == node_id)) {
+        intervals[target].push_back(get_fault_interval(fault));
+      }
+    }
+  }
+  return intervals;
 }
 
 }  // namespace
 
 FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults)
-    : edge_faults_(scenario.sites.size()) {
-  std::vector<TimeInterval> voter_faults;
+    : scenario_(scenario), edge_faults_(scenario.sites.size()) {
   for (const FaultRecord& fault : faults) {
-    const TimeInterval interval{static_cast<double>(fault.start_us), fault.end_us
-                                                                         ? static_cast<double>(*fault.end_us)
-                                                                         : std::numeric_limits<double>::infinity()};
-    if (fault.target.starts_with(logic_target_prefix)) {
-      voter_faults.insert(voter_faults.end(), fault.target == all_logic_target ? scenario.logic_voters : 1, interval);
-    } else if (fault.target.starts_with(edge_target_prefix) &&
-               fault.action != get_enum_name(fault_action_names, FaultAction::drain)) {
+    if (fault.target.starts_with(edge_target_prefix) && !has_action(fault, FaultAction::drain)) {
       const auto site =
           std::ranges::find(scenario.sites, fault.target.substr(edge_target_prefix.size()), &ScenarioSite::id);
       if (site != scenario.sites.end()) {
-        edge_faults_[site - scenario.sites.begin()].push_back({interval.start_us, interval.end_us + in_flight_us});
+        const TimeInterval interval = get_fault_interval(fault);
+        edge_faults_[site - scenario.sites.begin()].push_back(
+            {{interval.start_us, interval.end_us + in_flight_us}, has_action(fault, FaultAction::throttle_feed)});
       }
     }
   }
-  add_quorum_losses(voter_faults, scenario.logic_voters);
-  for (const LinkEvent& event : scenario.link_events) {
-    if (drops_everything(event)) {
-      const double end_us = event.end_s * second_us;
-      outages_.push_back({{event.start_s * second_us, end_us + in_flight_us}, end_us + recovery_limit_us, &event});
-    }
+  add_quorum_losses(faults);
+}
+
+void FaultSchedule::add_quorum_losses(std::span<const FaultRecord> faults) {
+  const auto voter_faults = group_voter_faults(faults, scenario_.logic_voters);
+  std::set<double> boundaries_us;
+  for (const TimeInterval& interval : voter_faults | std::views::values | std::views::join) {
+    boundaries_us.insert({interval.start_us, interval.end_us});
+  }
+  const auto is_quorum_lost = [&](double time_us) {
+    const std::size_t failed_count = std::ranges::count_if(voter_faults, [&](const auto& voter) {
+      return std::ranges::any_of(
+          voter.second, [&](const TimeInterval& fault) { return fault.start_us <= time_us && time_us < fault.end_us; });
+    });
+    return 2 * failed_count >= scenario_.logic_voters;
+  };
+  for (const auto& [start_us, end_us] : list_intervals(boundaries_us, is_quorum_lost)) {
+    const double deadline_us = end_us + logic_restart_limit_us;
+    quorum_losses_.push_back({{start_us, deadline_us}, deadline_us, "logic_outage"});
   }
 }
 
-void FaultSchedule::add_quorum_losses(std::span<const TimeInterval> voter_faults, std::size_t voter_count) {
-  for (const TimeInterval& onset : voter_faults) {
-    std::size_t failed_count = 0;
-    double end_us = onset.start_us;
-    for (const TimeInterval& fault : voter_faults) {
-      if (fault.start_us <= onset.start_us && onset.start_us < fault.end_us) {
-        ++failed_count;
-        end_us = std::max(end_us, fault.end_us);
-      }
-    }
-    if (failed_count > voter_count / 2) {
-      const double deadline_us = end_us + logic_restart_limit_us;
-      outages_.push_back({{onset.start_us, deadline_us}, deadline_us});
-    }
+std::vector<FaultSchedule::Outage> FaultSchedule::list_outages(std::size_t player_index,
+                                                               std::optional<std::size_t> site_index) const {
+  LinkSchedule link(scenario_, player_index);
+  const auto site_indexes =
+      std::views::iota(site_index.value_or(0), site_index ? *site_index + 1 : scenario_.sites.size());
+  const auto drops_everything = [&](double time_s) {
+    return std::ranges::all_of(site_indexes, [&](std::size_t index) {
+      return std::ranges::any_of(std::array{LinkDirection::uplink, LinkDirection::downlink},
+                                 [&](LinkDirection direction) {
+                                   return link.get_settings(time_s, direction, index).values.loss_percent >= 100;
+                                 });
+    });
+  };
+  std::vector<Outage> outages = quorum_losses_;
+  for (const auto& [start_s, end_s] :
+       list_intervals(link.list_change_times_s(&LinkParameters::loss_percent), drops_everything)) {
+    const double end_us = end_s * second_us;
+    outages.push_back({{start_s * second_us, end_us + in_flight_us}, end_us + recovery_limit_us, "link_outage"});
   }
-}
-
-bool FaultSchedule::Outage::affects_player(std::size_t player_index) const {
-  return link_event == nullptr || !link_event->player_indexes ||
-         std::ranges::binary_search(*link_event->player_indexes, player_index);
-}
-
-bool FaultSchedule::Outage::affects_site(std::optional<std::size_t> site_index) const {
-  return link_event == nullptr || !link_event->site_indexes ||
-         (site_index && std::ranges::binary_search(*link_event->site_indexes, *site_index));
+  return outages;
 }
 
 GapExplanation FaultSchedule::explain_gap(std::size_t player_index, std::optional<std::size_t> site_index,
-                                          const TimeInterval& gap) const {
+                                          const TimeInterval& gap, FreezeCause observed_cause) const {
+  // An edge without a current feed sends old state, and then no frames.
+  const bool can_be_feed = observed_cause == FreezeCause::feed || observed_cause == FreezeCause::edge_failed ||
+                           observed_cause == FreezeCause::unknown;
   GapExplanation explanation{.resume_deadline_us = gap.start_us + recovery_limit_us};
-  if (site_index &&
-      std::ranges::any_of(edge_faults_[*site_index], [&](const TimeInterval& fault) { return fault.overlaps(gap); })) {
+  if (site_index && std::ranges::any_of(edge_faults_[*site_index], [&](const EdgeFault& fault) {
+        return fault.interval.overlaps(gap) && (can_be_feed || !fault.affects_only_feed);
+      })) {
     explanation.cause = GapCause::edge_fault;
+    explanation.name = "edge_fault";
   }
-  for (const Outage& outage : outages_) {
-    if (outage.interval.overlaps(gap) && outage.affects_player(player_index) && outage.affects_site(site_index)) {
-      explanation = {GapCause::outage, std::max(explanation.resume_deadline_us, outage.resume_deadline_us)};
+  for (const Outage& outage : list_outages(player_index, site_index)) {
+    if (outage.interval.overlaps(gap)) {
+      explanation = {GapCause::outage, std::max(explanation.resume_deadline_us, outage.resume_deadline_us),
+                     outage.name};
     }
   }
   return explanation;
 }
 
-double FaultSchedule::get_acknowledgement_cutoff_us(std::size_t player_index, double leave_us) const {
+double FaultSchedule::get_acknowledgement_cutoff_us(const PlayerSummary& player, double leave_us) const {
+  // The end of each site's service, for the sites that served within the acknowledgement limit of the leave.
+  std::map<std::optional<std::size_t>, double> serving_ends_us;
+  double serving_end_us = leave_us;
+  for (auto run = player.runs.rbegin(); serving_end_us > leave_us - recovery_limit_us; ++run) {
+    if (run == player.runs.rend()) {
+      serving_ends_us.emplace(std::nullopt, serving_end_us);
+      break;
+    }
+    serving_ends_us.emplace(run->site_index, serving_end_us);
+    serving_end_us = static_cast<double>(run->first_display_us);
+  }
   double service_end_us = leave_us;
-  for (const Outage& outage : outages_) {
-    if (outage.resume_deadline_us > leave_us - second_us && outage.affects_player(player_index)) {
-      service_end_us = std::min(service_end_us, outage.interval.start_us);
+  for (const auto& [site_index, end_us] : serving_ends_us) {
+    for (const Outage& outage : list_outages(player.player_index, site_index)) {
+      if (outage.resume_deadline_us > leave_us - second_us && outage.interval.start_us < end_us) {
+        service_end_us = std::min(service_end_us, outage.interval.start_us);
+      }
     }
   }
   return service_end_us - recovery_limit_us;
+}
+
+void check_fault_count(const Scenario& scenario, std::size_t fault_count, Violations& violations) {
+  if (fault_count < scenario.faults.size()) {
+    violations.add(Promise::history, "{} of the scenario's {} faults were injected", fault_count,
+                   scenario.faults.size());
+  }
+}
+
+void check_node_returns(const Scenario& scenario, std::span<const FaultRecord> faults, Violations& violations) {
+  for (const FaultRecord& record : faults) {
+    if (record.end_us || record.target.starts_with(edge_target_prefix)) {
+      continue;
+    }
+    // A fault that can have made the record. Of several, the last to start is taken.
+    const Fault* origin = nullptr;
+    for (const Fault& fault : scenario.faults) {
+      const bool has_target =
+          fault.target == FaultTarget::logic_node
+              ? record.target.ends_with(fmt::format(":{}", fault.target_index + 1))
+              : std::ranges::count(fault_role_names, std::pair(std::string_view(record.target), fault.target)) > 0;
+      if (has_target && has_action(record, fault.action) &&
+          fault.at_s * second_us <= static_cast<double>(record.start_us + 1) &&
+          (origin == nullptr || fault.at_s > origin->at_s)) {
+        origin = &fault;
+      }
+    }
+    const std::optional<double> duration_s = origin != nullptr ? get_fault_duration_s(*origin) : std::nullopt;
+    if (duration_s && static_cast<double>(record.start_us) + *duration_s * second_us + logic_restart_limit_us <
+                          scenario.duration_s * second_us) {
+      violations.add(Promise::recovery, "{} never returned from {} at start_us={}", record.target, record.action,
+                     record.start_us);
+    }
+  }
 }
 
 }  // namespace twinrender

@@ -38,6 +38,14 @@ struct HandoverFreeze {
   FreezeCause cause{};
 };
 
+/// The longest gap between two frames of one player, with nothing excluded.
+struct LongestGap {
+  double time_s = 0;
+  double length_ms = 0;
+  std::string site_id;
+  std::string cause;  ///< link_outage, logic_outage, edge_fault, or else a FreezeCause.
+};
+
 struct FreezeBreakdown {
   static constexpr std::size_t worst_freeze_count_max = 20;
 

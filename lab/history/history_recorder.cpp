@@ -65,7 +65,7 @@ class TableWriter {
         frames_path_(get_path(directory, "frames", name)),
         frames_(frames_path_,
                 "player_id,display_us,received_us,pose_us,tick,state_tick,site_id,stream_epoch,input_sequence,"
-                "input_digest,decoded_us,view_error_deg,gap_cause"),
+                "input_digest,decoded_us,view_error_deg,gap_cause,is_verified,is_corrupt"),
         inputs_(get_path(directory, "inputs", name), "player_id,sequence,kind,payload_hex,created_us,ack_us,ack_tick"),
         handovers_(get_path(directory, "handovers", name),
                    "player_id,kind,source_site_id,destination_site_id,start_us,switch_us,end_us,outcome,reason,"
@@ -132,7 +132,8 @@ class TableWriter {
     const FrameRecord& frame = event.frame;
     frames_.write_row(player_id, frame.display_us, frame.received_us, frame.pose_us, frame.tick, frame.state_tick,
                       event.site_id, frame.stream_epoch, frame.input_sequence, frame.input_digest, frame.decoded_us,
-                      frame.view_error_deg, frame.gap_cause ? get_name(*frame.gap_cause) : "");
+                      frame.view_error_deg, frame.gap_cause ? get_name(*frame.gap_cause) : "",
+                      frame.is_verified ? 1 : 0, frame.is_corrupt ? 1 : 0);
   }
 
   void write(std::string_view player_id, const HandoverRecord& handover) {
@@ -241,7 +242,8 @@ class HistoryRecorder::Implementation {
 
 HistoryRecorder::HistoryRecorder(const Scenario& scenario, const std::filesystem::path& history_directory,
                                  std::string_view name)
-    : implementation_(std::make_unique<Implementation>(scenario, history_directory, name)) {}
+    : implementation_(std::make_unique<Implementation>(scenario, history_directory, name)),
+      failures_path_(history_directory / fmt::format("failures-{}.csv", name)) {}
 
 HistoryRecorder::~HistoryRecorder() = default;
 
@@ -277,8 +279,9 @@ void HistoryRecorder::record_blackout(std::size_t player_index, std::int64_t sta
 
 void HistoryRecorder::record_leave(std::size_t /*player_index*/) {}
 
-void HistoryRecorder::finish() {
+void HistoryRecorder::finish(std::span<const std::string> failures) {
   implementation_->finish();
+  write_failures(failures_path_, failures);
 }
 
 }  // namespace twinrender

@@ -27,12 +27,13 @@ class HistoryRecorder final : public HistorySink {
   void record_leave(std::size_t player_index) override;
 
   /// Writes everything, including the inputs that were never acknowledged, and throws if a write failed.
-  /// It is the last call.
-  void finish();
+  /// It is the last call. failures go to the failures table.
+  void finish(std::span<const std::string> failures = {});
 
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
+  std::filesystem::path failures_path_;
 };
 
 }  // namespace twinrender

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include "history/capacity_check.h"
 #include "history/csv_fields.h"
 #include "history/history_checker.h"
 #include "history/history_tables.h"
@@ -52,6 +53,8 @@ class TableReplayer {
     const std::optional<std::size_t> decoded_us = reader.find_column("decoded_us");
     const std::optional<std::size_t> view_error_deg = reader.find_column("view_error_deg");
     const std::optional<std::size_t> gap_cause = reader.find_column("gap_cause");
+    const std::optional<std::size_t> is_verified = reader.find_column("is_verified");
+    const std::optional<std::size_t> is_corrupt = reader.find_column("is_corrupt");
     absl::flat_hash_set<std::size_t> player_indexes;
     while (reader.read_row()) {
       const std::size_t player_index = get_player_index(reader, player_id);
@@ -65,7 +68,9 @@ class TableReplayer {
            reader.find_number(view_error_deg, 0.0, 180.0),
            gap_cause && !reader.get_text(*gap_cause).empty()
                ? std::optional(get_enum<FreezeCause>(reader, *gap_cause, freeze_cause_names))
-               : std::nullopt});
+               : std::nullopt,
+           reader.find_number<std::uint32_t>(is_verified, 0, 1) == 1U,
+           reader.find_number<std::uint32_t>(is_corrupt, 0, 1) == 1U});
     }
     return player_indexes;
   }
@@ -183,8 +188,18 @@ Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesy
   for (PlayerSummary& player : summary.players) {
     player.load_generator_name = load_generator_names[player.player_index];
   }
+  for (const std::filesystem::path& path : list_files(history_directory, "failures", ".csv")) {
+    for (const std::string& message : read_failures(path)) {
+      summary.violations.add(Promise::history, "{}", message);
+    }
+  }
   summary.violations.merge(missing_tables);
-  return evaluate_history(scenario, summary, faults, site_loads);
+  Evaluation evaluation = evaluate_history(scenario, summary, faults, site_loads);
+  // The runner, which copies the scenario, collects load samples. The load generator alone has none.
+  if (std::filesystem::exists(history_directory / "scenario")) {
+    check_load_samples(scenario, summary, site_loads, evaluation.violations);
+  }
+  return evaluation;
 }
 
 }  // namespace twinrender

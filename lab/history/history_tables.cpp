@@ -4,6 +4,7 @@
 
 #include "history/csv_fields.h"
 #include "scenario/csv_writer.h"
+#include "scenario/scenario.h"
 
 namespace twinrender {
 
@@ -22,9 +23,9 @@ std::vector<std::filesystem::path> list_files(const std::filesystem::path& direc
 }
 
 void write_faults(const std::filesystem::path& path, std::span<const FaultRecord> faults) {
-  CsvWriter writer(path, "action,target,start_us,end_us");
+  CsvWriter writer(path, "action,target,start_us,end_us,node_id");
   for (const FaultRecord& fault : faults) {
-    writer.write_row(fault.action, fault.target, fault.start_us, fault.end_us);
+    writer.write_row(fault.action, fault.target, fault.start_us, fault.end_us, fault.node_id);
   }
   writer.flush();
 }
@@ -32,16 +33,41 @@ void write_faults(const std::filesystem::path& path, std::span<const FaultRecord
 std::vector<FaultRecord> read_faults(const std::filesystem::path& path) {
   CsvReader reader(path);
   const auto [action, target, start_us, end_us] = get_columns(reader, "action", "target", "start_us", "end_us");
+  const std::optional<std::size_t> node_id = reader.find_column("node_id");
   std::vector<FaultRecord> faults;
   while (reader.read_row()) {
-    faults.push_back({std::string(reader.get_text(action)), std::string(reader.get_text(target)),
-                      get_time_us(reader, start_us), find_time_us(reader, end_us)});
+    const FaultRecord& fault = faults.emplace_back(FaultRecord{
+        std::string(get_enum_name(fault_action_names, get_enum<FaultAction>(reader, action, fault_action_names))),
+        std::string(reader.get_text(target)), get_time_us(reader, start_us), find_time_us(reader, end_us),
+        reader.find_number<std::uint32_t>(node_id)});
+    if (fault.end_us && *fault.end_us < fault.start_us) {
+      reader.throw_error(fmt::format("end_us={} is before start_us={}", *fault.end_us, fault.start_us));
+    }
   }
   return faults;
 }
 
+void write_failures(const std::filesystem::path& path, std::span<const std::string> messages) {
+  CsvWriter writer(path, "promise,message");
+  for (const std::string_view message : messages) {
+    // A message may end with a log tail of any size.
+    writer.write_row("history", message.substr(0, csv_row_size_max / 4));
+  }
+  writer.flush();
+}
+
+std::vector<std::string> read_failures(const std::filesystem::path& path) {
+  CsvReader reader(path);
+  const std::size_t message = reader.get_column("message");
+  std::vector<std::string> messages;
+  while (reader.read_row()) {
+    messages.emplace_back(reader.get_text(message));
+  }
+  return messages;
+}
+
 void write_site_loads(const std::filesystem::path& path, std::span<const SiteLoadRecord> site_loads) {
-  CsvWriter writer(path, "site_id,time_us,peak_instance_count,utilization");
+  CsvWriter writer(path, site_load_header);
   for (const SiteLoadRecord& load : site_loads) {
     writer.write_row(load.site_id, load.time_us, load.peak_instance_count, load.utilization);
   }

@@ -60,8 +60,10 @@ void PlayerEvaluator::evaluate_gaps(const PlayerSummary& player) {
   const double leave_us = get_leave_us(scenario_, get_route(player));
   const TimeInterval join{get_join_us(get_route(player)),
                           runs.empty() ? leave_us : static_cast<double>(runs.front().first_display_us)};
-  totals_.join_times_ms.push_back(join.get_length_us() / 1000);
-  check_gap(player, std::nullopt, join);
+  if (join.start_us < leave_us) {
+    totals_.join_times_ms.push_back(join.get_length_us() / 1000);
+  }
+  check_gap(player, std::nullopt, join, FreezeCause::unknown);
 
   gaps_.clear();
   for (std::size_t index = 1; index < runs.size(); ++index) {
@@ -79,24 +81,30 @@ void PlayerEvaluator::evaluate_gaps(const PlayerSummary& player) {
   }
 }
 
-GapCause PlayerEvaluator::check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index,
-                                    const TimeInterval& gap) {
-  const GapExplanation explanation = schedule_.explain_gap(player.player_index, site_index, gap);
+GapExplanation PlayerEvaluator::check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index,
+                                          const TimeInterval& gap, FreezeCause observed_cause) {
+  const GapExplanation explanation = schedule_.explain_gap(player.player_index, site_index, gap, observed_cause);
   if (gap.end_us > explanation.resume_deadline_us) {
     violations_.add(Promise::recovery, "{}: no frame from {:.0f} us ({}) to {:.0f} us, expected one by {:.0f} us",
                     get_route(player).id, gap.start_us, site_index ? scenario_.sites[*site_index].id : "join",
                     gap.end_us, explanation.resume_deadline_us);
   }
-  return explanation.cause;
+  return explanation;
 }
 
 void PlayerEvaluator::add_gap(const PlayerSummary& player, const FrameRun& preceding_run, double end_us) {
   const std::int64_t start_us = preceding_run.last_display_us;
   const TimeInterval interval{static_cast<double>(start_us), end_us};
-  const GapCause cause = check_gap(player, preceding_run.site_index, interval);
+  const GapExplanation explanation = check_gap(player, preceding_run.site_index, interval, preceding_run.gap_cause);
+  const GapCause cause = explanation.cause;
   const double length_ms = interval.get_length_us() / 1000;
   const std::int64_t missed_count = count_refreshes(get_freeze_us(interval));
   gaps_.push_back({interval, cause, &preceding_run});
+  if (length_ms > totals_.longest_gap.length_ms) {
+    totals_.longest_gap = {round_decimal(interval.start_us / second_us, 3), length_ms,
+                           scenario_.sites[preceding_run.site_index].id,
+                           std::string(cause == GapCause::none ? get_name(preceding_run.gap_cause) : explanation.name)};
+  }
   if (cause == GapCause::outage) {
     totals_.outage_gaps_ms.push_back(length_ms);
   } else if (cause == GapCause::edge_fault) {
@@ -116,7 +124,8 @@ void PlayerEvaluator::evaluate_late_decodes(const PlayerSummary& player) {
   late_decode_gaps_.clear();
   for (const LateDecodeGap& gap : player.late_decode_gaps) {
     const TimeInterval interval = to_time_interval(gap.interval);
-    late_decode_gaps_.push_back({interval, schedule_.explain_gap(player.player_index, gap.site_index, interval).cause});
+    late_decode_gaps_.push_back(
+        {interval, schedule_.explain_gap(player.player_index, gap.site_index, interval, FreezeCause::unknown).cause});
   }
 }
 
@@ -133,8 +142,7 @@ void PlayerEvaluator::evaluate_blackouts(const PlayerSummary& player) {
 }
 
 void PlayerEvaluator::check_acknowledgements(const PlayerSummary& player) {
-  const double cutoff_us =
-      schedule_.get_acknowledgement_cutoff_us(player.player_index, get_leave_us(scenario_, get_route(player)));
+  const double cutoff_us = schedule_.get_acknowledgement_cutoff_us(player, get_leave_us(scenario_, get_route(player)));
   for (const std::int64_t created_us : player.unacknowledged_created_us) {
     if (static_cast<double>(created_us) < cutoff_us) {
       violations_.add(Promise::inputs, "{}: the input with created_us={} was never acknowledged", get_route(player).id,

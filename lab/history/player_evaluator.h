@@ -39,6 +39,7 @@ struct PlayerTotals {
   std::size_t attempt_burst_max = 0;
   std::map<std::string, std::vector<double>> timelines;
   FreezeBreakdown freezes;
+  LongestGap longest_gap;
 };
 
 /// Checks one player after another against the promises that depend on faults, and accumulates PlayerTotals.
@@ -59,7 +60,8 @@ class PlayerEvaluator {
   };
 
   void evaluate_gaps(const PlayerSummary& player);
-  GapCause check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index, const TimeInterval& gap);
+  GapExplanation check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index, const TimeInterval& gap,
+                           FreezeCause observed_cause);
   void add_gap(const PlayerSummary& player, const FrameRun& preceding_run, double end_us);
   void evaluate_late_decodes(const PlayerSummary& player);
   void evaluate_blackouts(const PlayerSummary& player);

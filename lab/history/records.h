@@ -22,7 +22,7 @@ struct FrameRecord {
   std::optional<std::int64_t> decoded_us;  ///< When the host had decoded the frame, in wall-clock time.
   std::optional<double> view_error_deg;
   std::optional<FreezeCause> gap_cause;  ///< Of the gap that this frame ends, if any.
-  /// See ClientTuning::should_verify_frames. The history's tables record neither.
+  /// See ClientTuning::should_verify_frames.
   bool is_verified = false;
   bool is_corrupt = false;
 };
@@ -51,6 +51,8 @@ struct FaultRecord {
   std::string target;
   std::int64_t start_us = 0;
   std::optional<std::int64_t> end_us;
+  /// Of the voter that logic:leader or logic:follower selected.
+  std::optional<std::uint32_t> node_id;
 };
 
 struct SiteLoadRecord {

@@ -100,6 +100,12 @@ ReportJson format_evaluation_json(const Evaluation& evaluation) {
   report["guards"] = format_guards_json(evaluation.guards);
   report["real_conditions_guards"] = format_guards_json(evaluation.real_conditions_guards);
   report["freezes"] = format_freezes_json(evaluation.freezes);
+  const LongestGap& gap = evaluation.longest_gap;
+  report["longest_gap"] =
+      gap.length_ms == 0
+          ? ReportJson()
+          : ReportJson{
+                {"time_s", gap.time_s}, {"length_ms", gap.length_ms}, {"site_id", gap.site_id}, {"cause", gap.cause}};
   report["attempts"] = ReportJson::object();
   for (const ReasonCount& entry : evaluation.reason_counts) {
     report["attempts"][get_name(entry.kind)][get_name(entry.outcome)][entry.reason] = entry.count;

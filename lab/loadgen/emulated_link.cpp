@@ -114,7 +114,8 @@ EmulatedLink::Arrivals EmulatedLink::transmit(Duration time, LinkDirection direc
   }
   Arrivals arrivals(random_.draw_bernoulli(parameters.duplicate_percent / 100) ? 2 : 1);
   for (Duration& arrival : arrivals) {
-    arrival = *departure_time + from_seconds((delay_ms + random_.draw_exponential(parameters.jitter_ms)) / 1000);
+    arrival = std::max(*departure_time, settings.site_stall_end_time) +
+              from_seconds((delay_ms + random_.draw_exponential(parameters.jitter_ms)) / 1000);
     impairment_time_ = arrival > usual_arrival_max ? std::max(impairment_time_, arrival) : impairment_time_;
   }
   return arrivals;

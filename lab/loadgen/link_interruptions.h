@@ -1,6 +1,6 @@
 #pragma once
 
-#include "loadgen/link_schedule.h"
+#include "scenario/link_schedule.h"
 
 namespace twinrender {
 

@@ -97,13 +97,15 @@ class WorkerThread {
   /// Rethrows the worker's exception.
   [[nodiscard]] HistorySummary finish_history() {
     LoadGeneratorStatistics statistics = result_.get();
-    if (recorder_) {
-      recorder_->finish();
-    }
     HistorySummary summary = checker_.finish();
+    std::vector<std::string> failures;
     if (worker_->get_shed_count_max() > 0) {
-      summary.violations.add(Promise::history, "an overloaded load generator thread suspended up to {} players",
-                             worker_->get_shed_count_max());
+      failures.push_back(
+          fmt::format("an overloaded load generator thread suspended up to {} players", worker_->get_shed_count_max()));
+      summary.violations.add(Promise::history, "{}", failures.back());
+    }
+    if (recorder_) {
+      recorder_->finish(failures);
     }
     summary.load_generator = std::move(statistics);
     return summary;

@@ -6,7 +6,7 @@
 
 namespace twinrender {
 
-/// What a fault of an edge cost the players whom that edge served at the fault's start, until the fault's end.
+/// What a fault of an edge cost the players whom that edge served at the fault's start, in the gaps that it explains.
 struct FaultImpact {
   /// Players should have left a failed or slow server by this time after the fault's start.
   static constexpr std::int64_t settling_time_us = 3'000'000;

@@ -95,7 +95,7 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
   {
     const std::scoped_lock lock(mutex_);
     records_[fault_index] = {std::string(get_enum_name(fault_action_names, fault.action)), target.name,
-                             clock_.get_time_us()};
+                             clock_.get_time_us(), std::nullopt, target.node_id};
   }
   for (NodeFaults* node : target.nodes) {
     node->begin_fault(fault);
@@ -146,7 +146,7 @@ std::optional<FaultInjector::Target> FaultInjector::find_target(std::size_t faul
   if (!resolved) {
     return std::nullopt;
   }
-  Target target{resolved->name};
+  Target target{resolved->name, resolved->node_id};
   for (const std::size_t logic_index : resolved->logic_indexes) {
     if (logic_nodes_.contains(logic_index)) {
       target.nodes.push_back(&logic_nodes_.at(logic_index));

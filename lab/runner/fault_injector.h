@@ -35,7 +35,8 @@ class FaultInjector final : private ClusterObserver {
  private:
   struct Target {
     std::string name;
-    std::vector<NodeFaults*> nodes;  ///< Empty if the target is on another host.
+    std::optional<std::uint32_t> node_id;  ///< See FaultRecord.
+    std::vector<NodeFaults*> nodes;        ///< Empty if the target is on another host.
   };
   using NodeFaultsMap = std::map<std::size_t, NodeFaults>;
 

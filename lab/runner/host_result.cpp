@@ -71,10 +71,14 @@ ReportJson describe_hardware() {
 }
 
 ReportJson format_fault_json(const FaultRecord& fault) {
-  return {{"action", fault.action},
-          {"target", fault.target},
-          {"start_us", fault.start_us},
-          {"end_us", fault.end_us ? ReportJson(*fault.end_us) : ReportJson()}};
+  ReportJson json{{"action", fault.action},
+                  {"target", fault.target},
+                  {"start_us", fault.start_us},
+                  {"end_us", fault.end_us ? ReportJson(*fault.end_us) : ReportJson()}};
+  if (fault.node_id) {
+    json["node_id"] = *fault.node_id;
+  }
+  return json;
 }
 
 void collect_node_statistics(const LocalCluster& cluster, HostResult& result) {
@@ -95,6 +99,8 @@ void collect_node_statistics(const LocalCluster& cluster, HostResult& result) {
 void write_host_result(const std::filesystem::path& path, const HostResult& result) {
   ReportJson json;
   visit_plain_fields(result, [&](const char* key, const auto& value) { json[key] = value; });
+  json["scenario_digest"] = result.scenario_digest;
+  json["invocation_unix_us"] = result.invocation_unix_us;
   json["weight"] = result.weight;
   json["usage"] = result.usage;
   json["faults"] = ReportJson::array();
@@ -109,12 +115,16 @@ HostResult read_host_result(const std::filesystem::path& path) try {
   HostResult result;
   visit_plain_fields(result, [&]<typename Value>(const char* key, Value& value) { value = json.at(key).get<Value>(); });
   // Results of earlier releases lack these.
+  result.scenario_digest = json.value("scenario_digest", result.scenario_digest);
+  result.invocation_unix_us = json.value("invocation_unix_us", result.invocation_unix_us);
   result.weight = json.value("weight", result.weight);
   result.usage = json.value("usage", result.usage);
   for (const ReportJson& fault : json.at("faults")) {
     const ReportJson& end_us = fault.at("end_us");
-    result.faults[fault.at("index")] = {fault.at("action"), fault.at("target"), fault.at("start_us"),
-                                        end_us.is_null() ? std::nullopt : std::optional(end_us.get<std::int64_t>())};
+    result.faults[fault.at("index")] = {
+        fault.at("action"), fault.at("target"), fault.at("start_us"),
+        end_us.is_null() ? std::nullopt : std::optional(end_us.get<std::int64_t>()),
+        fault.contains("node_id") ? std::optional(fault.at("node_id").get<std::uint32_t>()) : std::nullopt};
   }
   return result;
 } catch (const ReportJson::exception& error) {

@@ -13,10 +13,12 @@ struct HostResult {
   std::string name;
   /// Equal on all hosts of one run, and on no other run.
   std::string scenario_fingerprint;
+  std::uint64_t scenario_digest = 0;  ///< 0 in a result of an earlier release.
   std::int64_t start_unix_us = 0;
   std::vector<std::string> host_names;
   std::string strategy;
 
+  std::int64_t invocation_unix_us = 0;  ///< 0 in a result of an earlier release.
   /// false in a checkpoint, which remains if the invocation is killed.
   bool is_finished = false;
   /// The fault targets of the host's nodes.

@@ -4,15 +4,14 @@
 #include <unistd.h>
 
 #include "daemon/process_resources.h"
-#include "history/csv_fields.h"
 #include "history/definitions.h"
-#include "history/history_tables.h"
 #include "loadgen/datagram_relay.h"
 #include "protocol/errors.h"
 #include "runner/fault_injector.h"
 #include "runner/host_meter.h"
 #include "runner/host_result.h"
 #include "runner/interruption.h"
+#include "runner/load_log_collector.h"
 #include "runner/run_progress.h"
 #include "runner/run_workspace.h"
 #include "runner/server_forecast.h"
@@ -57,13 +56,13 @@ class HostRun {
                         workspace_.get_log_directory()),
         result_{.name = hosts_[host_index_].name,
                 .scenario_fingerprint = compute_scenario_fingerprint(scenario),
+                .scenario_digest = settings.scenario_digest,
                 .strategy = !settings.strategy.empty()
                                 ? settings.strategy
                                 : std::string(get_enum_name(handover_strategy_names, scenario.client.strategy)),
+                .invocation_unix_us = ScenarioClock::get_unix_time_us(),
                 .hardware = describe_hardware(),
-                .weight = hosts_[host_index_].weight},
-        result_path_(output.get_host_directory() /
-                     fmt::format("result-{}-{}.json", result_.name, ScenarioClock::get_unix_time_us())) {
+                .weight = hosts_[host_index_].weight} {
     std::ranges::transform(hosts_, std::back_inserter(result_.host_names), &Host::name);
   }
 
@@ -72,6 +71,9 @@ class HostRun {
     start_relay();
     const ScenarioClock clock(settings_.distributed ? settings_.distributed->start_unix_us : wait_for_start_time());
     result_.start_unix_us = clock.get_start_unix_us();
+    std::filesystem::create_directories(output_.get_host_directory());
+    load_log_collector_ =
+        std::make_unique<LoadLogCollector>(get_invocation_path("site_load", "csv"), result_.start_unix_us);
     start_load_generator();
     play_scenario(clock);
 
@@ -83,9 +85,8 @@ class HostRun {
       }
     }
     collect_failures();
-    convert_load_logs();
     result_.is_finished = true;
-    write_host_result(result_path_, result_);
+    write_result();
     workspace_.finish(settings_.is_history_enabled);
     return result_.failures;
   }
@@ -211,7 +212,7 @@ class HostRun {
         }
         collect_failures();
         result_.faults = injector.get_records();
-        write_host_result(result_path_, result_);
+        write_result();
         progress.show_progress(time_s, result_.faults.size());
       }
     }
@@ -256,26 +257,16 @@ class HostRun {
     set_usage("loadgen", load_generator_.measure_usage());
   }
 
-  void convert_load_logs() const {
-    std::vector<SiteLoadRecord> site_loads;
+  void write_result() {
     for (const auto& [site_index, node] : cluster_.get_edges()) {
-      const std::filesystem::path& path = config_.edges[site_index].load_log_path;
-      if (!std::filesystem::exists(path) || std::filesystem::is_empty(path)) {
-        continue;  // The edge was killed before its first sample.
-      }
-      CsvReader reader(path);
-      const auto [unix_us, peak_instance_count, utilization] =
-          get_columns(reader, "unix_us", "peak_instance_count", "utilization");
-      while (reader.read_row()) {
-        const std::int64_t time_us = reader.get_number<std::int64_t>(unix_us, 0) - result_.start_unix_us;
-        if (time_us >= 0) {
-          site_loads.push_back({scenario_.sites[site_index].id, time_us,
-                                reader.get_number<std::uint32_t>(peak_instance_count),
-                                reader.get_number<double>(utilization)});
-        }
-      }
+      load_log_collector_->collect_rows(config_.edges[site_index]);
     }
-    write_site_loads(output_.get_host_directory() / fmt::format("site_load-{}.csv", result_.name), site_loads);
+    write_host_result(get_invocation_path("result", "json"), result_);
+  }
+
+  [[nodiscard]] std::filesystem::path get_invocation_path(std::string_view prefix, std::string_view extension) const {
+    return output_.get_host_directory() /
+           fmt::format("{}-{}-{}.{}", prefix, result_.name, result_.invocation_unix_us, extension);
   }
 
   InterruptionGuard interruption_;
@@ -293,7 +284,7 @@ class HostRun {
   std::optional<Address> relay_address_;
   std::optional<DatagramRelay> relay_;
   HostResult result_;
-  std::filesystem::path result_path_;
+  std::unique_ptr<LoadLogCollector> load_log_collector_;
   std::map<std::string, double> initial_cpu_seconds_;
 };
 

@@ -25,6 +25,7 @@ struct DistributedRunSettings {
 struct RunSettings {
   std::filesystem::path program;  ///< A twinrender executable.
   std::filesystem::path scenario_path;
+  std::uint64_t scenario_digest = 0;
   bool is_history_enabled = false;
   /// Each is empty or 0 for the load generator's default.
   std::string strategy;

@@ -6,12 +6,15 @@
 
 #include <algorithm>
 #include <fstream>
+#include <functional>
 #include <map>
 #include <sstream>
 
+#include "config/input_file.h"
 #include "history/history_tables.h"
 #include "history/previous_results.h"
 #include "protocol/errors.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
 namespace {
@@ -22,9 +25,12 @@ constexpr std::string_view marker_name = ".twinrender-output";
 
 /// Returns the existing paths that a run may have written. The report is last.
 std::vector<fs::path> list_results(const OutputLayout& layout) {
-  std::vector<fs::path> paths{layout.get_report_page_path(), layout.get_cluster_directory(),
-                              layout.get_scenario_path().parent_path(), layout.get_history_directory() / "faults.csv",
-                              layout.get_history_directory() / "site_load.csv"};
+  std::vector<fs::path> paths{layout.get_report_page_path(),
+                              layout.get_cluster_directory(),
+                              layout.get_scenario_path().parent_path(),
+                              layout.get_history_directory() / "faults.csv",
+                              layout.get_history_directory() / "site_load.csv",
+                              layout.get_history_directory() / "failures.csv"};
   const auto add_files = [&](const fs::path& directory, std::string_view prefix, std::string_view suffix) {
     std::ranges::move(list_files(directory, prefix, suffix), std::back_inserter(paths));
   };
@@ -42,29 +48,19 @@ std::vector<fs::path> list_results(const OutputLayout& layout) {
   return paths;
 }
 
-/// Copies the file of every key NAME_file, at any depth, into directory, and makes the key name the copy.
+/// Calls visit with NAME and the value of every key NAME_file, at any depth.
 // NOLINTNEXTLINE(misc-no-recursion): load_scenario() has accepted the file, which bounds its depth.
-void copy_named_files(toml::table& table, const fs::path& source_directory, const fs::path& directory,
-                      std::map<std::string, std::string>& copy_names) {
+void visit_file_keys(toml::table& table, const std::function<void(std::string_view, std::string&)>& visit) {
   constexpr std::string_view suffix = "_file";
   for (auto&& [key, value] : table) {
     if (toml::table* child = value.as_table()) {
-      copy_named_files(*child, source_directory, directory, copy_names);
+      visit_file_keys(*child, visit);
     } else if (value.is_array_of_tables()) {
       for (toml::node& element : *value.as_array()) {
-        copy_named_files(*element.as_table(), source_directory, directory, copy_names);
+        visit_file_keys(*element.as_table(), visit);
       }
     } else if (auto* file_name = value.as_string(); file_name != nullptr && key.str().ends_with(suffix)) {
-      std::string& copy_name = copy_names[file_name->get()];
-      if (copy_name.empty()) {
-        const std::string_view stem = key.str().substr(0, key.length() - suffix.size());
-        copy_name = fmt::format("{}.csv", stem);
-        if (fs::exists(directory / copy_name)) {
-          copy_name = fmt::format("{}-{}.csv", stem, copy_names.size());
-        }
-        fs::copy_file(source_directory / file_name->get(), directory / copy_name);
-      }
-      *file_name = copy_name;
+      visit(key.str().substr(0, key.length() - suffix.size()), file_name->get());
     }
   }
 }
@@ -120,8 +116,30 @@ void OutputLayout::copy_scenario(const fs::path& scenario_path) const {
   const fs::path directory = get_scenario_path().parent_path();
   fs::create_directories(directory);
   std::map<std::string, std::string> copy_names;
-  copy_named_files(scenario, scenario_path.parent_path(), directory, copy_names);
+  visit_file_keys(scenario, [&](std::string_view stem, std::string& file_name) {
+    std::string& copy_name = copy_names[file_name];
+    if (copy_name.empty()) {
+      copy_name = fmt::format("{}.csv", stem);
+      if (fs::exists(directory / copy_name)) {
+        copy_name = fmt::format("{}-{}.csv", stem, copy_names.size());
+      }
+      fs::copy_file(scenario_path.parent_path() / file_name, directory / copy_name);
+    }
+    file_name = copy_name;
+  });
   write_text_file(get_scenario_path(), (std::ostringstream() << scenario << '\n').str());
+}
+
+std::uint64_t compute_scenario_digest(const fs::path& scenario_path) {
+  const auto hash_text = [](const std::string& text) { return hash_bytes(Bytes(text.begin(), text.end())); };
+  toml::table scenario = toml::parse_file(scenario_path.string());
+  visit_file_keys(scenario, [&](std::string_view /*stem*/, std::string& file_name) {
+    file_name = std::to_string(hash_text(
+        read_input_file(scenario_path.parent_path() / file_name, std::numeric_limits<std::uintmax_t>::max())));
+  });
+  std::ostringstream text;
+  text << toml::json_formatter(scenario);
+  return hash_text(text.str());
 }
 
 void write_text_file(const fs::path& path, std::string_view text) {

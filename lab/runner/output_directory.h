@@ -43,4 +43,7 @@ class OutputDirectory : public OutputLayout {
 /// Replaces the file atomically. Throws if it cannot be written.
 void write_text_file(const std::filesystem::path& path, std::string_view text);
 
+/// Hashes the values of a valid scenario and the contents of the files that it names. Its copy has the same digest.
+[[nodiscard]] std::uint64_t compute_scenario_digest(const std::filesystem::path& scenario_path);
+
 }  // namespace twinrender

@@ -1,28 +1,28 @@
 #include "runner/run_report.h"
 
-#include <ranges>
-
+#include "history/capacity_check.h"
 #include "history/definitions.h"
 #include "history/history_tables.h"
 #include "protocol/errors.h"
 #include "runner/host_result.h"
 #include "runner/report_page.h"
 #include "runner/run_breakdown.h"
+#include "runner/run_faults.h"
 #include "scenario/site_load.h"
 
 namespace twinrender {
 namespace {
-
-constexpr std::string_view host_target_prefix = "host:";
 
 struct MergedRun {
   std::vector<HostResult> hosts;  ///< A resumed host appears once per invocation.
   HistorySummary summary;
   std::vector<SiteLoadRecord> site_loads;
   std::vector<std::filesystem::path> history_paths;
+  std::vector<std::string> failures;
 };
 
-void add_host_output(const Scenario& scenario, const OutputLayout& output, MergedRun& run) {
+void add_host_output(const Scenario& scenario, std::uint64_t scenario_digest, const OutputLayout& output,
+                     MergedRun& run) {
   const std::vector<std::filesystem::path> result_paths = list_files(output.get_host_directory(), "result-", ".json");
   if (result_paths.empty()) {
     throw InputError(fmt::format("{} is not the output directory of a run", output.root.string()));
@@ -32,6 +32,10 @@ void add_host_output(const Scenario& scenario, const OutputLayout& output, Merge
     if (host.scenario_fingerprint != compute_scenario_fingerprint(scenario)) {
       throw InputError(fmt::format("{} is a result of scenario {}, expected {}", path.string(),
                                    host.scenario_fingerprint, compute_scenario_fingerprint(scenario)));
+    }
+    if (host.scenario_digest != 0 && host.scenario_digest != scenario_digest) {
+      throw InputError(fmt::format("{} is a result of another version of the scenario: a setting or a table differs",
+                                   path.string()));
     }
     if (host.start_unix_us != run.hosts.front().start_unix_us) {
       throw InputError(fmt::format("{} has start_unix_us={}, but host {} has {}", path.string(), host.start_unix_us,
@@ -50,56 +54,38 @@ void add_host_output(const Scenario& scenario, const OutputLayout& output, Merge
   }
 }
 
-/// Joins the records that several hosts made of one fault, such as logic:all.
-std::vector<FaultRecord> merge_scenario_faults(std::span<const HostResult> hosts) {
-  std::map<std::pair<std::size_t, std::string>, FaultRecord> records;
-  for (const HostResult& host : hosts) {
-    for (const auto& [fault_index, fault] : host.faults) {
-      FaultRecord& merged = records.try_emplace({fault_index, fault.target}, fault).first->second;
-      merged.start_us = std::min(merged.start_us, fault.start_us);
-      merged.end_us = merged.end_us && fault.end_us ? std::max(merged.end_us, fault.end_us) : std::nullopt;
-    }
-  }
-  const auto values = std::views::values(records);
-  return {values.begin(), values.end()};
-}
-
-void append_external_fault(const FaultRecord& fault, std::span<const HostResult> hosts,
-                           std::vector<FaultRecord>& faults) {
-  if (!fault.target.starts_with(host_target_prefix)) {
-    faults.push_back(fault);
-    return;
-  }
-  const auto host = std::ranges::find(hosts, fault.target.substr(host_target_prefix.size()), &HostResult::name);
-  if (host == hosts.end()) {
-    throw InputError(fmt::format("fault target {} names no host with a result", fault.target));
-  }
-  for (const std::string& target : host->node_targets) {
-    faults.push_back({fault.action, target, fault.start_us, fault.end_us});
-  }
-}
-
-/// Adds the violations that no history shows. They come first, since they explain the others.
-void check_hosts(const Scenario& scenario, MergedRun& run, std::size_t scenario_fault_count, bool has_external_faults) {
-  Violations violations;
+/// Adds the violations that no player records. They come first, since they explain the others.
+void check_hosts(const Scenario& scenario, MergedRun& run, std::size_t scenario_fault_count,
+                 std::span<const FaultRecord> external_faults) {
   for (const HostResult& host : run.hosts) {
     for (const std::string& failure : host.failures) {
-      violations.add(Promise::history, "{}: {}", host.name, failure);
+      run.failures.push_back(fmt::format("{}: {}", host.name, failure));
     }
   }
   for (const std::string& name : run.hosts.front().host_names) {
     if (std::ranges::none_of(run.hosts, [&](const HostResult& host) {
-          return host.name == name && (host.is_finished || has_external_faults);
+          return host.name == name && (host.is_finished || has_fault_until_end(scenario, host, external_faults));
         })) {
-      violations.add(Promise::history, "host {} has no final result", name);
+      run.failures.push_back(fmt::format("host {} has no final result", name));
     }
   }
-  if (has_external_faults && scenario_fault_count < scenario.faults.size()) {
-    violations.add(Promise::history, "the hosts injected {} faults, expected {}", scenario_fault_count,
-                   scenario.faults.size());
+  if (!external_faults.empty() && scenario_fault_count < scenario.faults.size()) {
+    run.failures.push_back(
+        fmt::format("the hosts injected {} faults, expected {}", scenario_fault_count, scenario.faults.size()));
+  }
+  Violations violations;
+  for (const std::string& failure : run.failures) {
+    violations.add(Promise::history, "{}", failure);
   }
   violations.merge(run.summary.violations);
   run.summary.violations = std::move(violations);
+}
+
+/// A resumed host copies its edges' load logs again from their start.
+void remove_repeated_samples(std::vector<SiteLoadRecord>& site_loads) {
+  const auto get_key = [](const SiteLoadRecord& load) { return std::tie(load.site_id, load.time_us); };
+  std::ranges::sort(site_loads, {}, get_key);
+  site_loads.erase(std::ranges::unique(site_loads, {}, get_key).begin(), site_loads.end());
 }
 
 template <typename Number>
@@ -152,32 +138,38 @@ std::string format_resources_text(const ReportJson& report) {
 void complete_history(const MergedRun& run, std::span<const FaultRecord> faults,
                       const std::filesystem::path& scenario_path, const OutputLayout& output) {
   const std::filesystem::path directory = output.get_history_directory();
-  output.copy_scenario(scenario_path);
+  if (scenario_path != output.get_scenario_path()) {
+    output.copy_scenario(scenario_path);
+  }
   for (const std::filesystem::path& path : run.history_paths) {
     if (path.parent_path() != directory) {
       std::filesystem::copy_file(path, directory / path.filename());
     }
   }
   write_faults(directory / "faults.csv", faults);
+  write_failures(directory / "failures.csv", run.failures);
   write_site_loads(directory / "site_load.csv", run.site_loads);
 }
 
 }  // namespace
 
-RunReport report_run(const Scenario& scenario, const std::filesystem::path& scenario_path, const OutputLayout& output,
+RunReport report_run(const Scenario& scenario, const std::filesystem::path& scenario_path,
+                     std::uint64_t scenario_digest, const OutputLayout& output,
                      std::span<const OutputLayout> host_outputs, std::span<const FaultRecord> external_faults) {
   MergedRun run;
   for (const OutputLayout& host_output : host_outputs) {
-    add_host_output(scenario, host_output, run);
+    add_host_output(scenario, scenario_digest, host_output, run);
   }
+  remove_repeated_samples(run.site_loads);
   std::vector<FaultRecord> faults = merge_scenario_faults(run.hosts);
-  check_hosts(scenario, run, faults.size(), !external_faults.empty());
+  check_hosts(scenario, run, faults.size(), external_faults);
   for (const FaultRecord& fault : external_faults) {
-    append_external_fault(fault, run.hosts, faults);
+    append_external_fault(scenario, fault, run.hosts, faults);
   }
   std::ranges::sort(faults, {}, &FaultRecord::start_us);
 
-  const Evaluation evaluation = evaluate_history(scenario, run.summary, faults, run.site_loads);
+  Evaluation evaluation = evaluate_history(scenario, run.summary, faults, run.site_loads);
+  check_load_samples(scenario, run.summary, run.site_loads, evaluation.violations);
   ReportJson report{{"scenario",
                      {{"name", scenario.name},
                       {"seed", scenario.seed},

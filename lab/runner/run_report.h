@@ -17,7 +17,8 @@ struct RunReport {
 /// external_faults were made by other means than the scenario. The target host:NAME stands for every node of that
 /// host. Throws InputError if the directories belong to different runs or to another scenario.
 [[nodiscard]] RunReport report_run(const Scenario& scenario, const std::filesystem::path& scenario_path,
-                                   const OutputLayout& output, std::span<const OutputLayout> host_outputs,
+                                   std::uint64_t scenario_digest, const OutputLayout& output,
+                                   std::span<const OutputLayout> host_outputs,
                                    std::span<const FaultRecord> external_faults);
 
 }  // namespace twinrender

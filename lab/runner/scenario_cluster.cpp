@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
+#include "daemon/edge_start_check.h"
 #include "runtime/system_random.h"
 #include "world/state_hash.h"
 
@@ -72,6 +74,16 @@ std::string create_cluster_name(const Scenario& scenario, std::span<const Host> 
 }
 
 }  // namespace
+
+void check_scenario_edges(const Scenario& scenario, const Game& game) {
+  // The game validates no other setting that differs between sites.
+  std::set<std::string_view> defects;
+  for (const ScenarioSite& site : scenario.sites) {
+    if (defects.insert(site.defect).second) {
+      check_edge_start(create_edge_settings(scenario, site, 1), game);
+    }
+  }
+}
 
 std::size_t choose_feed_node_index(std::size_t edge_index, std::size_t edge_count, std::size_t node_count) {
   constexpr std::size_t run_length_max = 4;

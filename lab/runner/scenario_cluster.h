@@ -17,6 +17,9 @@ struct ClusterDirectories {
                                                     const Placement& placement, const ClusterDirectories& directories,
                                                     std::size_t core_count);
 
+/// Throws InputError if an edge of scenario cannot start with game, as with an unknown codec or defect.
+void check_scenario_edges(const Scenario& scenario, const Game& game);
+
 /// Returns which of node_count nodes an edge prefers. Nodes take turns with short runs of consecutive edges: the
 /// servers of one site then share a node's work for their cells, while those of a crowd spread over all nodes.
 [[nodiscard]] std::size_t choose_feed_node_index(std::size_t edge_index, std::size_t edge_count,

@@ -107,6 +107,7 @@ void CsvReader::set_default_header(std::initializer_list<std::string_view> names
 bool CsvReader::read_row() {
   while (next_row_index_ == complete_rows_.size()) {
     if (is_parsed_to_end_) {
+      check_decimal_marks();
       return false;
     }
     discard_complete_rows();
@@ -155,6 +156,9 @@ Number CsvReader::get_number(std::size_t column, Number minimum, Number maximum)
                                       : fmt::format("an integer from {} to {}", minimum, maximum)));
     }
   }
+  if (is_real && csv_get_delim(parser_.get()) == ';') {
+    record_decimal_mark(column, value * 1000 >= minimum && value * 1000 <= maximum);
+  }
   if (value >= minimum && value <= maximum) {  // False for NaN.
     return value;
   }
@@ -165,6 +169,32 @@ template double CsvReader::get_number(std::size_t, double, double) const;
 template std::int64_t CsvReader::get_number(std::size_t, std::int64_t, std::int64_t) const;
 template std::uint64_t CsvReader::get_number(std::size_t, std::uint64_t, std::uint64_t) const;
 template std::uint32_t CsvReader::get_number(std::size_t, std::uint32_t, std::uint32_t) const;
+
+void CsvReader::record_decimal_mark(std::size_t column, bool is_thousandfold_in_range) const {
+  std::string_view text = get_trimmed_text(column);
+  text.remove_prefix(text.starts_with('-') ? 1 : 0);
+  const std::size_t mark_index = text.find_first_of(".,");
+  if (mark_index == std::string_view::npos) {
+    return;
+  }
+  if (text[mark_index] == ',') {
+    decimal_marks_.has_comma = true;
+  } else if (mark_index == 0 || mark_index > 3 || text.size() != mark_index + 4 || text.starts_with('0') ||
+             !is_thousandfold_in_range) {
+    decimal_marks_.has_unambiguous_point = true;
+  } else if (decimal_marks_.ambiguous_field.empty()) {
+    decimal_marks_.ambiguous_line_number = row_.line_number;
+    decimal_marks_.ambiguous_field = fmt::format("{} is {:?}", column_names_[column], get_text(column));
+  }
+}
+
+void CsvReader::check_decimal_marks() const {
+  if (!decimal_marks_.ambiguous_field.empty() && (decimal_marks_.has_comma || !decimal_marks_.has_unambiguous_point)) {
+    throw_error_at(decimal_marks_.ambiguous_line_number,
+                   decimal_marks_.ambiguous_field +
+                       ", whose point may separate thousands; remove the point, or write a decimal comma");
+  }
+}
 
 void CsvReader::throw_error_at(std::size_t line_number, std::string_view cause) const {
   throw InputError(fmt::format("{}:{}: {}", path_.string(), line_number, cause));

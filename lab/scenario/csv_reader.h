@@ -19,7 +19,8 @@ inline constexpr std::size_t csv_row_size_max = 65'536;
 /// Streams the rows of a UTF-8 table with a header row, in constant memory.
 ///
 /// It accepts a byte order mark, any line ending, quoted fields and blank rows. The delimiter is the header's first
-/// comma, semicolon or tab. In a table with semicolons, a real number may have a decimal comma.
+/// comma, semicolon or tab. In a table with semicolons, a real number may have a decimal comma. A
+/// number such as 1.200 is then refused if both readings are in range, unless all other decimal marks are points.
 /// Every error is an InputError that names the file, line and cause.
 class CsvReader {
  public:
@@ -81,6 +82,8 @@ class CsvReader {
   void parse_chunk(std::string_view chunk);
   void discard_complete_rows();
   void read_header();
+  void record_decimal_mark(std::size_t column, bool is_thousandfold_in_range) const;
+  void check_decimal_marks() const;
 
   std::filesystem::path path_;
   std::ifstream file_;
@@ -100,6 +103,15 @@ class CsvReader {
 
   std::vector<std::string> column_names_;
   std::size_t header_line_number_ = 1;
+
+  /// Of the real numbers read so far from a table with semicolons.
+  struct DecimalMarks {
+    bool has_comma = false;
+    bool has_unambiguous_point = false;
+    std::size_t ambiguous_line_number = 0;
+    std::string ambiguous_field;  ///< Describes the first number whose point may separate thousands.
+  };
+  mutable DecimalMarks decimal_marks_;
 };
 
 }  // namespace twinrender

@@ -22,22 +22,23 @@ std::shared_ptr<const Trace> find_trace(TomlReader& reader, std::string_view key
 void read_values(TomlReader& reader, std::span<const LinkKey> keys, LinkEvent& event) {
   for (const LinkKey& key : keys) {
     if (const std::optional<double> value = reader.find_real(key.name, key.minimum, key.maximum)) {
-      if (event.direction && key.name.starts_with("position_")) {
-        reader.throw_error(key.name, fmt::format("{} cannot be set for one direction", key.name));
+      if ((event.direction || event.site_indexes) && key.name.starts_with("position_")) {
+        reader.throw_error(key.name, fmt::format("{} cannot be set for one direction or site", key.name));
       }
       event.overrides.emplace_back(key.member, *value);
     }
   }
 }
 
-/// A recorded round trip already includes every delay and the retransmissions of the radio.
-void disable_synthetic_impairments(LinkEvent& event) {
-  for (const auto member : {&LinkParameters::base_delay_ms, &LinkParameters::delay_per_km_ms,
-                            &LinkParameters::jitter_ms, &LinkParameters::loss_percent}) {
-    if (std::ranges::none_of(event.overrides, [&](const auto& entry) { return entry.first == member; })) {
-      event.overrides.emplace_back(member, 0);
-    }
+/// A recorded round trip already includes every delay and the retransmissions of the radio. Returns the keys for those
+/// that event does not set.
+std::vector<double LinkParameters::*> list_trace_replaced_keys(const LinkEvent& event) {
+  std::vector keys{&LinkParameters::base_delay_ms, &LinkParameters::delay_per_km_ms, &LinkParameters::jitter_ms,
+                   &LinkParameters::loss_percent};
+  for (const auto& [key, value] : event.overrides) {
+    std::erase(keys, key);
   }
+  return keys;
 }
 
 }  // namespace
@@ -56,15 +57,13 @@ void LinkReader::read_settings(TomlReader& reader, LinkEvent& event) {
   read_values(reader, further_link_keys, event);
   event.delivery_trace = find_trace(reader, "mahimahi_file", delivery_traces_);
   event.round_trip_trace = find_trace(reader, "round_trip_file", round_trip_traces_);
-  if (event.round_trip_trace) {
-    disable_synthetic_impairments(event);
-  }
 }
 
 void LinkReader::read_defaults(TomlReader& reader, Scenario& scenario) {
   constexpr double unlimited_s = std::numeric_limits<double>::infinity();
   LinkEvent both_directions{.start_s = -unlimited_s, .end_s = unlimited_s};
   read_settings(reader, both_directions);
+  scenario.trace_replaced_keys = list_trace_replaced_keys(both_directions);
   for (const auto& [member, value] : std::exchange(both_directions.overrides, {})) {
     scenario.link.*member = value;
   }

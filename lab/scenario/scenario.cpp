@@ -80,8 +80,8 @@ Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierI
   if (fault.target == FaultTarget::logic_follower && scenario.logic_voters == 1) {
     reader.throw_error("target", "target logic:follower needs at least 2 logic_voters, but logic_voters is 1");
   }
-  if (targets_edge &&
-      (fault.action == FaultAction::restart_empty_disk || fault.action == FaultAction::restart_old_disk)) {
+  if (targets_edge && is_data_loss(fault.action)) {
+    fault.duration_s = get_fault_duration_s(fault);
     fault.action = FaultAction::kill;  // An edge stores nothing on disk.
   }
   if (fault.action == FaultAction::throttle_feed) {

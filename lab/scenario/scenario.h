@@ -153,6 +153,17 @@ struct Fault {
   double cpu_percent = 0;
 };
 
+/// The record of such a fault ends when its nodes have caught up. Any other ends when the fault is removed.
+[[nodiscard]] constexpr bool is_data_loss(FaultAction action) {
+  return action == FaultAction::restart_empty_disk || action == FaultAction::restart_old_disk;
+}
+
+/// Returns nothing if fault lasts for the rest of the run.
+[[nodiscard]] inline std::optional<double> get_fault_duration_s(const Fault& fault) {
+  const bool is_restart = fault.action == FaultAction::restart || is_data_loss(fault.action);
+  return is_restart ? fault.duration_s.value_or(0) : fault.duration_s;
+}
+
 /// A node pauses for duration_s at start_s and then once per period_s, until end_s. It is no fault, so it excuses no
 /// gap.
 struct NodeStall {
@@ -178,6 +189,8 @@ struct Scenario {
   std::vector<Fault> faults;
   /// The traces and directions of the [link] table. They last for the whole run, and link_events override them.
   std::vector<LinkEvent> link_defaults;
+  /// The keys of link that are 0 while a round-trip trace applies, unless an event sets them.
+  std::vector<double LinkParameters::*> trace_replaced_keys;
   std::vector<BlackoutZone> blackout_zones;
   std::vector<NodeStall> node_stalls;
   /// Null for the synthetic head.

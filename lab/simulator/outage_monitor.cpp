@@ -70,7 +70,7 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
         reaches_all_voters = false;
       }
     }
-    if (!node.can_write() || node.is_diverged() || is_excluded_from_dispute(node) ||
+    if (!node.can_write() || node.is_isolated() || node.is_diverged() || is_excluded_from_dispute(node) ||
         (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
       partners[index] = 0;
     }

@@ -2,6 +2,7 @@
 
 #include "faults/fault_targets.h"
 #include "protocol/time.h"
+#include "simulator/active_faults.h"
 
 namespace twinrender {
 namespace {
@@ -24,24 +25,50 @@ FaultEnd start_server_fault(SimulatedServer& server, FaultAction action) {
   return [&server] { server.start(); };
 }
 
-void restart_when(SimulatedCluster& cluster, SimulatedServer& server, Duration timeout,
-                  SimulatedCluster::Condition can_stop) {
+void stop_when(SimulatedCluster& cluster, SimulatedServer& server, Duration timeout,
+               SimulatedCluster::Condition can_stop, std::function<void()> handle_exit) {
   cluster.schedule_when([&cluster, deadline = cluster.get_time() + timeout,
                          is_done = std::move(can_stop)] { return is_done() || cluster.get_time() >= deadline; },
-                        [&server] {
+                        [&server, callback = std::move(handle_exit)] {
                           server.crash();
-                          server.start();
+                          callback();
                         });
+}
+
+double compute_cpu_quota(SimulatedEdge& edge, const Fault& fault) {
+  return fault.cpu_percent / 100 * edge.get_host().get_core_usage();
+}
+
+void drain_edge(SimulatedCluster& cluster, SimulatedEdge& edge) {
+  cluster.get_context().trace.log("{} drains", edge.get_name());
+  edge.execute([&edge] { edge.get_node().start_drain(drain_sessions_per_s); });
+}
+
+/// These act like SIGTERM.
+void terminate_edge(SimulatedCluster& cluster, SimulatedEdge& edge, std::function<void()> handle_exit) {
+  drain_edge(cluster, edge);
+  stop_when(
+      cluster, edge, edge_stop_timeout, [&edge] { return edge.get_statistics().instance_count == 0; },
+      std::move(handle_exit));
+}
+
+void terminate_logic_node(SimulatedCluster& cluster, SimulatedLogicNode& node, std::function<void()> handle_exit) {
+  node.execute([&node] { node.get_node().get_consensus().transfer_leadership(node.read_clock()); });
+  stop_when(
+      cluster, node, logic_stop_timeout, [&node] { return node.get_status().leader_id != node.get_id(); },
+      std::move(handle_exit));
 }
 
 /// One fault of the scenario, from its wait for a target to the end of its record.
 class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, private ClusterObserver {
  public:
-  ScenarioFault(SimulatedCluster& cluster, std::size_t fault_index, FaultRecordMap& records)
+  ScenarioFault(SimulatedCluster& cluster, std::size_t fault_index, FaultRecordMap& records,
+                std::shared_ptr<ActiveFaults> active_faults)
       : cluster_(cluster),
         fault_index_(fault_index),
         fault_(cluster.get_scenario().faults[fault_index]),
-        records_(records) {}
+        records_(records),
+        active_faults_(std::move(active_faults)) {}
 
   void schedule_start() {
     if (fault_.action == FaultAction::restart_old_disk) {
@@ -85,17 +112,55 @@ class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, 
 
   void start_fault() {
     records_[fault_index_] = {std::string(get_enum_name(fault_action_names, fault_.action)), target_->name,
-                              cluster_.get_time() / 1us};
+                              cluster_.get_time() / 1us, std::nullopt, target_->node_id};
+    const auto handle_exit = std::bind_front(&ScenarioFault::handle_process_exit, shared_from_this());
+    const bool is_restart = fault_.action == FaultAction::restart;
+    running_count_ = target_->site_index ? 1 : target_->logic_indexes.size();
     if (target_->site_index) {
       SimulatedEdge& edge = *cluster_.get_sites()[*target_->site_index];
-      servers_.emplace_back(&edge, edge.get_crash_count());
-      ends_.push_back(start_edge_fault(cluster_, edge, fault_));
+      if (is_restart) {
+        active_faults_->add_effect({&fault_, &edge, [&edge] { edge.start(); }});
+        terminate_edge(cluster_, edge, handle_exit);
+      } else {
+        add_edge_effect(edge);
+      }
     }
     for (const std::size_t logic_index : target_->logic_indexes) {
       SimulatedLogicNode& node = *cluster_.get_logic_nodes()[logic_index];
-      servers_.emplace_back(&node, node.get_crash_count());
-      ends_.push_back(start_logic_fault(cluster_, node, fault_.action, old_disks_[logic_index]));
+      if (is_restart) {
+        active_faults_->add_effect({&fault_, &node, [&node] { node.start(); }});
+        terminate_logic_node(cluster_, node, handle_exit);
+      } else {
+        active_faults_->add_effect(
+            {&fault_, &node, start_logic_fault(cluster_, node, fault_.action, old_disks_[logic_index])});
+      }
     }
+    if (!is_restart) {
+      schedule_end();
+    }
+  }
+
+  void add_edge_effect(SimulatedEdge& edge) {
+    ActiveFaults::Effect effect{&fault_, &edge};
+    if (fault_.action == FaultAction::limit_cpu) {
+      effect.reapply = [&edge, quota = compute_cpu_quota(edge, fault_)] { edge.get_host().set_cpu_quota(quota); };
+    } else if (fault_.action == FaultAction::throttle_feed || fault_.action == FaultAction::drain) {
+      effect.reapply = [&cluster = cluster_, &edge, &fault = fault_] {
+        std::ignore = start_edge_fault(cluster, edge, fault);
+      };
+    }
+    effect.end = start_edge_fault(cluster_, edge, fault_);
+    active_faults_->add_effect(std::move(effect));
+  }
+
+  /// A restart's duration starts at the last exit.
+  void handle_process_exit() {
+    if (--running_count_ == 0) {
+      schedule_end();
+    }
+  }
+
+  void schedule_end() {
     if (const std::optional<double> duration_s = get_fault_duration_s(fault_)) {
       cluster_.schedule_at(cluster_.get_time() + from_seconds(*duration_s),
                            std::bind_front(&ScenarioFault::end_fault, shared_from_this()));
@@ -103,19 +168,13 @@ class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, 
   }
 
   void end_fault() {
-    for (const FaultEnd& end : ends_) {
-      end();
-    }
+    active_faults_->end_fault(fault_);
     cluster_.schedule_when(
         std::bind_front(&ScenarioFault::is_record_complete, shared_from_this()),
         [self = shared_from_this()] { self->records_[self->fault_index_].end_us = self->cluster_.get_time() / 1us; });
   }
 
   bool is_record_complete() {
-    if (fault_.action == FaultAction::restart) {
-      return std::ranges::all_of(servers_,
-                                 [](const auto& server) { return server.first->get_crash_count() > server.second; });
-    }
     return !is_data_loss(fault_.action) || std::ranges::all_of(target_->logic_indexes, [this](std::size_t index) {
       return has_active_fault(index) || cluster_.get_logic_nodes()[index]->get_status().is_caught_up;
     });
@@ -125,10 +184,10 @@ class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, 
   std::size_t fault_index_;
   const Fault& fault_;
   FaultRecordMap& records_;
+  std::shared_ptr<ActiveFaults> active_faults_;
   std::map<std::size_t, SimulatedDisk::Files> old_disks_;  ///< By logic node index.
   std::optional<ResolvedTarget> target_;
-  std::vector<std::pair<const SimulatedServer*, std::uint64_t>> servers_;  ///< With their crash counts at the start.
-  std::vector<FaultEnd> ends_;
+  std::size_t running_count_ = 0;  ///< Of the processes that a restart has terminated.
 };
 
 }  // namespace
@@ -140,26 +199,24 @@ FaultEnd start_edge_fault(SimulatedCluster& cluster, SimulatedEdge& edge, const 
   }
   if (fault.action == FaultAction::limit_cpu) {
     SimulatedHost& host = edge.get_host();
-    host.set_cpu_quota(fault.cpu_percent / 100 * host.get_core_usage());
+    host.set_cpu_quota(compute_cpu_quota(edge, fault));
     return [&host] { host.set_cpu_quota(SimulatedHost::unlimited); };
   }
   if (fault.action != FaultAction::drain && fault.action != FaultAction::restart) {
     return start_server_fault(edge, fault.action);
   }
-  cluster.get_context().trace.log("{} drains", edge.get_name());
-  edge.execute([&edge] { edge.get_node().start_drain(drain_sessions_per_s); });
   if (fault.action == FaultAction::drain) {
+    drain_edge(cluster, edge);
     return [&edge] { edge.execute([&edge] { edge.get_node().cancel_drain(); }); };
   }
-  restart_when(cluster, edge, edge_stop_timeout, [&edge] { return edge.get_statistics().instance_count == 0; });
+  terminate_edge(cluster, edge, [&edge] { edge.start(); });
   return [] {};
 }
 
 FaultEnd start_logic_fault(SimulatedCluster& cluster, SimulatedLogicNode& node, FaultAction action,
                            const SimulatedDisk::Files& old_files) {
   if (action == FaultAction::restart) {
-    node.execute([&node] { node.get_node().get_consensus().transfer_leadership(node.read_clock()); });
-    restart_when(cluster, node, logic_stop_timeout, [&node] { return node.get_status().leader_id != node.get_id(); });
+    terminate_logic_node(cluster, node, [&node] { node.start(); });
     return [] {};
   }
   FaultEnd end = start_server_fault(node, action);
@@ -201,8 +258,9 @@ SimulatedEdge* find_handover_site(SimulatedCluster& cluster, HandoverPhase phase
 }
 
 void schedule_scenario_faults(SimulatedCluster& cluster, FaultRecordMap& records) {
+  const auto active_faults = std::make_shared<ActiveFaults>();
   for (std::size_t fault_index = 0; fault_index < cluster.get_scenario().faults.size(); ++fault_index) {
-    std::make_shared<ScenarioFault>(cluster, fault_index, records)->schedule_start();
+    std::make_shared<ScenarioFault>(cluster, fault_index, records, active_faults)->schedule_start();
   }
   for (const NodeStall& stall : cluster.get_scenario().node_stalls) {
     SimulatedServer& server = stall.target == FaultTarget::edge_site

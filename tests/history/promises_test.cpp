@@ -199,6 +199,76 @@ std::vector<HistoryCase> get_handover_cases() {
   };
 }
 
+std::vector<HistoryCase> get_quorum_cases() {
+  // The gap lasts from 10.5 s to 15 s.
+  const auto create_case = [](std::string name, std::vector<Promise> expected_violations, std::size_t voter_count,
+                              const std::vector<FaultRecord>& faults) {
+    return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
+                         test.scenario.logic_voters = voter_count;
+                         test.faults = faults;
+                         test.remove_frames(630, 900);
+                       }};
+  };
+  const auto create_pause = [](std::string target, std::optional<std::uint32_t> node_id = {}) {
+    return FaultRecord{"pause", std::move(target), 10 * second_us, 11 * second_us, node_id};
+  };
+  return {
+      create_case("gap_long_after_a_pause_beside_a_dead_voter", {recovery}, 3,
+                  {{"kill", "logic:3", second_us}, {"pause", "logic:2", 2'000'000, 2'010'000}}),
+      create_case("gap_in_a_pause_beside_a_dead_voter", {}, 3,
+                  {{"kill", "logic:3", second_us}, create_pause("logic:2")}),
+      create_case("gap_beside_two_dead_voters", {}, 3,
+                  {{"kill", "logic:3", second_us}, {"kill", "logic:2", second_us}}),
+      create_case("two_faults_of_one_voter", {recovery}, 3, {create_pause("logic:1"), create_pause("logic:1")}),
+      create_case("one_voter_by_role_and_by_id", {recovery}, 3,
+                  {create_pause("logic:leader", 1), create_pause("logic:1")}),
+      create_case("two_voters_by_role_and_by_id", {}, 3, {create_pause("logic:leader", 2), create_pause("logic:1")}),
+      create_case("two_learners", {recovery}, 3, {create_pause("logic:4"), create_pause("logic:5")}),
+      create_case("half_of_the_voters", {}, 4, {create_pause("logic:1"), create_pause("logic:4")}),
+      {"restarted_nodes_never_return",
+       {recovery},
+       [](TestHistory& test) {
+         test.scenario.faults = {{10, FaultAction::restart_empty_disk, FaultTarget::logic_all, 0, 1}};
+         test.faults = {{"restart_empty_disk", "logic:all", 10 * second_us}};
+         test.remove_frames(630, 1200);
+       }},
+  };
+}
+
+std::vector<HistoryCase> get_excuse_cases() {
+  const auto create_site_outage_case = [](std::string name, std::vector<Promise> expected_violations,
+                                          std::size_t site_index) {
+    return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
+                         drop_acknowledgements_from(test, 15e6);
+                         add_total_loss(test, 3, 20);
+                         test.scenario.link_events[0].site_indexes = {site_index};
+                       }};
+  };
+  const auto create_throttle_case = [](std::string name, std::vector<Promise> expected_violations, FreezeCause cause) {
+    return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
+                         test.faults.push_back({"throttle_feed", "edge:b", 0});
+                         test.remove_frames(400, 401);
+                         test.get_frame(401).gap_cause = cause;
+                       }};
+  };
+  return {
+      create_site_outage_case("no_acknowledgement_in_a_former_sites_outage", {inputs}, 0),
+      create_site_outage_case("no_acknowledgement_in_the_serving_sites_outage", {}, 1),
+      create_throttle_case("throttled_feed_causes_a_freeze", {}, FreezeCause::feed),
+      create_throttle_case("late_edge_with_a_throttled_feed", {freeze}, FreezeCause::edge_late),
+      {"freeze_in_an_overridden_link_outage",
+       {freeze},
+       [](TestHistory& test) {
+         add_total_loss(test, 0, 20);
+         test.scenario.link_events.push_back({0, 8, {}, {}, {{&LinkParameters::loss_percent, 0.1}}});
+         test.remove_frames(400, 401);
+       }},
+      {"corrupt_frame",
+       {frames},
+       [](TestHistory& test) { test.get_frame(50).is_verified = test.get_frame(50).is_corrupt = true; }},
+  };
+}
+
 class PromiseTest : public testing::TestWithParam<HistoryCase> {};
 
 TEST_P(PromiseTest, online_and_recorded_checks_find_the_expected_violations) {
@@ -233,6 +303,25 @@ INSTANTIATE_TEST_SUITE_P(Inputs, PromiseTest, testing::ValuesIn(get_input_cases(
 INSTANTIATE_TEST_SUITE_P(Frames, PromiseTest, testing::ValuesIn(get_frame_cases()), get_case_name);
 INSTANTIATE_TEST_SUITE_P(Gaps, PromiseTest, testing::ValuesIn(get_gap_cases()), get_case_name);
 INSTANTIATE_TEST_SUITE_P(Handovers, PromiseTest, testing::ValuesIn(get_handover_cases()), get_case_name);
+INSTANTIATE_TEST_SUITE_P(Quorum, PromiseTest, testing::ValuesIn(get_quorum_cases()), get_case_name);
+INSTANTIATE_TEST_SUITE_P(Excuses, PromiseTest, testing::ValuesIn(get_excuse_cases()), get_case_name);
+
+TEST(JoinTime, omits_players_that_never_join) {
+  TestHistory test;
+  test.scenario.players.resize(200, {"later", {{30, {}}, {40, {}}}});
+  EXPECT_EQ(test.evaluate().get_figure("join_time_p99_ms"), 100);
+}
+
+TEST(LongestGap, names_its_site_and_only_a_fault_that_explains_it) {
+  TestHistory test;
+  test.remove_frames(601, 660);
+  test.get_frame(660).gap_cause = FreezeCause::radio;
+  for (const auto& [target, expected_cause] : {std::pair("edge:a", "radio"), {"edge:b", "edge_fault"}}) {
+    test.faults = {{"pause", target, 10 * second_us, 11 * second_us}};
+    EXPECT_EQ(format_evaluation_json(test.evaluate())["longest_gap"],
+              ReportJson({{"time_s", 10}, {"length_ms", 1000}, {"site_id", "b"}, {"cause", expected_cause}}));
+  }
+}
 
 TEST(Rollback, violates_the_inputs_promise_and_is_reported_first_with_its_cause) {
   TestHistory test;

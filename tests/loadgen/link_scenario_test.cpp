@@ -157,6 +157,31 @@ TEST_F(LinkScenario, mahimahi_trace_delivers_1500_bytes_per_line_and_repeats) {
   EXPECT_THAT(transmit(70ms), ElementsAre(103ms));
 }
 
+TEST_F(LinkScenario, round_trip_trace_of_one_direction_keeps_an_explicit_loss) {
+  write_file("drive.csv", "time_ms,round_trip_ms\n0,20\n1000,20\n");
+  load("loss_percent = 50\n[link.downlink]\nround_trip_file = 'drive.csv'");
+  EXPECT_NEAR(count_losses(), 5000, 300);
+}
+
+TEST_F(LinkScenario, bandwidth_event_replaces_a_mahimahi_trace) {
+  write_file("drive.down", "1\n");
+  load(
+      "[link.downlink]\nmahimahi_file = 'drive.down'\n[[link_events]]\nstart_s = 1\nend_s = 2\nbandwidth_kbit_per_s = "
+      "80");
+  EXPECT_THAT(transmit(1s), ElementsAre(1103ms));
+}
+
+TEST_F(LinkScenario, position_key_for_one_site_is_refused) {
+  expect_error("[[link_events]]\nstart_s = 0\nend_s = 1\nsites = ['a']\nposition_noise_m = 1", "",
+               "position_noise_m cannot be set");
+}
+
+TEST_F(LinkScenario, stall_of_one_site_does_not_block_the_shared_queue) {
+  load("bandwidth_kbit_per_s = 8000\n[[link_events]]\nstart_s = 0\nend_s = 5\nsites = ['b']\nstall = true");
+  EXPECT_THAT(link->transmit(0ms, downlink, {{}, 1}, 972), ElementsAre(5003ms));
+  EXPECT_THAT(transmit(10ms), ElementsAre(14ms));
+}
+
 TEST_F(LinkScenario, reported_position_is_wild_stale_late_or_missing) {
   const auto format_event = [](int start_s, std::string_view keys) {
     return fmt::format("[[link_events]]\nstart_s = {}\nend_s = {}\n{}\n", start_s, start_s + 1, keys);

@@ -41,6 +41,11 @@ TEST_F(RunBreakdownTest, fault_impact_follows_the_players_of_the_edge_until_the_
   EXPECT_FALSE(measure_fault_impact(scenario, summary, {"kill", "logic:leader", 1'000'000}));
 }
 
+TEST_F(RunBreakdownTest, a_gap_that_outlasts_its_fault_counts_whole) {
+  EXPECT_THAT(measure_fault_impact(scenario, summary, {"kill", "edge:a", 1'450'000, 1'460'000}),
+              Optional(FieldsAre(1, 1, 500, 30, 0, 0)));
+}
+
 TEST_F(RunBreakdownTest, attributes_freezes_and_handovers_to_hosts_and_groups) {
   const FreezeTotals totals{.missed_refreshes = {36}};
   const FreezeBreakdown freezes{

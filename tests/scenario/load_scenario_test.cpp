@@ -68,6 +68,20 @@ TEST_F(LoadScenarioTest, reads_taps_and_optional_site_columns) {
   EXPECT_EQ(scenario.sites[0].defect, "hidden_state");
 }
 
+TEST_F(LoadScenarioTest, a_disk_restart_of_an_edge_is_immediate_by_default) {
+  EXPECT_EQ(load_with("faults = [{at_s = 1, action = 'restart_old_disk', target = 'edge:s1'}]").faults.at(0).duration_s,
+            0);
+}
+
+TEST_F(LoadScenarioTest, refuses_a_point_that_may_separate_thousands) {
+  for (const char* rate : {"2,5", "2"}) {
+    write_file("taps.csv", fmt::format("player_id;start_s;end_s;taps_per_s\np1;0;1.200;2\np2;0;5;{}\n", rate));
+    EXPECT_THAT([&] { load_with(""); }, throws_input_error("taps.csv:2: end_s is \"1.200\""));
+  }
+  write_file("taps.csv", "player_id;start_s;end_s;taps_per_s\np1;0;1.200;2.5\n");
+  EXPECT_EQ(load_with("").players.at(1).taps.at(0).end_s, 1.2);
+}
+
 TEST_F(LoadScenarioTest, reads_the_optional_tables) {
   const Scenario scenario = load_with(R"(
 link = {jitter_ms = 2}
@@ -96,7 +110,7 @@ faults = [
   EXPECT_THAT(scenario.faults,
               ElementsAre(FieldsAre(12, FaultAction::drain, FaultTarget::edge_site, 1, 5.0, 0, 0),
                           FieldsAre(13, FaultAction::restart_old_disk, FaultTarget::logic_node, 2, std::nullopt, 0, 0),
-                          FieldsAre(14, FaultAction::kill, FaultTarget::handover_source, 0, std::nullopt, 0, 0),
+                          FieldsAre(14, FaultAction::kill, FaultTarget::handover_source, 0, 0.0, 0, 0),
                           FieldsAre(15, FaultAction::limit_cpu, FaultTarget::edge_site, 0, std::nullopt, 0, 75)));
 }
 

@@ -11,6 +11,8 @@ if(SDL2_FOUND)
   add_executable(desktop_view_test desktop_view_test.c ${desktop_directory}/view.c ${desktop_directory}/avatar.c)
   target_include_directories(desktop_view_test PRIVATE ${desktop_directory} ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(desktop_view_test PRIVATE twinrender_client_shared SDL2::SDL2test SDL2::SDL2 m)
+  # Only the C++ driver links the sanitizer runtime that an instrumented client library needs.
+  set_target_properties(desktop_view_test PROPERTIES LINKER_LANGUAGE CXX)
   add_test(NAME sdk.desktop_view COMMAND desktop_view_test)
   set_tests_properties(sdk.desktop_view PROPERTIES ENVIRONMENT "SDL_VIDEODRIVER=dummy;ASAN_OPTIONS=detect_leaks=0")
 endif()

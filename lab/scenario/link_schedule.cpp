@@ -1,6 +1,7 @@
-#include "loadgen/link_schedule.h"
+#include "scenario/link_schedule.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace twinrender {
 namespace {
@@ -13,9 +14,13 @@ void apply_event(const LinkEvent& event, ActiveLinkSettings& settings) {
   settings.is_site_specific = settings.is_site_specific || event.site_indexes.has_value();
   for (const auto& [member, value] : event.overrides) {
     settings.values.*member = value;
+    if (member == &LinkParameters::bandwidth_kbit_per_s) {
+      settings.delivery_trace = nullptr;
+    }
   }
   if (event.is_stall) {
-    settings.stall_end_time = std::max(settings.stall_end_time, from_seconds(event.end_s));
+    Duration& end_time = event.site_indexes ? settings.site_stall_end_time : settings.stall_end_time;
+    end_time = std::max(end_time, from_seconds(event.end_s));
   }
   if (event.round_trip_trace) {
     settings.round_trip_trace = event.round_trip_trace.get();
@@ -30,7 +35,8 @@ void apply_event(const LinkEvent& event, ActiveLinkSettings& settings) {
 
 }  // namespace
 
-LinkSchedule::LinkSchedule(const Scenario& scenario, std::size_t player_index) : defaults_(scenario.link) {
+LinkSchedule::LinkSchedule(const Scenario& scenario, std::size_t player_index)
+    : defaults_(scenario.link), trace_replaced_keys_(scenario.trace_replaced_keys) {
   for (const std::vector<LinkEvent>* events : {&scenario.link_defaults, &scenario.link_events}) {
     for (const LinkEvent& event : *events) {
       if (includes_index(event.player_indexes, player_index)) {
@@ -58,18 +64,38 @@ void LinkSchedule::update_active_events(double time_s) {
   }
 }
 
-ActiveLinkSettings LinkSchedule::get_settings(Duration time, std::optional<LinkDirection> direction,
+ActiveLinkSettings LinkSchedule::get_settings(double time_s, std::optional<LinkDirection> direction,
                                               std::optional<std::size_t> site_index) {
-  if (const double time_s = to_seconds(time); time_s < active_start_s_ || time_s >= active_end_s_) {
+  if (time_s < active_start_s_ || time_s >= active_end_s_) {
     update_active_events(time_s);
   }
+  const auto is_applicable = [&](const LinkEvent* event) {
+    return (!event->direction || event->direction == direction) && includes_index(event->site_indexes, site_index);
+  };
   ActiveLinkSettings settings{defaults_};
+  if (std::ranges::any_of(active_events_,
+                          [&](const LinkEvent* event) { return event->round_trip_trace && is_applicable(event); })) {
+    for (const auto key : trace_replaced_keys_) {
+      settings.values.*key = 0;
+    }
+  }
   for (const LinkEvent* event : active_events_) {
-    if ((!event->direction || event->direction == direction) && includes_index(event->site_indexes, site_index)) {
+    if (is_applicable(event)) {
       apply_event(*event, settings);
     }
   }
   return settings;
+}
+
+std::set<double> LinkSchedule::list_change_times_s(double LinkParameters::* key) const {
+  std::set<double> times_s;
+  for (const LinkEvent* event : events_) {
+    if (std::isfinite(event->start_s) &&
+        std::ranges::any_of(event->overrides, [&](const auto& entry) { return entry.first == key; })) {
+      times_s.insert({event->start_s, event->end_s});
+    }
+  }
+  return times_s;
 }
 
 bool LinkSchedule::is_ever_positive(double LinkParameters::* key) const {
