@@ -134,6 +134,16 @@ void EdgeNode::record_busy_time(std::size_t worker_index, Duration busy_time) {
   workers_.get_worker(worker_index).get_counters().busy_ns.add(std::min(busy_time, busy_time_max).count());
 }
 
+void EdgeNode::set_token_keys(std::vector<TokenKey> keys) {
+  for (const TokenKey& old_key : std::exchange(settings_.token_keys, keys)) {
+    if (std::ranges::none_of(
+            keys, [&](const TokenKey& key) { return key.id == old_key.id && key.secret == old_key.secret; })) {
+      table_.end_instances_of_key(old_key.id);
+    }
+  }
+  handshake_server_.set_token_keys(std::move(keys));
+}
+
 EdgeStatistics EdgeNode::get_statistics() const {
   const InstanceCounts counts = table_.count_by_role();
   const Duration feed_lag = lag_monitor_.get_lag(maintenance_time_);

@@ -37,8 +37,9 @@ class EdgeNode {
     host_ = &host;
     load_sampler_.set_baseline(host.take_sample());
   }
-  /// Returns the share of each poll interval that worker 0 should spend in a busy loop, if it is idle. See
-  /// QuotaDetector.
+  /// Any worker may call its thread-safe functions.
+  [[nodiscard]] const SiteAdmission& get_admission() const { return site_admission_; }
+  /// Returns the cores that the workers together should spend in a busy loop. See QuotaDetector.
   [[nodiscard]] double get_probe_load() const { return site_admission_.get_probe_load(); }
   /// Returns the share of worker 0's time that handshakes may take.
   [[nodiscard]] double get_handshake_load() const { return site_admission_.get_handshake_load(); }
@@ -48,7 +49,9 @@ class EdgeNode {
   void cancel_drain() { site_admission_.cancel_drain(); }
   /// While paused, the edge refuses optional handovers and admits joins and recoveries.
   void set_migrations_paused(bool is_paused) { site_admission_.set_migrations_paused(is_paused); }
-  void set_token_keys(std::vector<TokenKey> keys) { handshake_server_.set_token_keys(std::move(keys)); }
+  /// Ends every instance that was admitted with a key that keys lacks.
+  void set_token_keys(std::vector<TokenKey> keys);
+  [[nodiscard]] bool has_instance_of_key(std::uint32_t key_id) const { return table_.has_instance_of_key(key_id); }
   [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const {
     return handshake_server_.get_last_expiring_tokens();
   }
