@@ -40,6 +40,8 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   void set_refresh_interval(Duration refresh_interval) { player_.set_refresh_interval(refresh_interval); }
   /// Suspends the application. Datagrams wait in its socket.
   void suspend(Duration duration);
+  /// Between pause() and resume(), a step back by the pause makes it a system suspension.
+  void step_monotonic_clock(Duration step) { get_clock().step_monotonic_clock(step); }
   /// Drops every datagram in both directions.
   void cut_radio(Duration duration);
   /// Leaves without telling anyone, as when the battery is empty.

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "client/attempts/source_monitor.h"
 #include "client/sites/probe_scheduler.h"
 #include "client/sites/state_age.h"
 
 namespace twinrender {
 namespace {
 
-/// Frames may get through on a longer path, but if none does, the path is the likeliest cause.
-constexpr Duration long_round_trip = 250ms;
 /// Sites are probed once per status_lifetime and round trip. What the last frames showed has expired by the report.
 constexpr Duration evidence_lifetime = 2 * status_lifetime;
 static_assert(evidence_lifetime < OutageReporter::frame_timeout);
@@ -92,7 +91,7 @@ void OutageReporter::examine_stream(const Stream& stream) {
   if (feedback.failed_tick > feedback.decoded_tick) {
     record_evidence(time, OutageReason::undecodable_frames);
   } else if (state_tick != 0 && stream.get_round_trip() <= long_round_trip && context_.timeline.is_started() &&
-             is_state_stale(state_tick, context_.timeline.get_current_tick(time))) {
+             is_state_stale(state_tick, get_status_tick(time, context_.timeline, stream.get_status()))) {
     record_evidence(time, OutageReason::logic_outage);
   } else if (!stream.get_end()) {
     record_path(time, stream.get_round_trip());

@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include "protocol/overloaded.h"
 #include "sdk/application_decoder.h"
 #include "sdk/settings_conversion.h"
@@ -21,6 +23,12 @@ constexpr double refresh_rate_max_hz = 1000;
 constexpr double view_margin_max_degrees_per_s = 1000;
 /// A display time or a sample time further from now than this was read from another clock.
 constexpr Duration time_offset_max = 1s;
+
+/// A handle may outlive main(), so OpenSSL must not free its global state in an exit handler. Its first initialization
+/// decides that, and the application's own comes after this library's constructors.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 twinrender_result catch_errors(const auto& operation) noexcept {
   try {

@@ -16,6 +16,14 @@ TEST(ClockReading, impossible_tick_time_is_ignored) {
   EXPECT_TRUE(timeline.is_started());
 }
 
+TEST(ClockReading, one_from_before_a_sealed_tick_does_not_set_the_clock_back) {
+  PresentationTimeline timeline(tick_period);
+  timeline.add_clock_reading(TimePoint{100s}, {1, 100s}, 0ms);
+  timeline.follow_clock_step(TimePoint{100s}, {1, 100s}, 10ms, 6000);
+  timeline.follow_clock_step(TimePoint{101s}, {1, 96s}, 10ms, 5760);
+  EXPECT_EQ(timeline.get_current_tick(TimePoint{101s}), 6060);
+}
+
 TEST(ClockFilter, uses_a_delayed_reading_only_for_a_new_epoch) {
   ClockFilter filter;
   EXPECT_EQ(filter.get_path_delay(TimePoint{1s}, {1, 1s}, 10ms), 5ms);

@@ -33,6 +33,25 @@ TEST(InputQueue, a_full_queue_refuses_and_its_update_fits_one_datagram) {
   EXPECT_LE(encode_message(UplinkMessage{update}).size(), stream_plaintext_size_max);
 }
 
+TEST(InputQueue, an_update_with_the_largest_fields_fits_one_datagram_with_any_backlog) {
+  for (std::size_t size = 0; size <= input_payload_size_max; ++size) {
+    for (const int large_count : {0, 7, 8}) {
+      InputQueue queue;
+      for (int index = 0; index < 40; ++index) {
+        queue.push(Bytes(index < large_count ? input_payload_size_max : size));
+      }
+      StreamUpdate update{.stall_report = StallReport{}, .bitrate_kbit_per_s = ~0U, .pacing_kbit_per_s = ~0U};
+      update.feedback.decoded_tick = update.feedback.blocked_tick = update.feedback.failed_tick = tick_max;
+      queue.fill_update(update);
+      EXPECT_GE(update.inputs.payloads.size(), 7U);
+      ASSERT_LE(encode_message(UplinkMessage{update}).size(), stream_plaintext_size_max) << "size=" << size;
+      InputBatch batch;
+      queue.fill_batch(batch);
+      ASSERT_LE(encode_message(UplinkMessage{batch}).size(), stream_plaintext_size_max) << "size=" << size;
+    }
+  }
+}
+
 TEST(InputQueue, reports_each_acknowledgement_once_and_again_for_another_tick) {
   using Reported = std::vector<std::pair<InputSequence, Tick>>;
   InputQueue queue;

@@ -72,6 +72,14 @@ TEST_F(OutageEventTest, a_join_a_handover_and_a_recovery_are_no_outage) {
   EXPECT_THAT(events, IsEmpty());
 }
 
+TEST_F(OutageEventTest, an_uplink_outage_beyond_the_lease_is_no_logic_outage) {
+  play_until_fault();
+  cluster->set_datagram_filter(
+      [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::downlink; });
+  cluster->advance_time(8s);
+  EXPECT_THAT(events, ElementsAre("no_reply"));
+}
+
 TEST_F(OutageEventTest, no_position) {
   override_link(&LinkParameters::position_missing_percent, 100, 0);
   start_cluster();

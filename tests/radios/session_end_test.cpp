@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "logic/state/session_table.h"
 #include "radio_fixture.h"
 
@@ -41,6 +43,25 @@ TEST(Resumption, ends_a_process_that_still_runs) {
 
 TEST(Resumption, is_in_time_on_a_lossy_link) {
   expect_resumption(20, true);
+}
+
+TEST(ExitHandler, sends_an_input_after_later_thread_local_objects_are_destroyed) {
+  SimulatedCluster cluster(create_riders(1), get_tiny_game());
+  cluster.advance_time(1s);
+  SimulatedDevice& player = cluster.get_player("p1");
+  std::jthread([&] {
+    thread_local const std::shared_ptr<void> exit_handler(nullptr, [&](void* /*unused*/) {
+      // These take the blocks that the destructors have freed.
+      std::vector<Bytes> blocks;
+      for (std::size_t size = 1; size < 1024; ++size) {
+        blocks.emplace_back(size);
+      }
+      EXPECT_EQ(player.get_client().send_input(player.read_clock(), Bytes{1}).status, InputStatus::queued);
+      player.get_client().close(player.read_clock());
+      EXPECT_THAT(blocks, testing::Each(testing::Each(0)));
+    });
+    cluster.advance_time(1s);
+  }).join();
 }
 
 TEST(Close, survives_the_loss_of_any_single_datagram) {

@@ -1,10 +1,12 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <cstdlib>
 
 #include "runtime/address_text.h"
 #include "runtime/udp_socket.h"
 #include "sdk/client_handle.h"
+#include "support/wait_until.h"
 
 namespace twinrender {
 namespace {
@@ -37,6 +39,30 @@ class CApiArgumentsTest : public testing::Test {
   ClientHandle client{nullptr, twinrender_client_destroy};
   std::array<std::uint8_t, 320> buffer{};
 };
+
+TEST_F(CApiArgumentsTest, a_handle_sends_handshakes_during_an_exit_handler) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  static std::function<void()> exit_handler;
+  exit_handler = [&] {
+    twinrender_client_set_position(client.get(), 0, 0);
+    int datagram_count = 0;
+    const auto count_datagram = [&](const Address&, MutableByteView) { ++datagram_count; };
+    socket.receive(count_datagram);
+    datagram_count = 0;
+    wait_until([&] {
+      socket.receive(count_datagram);
+      return datagram_count > 1;
+    });
+  };
+  const auto run_application = [&] {
+    // It runs after the handlers that the library's first handshake registers.
+    ASSERT_EQ(std::atexit([] { exit_handler(); }), 0);
+    ASSERT_EQ(connect_client(), TWINRENDER_OK);
+    exit_handler();
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe): the library's threads must tolerate it.
+  };
+  EXPECT_EXIT(run_application(), testing::ExitedWithCode(0), "");
+}
 
 TEST_F(CApiArgumentsTest, connect_names_the_invalid_setting) {
   ASSERT_EQ(connect_client(), TWINRENDER_OK);

@@ -46,7 +46,7 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
     candidate = probing->probe.handle_reply(now, reply);
   }
   if (candidate != nullptr) {
-    record_probe_result(now, *candidate);
+    record_probe_result(now, *candidate, now - TimePoint(reply.prefix.send_time));
     context_.stalls.set_site_stalls(candidate->site.id, reply.status.stalls);
   }
   if (std::holds_alternative<Requesting>(state_) && attempt_->destination.tag == reply.prefix.tag) {
@@ -59,17 +59,15 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
   advance_state(now);
 }
 
-void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& server) {
+void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& server, Duration round_trip) {
   const SiteStatus& status = *server.status;
   if (source_) {
     // The source's own server shows that the link works, but its state is not that of another feed.
     detector_.record_witness(now, server.site.id != source_->get_site().id ? status.state_tick : Tick{},
-                             context_.timeline.get_current_tick(now));
+                             context_.timeline.get_current_tick(now), round_trip);
   }
-  if (const std::optional<Duration> path_delay =
-          context_.clock_filter.get_path_delay(now, status.clock, server.round_trip)) {
-    context_.timeline.add_clock_reading(now, status.clock, *path_delay);
-  }
+  context_.add_clock_reading(now, status.clock, server.round_trip);
+  context_.timeline.record_state_tick(status.clock, status.state_tick);
 }
 
 bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stream_epoch, MutableByteView datagram) {
@@ -93,7 +91,8 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     return true;
   }
   if (stream != source_.get()) {
-    detector_.record_witness(now, stream->get_status().state_tick, context_.timeline.get_current_tick(now));
+    detector_.record_witness(now, stream->get_status().state_tick, context_.timeline.get_current_tick(now),
+                             stream->get_round_trip() + context_.link.get_estimate().excess_delay);
   }
   return true;
 }
@@ -134,7 +133,7 @@ void AttemptStateMachine::assess_source(TimePoint now) {
     return;
   }
   source_->record_next_tick(now, context_.requested_tick + 1);
-  health_ = assess_source_health(now, detector_, context_, *source_);
+  health_ = assess_source_health(now, detector_, context_, *source_, is_display_paused(now));
   replacement_backoff_.record_health(now, health_ == SourceHealth::healthy);
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
     context_.timeline.record_required_delay(now,
@@ -150,7 +149,7 @@ void AttemptStateMachine::update_search(TimePoint now) {
   if (!search_) {
     search_ = std::make_unique<SiteSearch>(now, create_search_environment(context_),
                                            source_ ? AttemptKind::recovery : AttemptKind::join,
-                                           source_ ? source_->get_round_trip() : Duration{});
+                                           source_ ? std::min(source_->get_round_trip(), long_round_trip) : Duration{});
   }
   search_->send_probes(now);
 }
@@ -252,6 +251,8 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
   if (health_ == SourceHealth::lagging) {
     criteria.state_tick_min = detector_.get_required_state_tick();
     criteria.is_lag_shared = detector_.is_lag_shared(now);
+  } else if (health_ == SourceHealth::starved) {
+    criteria.excluded_site_id = source_->get_site().id;
   }
   if (const Candidate* candidate = search_->choose_site(now, criteria)) {
     if (kind == AttemptKind::join) {
@@ -437,7 +438,7 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   if (!attempt->twin || !is_display_paused(now)) {
     record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
   }
-  if (health_ == SourceHealth::lagging && reason == AttemptReason::twin_late) {
+  if (health_ > SourceHealth::silent && reason == AttemptReason::twin_late) {
     replacement_backoff_.record_failure(now);
   }
   if (search_ && refusal_delay && summary.kind != AttemptKind::handover) {

@@ -28,6 +28,8 @@ class AttemptStateMachine {
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const;
   /// Ends the session and reports every unfinished attempt. It has no effect once is_closed().
   void close_session(TimePoint now);
+  /// Ends the client if reason applies to the whole session.
+  bool try_expire(TimePoint now, AttemptReason reason);
 
   /// Makes the twin the source, with its first frame displayed at display_time. Requires a twin.
   void switch_to_twin(TimePoint now, TimePoint display_time, bool has_passed_gate);
@@ -44,9 +46,12 @@ class AttemptStateMachine {
   [[nodiscard]] std::array<Stream*, 2> get_streams() const { return {get_source(), get_twin()}; }
   /// Returns the twin, unless it replaces a silent source that may still return from a stall.
   [[nodiscard]] Stream* get_displayable_twin(TimePoint now) const;
-  /// Omits a source that has failed by silence, whose measurements no longer change.
+  /// Omits a source that has failed by silence, whose measurements no longer change, and a starved one beside its
+  /// replacement, which must not inherit its delay and frame rate.
   [[nodiscard]] std::array<Stream*, 2> get_live_streams() const {
-    return {health_ != SourceHealth::silent ? get_source() : nullptr, get_twin()};
+    const bool is_omitted =
+        health_ == SourceHealth::silent || (health_ == SourceHealth::starved && get_twin() != nullptr);
+    return {is_omitted ? nullptr : get_source(), get_twin()};
   }
 
   [[nodiscard]] bool is_closed() const { return std::holds_alternative<attempt_state::Closed>(state_); }
@@ -69,7 +74,7 @@ class AttemptStateMachine {
   void update_search(TimePoint now);
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
   [[nodiscard]] bool is_display_paused(TimePoint now) const;
-  void record_probe_result(TimePoint now, const Candidate& server);
+  void record_probe_result(TimePoint now, const Candidate& server, Duration round_trip);
   [[nodiscard]] HandoverConditions get_handover_conditions(TimePoint now) const;
 
   // Each of these may replace state_, which ends the lifetime of its argument.
@@ -101,8 +106,6 @@ class AttemptStateMachine {
   void fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay = std::nullopt);
   /// Reports every unfinished attempt, releases the streams and enters Closed.
   void enter_closed(TimePoint now, AttemptReason reason, const StreamRelease& release);
-  /// Ends the client if reason applies to the whole session.
-  [[nodiscard]] bool try_expire(TimePoint now, AttemptReason reason);
   void publish_attempt(const AttemptFinished& attempt);
 
   ClientContext& context_;

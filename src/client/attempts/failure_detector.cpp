@@ -19,12 +19,23 @@ constexpr Duration backlog_duration_max = 8s;
 constexpr Duration shared_lag_gap_max = 1150ms;
 /// Bounds what a queue on the downlink adds to the timeout, which leaves time for two recoveries within 2 s.
 constexpr Duration timeout_extension_max = 600ms;
+/// Outlasts the interval of the lowest frame rate.
+constexpr Duration frame_timeout = 300ms;
 
 }  // namespace
 
-void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick current_tick) {
+void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip) {
   if (!witness_time_ && now >= silence_suspicion_time_) {
     witness_time_ = now;
+    witness_round_trip_ = round_trip;
+  }
+  if (now >= starvation_suspicion_time_ && round_trip <= long_round_trip && state_tick != 0 &&
+      !is_state_stale(state_tick, current_tick)) {
+    // Only consecutive rounds of probes confirm, since the radio may have been out between any others.
+    if (now - starvation_witness_time_.value_or(distant_past) > 2 * status_lifetime) {
+      starvation_witness_time_ = now;
+    }
+    is_starvation_confirmed_ |= now - frame_timeout - round_trip >= starvation_witness_time_;
   }
   witness_state_tick_ = std::max(witness_state_tick_, state_tick);
   const auto get_age = [&](Tick tick) { return current_tick - std::min(tick, current_tick); };
@@ -45,8 +56,26 @@ SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& s
     }
     backlog_end_time_ = now + backlog_duration_max;
   }
-  const SourceHealth health = assess_silence(now, source);
-  return health == SourceHealth::healthy ? assess_lag(now, source, current_tick) : health;
+  SourceHealth health = assess_silence(now, source);
+  health = health == SourceHealth::healthy ? assess_lag(now, source, current_tick) : health;
+  const SourceHealth frame_health = assess_frames(now, source, current_tick);
+  return health > SourceHealth::suspect ? health : std::max(health, frame_health);
+}
+
+SourceHealth FailureDetector::assess_frames(TimePoint now, const SourceSample& source, Tick current_tick) {
+  const bool has_new_frame =
+      source.timely_tick != 0 && std::exchange(timely_tick_, source.timely_tick) != source.timely_tick;
+  // assess_lag() decides on a source that lacks the state for its frames.
+  if (has_new_frame || !source.is_frame_expected || is_state_stale(source.state_tick, current_tick) ||
+      starvation_suspicion_time_ == never) {
+    starvation_suspicion_time_ = now + frame_timeout;
+    starvation_witness_time_.reset();
+    is_starvation_confirmed_ = false;
+  }
+  if (is_starvation_confirmed_) {
+    return SourceHealth::starved;
+  }
+  return now < starvation_suspicion_time_ ? SourceHealth::healthy : SourceHealth::suspect;
 }
 
 SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& source) {
@@ -59,10 +88,13 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
     return SourceHealth::healthy;
   }
   // After a radio outage or an address change, the source resumes one round trip later than a probe's reply.
-  const Duration extension = std::clamp(source.queueing_delay, Duration{}, timeout_extension_max);
-  deadline_ = witness_time_ ? std::max(*witness_time_ + silence_timeout + source.round_trip + extension,
-                                       source.activity_time + reply_timeout)
-                            : never;
+  // The source's delays were measured before its silence, and the witness shows how much of them can remain.
+  const Duration extension =
+      std::min({source.round_trip + std::clamp(source.queueing_delay, Duration{}, timeout_extension_max),
+                witness_round_trip_ + long_round_trip, timeout_extension_max + long_round_trip});
+  deadline_ = witness_time_
+                  ? std::max(*witness_time_ + silence_timeout + extension, source.activity_time + reply_timeout)
+                  : never;
   return now >= deadline_ ? SourceHealth::silent : SourceHealth::suspect;
 }
 
@@ -87,7 +119,7 @@ SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& sour
   const Tick required_state_tick = source.state_tick + count_ticks(slow_feed_delay + silence_timeout + tick_period);
   if (is_source_behind_ && !lead_ && witness_state_tick_ >= required_state_tick) {
     // A healthy source gets the witness's state one feed delay later, plus a reconnect that grows with the outage.
-    const Duration timeout = silence_timeout + source.round_trip +
+    const Duration timeout = silence_timeout + std::min(source.round_trip, long_round_trip) +
                              std::clamp(source.feed_delay, Duration{}, slow_feed_delay) +
                              std::min(now - progress_time_, reconnect_spread_max);
     lead_ = {witness_state_tick_, required_state_tick, now + timeout};

@@ -8,9 +8,10 @@ namespace twinrender {
 
 enum class SourceHealth : std::uint8_t {
   healthy,
-  suspect,  ///< Silent or stale. The radio or the logic tier may be the cause, so other sites are probed.
+  suspect,  ///< Silent, stale or without frames. The radio or the logic tier may be the cause, so sites are probed.
   silent,   ///< Failed: silent while a witness is heard.
   lagging,  ///< Failed: its state trails a witness's.
+  starved,  ///< Failed: it delivers no timely frame, while a witness answers promptly.
 };
 
 /// The latest measurements of the serving stream.
@@ -25,6 +26,10 @@ struct SourceSample {
   bool has_ended = false;
   /// The newest that the client has seen. It changes when the logic tier restarts.
   std::uint64_t clock_epoch = 0;
+  /// The newest decoded tick, or 0 if its frame was far too late.
+  Tick timely_tick = 0;
+  /// False while the device's requests, display or decoder explain a lack of frames.
+  bool is_frame_expected = false;
 };
 
 /// Declares the source failed once a witness has been ahead of it for one timeout. A witness is a twin or a probed
@@ -33,8 +38,8 @@ struct SourceSample {
 /// See journal/thrashing.md.
 class FailureDetector {
  public:
-  /// state_tick is 0 if unknown. current_tick is the tick that the leader is sealing.
-  void record_witness(TimePoint now, Tick state_tick, Tick current_tick);
+  /// state_tick is 0 if unknown. current_tick is the tick that the leader is sealing. round_trip includes queues.
+  void record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip = {});
   /// current_tick is the tick that the leader was sealing when the source sent source.state_tick, so a slow path does
   /// not make a state look stale.
   SourceHealth assess_health(TimePoint now, const SourceSample& source, Tick current_tick);
@@ -58,6 +63,7 @@ class FailureDetector {
 
   SourceHealth assess_silence(TimePoint now, const SourceSample& source);
   SourceHealth assess_lag(TimePoint now, const SourceSample& source, Tick current_tick);
+  SourceHealth assess_frames(TimePoint now, const SourceSample& source, Tick current_tick);
   /// Returns the time before which a lag fails no source, whatever a witness's lead.
   [[nodiscard]] TimePoint get_lag_tolerance_end_time(TimePoint now) const;
 
@@ -65,12 +71,18 @@ class FailureDetector {
   /// When the current silence became suspect, and when a witness was first heard since then.
   TimePoint silence_suspicion_time_ = never;
   std::optional<TimePoint> witness_time_;
+  Duration witness_round_trip_{};  ///< At witness_time_.
+  /// The same for the current lack of timely frames, and a prompt witness with a current state.
+  TimePoint starvation_suspicion_time_ = never;
+  std::optional<TimePoint> starvation_witness_time_;
+  Tick timely_tick_ = 0;
   Tick witness_state_tick_ = 0;
   std::optional<Lead> lead_;
   Tick source_state_tick_ = 0;
   TimePoint progress_time_;   ///< When the source's state last advanced or was current.
   TimePoint rendering_time_;  ///< When the source's state was last new enough for a frame.
   bool is_source_behind_ = false;
+  bool is_starvation_confirmed_ = false;
   std::uint64_t clock_epoch_ = 0;
   TimePoint shared_lag_end_time_ = distant_past;
   TimePoint restart_end_time_ = distant_past;

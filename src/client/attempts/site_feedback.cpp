@@ -36,8 +36,8 @@ void record_completed_attempt(TimePoint now, SiteSelector& selector, const Strea
   if (source == nullptr || source->get_site().id == twin.get_site().id) {
     return;
   }
-  if (source_health == SourceHealth::lagging || is_lagging(*source, twin)) {
-    // A lagging feed keeps up once its players have left and lags again when they return, so they stay away for long.
+  if (source_health > SourceHealth::silent || is_lagging(*source, twin)) {
+    // A slow feed or link keeps up once its players have left and lags again when they return, so they stay away long.
     selector.add_penalty(now, source->get_site().id, damping_window);
     selector.get_limiter().record_failure(now);
   } else if (source_health == SourceHealth::silent) {

@@ -6,8 +6,10 @@
 
 namespace twinrender {
 
+/// Returns the tick that the leader was sealing when status was sent.
+[[nodiscard]] Tick get_status_tick(TimePoint now, const PresentationTimeline& timeline, const StreamStatus& status);
 /// Returns the result of FailureDetector::assess_health() for source.
 [[nodiscard]] SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, const ClientContext& context,
-                                                const Stream& source);
+                                                const Stream& source, bool is_display_paused);
 
 }  // namespace twinrender

@@ -30,6 +30,7 @@ void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReadi
     return;
   }
   clock_epoch_ = clock_.get_epoch();
+  newest_state_tick_ = 0;
   anchor_tick_ = get_current_tick(now);
   anchor_due_time_ = clock_.get_seal_time(anchor_tick_) + target_delay_ + latch_time_;
   if (last_display_time_ && is_phase_locked()) {
@@ -39,9 +40,23 @@ void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReadi
   ++id_;
 }
 
+bool PresentationTimeline::is_behind_reading(TimePoint now, const TickClockReading& reading) const {
+  return is_started() && reading.epoch == clock_epoch_ && get_sealing_tick(reading) > get_current_tick(now) + 1;
+}
+
+void PresentationTimeline::record_state_tick(const TickClockReading& reading, Tick state_tick) {
+  if (reading.epoch == clock_epoch_ && state_tick <= tick_max) {
+    newest_state_tick_ = std::max(newest_state_tick_, state_tick);
+  }
+}
+
 void PresentationTimeline::follow_clock_step(TimePoint now, const TickClockReading& reading, Duration round_trip,
                                              Tick state_tick) {
-  newest_state_tick_ = std::max(newest_state_tick_, state_tick);
+  record_state_tick(reading, state_tick);
+  // The tick clock has reached every sealed tick, so an earlier reading has come over a slow feed.
+  if (get_sealing_tick(reading) + count_ticks(round_trip + delay_max) < newest_state_tick_) {
+    return;
+  }
   if (is_started() && reading.epoch == clock_epoch_ && now - get_seal_time(newest_state_tick_) > delay_max &&
       is_valid_reading(reading) && clock_.read(now).tick_time - reading.tick_time > round_trip + delay_max) {
     clock_ = {};

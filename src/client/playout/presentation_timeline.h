@@ -19,8 +19,12 @@ class PresentationTimeline {
     has_rate_changed_ = std::exchange(refresh_interval_, refresh_interval) != refresh_interval || has_rate_changed_;
   }
   void add_clock_reading(TimePoint now, const TickClockReading& reading, Duration path_delay);
+  /// True if reading is more than a tick ahead of the estimate, even without its path's delay.
+  [[nodiscard]] bool is_behind_reading(TimePoint now, const TickClockReading& reading) const;
+  /// Takes the state tick that any edge has reported with reading.
+  void record_state_tick(const TickClockReading& reading, Tick state_tick);
   /// Replaces the clock estimate with reading if the tick clock has lost time: the estimate is far ahead of reading,
-  /// whose age is at most round_trip, and of every stream's state_tick.
+  /// whose age is at most round_trip, and of every edge's state_tick.
   void follow_clock_step(TimePoint now, const TickClockReading& reading, Duration round_trip, Tick state_tick);
   /// Follows the display's phase and the tick clock's drift. A correction repeats or skips a tick, so it is put off
   /// while should_defer_correction, unless the error is so large that no frame could be displayed.

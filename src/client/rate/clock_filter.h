@@ -11,6 +11,7 @@ class ClockFilter {
   /// Returns the one-way delay of a reading that answered a request after round_trip, or nothing if it is not to be
   /// used.
   std::optional<Duration> get_path_delay(TimePoint now, const TickClockReading& reading, Duration round_trip);
+  void reset_round_trip() { least_round_trip_.reset(); }
 
  private:
   /// A clock drifts by at most a few milliseconds while this outlasts a delay spike.

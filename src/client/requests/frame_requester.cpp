@@ -27,6 +27,12 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
     requested_tick = 0;
     requested_state_tick_ = 0;
   }
+  // The requests to a failed source may be far ahead, and its replacement would get none until they are due.
+  if (conditions.has_source_failed && requested_tick > due_tick + count_ticks(pause_min)) {
+    requested_tick = 0;
+    requested_state_tick_ = 0;
+    ++pause_count_;
+  }
   // Ticks that can no longer reach their refresh are skipped, but the newest one is always requested.
   const Tick expired_tick = timeline.get_tick_at_deadline(now + conditions.round_trip);
   requested_tick = std::max(requested_tick, std::min(expired_tick, subtract_saturated(due_tick, 1)));
@@ -155,11 +161,6 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   if (attempts_.get_source() != nullptr && twin != nullptr && twin->get_first_frame()) {
     update.signature_percent = budget.signature_percent;
   }
-  // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
-  // it had sent before could then be applied twice.
-  if (context_.is_session_open) {
-    context_.inputs.fill_batch(update.inputs);
-  }
   for (Stream* stream : attempts_.get_streams()) {
     if (stream == nullptr) {
       continue;
@@ -172,6 +173,11 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.feedback = {stream->get_feedback()};
     update.unacknowledged_tick_count_max = protection_.unacknowledged_tick_count_max;
     update.stall_report = stream == attempts_.get_source() ? context_.stalls.take_report(now) : std::nullopt;
+    // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
+    // it had sent before could then be applied twice.
+    if (context_.is_session_open) {
+      context_.inputs.fill_update(update);
+    }
     if (update.role < StreamRole::displayed && !stream->get_status().has_pose_history) {
       stream->send_message(poses_.get_history());
     }

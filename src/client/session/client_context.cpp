@@ -60,8 +60,17 @@ void ClientContext::handle_round_trip(const RoundTripSample& sample, const TickC
   if (sample.jitter) {
     link.record_round_trip(*sample.jitter);
   }
-  if (const std::optional<Duration> path_delay = clock_filter.get_path_delay(sample.time, clock, sample.round_trip)) {
-    timeline.add_clock_reading(sample.time, clock, *path_delay);
+  add_clock_reading(sample.time, clock, sample.round_trip);
+}
+
+void ClientContext::add_clock_reading(TimePoint time, const TickClockReading& clock, Duration round_trip) {
+  if (const std::optional<Duration> path_delay = clock_filter.get_path_delay(time, clock, round_trip)) {
+    timeline.add_clock_reading(time, clock, *path_delay);
+  } else if (timeline.is_behind_reading(time, clock)) {
+    // A delay only makes a reading late, so the device's clock has stopped, as in a system suspension. The filter's
+    // round trips may span that stop, or belong to the path before it.
+    clock_filter.reset_round_trip();
+    timeline.add_clock_reading(time, clock, {});
   }
 }
 

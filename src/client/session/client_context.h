@@ -33,6 +33,8 @@ struct ClientContext {
   /// Passes datagram to stream, and what the stream observes to the components. Returns false if datagram is malformed,
   /// forged or replayed.
   bool handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram);
+  /// clock has arrived at time, and answers a request after round_trip.
+  void add_clock_reading(TimePoint time, const TickClockReading& clock, Duration round_trip);
   [[nodiscard]] RoutingId draw_routing_id() const;
 
   ClientSettings settings;

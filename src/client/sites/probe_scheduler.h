@@ -18,6 +18,8 @@ inline constexpr Duration retransmission_interval = 10ms;
 /// The silence after which a source is suspect, or a probed server counts as down while others reply. It outlasts two
 /// lost frames and their jitter.
 inline constexpr Duration silence_timeout = 45ms;
+/// Frames may get through on a longer path, but if none does, the path is the likeliest cause.
+inline constexpr Duration long_round_trip = 250ms;
 
 /// Returns the time until the next transmission of a request that has been unanswered for wait_time. It grows
 /// exponentially, but slowly enough to get through 60% of loss in each direction within about a second.

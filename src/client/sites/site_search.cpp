@@ -107,10 +107,11 @@ void SiteSearch::record_refusal(TimePoint now, const std::string& site_id, const
   exclusions_[site_id] = {now + delay, refusal.reason};
 }
 
-std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candidate, Tick state_tick_min) const {
+std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candidate,
+                                          const SearchCriteria& criteria) const {
   const auto exclusion = exclusions_.find(candidate.site.id);
   if (!candidate.has_fresh_status(now) || candidate.status->unavailability ||
-      candidate.status->state_tick < state_tick_min ||
+      candidate.status->state_tick < criteria.state_tick_min || candidate.site.id == criteria.excluded_site_id ||
       (exclusion != exclusions_.end() && now < exclusion->second.end_time)) {
     return 0;
   }
@@ -134,11 +135,14 @@ bool SiteSearch::is_site_silent(TimePoint now, const SiteSample& sample) const {
       });
 }
 
+bool SiteSearch::has_stale_state(const Candidate& candidate) const {
+  return is_state_stale(candidate.status->state_tick, environment_.get_current_tick(candidate.status_time));
+}
+
 bool SiteSearch::has_current_site(TimePoint now) const {
   return std::ranges::any_of(std::views::iota(std::size_t{0}, scheduler_.get_site_count()), [&](std::size_t rank) {
     const Candidate& candidate = scheduler_.get_candidate(rank);
-    return candidate.has_fresh_status(now) &&
-           !is_state_stale(candidate.status->state_tick, environment_.get_current_tick(candidate.status_time));
+    return candidate.has_fresh_status(now) && !has_stale_state(candidate);
   });
 }
 
@@ -153,8 +157,10 @@ SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sam
          environment_.selector.has_unavailable_server(now, server.site.position))) {
       return {};
     }
-    const std::uint32_t count = get_spare_count(now, server, criteria.state_tick_min);
-    if (count > 0 && environment_.selector.get_penalty_end_time(server.site.id) <= now) {
+    const std::uint32_t count = get_spare_count(now, server, criteria);
+    // An edge whose clock comes over a slow feed does not know that its state is stale.
+    if (count > 0 && !(has_stale_state(server) && has_current_site(now)) &&
+        environment_.selector.get_penalty_end_time(server.site.id) <= now) {
       servers.push_back(&server);
       spare_count += count;
     }
@@ -177,12 +183,12 @@ bool SiteSearch::has_healthy_neighbor(TimePoint now, const Candidate& server, co
   });
 }
 
-const Candidate* SiteSearch::find_least_penalized(TimePoint now, Tick state_tick_min) const {
+const Candidate* SiteSearch::find_least_penalized(TimePoint now, const SearchCriteria& criteria) const {
   const Candidate* least_penalized = nullptr;
   TimePoint least_end_time = never;
   for (const std::size_t rank : get_scope()) {
     const Candidate& server = scheduler_.get_candidate(rank);
-    if (get_spare_count(now, server, state_tick_min) == 0) {
+    if (get_spare_count(now, server, criteria) == 0) {
       continue;
     }
     if (const TimePoint end_time = environment_.selector.get_penalty_end_time(server.site.id);
@@ -232,7 +238,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
     return nullptr;
   }
   if (spare_count == 0) {
-    const Candidate* least_penalized = find_least_penalized(now, criteria.state_tick_min);
+    const Candidate* least_penalized = find_least_penalized(now, criteria);
     if (least_penalized == nullptr) {
       claim_overflow(now);
     }
@@ -293,7 +299,7 @@ std::optional<AttemptReason> SiteSearch::find_refusal(TimePoint now) const {
   std::optional<AttemptReason> reason;
   for (const std::size_t rank : get_scope()) {
     const Candidate& candidate = scheduler_.get_candidate(rank);
-    if (is_reply_pending(now, rank) || get_spare_count(now, candidate, 0) > 0) {
+    if (is_reply_pending(now, rank) || get_spare_count(now, candidate, {}) > 0) {
       return std::nullopt;
     }
     if (!reason && candidate.has_fresh_status(now)) {

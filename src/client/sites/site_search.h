@@ -26,6 +26,8 @@ struct SearchCriteria {
   /// Makes a site with a lagging or penalized server the last choice. A sibling that is current only because it serves
   /// nobody would lag with the same view.
   bool is_lag_shared = false;
+  /// A server that answers probes, but delivers no frames.
+  std::string_view excluded_site_id;
 };
 
 /// Finds the server for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
@@ -79,7 +81,7 @@ class SiteSearch {
   [[nodiscard]] SiteOffer get_offer(TimePoint now, const SiteSample& sample, const SearchCriteria& criteria) const;
   /// True if a site in the scope offers a server that get_lateness_penalty_m() ranks ahead of server.
   [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const;
-  [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, Tick state_tick_min) const;
+  [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, const SearchCriteria& criteria) const;
   /// Probes one site beyond the scope, to tell a district's failure from an outage of the radio or the logic tier.
   void send_distant_probe(TimePoint now);
   void send_probe(TimePoint now, const Candidate& candidate) const;
@@ -90,11 +92,14 @@ class SiteSearch {
   /// Returns the ranks in scope.
   [[nodiscard]] auto get_scope() const;
   /// Returns 0 for a site that cannot be asked now.
-  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, const Candidate& candidate, Tick state_tick_min) const;
+  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, const Candidate& candidate,
+                                              const SearchCriteria& criteria) const;
   [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank) const;
   [[nodiscard]] bool is_any_reply_pending(TimePoint now, std::size_t end_rank) const;
   /// True if all probed servers of the site have timed out.
   [[nodiscard]] bool is_site_silent(TimePoint now, const SiteSample& sample) const;
+  /// Requires a status.
+  [[nodiscard]] bool has_stale_state(const Candidate& candidate) const;
   /// True if a fresh status shows a working feed.
   [[nodiscard]] bool has_current_site(TimePoint now) const;
 

@@ -5,8 +5,8 @@
 namespace twinrender {
 namespace {
 
-/// Leaves space for the fixed fields of a StreamUpdate.
-constexpr std::size_t input_bytes_per_update_max = stream_plaintext_size_max - 100;
+/// The variant index, and the fields of an InputBatch without payloads.
+constexpr std::size_t empty_batch_size_max = 16;
 constexpr std::size_t length_prefix_size_max = 2;
 
 }  // namespace
@@ -21,10 +21,21 @@ std::optional<InputSequence> InputQueue::push(ByteView payload) {
 
 void InputQueue::fill_batch(InputBatch& batch) const {
   batch.confirmed_sequence = acknowledged_sequence_;
-  std::size_t size = 0;
+  add_payloads(batch, empty_batch_size_max);
+}
+
+void InputQueue::fill_update(StreamUpdate& update) const {
+  update.inputs.confirmed_sequence = acknowledged_sequence_;
+  update.inputs.payloads.clear();
+  if (!pending_.empty()) {
+    add_payloads(update.inputs, encode_message(UplinkMessage{update}).size());
+  }
+}
+
+void InputQueue::add_payloads(InputBatch& batch, std::size_t message_size) const {
   for (const Bytes& payload : pending_) {
-    size += payload.size() + length_prefix_size_max;
-    if (size > input_bytes_per_update_max || batch.payloads.size() == inputs_per_update_max) {
+    message_size += payload.size() + length_prefix_size_max;
+    if (message_size > stream_plaintext_size_max || batch.payloads.size() == inputs_per_update_max) {
       break;
     }
     batch.payloads.emplace_back(payload);

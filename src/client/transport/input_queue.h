@@ -14,6 +14,8 @@ class InputQueue {
   std::optional<InputSequence> push(ByteView payload);
   /// Sets the confirmed sequence of batch and as many pending inputs as fit. They point into the queue.
   void fill_batch(InputBatch& batch) const;
+  /// The same for the inputs of update, whose other fields must have their final values.
+  void fill_update(StreamUpdate& update) const;
   void handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events);
   /// True if the state of a frame, which came with status, contradicts the acknowledgements or the frames so far.
   [[nodiscard]] bool is_rolled_back(const FrameHeader& header, const StreamStatus& status) const;
@@ -31,6 +33,9 @@ class InputQueue {
     InputSequence sequence = 0;
     std::uint32_t digest = 0;
   };
+
+  /// message_size is the encoded size of the message that contains batch, without payloads.
+  void add_payloads(InputBatch& batch, std::size_t message_size) const;
 
   std::deque<Bytes> pending_;
   InputSequence acknowledged_sequence_ = 0;

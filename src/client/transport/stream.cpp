@@ -63,7 +63,8 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
     result.reset();
     return result;
   }
-  receive_time_ = now;
+  // An overtaken datagram does not show that the instance still runs.
+  receive_time_ = opened->is_newest ? now : receive_time_;
   losses_.record_packet(opened->packet_number);
   if (observations.status) {
     observations.round_trip = record_status(status_time, *observations.status, link.is_congested());
@@ -108,14 +109,11 @@ std::optional<RoundTripSample> Stream::record_status(TimePoint arrival_time, con
 }
 
 void Stream::send_message(const UplinkMessage& message) {
-  // The streams of a thread share these, so that a datagram allocates nothing.
-  thread_local Bytes plaintext;
-  thread_local Bytes datagram;
-  plaintext.clear();
-  WireWriter{plaintext}(message);
-  datagram.clear();
-  cipher_.seal(plaintext, datagram);
-  sender_.send_datagram(site_.address, datagram);
+  plaintext_buffer_.clear();
+  WireWriter{plaintext_buffer_}(message);
+  datagram_buffer_.clear();
+  cipher_.seal(plaintext_buffer_, datagram_buffer_);
+  sender_.send_datagram(site_.address, datagram_buffer_);
 }
 
 void Stream::send_repeatedly(const UplinkMessage& message) {

@@ -90,7 +90,7 @@ class Stream {
   [[nodiscard]] const std::optional<StreamEnd>& get_end() const { return end_; }
   /// Returns the last time at which the stream delivered a datagram or was ahead of the requests.
   [[nodiscard]] TimePoint get_activity_time() const { return std::max(receive_time_, ahead_time_); }
-  /// Returns the time of the last datagram, or of the admission.
+  /// Returns the time of the datagram with the highest packet number, or of the admission.
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   [[nodiscard]] bool has_slow_feed() const { return status_.feed_delay > slow_feed_delay; }
   [[nodiscard]] std::optional<FirstFrame> get_first_frame() const { return first_frame_; }
@@ -107,6 +107,9 @@ class Stream {
 
   StreamCipher cipher_;
   DatagramSender& sender_;
+  /// Not thread_local, since a thread's exit handlers run after the destruction of such objects, and may send inputs.
+  Bytes plaintext_buffer_;
+  Bytes datagram_buffer_;
   FrameBuffer frames_;
   std::shared_ptr<DecodeQueue> decode_queue_;
   /// The newest frame that the instance has been told was not decoded.

@@ -1,0 +1,121 @@
+#include "radio_fixture.h"
+
+namespace twinrender {
+namespace {
+
+/// p1 stands at s1, beside two more sites.
+class SourceFailure : public testing::Test {
+ protected:
+  void SetUp() override { cluster.advance_time(3s); }
+
+  static Scenario create_scenario() {
+    Scenario scenario = create_street(3, 120);
+    add_player(scenario, 0, 0).taps.clear();
+    return scenario;
+  }
+
+  /// get_delay returns a datagram's additional delay.
+  void delay_datagrams(const std::function<Duration(const RadioDatagram&)>& get_delay) {
+    cluster.set_datagram_filter([this, get_delay](const RadioDatagram& datagram) {
+      SimulatedEdge* edge = cluster.get_sites()[datagram.site_index].get();
+      cluster.schedule_at(
+          cluster.get_time() + get_delay(datagram),
+          [this, edge, direction = datagram.direction, data = Bytes(datagram.data.begin(), datagram.data.end())] {
+            if (direction == LinkDirection::uplink) {
+              edge->receive_datagram(player.get_address(), data);
+            } else {
+              player.receive_datagram(edge->get_site().address, data);
+            }
+          });
+      return false;
+    });
+  }
+
+  void delay_downlink(Duration delay) {
+    delay_datagrams([delay](const RadioDatagram& datagram) {
+      return datagram.direction == LinkDirection::downlink ? delay : Duration{};
+    });
+  }
+
+  void drop_datagrams(Duration duration) {
+    cluster.set_datagram_filter([](const RadioDatagram&) { return false; });
+    cluster.advance_time(duration);
+    cluster.set_datagram_filter(nullptr);
+  }
+
+  bool run_until_replaced(Duration timeout) {
+    return cluster.run_until([&] { return player.get_status().serving_site_id != "s1"; }, timeout);
+  }
+
+  static bool is_from_source(const RadioDatagram& datagram) {
+    return datagram.direction == LinkDirection::downlink && datagram.site_index == 0;
+  }
+
+  FrameLog log;
+  SimulatedCluster cluster{create_scenario(), get_tiny_game(), {.history = &log}};
+  SimulatedDevice& player = cluster.get_player("p1");
+};
+
+TEST_F(SourceFailure, frames_resume_after_a_system_suspension_on_a_longer_path) {
+  Duration delay{};
+  for (const Duration duration : {3s, 10s}) {
+    player.pause();
+    drop_datagrams(duration);
+    player.step_monotonic_clock(-duration);
+    delay_downlink(delay += 20ms);
+    player.resume();
+    cluster.advance_time(500ms);
+    EXPECT_GT(log.get_frames().back().tick + 10, cluster.get_applied_tick());
+    cluster.advance_time(2s);
+  }
+}
+
+TEST_F(SourceFailure, a_past_delay_spike_does_not_postpone_the_recovery) {
+  delay_downlink(2s);
+  cluster.advance_time(6s);
+  drop_datagrams(2s);
+  cluster.get_site("s1").crash();
+  EXPECT_TRUE(run_until_replaced(700ms));
+  EXPECT_EQ(player.get_status().serving_site_id, "s2");
+}
+
+TEST_F(SourceFailure, overtaken_datagrams_of_a_dead_source_do_not_postpone_the_recovery) {
+  int count = 0;
+  delay_datagrams(
+      [&](const RadioDatagram& datagram) { return is_from_source(datagram) && ++count % 3 == 0 ? 3s : 0s; });
+  cluster.advance_time(3s);
+  ASSERT_EQ(player.get_status().serving_site_id, "s1");
+  cluster.get_site("s1").crash();
+  EXPECT_TRUE(run_until_replaced(600ms));
+}
+
+TEST_F(SourceFailure, a_source_with_a_growing_queue_is_replaced) {
+  const Duration start_time = cluster.get_time();
+  delay_datagrams([&](const RadioDatagram& datagram) {
+    return is_from_source(datagram) ? cluster.get_time() - start_time : Duration{};
+  });
+  EXPECT_TRUE(run_until_replaced(2s));
+}
+
+TEST_F(SourceFailure, a_growing_queue_of_the_radio_moves_nobody) {
+  const Duration start_time = cluster.get_time();
+  delay_datagrams([&](const RadioDatagram& datagram) {
+    return datagram.direction == LinkDirection::downlink ? cluster.get_time() - start_time : Duration{};
+  });
+  cluster.advance_time(4s);
+  cluster.set_datagram_filter(nullptr);
+  cluster.advance_time(6s);
+  EXPECT_EQ(log.get_frames().back().stream_epoch, 1);
+}
+
+TEST_F(SourceFailure, repeated_radio_outages_move_nobody) {
+  for (Duration outage = 100ms; outage < 2s; outage += 130ms) {
+    drop_datagrams(outage);
+    cluster.advance_time(100ms);
+  }
+  cluster.advance_time(1s);
+  EXPECT_EQ(log.get_frames().back().stream_epoch, 1);
+}
+
+}  // namespace
+}  // namespace twinrender
