@@ -1,5 +1,6 @@
 #include "daemon/http_server.h"
 
+#include <absl/strings/match.h>
 #include <httplib.h>
 #include <openssl/crypto.h>
 #include <poll.h>
@@ -53,6 +54,32 @@ class RequestStream final : public httplib::Stream {
   int descriptor_;
   std::string_view received_;
 };
+
+/// received starts with a whole header. Before it checks the secret, the library matches a Range field with a recursive
+/// regular expression, and later it copies the reply once per range. HTTP permits a server to ignore the field.
+std::string remove_range_fields(std::string_view received) {
+  std::string result;
+  for (std::string_view line; line != "\r\n"; received.remove_prefix(line.size())) {
+    line = received.substr(0, received.find('\n') + 1);
+    if (result.empty() || !absl::StartsWithIgnoreCase({line.data(), line.size()}, "Range")) {
+      result += line;
+    }
+  }
+  return result.append(received);
+}
+
+void normalize_request(Request& request) {
+  // The library would read such a request's body until the connection closes.
+  if (!request.has_header("Content-Length") && !request.has_header("Transfer-Encoding")) {
+    request.set_header("Content-Length", "0");
+  }
+  // The library prefers Brotli at its slowest level, also for a request without the secret.
+  const bool accepts_gzip = absl::StrContains(request.get_header_value("Accept-Encoding"), "gzip");
+  request.headers.erase("Accept-Encoding");
+  if (accepts_gzip) {
+    request.set_header("Accept-Encoding", "gzip");
+  }
+}
 
 void handle_exception(const Request& /*request*/, Response& response, std::exception_ptr exception) {
   try {
@@ -141,9 +168,10 @@ class HttpServer::Implementation : private httplib::Server {
     asio::post(request_threads_, [this, socket = std::move(socket), received = std::move(received)]() mutable {
       std::error_code ignored;
       std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
+      received = remove_range_fields(received);
       RequestStream stream(socket.native_handle(), received);
       bool is_closed = false;
-      process_request(stream, true, is_closed, nullptr);
+      process_request(stream, true, is_closed, normalize_request);
       --request_count_;
     });
   }

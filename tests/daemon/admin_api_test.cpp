@@ -118,6 +118,24 @@ TEST_F(AdminApiTest, a_header_is_not_read_beyond_its_limit) {
   EXPECT_EQ(read_until_closed(socket), "");
 }
 
+TEST_F(AdminApiTest, range_fields_are_ignored) {
+  for (const std::string& field : {std::string("Range: bytes=0-1,0-1"), std::string("X\nrAnGe:bytes=0-1"),
+                                   "Range: bytes=" + std::string(8000, '1')}) {
+    asio::ip::tcp::socket socket = send_text(fmt::format("GET /metrics HTTP/1.1\r\n{0}\r\n{0}\r\n\r\n", field));
+    EXPECT_THAT(read_until_closed(socket), testing::AllOf(HasSubstr("200 OK"), testing::EndsWith("\r\n\r\nmetrics")));
+  }
+}
+
+TEST_F(AdminApiTest, replies_are_never_compressed_with_brotli) {
+  asio::ip::tcp::socket socket = send_text("GET /metrics HTTP/1.1\r\nAccept-Encoding: br, gzip\r\n\r\n");
+  EXPECT_THAT(read_until_closed(socket), HasSubstr("Content-Encoding: gzip"));
+}
+
+TEST_F(AdminApiTest, a_post_without_content_length_has_an_empty_body) {
+  asio::ip::tcp::socket socket = send_text("POST /migrations HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n");
+  EXPECT_THAT(read_until_closed(socket), HasSubstr("not in this cluster"));
+}
+
 TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {
   EXPECT_EQ(make_client("").get_metrics(), "metrics");
   EXPECT_TRUE(make_client("").is_ready());
