@@ -1,5 +1,7 @@
 #include "daemon/edge_connections.h"
 
+#include <fmt/core.h>
+
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 
@@ -73,6 +75,9 @@ void EdgeConnections::send_queued_messages() {
 void EdgeConnections::handle_open(Connection& connection) {
   connections_[++last_connection_id_] = &connection;
   connection_ids_[&connection] = last_connection_id_;
+  if (connections_.size() > connection_count_max_) {
+    connection.close(fmt::format("RLIMIT_NOFILE permits only {} connections of edges", connection_count_max_));
+  }
 }
 
 void EdgeConnections::handle_message(Connection& connection, ByteView message) {

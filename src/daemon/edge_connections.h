@@ -9,6 +9,7 @@
 #include "daemon/event_log.h"
 #include "protocol/environment.h"
 #include "runtime/tls/connection.h"
+#include "runtime/tls/connection_limits.h"
 
 namespace twinrender {
 
@@ -42,6 +43,7 @@ class EdgeConnections final : public MessageSender, private ConnectionHandler {
   asio::io_context& node_context_;
   EventLog& log_;
   Callbacks callbacks_;
+  std::size_t connection_count_max_ = read_connection_limits().edge_count_max;
 
   std::mutex mutex_;  ///< Guards the two queues.
   std::condition_variable_any delivery_condition_;

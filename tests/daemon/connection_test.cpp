@@ -138,6 +138,28 @@ class EdgeConnectionsTest : public EmulatedConnectionTest {
        [this](ConnectionId id) { closed_ids.push_back(id); }}};
 };
 
+/// Lowers RLIMIT_NOFILE before the later base classes read it.
+struct LowDescriptorLimit {
+  LowDescriptorLimit() {
+    getrlimit(RLIMIT_NOFILE, &original_limit);
+    const rlimit limit{64, original_limit.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+
+  rlimit original_limit{};
+};
+
+class EdgeConnectionLimitTest : private LowDescriptorLimit, public EdgeConnectionsTest {
+ protected:
+  EdgeConnectionLimitTest() { setrlimit(RLIMIT_NOFILE, &original_limit); }
+};
+
+TEST_F(EdgeConnectionLimitTest, edges_cannot_occupy_half_of_a_few_descriptors) {
+  hosts.resize(32, "127.0.0.1");
+  start_client(get_files(edge_role), 0);
+  EXPECT_NO_THROW(run_until([&] { return !closed_ids.empty(); }));
+}
+
 TEST_F(EdgeConnectionsTest, messages_keep_their_order_from_the_hello_on_and_beyond_the_queue_limit) {
   start_client(get_files(edge_role), 0);
   run_until([&] { return client.connection != nullptr; });
