@@ -1,4 +1,3 @@
-#include <asio/signal_set.hpp>
 #include <thread>
 
 #include "daemon/admin_paths.h"
@@ -13,6 +12,7 @@
 #include "daemon/key_reload.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
+#include "daemon/node_signals.h"
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "daemon/worker_loop.h"
@@ -79,7 +79,7 @@ class EdgeDaemon {
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
         log_(json{{"site_id", settings_.site.id}}),
         hooks_(extension({cluster, &config, local_node_, log_})),
-        signals_(local_node_.io_context, SIGTERM, SIGINT, SIGHUP),
+        signals_(local_node_.io_context),
         workers_(open_workers(config, hooks_)),
         feed_network_(local_node_, log_),
         node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
@@ -144,8 +144,12 @@ class EdgeDaemon {
                       node_.take_reported_attempts(),
                       node_.take_renderer_failures(),
                       node_.take_reported_freezes()};
-    log_.post_task([this, report = std::move(report)] { recorder_.record_report(report, log_); });
-    log_.post_task([this] { host_monitor_.reload_core_count(); });
+    load_log_tasks_.post_task(
+        [this, unix_us = report.unix_us, load = report.load] { recorder_.write_load_row(unix_us, load); });
+    report_tasks_.post_task([this, report = std::move(report)] {
+      recorder_.record_report(report, log_);
+      host_monitor_.reload_core_count();
+    });
   }
 
   void wait_for_signal() {
@@ -171,6 +175,7 @@ class EdgeDaemon {
   void cancel_drain() {
     node_.cancel_drain();
     stop_deadline_.reset();
+    signals_.cancel_exit();
     log_.log_event("drain_cancelled");
   }
 
@@ -204,6 +209,7 @@ class EdgeDaemon {
   // The remaining functions run on the threads of the log and the admin server.
 
   void reload_keys() {
+    const std::scoped_lock lock(key_reload_mutex_);
     call_on_event_loop(local_node_, [this, keys = load_token_keys(cluster_.keys_directory)] { set_token_keys(keys); });
     reload_certificates(local_node_, cluster_.keys_directory, edge_role, log_);
   }
@@ -243,13 +249,16 @@ class EdgeDaemon {
   const EdgeConfig& config_;
   EdgeSettings settings_;
   bool is_codec_lossless_;
-  // The tasks of log_ use the next three members until its destructor returns.
   EdgeRecorder recorder_;
   HostMonitor host_monitor_;
+  // The tasks of log_ use the next two members until its destructor returns.
+  std::mutex key_reload_mutex_;  ///< Keeps a concurrent reload from installing an older file last.
   LocalNode local_node_;
   EventLog log_;
   NodeHooks hooks_;
-  asio::signal_set signals_;
+  NodeSignals signals_;
+  TaskQueue report_tasks_;
+  TaskQueue load_log_tasks_;  ///< Separate, so that a blocked disk does not stop the metrics.
   std::deque<WorkerLoop> workers_;
   FeedNetwork feed_network_;
   SystemRandom random_;

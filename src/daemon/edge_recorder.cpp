@@ -24,24 +24,26 @@ EdgeRecorder::EdgeRecorder(const std::filesystem::path& load_log_path) {
   }
 }
 
-void EdgeRecorder::record_report(const EdgeReport& report, const EventLog& log) {
+void EdgeRecorder::write_load_row(std::int64_t unix_us, const SiteLoadSample& load) {
   if (load_log_.is_open()) {
     load_log_.clear();  // A full disk loses rows only while it is full.
-    load_log_ << fmt::format("{},{},{:.4f}\n", report.unix_us, report.load.peak_instance_count, report.load.utilization)
-              << std::flush;
+    load_log_ << fmt::format("{},{},{:.4f}\n", unix_us, load.peak_instance_count, load.utilization) << std::flush;
   }
+}
+
+void EdgeRecorder::record_report(const EdgeReport& report, EventLog& log) {
   if (std::exchange(is_ready_, report.is_ready) != report.is_ready) {
-    log.write_event("readiness_changed", {{"is_ready", report.is_ready}});
+    log.log_event("readiness_changed", {{"is_ready", report.is_ready}});
   }
   for (const ReportedAttempt& attempt : report.attempts) {
     metrics_.record_attempt(attempt.summary);
-    log.write_event("attempt", attempt);
+    log.log_event("attempt", attempt);
   }
   for (const Freeze& freeze : report.freezes) {
     metrics_.record_freeze(freeze);
   }
   for (const RendererFailure& failure : report.renderer_failures) {
-    log.write_event("renderer_failed", {{"session_id", failure.session_id.get_value()}, {"message", failure.message}});
+    log.log_event("renderer_failed", {{"session_id", failure.session_id.get_value()}, {"message", failure.message}});
   }
   const std::scoped_lock lock(mutex_);
   utilization_ = report.load.utilization;

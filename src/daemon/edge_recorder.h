@@ -26,8 +26,9 @@ class EdgeRecorder {
   /// An empty load_log_path disables the load log. Throws InputError if the file cannot be opened.
   explicit EdgeRecorder(const std::filesystem::path& load_log_path);
 
-  /// Runs on the thread of log.
-  void record_report(const EdgeReport& report, const EventLog& log);
+  /// It may block. It and record_report() may run on one thread each.
+  void write_load_row(std::int64_t unix_us, const SiteLoadSample& load);
+  void record_report(const EdgeReport& report, EventLog& log);
   /// Thread-safe. Sets utilization, and everything that clients have reported.
   void complete_status(EdgeStatus& status) const;
   [[nodiscard]] const EdgeMetrics& get_metrics() const { return metrics_; }

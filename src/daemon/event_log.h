@@ -1,32 +1,30 @@
 #pragma once
 
-#include <asio/thread_pool.hpp>
-#include <atomic>
-#include <functional>
 #include <nlohmann/json.hpp>
+
+#include "daemon/task_queue.h"
 
 namespace twinrender {
 
-/// Writes one JSON line per event to standard error, on a thread of its own, so that a slow reader of the log never
-/// blocks a node. All functions are thread-safe.
+/// Writes one JSON line per event to standard error, on a thread that does nothing else, so that a stalled reader of
+/// the log costs only lines. All functions are thread-safe.
 class EventLog {
  public:
   /// node_fields is an object whose keys every line has.
-  explicit EventLog(nlohmann::json node_fields) : node_fields_(std::move(node_fields)) {}
-  /// Waits for the queued lines.
-  ~EventLog() { thread_.join(); }
+  explicit EventLog(nlohmann::json node_fields);
+  /// Waits for the tasks, and then up to 1 s for the queued lines.
+  ~EventLog();
 
+  /// If too many lines wait, it drops this one and logs the number later.
   void log_event(const char* event, nlohmann::json fields = nlohmann::json::object());
-  /// Runs task on the log's thread. If too many tasks wait, it drops task and logs the number later.
-  void post_task(std::function<void()> task);
-  /// Blocks, so it is for such tasks only.
-  void write_event(const char* event, nlohmann::json fields) const;
+  /// Runs task, whose only report is what it logs, on a second thread.
+  void post_task(std::function<void()> task) { tasks_->post_task(std::move(task)); }
 
  private:
-  nlohmann::json node_fields_;
-  std::atomic<std::size_t> pending_task_count_ = 0;
-  std::atomic<std::size_t> dropped_task_count_ = 0;
-  asio::thread_pool thread_{1};
+  struct Writer;
+
+  std::unique_ptr<Writer> writer_;
+  std::unique_ptr<TaskQueue> tasks_ = std::make_unique<TaskQueue>();
 };
 
 }  // namespace twinrender

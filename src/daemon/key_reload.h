@@ -19,7 +19,7 @@ inline void reload_certificates(LocalNode& node, const std::filesystem::path& ke
   log.log_event("certificates_reloaded", {{"expiry_unix_s", expiry_unix_s}});
 }
 
-/// Runs reload_keys on the log's thread, and logs a failure. The node then keeps the keys that it has.
+/// Runs reload_keys as a task of log, and logs a failure. The node then keeps the keys that it has.
 inline void post_key_reload(EventLog& log, std::function<void()> reload_keys) {
   log.post_task([&log, reload_keys = std::move(reload_keys)] {
     try {

@@ -1,0 +1,70 @@
+"""A node's signals, log and descriptors under faults of its host."""
+
+import contextlib
+import os
+import re
+import signal
+import socket
+import subprocess
+import unittest
+from pathlib import Path
+
+from cluster_fixture import PROGRAM, TIMEOUT_S, wait_until
+from process_fixture import NodeName, ProcessFixture
+
+
+class NodeProcessTest(ProcessFixture):
+    def setUp(self) -> None:
+        super().setUp()
+        self.site_ids = ["a"]
+        self.write_scenario(self.site_ids)
+        self.write_config([1])
+        self.run_command("keys", "generate")
+
+    def start_custom_node(self, name: NodeName, command: list[str], log_descriptor: int) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen([*command, "--config", str(self.config_path)], stderr=log_descriptor)
+        self.processes[name] = self.enterContext(process)
+        self.addCleanup(process.kill)
+        return process
+
+    def create_full_pipe(self) -> int:
+        reader, writer = os.pipe2(os.O_NONBLOCK)
+        self.addCleanup(os.close, reader)
+        self.addCleanup(os.close, writer)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(writer, bytes(4096))
+        os.set_blocking(writer, True)
+        return writer
+
+    def test_a_stalled_log_reader_costs_only_lines(self) -> None:
+        pipe = self.create_full_pipe()
+        logic = self.start_custom_node(1, [PROGRAM, "logic", "--id", "1", "--bootstrap"], pipe)
+        edge = self.start_custom_node("a", [PROGRAM, "edge", "--site", "a"], pipe)
+        self.wait_until_ready(1, "a")
+        players = self.start_players()
+        wait_until(lambda: re.search(r'attempts_total\{kind="join",outcome="completed"', self.get_metrics("a")))
+        self.kill_processes(players)
+        (self.cluster_directory / "keys/token_keys.toml").write_text(f'[[key]]\nid = 5\nsecret = "{"ab" * 32}"\n')
+        edge.send_signal(signal.SIGHUP)
+        wait_until(lambda: self.get_node_status("a")["token_key_ids"] == [5])
+        # Its ports are in use.
+        self.assertEqual(self.start_custom_node(2, [PROGRAM, "logic", "--id", "1"], pipe).wait(TIMEOUT_S), 1)
+        for process in (edge, logic):
+            process.terminate()
+            self.assertEqual(process.wait(TIMEOUT_S), 0)
+
+    def test_idle_connections_leave_descriptors_for_files_and_edges(self) -> None:
+        descriptor_count_max = 256
+        command = ["prlimit", f"--nofile={descriptor_count_max}", PROGRAM, "logic", "--id", "1", "--bootstrap"]
+        logic = self.start_custom_node(1, command, subprocess.DEVNULL)
+        self.wait_until_ready(1)
+        for _ in range(2 * descriptor_count_max):
+            self.enterContext(socket.create_connection((self.host, self.get_port(1))))
+            self.assertLess(len(list(Path(f"/proc/{logic.pid}/fd").iterdir())), descriptor_count_max / 2)
+        self.start_node("a")
+        self.wait_until_ready("a")
+
+
+if __name__ == "__main__":
+    unittest.main()
