@@ -2,6 +2,8 @@
 #include "twinrender/command_line.h"
 
 #include "cli/commands.h"
+#include "cli/decimal_options.h"
+#include "cli/standard_streams.h"
 #include "commands/lab_commands.h"
 #include "emulation/network_emulation.h"
 #include "protocol/errors.h"
@@ -28,16 +30,15 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_status_command(app, context);
   add_operator_commands(app, context);
   add_backup_commands(app, context);
+  require_decimal_integers(app);
 }
 
 int report_error(const std::exception& error, int exit_status) {
-  fmt::print(stderr, "error: {}\n", error.what());
+  write_exit_message(fmt::format("error: {}\n", error.what()));
   return exit_status;
 }
 
-}  // namespace
-
-int run_command_line(int argc, char** argv, const Game& game) {
+int run_command(int argc, char** argv, const Game& game) {
   CLI::App app("Moves live rendering sessions between edge sites without a missed refresh.");
   app.set_version_flag("--version", fmt::format("twinrender {} ({})", TWINRENDER_VERSION, game.get_profile().name));
   app.require_subcommand(1);
@@ -47,12 +48,23 @@ int run_command_line(int argc, char** argv, const Game& game) {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : invalid_input_status;
+  }
+  return context.exit_status;
+}
+
+}  // namespace
+
+int run_command_line(int argc, char** argv, const Game& game) {
+  try {
+    reserve_standard_descriptors();
+    const int exit_status = run_command(argc, argv, game);
+    flush_standard_output();
+    return exit_status;
   } catch (const InputError& error) {
     return report_error(error, invalid_input_status);
   } catch (const std::exception& error) {
     return report_error(error, failure_status);
   }
-  return context.exit_status;
 }
 
 }  // namespace twinrender

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/config_option.h"
+#include "cli/decimal_options.h"
 #include "daemon/cluster_admin.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
@@ -30,8 +31,14 @@ void reload_nodes(const ClusterConfig& config, std::int64_t expiry_min_unix_s) {
   check_nodes(config.logic_nodes, admin.query_logic_nodes(&AdminClient::reload_keys));
   check_nodes(config.edges, admin.query_edges(&AdminClient::reload_keys));
   if (!errors.empty()) {
-    throw AdminError(fmt::format("{}\nCopy the .pem files of {} to those machines, and run `twinrender keys reload`.",
-                                 fmt::join(errors, "\n"), config.keys_directory.string()));
+    errors.push_back(fmt::format("Copy the .pem files of {} to those machines, and run `twinrender keys reload`.",
+                                 config.keys_directory.string()));
+  }
+  const auto [unlisted_members, unlisted_edges] = admin.query_unlisted_nodes();
+  std::ranges::transform(unlisted_members, std::back_inserter(errors), &NodeReply<LogicStatus>::error);
+  std::ranges::transform(unlisted_edges, std::back_inserter(errors), &NodeReply<EdgeStatus>::error);
+  if (!errors.empty()) {
+    throw AdminError(fmt::format("{}", fmt::join(errors, "\n")));
   }
   fmt::print("every node has reloaded its keys; the first certificate expires at {}\n",
              format_unix_time(first_expiry_unix_s));
@@ -53,6 +60,7 @@ void add_certificate_commands(CLI::App& keys) {
       renew->add_option("--authority-key", "Default: authority.key in the keys directory")->type_name("FILE");
   const CLI::Option* days = renew->add_option("--days", "The new validity period")
                                 ->type_name("N")
+                                ->transform(make_decimal_transform())
                                 ->check(CLI::Range(1, 36'500).description(""))
                                 ->default_val(default_validity_day_count);
   set_config_callback(*renew, [=](const ClusterConfig& config) {

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 #include "dashboard/dashboard.h"
 #include "runtime/address_text.h"
 
@@ -25,7 +26,7 @@ void serve_until_signal(const DashboardOptions& options, const Game& game) {
   const Dashboard dashboard(options.config_path, resolve_address(options.listen_address), game,
                             options.has_demo_player);
   fmt::print("{}\n", dashboard.get_url());
-  std::fflush(stdout);
+  flush_standard_output();
   int signal_number = 0;
   sigwait(&signals, &signal_number);
 }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/config_option.h"
+#include "cli/decimal_options.h"
 #include "daemon/cluster_admin.h"
 #include "daemon/key_usage.h"
 #include "daemon/keys.h"
@@ -19,7 +20,7 @@ constexpr int assumed_token_lifetime_s = 86'400;
 
 /// Makes every edge reload its keys. Throws AdminError unless each then holds key_id exactly if is_expected.
 void reload_edges(const ClusterConfig& config, std::uint32_t key_id, bool is_expected) {
-  check_replies(ClusterAdmin(config).query_edges([&](const AdminClient& client) {
+  check_replies(ClusterAdmin(config).query_all_edges([&](const AdminClient& client) {
     client.reload_keys();
     const EdgeStatus status = client.get_edge_status();
     if ((std::ranges::count(status.token_key_ids, key_id) > 0) != is_expected) {
@@ -51,7 +52,7 @@ void retire_key(const ClusterConfig& config, std::uint32_t key_id, int token_lif
   if (!is_forced) {
     const std::int64_t issuing_end_unix_s = load_issuing_end_unix_s(config.keys_directory, key_id);
     const std::vector<std::string> uses = list_key_uses(key_id, issuing_end_unix_s, token_lifetime_s,
-                                                        ClusterAdmin(config).query_edges(), std::time(nullptr));
+                                                        ClusterAdmin(config).query_all_edges(), std::time(nullptr));
     if (!uses.empty()) {
       throw InputError(
           fmt::format("key {} may be in use, so it was not retired:\n  {}\nWithout the key, its players cannot join, "
@@ -60,15 +61,23 @@ void retire_key(const ClusterConfig& config, std::uint32_t key_id, int token_lif
     }
   }
   retire_token_key(config.keys_directory, key_id);
-  reload_edges(config, key_id, false);
+  try {
+    reload_edges(config, key_id, false);
+  } catch (const AdminError& error) {
+    throw AdminError(
+        fmt::format("{}\nKey {} is removed from token_keys.toml, but those edges may still accept it. Copy the "
+                    "file to them, and run `twinrender keys reload`.",
+                    error.what(), key_id));
+  }
   fmt::print("no edge accepts key {}\n", key_id);
 }
 
 void add_retire_command(CLI::App& keys) {
   CLI::App* retire = keys.add_subcommand("retire", "Remove a token key whose tokens have expired");
-  const CLI::Option* id = retire->add_option("id", "The key's id")->required();
+  const CLI::Option* id = retire->add_option("id", "The key's id")->required()->transform(make_decimal_transform());
   const CLI::Option* lifetime = retire->add_option("--token-lifetime", "The longest lifetime of the key's tokens")
                                     ->type_name("SECONDS")
+                                    ->transform(make_decimal_transform())
                                     ->check(CLI::Range(0, std::numeric_limits<int>::max()).description(""))
                                     ->default_val(assumed_token_lifetime_s);
   const CLI::Option* force = retire->add_flag("--force")->description("Remove a compromised key even if it is in use");
@@ -90,9 +99,11 @@ void add_token_command(CLI::App& app) {
                         ->add_subcommand("issue", "Print one client's credentials in hexadecimal");
   const CLI::Option* session = issue->add_option("--session", "The session id; default: random")
                                    ->type_name("N")
+                                   ->transform(make_decimal_transform())
                                    ->check(CLI::Range(api::SessionId{1}, session_id_max).description(""));
   const CLI::Option* lifetime = issue->add_option("--lifetime", "The time until the token expires")
                                     ->type_name("SECONDS")
+                                    ->transform(make_decimal_transform())
                                     ->check(CLI::Range(1, std::numeric_limits<int>::max()).description(""))
                                     ->default_val(default_token_lifetime_s);
   set_config_callback(*issue, [=](const ClusterConfig& config) {
@@ -124,11 +135,11 @@ void add_keys_commands(CLI::App& app, CommandContext& /*context*/) {
       [](const ClusterConfig& config) { activate_key(config, add_token_key(config.keys_directory), false); });
 
   CLI::App* activate = keys->add_subcommand("activate", "Issue tokens with a key, if every edge loads it");
-  set_config_callback(*activate, [id = activate->add_option("id", "The key's id")->required(),
-                                  force = activate->add_flag("--force")->description("Ignore edges that lack the key")](
-                                     const ClusterConfig& config) {
-    activate_key(config, id->as<std::uint32_t>(), force->as<bool>());
-  });
+  set_config_callback(
+      *activate,
+      [id = activate->add_option("id", "The key's id")->required()->transform(make_decimal_transform()),
+       force = activate->add_flag("--force")->description("Ignore edges that lack the key")](
+          const ClusterConfig& config) { activate_key(config, id->as<std::uint32_t>(), force->as<bool>()); });
 
   add_retire_command(*keys);
   add_certificate_commands(*keys);

@@ -1,14 +1,19 @@
 #include <fmt/core.h>
 
 #include "cli/config_option.h"
+#include "cli/decimal_options.h"
 #include "daemon/daemons.h"
 #include "daemon/edge_start_check.h"
+#include "daemon/node_signals.h"
 
 namespace twinrender {
 
 void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&)) {
   CLI::App* logic = app.add_subcommand("logic", "Run a logic node");
-  const CLI::Option* id = logic->add_option("--id", "The id of its [[logic]] table")->required()->type_name("N");
+  const CLI::Option* id = logic->add_option("--id", "The id of its [[logic]] table")
+                              ->required()
+                              ->type_name("N")
+                              ->transform(make_decimal_transform());
   const CLI::Option* bootstrap =
       logic->add_flag("--bootstrap")
           ->description("Create a new cluster. Never use it for a node that has lost its data");
@@ -17,6 +22,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
   });
 
   CLI::App* edge = app.add_subcommand("edge", "Run an edge site");
+  edge->preparse_callback([](std::size_t) { defer_reload_signal(); });
   const CLI::Option* site =
       edge->add_option("--site", "The site_id of its [[edge]] table")->required()->type_name("ID");
   set_config_callback(*edge, [&context, site, extension](const ClusterConfig& config) {

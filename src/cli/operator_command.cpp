@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "cli/config_option.h"
+#include "cli/decimal_options.h"
 #include "cli/interrupt_notice.h"
 #include "cli/timeout_option.h"
 #include "daemon/cluster_admin.h"
@@ -48,7 +49,6 @@ void drain_edges(const ClusterConfig& config, const std::string& name, double se
     }
     std::this_thread::sleep_for(progress_interval);
   }
-  fmt::print("{} is empty, and refuses arrivals until --cancel or a restart\n", name);
 }
 
 void add_drain_command(CLI::App& app) {
@@ -75,11 +75,15 @@ void add_drain_command(CLI::App& app) {
     install_interrupt_notice();
     if (cancel->as<bool>()) {
       check_replies(ClusterAdmin(selection).query_edges(&AdminClient::cancel_drain));
-      fmt::print("{} accepts arrivals\n", name);
     } else {
       drain_edges(selection, name, rate->empty() ? edge.drain_sessions_per_s : rate->as<double>(),
                   get_timeout(timeout));
     }
+    if (all_servers->as<bool>()) {
+      check_replies(ClusterAdmin(config).query_unlisted_nodes(edge.settings.site.position).second);
+    }
+    fmt::print("{} {}\n", name,
+               cancel->as<bool>() ? "accepts arrivals" : "is empty, and refuses arrivals until --cancel or a restart");
   });
 }
 
@@ -90,7 +94,7 @@ void add_migrations_command(CLI::App& app) {
                                   : migrations->add_subcommand("resume", "Make every edge admit them again");
     set_config_callback(*command, [is_paused](const ClusterConfig& config) {
       install_interrupt_notice();
-      check_replies(ClusterAdmin(config).query_edges(
+      check_replies(ClusterAdmin(config).query_all_edges(
           [&](const AdminClient& client) { client.set_migrations_paused(is_paused); }));
       fmt::print("migrations are {} on {} edges\n", is_paused ? "paused" : "resumed", config.edges.size());
     });
@@ -110,37 +114,39 @@ void add_member_command(CLI::App& app) {
   set_config_callback(*group->add_subcommand("list", "Print the committed membership"), print_members);
 
   CLI::App* add = group->add_subcommand("add", "Add a running node, as its [[logic]] table describes it");
-  set_config_callback(*add, [id = add->add_option("id", "The node's id")->required(),
-                             timeout = add_timeout_option(*add, 60)](const ClusterConfig& config) {
-    const Member member = config.get_logic_node(id->as<NodeId>()).get_member();
-    install_interrupt_notice();
-    ClusterAdmin(config).repeat_on_leader(
-        [&](const AdminClient& client) { client.add_member(member); },
-        [&](const LogicStatus& leader) {
-          return std::ranges::count(leader.members, member) > 0 && leader.consensus.is_membership_settled;
-        },
-        get_timeout(timeout),
-        fmt::format("node {} has not caught up, and may remain a learner; check that it runs at {}", member.id,
-                    member.address));
-    fmt::print("node {} is a {}\n", member.id, member.is_voter ? "voter" : "learner");
-  });
+  set_config_callback(
+      *add, [id = add->add_option("id", "The node's id")->required()->transform(make_decimal_transform()),
+             timeout = add_timeout_option(*add, 60)](const ClusterConfig& config) {
+        const Member member = config.get_logic_node(id->as<NodeId>()).get_member();
+        install_interrupt_notice();
+        ClusterAdmin(config).repeat_on_leader(
+            [&](const AdminClient& client) { client.add_member(member); },
+            [&](const LogicStatus& leader) {
+              return std::ranges::count(leader.members, member) > 0 && leader.consensus.is_membership_settled;
+            },
+            get_timeout(timeout),
+            fmt::format("node {} has not caught up, and may remain a learner; check that it runs at {}", member.id,
+                        member.address));
+        fmt::print("node {} is a {}\n", member.id, member.is_voter ? "voter" : "learner");
+      });
 
   CLI::App* remove = group->add_subcommand("remove", "Remove a node, which may be down");
-  set_config_callback(*remove, [id = remove->add_option("id", "The node's id")->required(),
-                                timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
-    const auto node_id = id->as<NodeId>();
-    bool is_removed = false;
-    install_interrupt_notice();
-    ClusterAdmin(config).repeat_on_leader([&](const AdminClient& client) { client.remove_member(node_id); },
-                                          [&](const LogicStatus& leader) {
-                                            const bool is_member =
-                                                std::ranges::count(leader.members, node_id, &Member::id) > 0;
-                                            is_removed = is_removed || is_member;
-                                            return !is_member && leader.consensus.is_membership_settled;
-                                          },
-                                          get_timeout(timeout));
-    fmt::print("node {} {}\n", node_id, is_removed ? "is removed" : "was not a member, so nothing changed");
-  });
+  set_config_callback(
+      *remove, [id = remove->add_option("id", "The node's id")->required()->transform(make_decimal_transform()),
+                timeout = add_timeout_option(*remove, 10)](const ClusterConfig& config) {
+        const auto node_id = id->as<NodeId>();
+        bool is_removed = false;
+        install_interrupt_notice();
+        ClusterAdmin(config).repeat_on_leader([&](const AdminClient& client) { client.remove_member(node_id); },
+                                              [&](const LogicStatus& leader) {
+                                                const bool is_member =
+                                                    std::ranges::count(leader.members, node_id, &Member::id) > 0;
+                                                is_removed = is_removed || is_member;
+                                                return !is_member && leader.consensus.is_membership_settled;
+                                              },
+                                              get_timeout(timeout));
+        fmt::print("node {} {}\n", node_id, is_removed ? "is removed" : "was not a member, so nothing changed");
+      });
 }
 
 void add_site_command(CLI::App& app) {

@@ -169,12 +169,17 @@ bool is_cluster_healthy(const LogicReplies& logic_nodes, const EdgeReplies& edge
          (edges.empty() || std::ranges::any_of(edges, is_admitting));
 }
 
-/// Returns is_cluster_healthy().
-bool print_status(const ClusterConfig& config, bool is_json, bool is_by_site) {
+/// Returns is_cluster_healthy(). With a position, config has only the edges there.
+bool print_status(ClusterConfig config, std::optional<GeoPosition> position, bool is_json, bool is_by_site) {
   const ClusterAdmin admin(config);
   std::future<LogicReplies> pending = std::async(std::launch::async, [&] { return admin.query_logic_nodes(); });
-  const EdgeReplies edges = admin.query_edges();
-  const LogicReplies logic_nodes = pending.get();
+  EdgeReplies edges = admin.query_edges();
+  LogicReplies logic_nodes = pending.get();
+  const std::optional<LogicStatus> leader = find_leader(logic_nodes);
+  // The leader may itself be a node that the configuration lacks.
+  if (const std::optional<LogicStatus> source = leader ? leader : logic_nodes.front().status) {
+    add_unlisted_nodes(*source, config, logic_nodes, edges, position);
+  }
   const std::string outage = describe_outage(config, logic_nodes, edges);
   if (is_json) {
     fmt::print("{}\n", format_json({{"logic", convert_replies(config.logic_nodes, logic_nodes)},
@@ -183,7 +188,7 @@ bool print_status(const ClusterConfig& config, bool is_json, bool is_by_site) {
   } else {
     print_replies({"LOGIC", "STATE", "ROLE", "TERM", "TICK", "SESSIONS", "EDGES", "COMMIT P99"}, config.logic_nodes,
                   logic_nodes);
-    if (const std::optional<LogicStatus> leader = find_leader(logic_nodes)) {
+    if (leader) {
       fmt::print("rules_version={}\ncluster_id={}\n", leader->replica.rules_version,
                  format_cluster_id(leader->consensus.cluster_id));
     }
@@ -215,7 +220,8 @@ void add_status_command(CLI::App& app, CommandContext& context) {
       status->add_option("--site", "Query only the edges with this one's coordinates")->type_name("ID");
   set_config_callback(*status, [=, &context](const ClusterConfig& config) {
     const ClusterConfig selection = site->empty() ? config : config.select_site(site->as<std::string>());
-    context.exit_status = print_status(selection, is_json->as<bool>(), is_by_site->as<bool>()) ? 0 : 1;
+    const auto position = site->empty() ? std::nullopt : std::optional(selection.edges.front().settings.site.position);
+    context.exit_status = print_status(selection, position, is_json->as<bool>(), is_by_site->as<bool>()) ? 0 : 1;
   });
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "daemon/keys.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr std::size_t parallel_query_count_max = 128;
 constexpr Duration repeat_interval = 50ms;
+/// Outlasts an election, also one after the reconnections of a certificate renewal.
+constexpr Duration directory_timeout = 10s;
 
 template <typename Status>
 std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& query) {
@@ -101,6 +104,30 @@ std::string describe_outage(const ClusterConfig& config, const LogicReplies& log
       voter_count - silent_voter_ids.size(), voter_count, fmt::join(silent_voter_ids, ", "));
 }
 
+void add_unlisted_nodes(const LogicStatus& leader, ClusterConfig& config, LogicReplies& logic_replies,
+                        EdgeReplies& edge_replies, std::optional<GeoPosition> position) {
+  for (const Member& member : leader.members) {
+    if (std::ranges::count(config.logic_nodes, member.id, &LogicConfig::id) == 0) {
+      config.logic_nodes.push_back({{}, member.id, member.is_voter});
+      logic_replies.push_back(
+          {.error = fmt::format("node {} is a member, but has no [[logic]] table: add it, or run `member remove`",
+                                member.id)});
+    }
+  }
+  std::set<std::string> configured_ids;
+  for (const EdgeConfig& edge : config.edges) {
+    configured_ids.insert(edge.settings.site.id);
+  }
+  for (const SiteDescriptor& site : leader.sites) {
+    if (!configured_ids.contains(site.id) && (!position || site.position == *position)) {
+      config.edges.emplace_back().settings.site = site;
+      edge_replies.push_back(
+          {.error = fmt::format(
+               "{:?} is in the site directory, but has no [[edge]] table: add it, or run `site remove`", site.id)});
+    }
+  }
+}
+
 void check_replies(const EdgeReplies& replies) {
   std::string errors;
   std::size_t error_count = 0;
@@ -163,6 +190,24 @@ LogicReplies ClusterAdmin::query_logic_nodes(const Command& command) const {
     }
     return status;
   });
+}
+
+std::pair<LogicReplies, EdgeReplies> ClusterAdmin::query_unlisted_nodes(std::optional<GeoPosition> position) const {
+  std::pair<LogicReplies, EdgeReplies> replies;
+  try {
+    ClusterConfig config = config_;
+    add_unlisted_nodes(query_leader(directory_timeout), config, replies.first, replies.second, position);
+  } catch (const AdminError& error) {
+    replies.second.push_back(
+        {.error = fmt::format("edges that the configuration lacks are unknown, since {}", error.what())});
+  }
+  return replies;
+}
+
+EdgeReplies ClusterAdmin::query_all_edges(const Command& command) const {
+  EdgeReplies replies = query_edges(command);
+  std::ranges::copy(query_unlisted_nodes().second, std::back_inserter(replies));
+  return replies;
 }
 
 LogicStatus ClusterAdmin::query_leader(Duration timeout) const {

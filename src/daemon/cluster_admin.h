@@ -23,6 +23,10 @@ using EdgeReplies = std::vector<NodeReply<EdgeStatus>>;
 /// Returns the cause and the remedy if nodes answer and none has a leader or a feed, and otherwise an empty text.
 [[nodiscard]] std::string describe_outage(const ClusterConfig& config, const LogicReplies& logic_replies,
                                           const EdgeReplies& edge_replies);
+/// Appends each member and registered edge that config lacks to config, and an error for it to the replies. With a
+/// position, it skips the edges elsewhere.
+void add_unlisted_nodes(const LogicStatus& leader, ClusterConfig& config, LogicReplies& logic_replies,
+                        EdgeReplies& edge_replies, std::optional<GeoPosition> position = std::nullopt);
 /// Throws AdminError with the error of every edge that failed.
 void check_replies(const EdgeReplies& replies);
 
@@ -37,9 +41,15 @@ class ClusterAdmin {
 
   /// Runs command, if there is one, and returns the status afterwards. Throws AdminError.
   EdgeStatus query_edge(const EdgeConfig& edge, const Command& command = nullptr) const;
-  /// Both query their nodes in parallel.
+  /// Both query the configuration's nodes in parallel.
   [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const;
   [[nodiscard]] LogicReplies query_logic_nodes(const Command& command = nullptr) const;
+  /// Returns an error for each node that only the leader knows; see add_unlisted_nodes(). Without a leader, it returns
+  /// that error as an edge's.
+  [[nodiscard]] std::pair<LogicReplies, EdgeReplies> query_unlisted_nodes(
+      std::optional<GeoPosition> position = std::nullopt) const;
+  /// Returns query_edges() and then the edges of query_unlisted_nodes(). A statement about every edge needs it.
+  [[nodiscard]] EdgeReplies query_all_edges(const Command& command = nullptr) const;
 
   /// Throws AdminError if no reachable node leads within timeout.
   [[nodiscard]] LogicStatus query_leader(Duration timeout = {}) const;

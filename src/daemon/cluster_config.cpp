@@ -7,6 +7,7 @@
 #include "config/toml_reader.h"
 #include "daemon/host_requirements.h"
 #include "protocol/errors.h"
+#include "protocol/tick_clock.h"
 #include "runtime/address_text.h"
 #include "runtime/tls/connection.h"
 
@@ -14,6 +15,9 @@ namespace twinrender {
 namespace {
 
 constexpr std::int64_t integer_max = std::numeric_limits<std::int64_t>::max();
+/// Leaves 4.6 years until tick_max.
+constexpr std::int64_t first_tick_max = 60'000'000'000;
+static_assert(first_tick_max < tick_max);
 constexpr int default_admin_port_offset = 1000;
 constexpr std::size_t default_feed_node_count = 3;
 
@@ -33,7 +37,7 @@ class ConfigReader {
       reader.throw_error("cluster_name", fmt::format("cluster_name must have at most {} bytes", cluster_name_size_max));
     }
     assign_if_present(config_.is_emulation_enabled, reader.find_boolean("emulation"));
-    assign_if_present(config_.first_tick, reader.find_integer("first_tick", 1, integer_max));
+    assign_if_present(config_.first_tick, reader.find_integer("first_tick", 1, first_tick_max));
     reader.read_tables("logic", [&](TomlReader& table) { config_.logic_nodes.push_back(read_logic_node(table)); });
     if (std::ranges::none_of(config_.logic_nodes, &LogicConfig::is_voter)) {
       reader.throw_error("logic", "there must be at least one [[logic]] table with voter = true");

@@ -98,7 +98,7 @@ auto get_fields(const EdgeConfig& edge) {
 TEST_F(ClusterConfigTest, writing_preserves_every_value) {
   ClusterConfig config = load_with_suffix("");
   config.is_emulation_enabled = true;
-  config.first_tick = TickCount{1} << 40U;
+  config.first_tick = TickCount{1} << 35U;
   config.logic_nodes[1].is_voter = false;
   config.logic_nodes[1].snapshot_interval_entry_count = 7;
   const SiteDescriptor site{"\"quoted\"\n", {-37.812345678901, 1e-7}};
