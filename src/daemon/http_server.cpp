@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <httplib.h>
+#include <netinet/tcp.h>
 #include <openssl/crypto.h>
 #include <poll.h>
 
@@ -21,14 +22,21 @@ using httplib::Request;
 using httplib::Response;
 
 constexpr Duration socket_timeout = 2s;
+/// For a reply to a request with the secret. A tunnel with large buffers reads in bursts.
+constexpr Duration authorized_write_timeout = 30s;
+/// By default, a socket becomes writable only when a third of its buffer is free, which hides a slow reader's progress.
+constexpr int unsent_size_max = 256 * 1024;
 
 /// Gives the library the bytes that are already received, and then those of the socket.
 class RequestStream final : public httplib::Stream {
  public:
   RequestStream(int descriptor, std::string_view received) : descriptor_(descriptor), received_(received) {}
 
-  [[nodiscard]] bool is_readable() const override { return !received_.empty() || wait_for_event(POLLIN); }
-  [[nodiscard]] bool is_writable() const override { return wait_for_event(POLLOUT); }
+  void set_write_timeout(Duration timeout) { write_timeout_ = timeout; }
+  [[nodiscard]] bool is_readable() const override {
+    return !received_.empty() || wait_for_event(POLLIN, socket_timeout);
+  }
+  [[nodiscard]] bool is_writable() const override { return wait_for_event(POLLOUT, write_timeout_); }
   ssize_t read(char* data, std::size_t size) override {
     if (received_.empty()) {
       return is_readable() ? recv(descriptor_, data, size, MSG_DONTWAIT) : -1;
@@ -46,13 +54,14 @@ class RequestStream final : public httplib::Stream {
   [[nodiscard]] int socket() const override { return descriptor_; }
 
  private:
-  [[nodiscard]] bool wait_for_event(std::int16_t event) const {
+  [[nodiscard]] bool wait_for_event(std::int16_t event, Duration timeout) const {
     pollfd request{.fd = descriptor_, .events = event};
-    return TEMP_FAILURE_RETRY(poll(&request, 1, socket_timeout / 1ms)) == 1;
+    return TEMP_FAILURE_RETRY(poll(&request, 1, timeout / 1ms)) == 1;
   }
 
   int descriptor_;
   std::string_view received_;
+  Duration write_timeout_ = socket_timeout;
 };
 
 /// received starts with a whole header. Before it checks the secret, the library matches a Range field with a recursive
@@ -93,13 +102,15 @@ void handle_exception(const Request& /*request*/, Response& response, std::excep
   }
 }
 
-bool is_authorized(const HttpSettings& settings, const Request& request) {
-  if ((request.method == "GET" || request.method == "HEAD") && settings.public_paths.contains(request.path)) {
-    return true;
-  }
-  const std::string expected = "Bearer " + settings.secret;
+bool has_secret(const Request& request, const std::string& secret) {
+  const std::string expected = "Bearer " + secret;
   const std::string actual = request.get_header_value("Authorization");
   return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+}
+
+bool is_authorized(const HttpSettings& settings, const Request& request) {
+  return ((request.method == "GET" || request.method == "HEAD") && settings.public_paths.contains(request.path)) ||
+         has_secret(request, settings.secret);
 }
 
 }  // namespace
@@ -134,7 +145,8 @@ void add_post_route(httplib::Server& server, const std::string& path,
 class HttpServer::Implementation : private httplib::Server {
  public:
   Implementation(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
-      : header_reader_(socket_timeout, std::bind_front(&Implementation::queue_request, this)),
+      : secret_(settings.secret),
+        header_reader_(socket_timeout, std::bind_front(&Implementation::queue_request, this)),
         acceptor_(io_context_, settings.address_name, settings.bind_address,
                   std::bind_front(&HttpHeaderReader::read_header, &header_reader_)),
         request_threads_(settings.thread_count) {
@@ -168,14 +180,19 @@ class HttpServer::Implementation : private httplib::Server {
     asio::post(request_threads_, [this, socket = std::move(socket), received = std::move(received)]() mutable {
       std::error_code ignored;
       std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
+      setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_size_max, sizeof unsent_size_max);
       received = remove_range_fields(received);
       RequestStream stream(socket.native_handle(), received);
       bool is_closed = false;
-      process_request(stream, true, is_closed, normalize_request);
+      process_request(stream, true, is_closed, [&](Request& request) {
+        normalize_request(request);
+        stream.set_write_timeout(has_secret(request, secret_) ? authorized_write_timeout : socket_timeout);
+      });
       --request_count_;
     });
   }
 
+  std::string secret_;
   asio::io_context io_context_;
   HttpHeaderReader header_reader_;
   TcpAcceptor acceptor_;

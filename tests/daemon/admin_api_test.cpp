@@ -136,6 +136,21 @@ TEST_F(AdminApiTest, a_post_without_content_length_has_an_empty_body) {
   EXPECT_THAT(read_until_closed(socket), HasSubstr("not in this cluster"));
 }
 
+TEST_F(AdminApiTest, a_large_reply_reaches_a_slow_reader) {
+  constexpr std::size_t reply_size = 32U << 20U;
+  const HttpServer file_server({"address", resolve_address("127.0.0.1:0"), 1, "secret"}, [](httplib::Server& routes) {
+    routes.Get("/", [](const auto&, auto& response) { set_reply(response, 200, std::string(reply_size, 'x')); });
+  });
+  asio::ip::tcp::socket socket(io_context);
+  socket.connect({asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(file_server.get_port())});
+  asio::write(socket, asio::buffer(std::string_view("GET / HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n")));
+  std::size_t received_size = 0;
+  for (Bytes buffer(10'000); received_size < 400'000; std::this_thread::sleep_for(100ms)) {
+    received_size += asio::read(socket, asio::buffer(buffer));
+  }
+  EXPECT_GT(received_size + read_until_closed(socket).size(), reply_size);
+}
+
 TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {
   EXPECT_EQ(make_client("").get_metrics(), "metrics");
   EXPECT_TRUE(make_client("").is_ready());
