@@ -22,12 +22,12 @@ groups:
           description: "`twinrender status` shows its feed and its conditions."
 
       - alert: TwinrenderNoLeader
-        expr: max(twinrender_logic_leader) == 0
+        expr: absent(twinrender_logic_leader == 1)
         for: 1m
         labels:
           severity: critical
         annotations:
-          summary: "The logic tier has no leader, so every picture has stopped"
+          summary: "No logic node reports that it leads, and without a leader every picture stops"
           description: "Start a majority of the voters."
 
       - alert: TwinrenderRejoinGateBlocked
@@ -95,6 +95,19 @@ groups:
         annotations:
           summary: "{{ $value }} players have no picture, because their edges have no feed"
           description: "`twinrender status` shows the logic tier and each edge's feed lag."
+
+      - alert: TwinrenderSessionsUnserved
+        expr: >-
+          max(twinrender_logic_sessions and twinrender_logic_leader == 1)
+          - (sum(twinrender_edge_instances - twinrender_edge_reservations) or vector(0)) > 0
+          and max(twinrender_logic_sites and twinrender_logic_leader == 1)
+          > (count(twinrender_edge_instances) or vector(0))
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A registered edge does not answer, and up to {{ $value }} players have no picture"
+          description: "`twinrender status` names it. Start it, or add capacity nearby."
 
       - alert: TwinrenderRenderersFail
         expr: rate(twinrender_edge_renderer_failures_total[5m]) > 0

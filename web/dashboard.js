@@ -15,7 +15,7 @@ const siteStateColors = {
 };
 const causeColors = {
   network: "accent", edge_late: "failure", feed: "warning", reference_lost: "secondary", client_late: "muted",
-  edge_failed: "text",
+  edge_failed: "text", unknown: "muted",
 };
 const scoreLabels = {
   mean_luma_difference: ["Mean luma", "≤"],
@@ -67,13 +67,37 @@ function getLoad(site) {
   return site.load ?? 0;
 }
 
-function listSamples(durationS) {
-  return cluster.history.filter(({ unix_s: time }) => time > cluster.unix_s - durationS);
+function listSamples(durationS, endUnixS = cluster.unix_s) {
+  return cluster.history.filter(({ unix_s: time }) => time > endUnixS - durationS && time <= endUnixS);
 }
 
-// Returns what the players have seen in the last durationS.
-function summarizePlayers(durationS) {
-  const samples = listSamples(durationS);
+// A session without an edge counts as a player without a picture only while an edge is unreachable. At other times, it
+// may be that of a device that was switched off.
+function countPlayersWithoutPicture(sample) {
+  return sample.frozen_session_count + (sample.has_unreachable_edge ? sample.unserved_session_count : 0);
+}
+
+function isPictureLost(sample) {
+  return sample.is_outage || countPlayersWithoutPicture(sample) > 0;
+}
+
+function isComplete(sample) {
+  return sample.has_leader && !sample.has_unreachable_edge;
+}
+
+function describeMissingData() {
+  const sample = cluster.history.at(-1);
+  if (sample.is_outage || isComplete(sample)) {
+    return "";
+  }
+  return sample.has_leader
+    ? `Not every server answers, and ${formatNumber(sample.unserved_session_count)} open sessions are on none that ` +
+      "does. The figures omit their players."
+    : "No leader answers, so the number of players without a picture is unknown.";
+}
+
+// Returns what the players have seen during samples.
+function summarizePlayers(samples) {
   const sumValues = (getValue) => computeSum(samples.map(getValue));
   const sumCounts = (name) => {
     const sums = {};
@@ -88,25 +112,36 @@ function summarizePlayers(durationS) {
     missedShare: missed.total / Math.max(refreshCount, missed.total, 1), missedCauses: missed.text,
     handoverCount: sumValues((sample) => sample.handover_count),
     frozenHandoverCount: sumValues((sample) => sample.frozen_handover_count),
-    frozenSessionCountMax: findMaximum(samples.map((sample) => sample.frozen_session_count)),
+    frozenSessionCountMax: findMaximum(samples.map(countPlayersWithoutPicture)),
+    hasLostPicture: samples.some((sample) => isPictureLost(sample) || sample.has_restore),
     recoveries: sumCounts("recovery_counts"),
   };
 }
 
-// A tile shows the current figure, in the failure color while it is bad and in the warning color afterwards.
+// A tile shows the current figure, in the failure color while it is bad and in the warning color afterwards. The success
+// color needs data on every open session.
 function createPlayerTiles() {
-  const [current, recent] = [currentDurationS, historyDurationS].map(summarizePlayers);
-  const frozenSessionCount = cluster.history.at(-1).frozen_session_count;
-  const isFrozen = frozenSessionCount > 0 || Boolean(cluster.outage);
+  const samples = listSamples(historyDurationS);
+  const windows = samples.map((sample) => summarizePlayers(listSamples(currentDurationS, sample.unix_s)));
+  const [latest, current, recent] = [samples.at(-1), windows.at(-1), summarizePlayers(samples)];
+  const observedS = Math.min(computeSum(samples.map((sample) => sample.duration_s)), historyDurationS);
+  const period = observedS < 60 ? formatNumber(observedS, " s", 0) : formatNumber(observedS / 60, " min");
+  const isKnown = isComplete(latest) && latest.unserved_session_count === 0;
+  const baseColor = recent.hasLostPicture ? "warning" : isKnown ? "success" : "muted";
+  const hasReports = !cluster.outage && cluster.sites.some((site) => !site.error);
   const createTile = (label, formatValue, isBad, causes = "") => ({
-    label: `${label}, ${currentDurationS} s`, value: cluster.outage ? "–" : formatValue(current),
-    note: `${historyDurationS / 60} min: ${formatValue(recent)}${causes && ` (${causes})`}`,
-    color: cluster.outage || isBad(current) ? "failure" : isBad(recent) ? "warning" : isFrozen ? "muted" : "success",
+    label: `${label}, ${currentDurationS} s`, value: hasReports ? formatValue(current) : "–",
+    note: `${period}: ${formatValue(recent)}${causes && ` (${causes})`}` +
+      (baseColor === "success" ? "" : "; may be incomplete"),
+    color: cluster.outage || isBad(current) ? "failure" : windows.some(isBad) ? "warning" : baseColor,
   });
+  const missingCount = formatNumber(latest.frozen_session_count + latest.unserved_session_count);
   return [
-    { label: "Frozen without a feed, now", value: cluster.outage ? "all players" : formatNumber(frozenSessionCount),
-      note: `${historyDurationS / 60} min: up to ${formatNumber(recent.frozenSessionCountMax)} players`,
-      color: isFrozen ? "failure" : recent.frozenSessionCountMax > 0 ? "warning" : "success" },
+    { label: "Without a picture, now",
+      value: cluster.outage ? "all players" : latest.unserved_session_count > 0 ? `up to ${missingCount}`
+        : isComplete(latest) || isPictureLost(latest) ? missingCount : "unknown",
+      note: `${period}: up to ${formatNumber(recent.frozenSessionCountMax)} players in a failure`,
+      color: isPictureLost(latest) ? "failure" : baseColor },
     createTile("Missed refreshes", ({ missedShare }) => formatNumber(100 * missedShare, "%", 3),
       ({ missedShare }) => missedShare > missedShareMax, recent.missedCauses),
     createTile("Frozen handovers",
@@ -296,7 +331,9 @@ function drawPair(pair) {
   const scores = Object.entries(scoreLabels).map(([name, [label, relation]]) => {
     const { value, limit } = pair.scores[name];
     const hasPassed = relation === "≤" ? value <= limit : value >= limit;
-    return { label, cell: [createBadge(formatNumber(value, "", 3), hasPassed ? "success" : "failure"),
+    // The gate has further checks, and a lossy codec has other limits.
+    const color = pair.matched_frame_count > 0 ? "success" : hasPassed ? "muted" : "failure";
+    return { label, cell: [createBadge(formatNumber(value, "", 3), color),
       ` ${relation} ${formatNumber(limit, "", 3)}`] };
   });
   drawTable(getElement("scores"), scores.map(({ label }) => label), [scores.map(({ cell }) => cell)]);
@@ -332,7 +369,7 @@ async function pollPlayer() {
 async function pollCluster() {
   cluster = await sendRequest("api/cluster");
   getElement("content").classList.remove("stale");
-  showError(`${cluster.outage} ${cluster.error}`.trim());
+  showError(`${cluster.outage}${describeMissingData()} ${cluster.error}`.trim());
   drawCluster();
 }
 

@@ -51,6 +51,37 @@ bool is_majority_cluster(const LogicReplies& replies, ClusterId cluster_id) {
   return balance > 0;
 }
 
+/// Those of the most advanced replica. The configuration may be outdated, so it counts only without one.
+std::vector<NodeId> list_voter_ids(const ClusterConfig& config, const LogicReplies& replies) {
+  std::vector<Member> members;
+  std::ranges::transform(config.logic_nodes, std::back_inserter(members), &LogicConfig::get_member);
+  Tick newest_tick = 0;
+  for (const auto& [status, error] : replies) {
+    if (status && !status->members.empty() && status->statistics.applied_tick >= newest_tick) {
+      newest_tick = status->statistics.applied_tick;
+      members = status->members;
+    }
+  }
+  std::vector<NodeId> ids;
+  for (const Member& member : members) {
+    if (member.is_voter) {
+      ids.push_back(member.id);
+    }
+  }
+  return ids;
+}
+
+/// Whether a leader and all its members answer, and none feeds an edge.
+bool is_feed_unused(const LogicReplies& replies) {
+  const std::optional<LogicStatus> leader = find_leader(replies);
+  return leader && std::ranges::all_of(leader->members, [&](const Member& member) {
+           return std::ranges::any_of(replies, [&](const NodeReply<LogicStatus>& reply) {
+             return reply.status && reply.status->id == member.id &&
+                    reply.status->statistics.subscribed_edge_count == 0;
+           });
+         });
+}
+
 std::string describe_missing_leader(const LogicReplies& replies) {
   std::string text = "no reachable logic node is the leader";
   for (const auto& [status, error] : replies) {
@@ -83,18 +114,19 @@ std::string describe_outage(const ClusterConfig& config, const LogicReplies& log
     return reply.status && reply.status->consensus.leader_id != 0;
   };
   const auto has_answered = [](const auto& reply) { return reply.status.has_value(); };
+  if (!edge_replies.empty() && std::ranges::none_of(edge_replies, has_feed) && is_feed_unused(logic_replies)) {
+    return "Play has stopped: no edge is connected to the logic tier. Start the edges, or check their network.";
+  }
   // Without any answer, the admin secret or the addresses may be wrong while the city plays.
   if (std::ranges::any_of(logic_replies, knows_leader) || std::ranges::any_of(edge_replies, has_feed) ||
       (std::ranges::none_of(logic_replies, has_answered) && std::ranges::none_of(edge_replies, has_answered))) {
     return "";
   }
-  std::vector<NodeId> silent_voter_ids;
-  for (std::size_t index = 0; index < logic_replies.size(); ++index) {
-    if (const LogicConfig& node = config.logic_nodes[index]; node.is_voter && !logic_replies[index].status) {
-      silent_voter_ids.push_back(node.id);
-    }
+  std::vector<NodeId> silent_voter_ids = list_voter_ids(config, logic_replies);
+  const std::size_t voter_count = silent_voter_ids.size();
+  for (const auto& [status, error] : logic_replies) {
+    std::erase(silent_voter_ids, status ? status->id : 0);
   }
-  const std::size_t voter_count = std::ranges::count(config.logic_nodes, true, &LogicConfig::is_voter);
   if (2 * silent_voter_ids.size() < voter_count) {
     return "Play has stopped: no logic node leads. If this lasts, check their conditions and the network between them.";
   }

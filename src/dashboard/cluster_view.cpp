@@ -1,7 +1,6 @@
 #include "dashboard/cluster_view.h"
 
 #include <ranges>
-#include <set>
 
 #include "daemon/status_json.h"
 #include "protocol/time.h"
@@ -16,6 +15,8 @@ constexpr std::size_t stored_attempt_count_max = 10'000;
 constexpr std::size_t shown_attempt_count_max = 12;
 constexpr std::size_t incident_count_max = 50;
 constexpr double flow_window_s = 5;
+/// Covers the time from a session's recovery until its freeze appears in a reply.
+constexpr double freeze_report_delay_s = 10;
 
 json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& reply) {
   json result{{"id", site.id}, {"latitude", site.position.latitude}, {"longitude", site.position.longitude}};
@@ -37,17 +38,10 @@ json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& repl
   return result;
 }
 
-json describe_sites(const ClusterConfig& config, const EdgeReplies& replies, const SiteList& directory) {
+json describe_sites(const ClusterConfig& config, const EdgeReplies& replies) {
   json sites = json::array();
-  std::set<std::string_view> configured_ids;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     sites.push_back(describe_site(config.edges[index].settings.site, replies[index]));
-    configured_ids.insert(config.edges[index].settings.site.id);
-  }
-  for (const SiteDescriptor& site : directory) {
-    if (!configured_ids.contains(site.id)) {
-      sites.push_back(describe_site(site, {.error = "it is in the site directory, but has no [[edge]] table"}));
-    }
   }
   return sites;
 }
@@ -76,15 +70,26 @@ auto get_attempt_key(const ReportedAttempt& attempt) {
 
 }  // namespace
 
-json ClusterView::update_view(double unix_s, const ClusterConfig& config, const LogicReplies& logic_replies,
-                              const EdgeReplies& edge_replies) {
-  record_replies(unix_s, edge_replies);
-  const LogicStatus leader = find_leader(logic_replies).value_or(LogicStatus{});
+json ClusterView::update_view(double unix_s, ClusterConfig config, LogicReplies logic_replies,
+                              EdgeReplies edge_replies) {
+  const std::optional<LogicStatus> leader = find_leader(logic_replies);
+  if (leader) {
+    add_unlisted_nodes(*leader, config, logic_replies, edge_replies);
+  }
+  const std::string outage = describe_outage(config, logic_replies, edge_replies);
+  HistorySample sample = count_sessions(leader, edge_replies);
+  sample.unix_s = unix_s;
+  sample.is_outage = !outage.empty();
+  if (leader) {
+    const Tick restore_tick = leader->replica.last_restore_tick;
+    sample.has_restore = std::exchange(last_restore_tick_, restore_tick).value_or(restore_tick) != restore_tick;
+  }
+  record_replies(std::move(sample), edge_replies);
   return {{"unix_s", unix_s},
-          {"leader_id", leader.id},
-          {"outage", describe_outage(config, logic_replies, edge_replies)},
+          {"leader_id", leader ? leader->id : 0},
+          {"outage", outage},
           {"logic_nodes", describe_logic_nodes(config, logic_replies)},
-          {"sites", describe_sites(config, edge_replies, leader.sites)},
+          {"sites", describe_sites(config, edge_replies)},
           {"freeze_buckets", describe_freeze_buckets()},
           {"attempts", describe_attempts(attempts_, shown_attempt_count_max)},
           {"incidents", describe_attempts(incidents_, incident_count_max)},
@@ -92,8 +97,31 @@ json ClusterView::update_view(double unix_s, const ClusterConfig& config, const 
           {"history", describe_history()}};
 }
 
-void ClusterView::record_replies(double unix_s, const EdgeReplies& replies) {
-  HistorySample sample{unix_s};
+ClusterView::HistorySample ClusterView::count_sessions(const std::optional<LogicStatus>& leader,
+                                                       const EdgeReplies& replies) {
+  HistorySample sample{.has_leader = leader.has_value()};
+  std::uint64_t served_count = 0;
+  for (const auto& [status, error] : replies) {
+    if (status) {
+      served_count += status->count_sessions() - status->count_frozen_sessions();
+      sample.frozen_session_count += status->count_frozen_sessions();
+    } else {
+      sample.has_unreachable_edge = true;
+    }
+  }
+  if (leader) {
+    const std::uint64_t missing_count =
+        std::max<std::uint64_t>(leader->statistics.session_count, served_count) - served_count;
+    // An edge without a feed does not learn that its players have recovered elsewhere.
+    sample.frozen_session_count = std::min(sample.frozen_session_count, missing_count);
+    sample.unserved_session_count = missing_count - sample.frozen_session_count;
+  }
+  sample.session_count = served_count + sample.frozen_session_count;
+  return sample;
+}
+
+void ClusterView::record_replies(HistorySample sample, const EdgeReplies& replies) {
+  const double unix_s = sample.unix_s;
   for (const auto& [status, error] : replies) {
     if (status) {
       const auto [entry, is_first_reply] = last_statuses_.try_emplace(status->site.id);
@@ -101,9 +129,15 @@ void ClusterView::record_replies(double unix_s, const EdgeReplies& replies) {
       add_counts(*status, previous, sample);
       add_attempts(unix_s, *status, previous);
       entry->second = *status;
-      sample.session_count += status->count_sessions();
-      sample.frozen_session_count += status->count_frozen_sessions();
     }
+  }
+  if (sample.has_unreachable_edge && sample.unserved_session_count > 0) {
+    edge_loss_unix_s_ = unix_s;
+  }
+  // A client that no edge answers cannot tell their failure from its network's.
+  if (NamedCounts& counts = sample.missed_refresh_counts;
+      edge_loss_unix_s_ > unix_s - freeze_report_delay_s && counts.contains("network")) {
+    counts["unknown"] += counts.extract("network").mapped();
   }
   if (!history_.empty()) {
     sample.duration_s = unix_s - history_.back().unix_s;
@@ -168,6 +202,11 @@ json ClusterView::describe_history() const {
                        {"duration_s", sample.duration_s},
                        {"session_count", sample.session_count},
                        {"frozen_session_count", sample.frozen_session_count},
+                       {"unserved_session_count", sample.unserved_session_count},
+                       {"has_unreachable_edge", sample.has_unreachable_edge},
+                       {"has_leader", sample.has_leader},
+                       {"is_outage", sample.is_outage},
+                       {"has_restore", sample.has_restore},
                        {"handovers_per_s",
                         sample.duration_s > 0 ? static_cast<double>(sample.handover_count) / sample.duration_s : 0},
                        {"handover_count", sample.handover_count},

@@ -12,8 +12,8 @@ namespace twinrender {
 class ClusterView {
  public:
   /// The replies are in the order of config, and unix_s increases from call to call.
-  [[nodiscard]] nlohmann::json update_view(double unix_s, const ClusterConfig& config,
-                                           const LogicReplies& logic_replies, const EdgeReplies& edge_replies);
+  [[nodiscard]] nlohmann::json update_view(double unix_s, ClusterConfig config, LogicReplies logic_replies,
+                                           EdgeReplies edge_replies);
 
  private:
   struct TimedAttempt {
@@ -24,6 +24,13 @@ class ClusterView {
     double unix_s = 0;
     std::uint64_t session_count = 0;
     std::uint64_t frozen_session_count = 0;
+    /// Open sessions that no reachable edge has. Their players may have no picture, or may have vanished.
+    std::uint64_t unserved_session_count = 0;
+    bool has_unreachable_edge = false;
+    bool has_leader = false;
+    bool is_outage = false;
+    /// The clients that a restore ends report no freeze.
+    bool has_restore = false;
     // These count since the previous sample.
     double duration_s = 0;
     std::uint64_t handover_count = 0;
@@ -32,7 +39,9 @@ class ClusterView {
     NamedCounts recovery_counts;
   };
 
-  void record_replies(double unix_s, const EdgeReplies& replies);
+  [[nodiscard]] static HistorySample count_sessions(const std::optional<LogicStatus>& leader,
+                                                    const EdgeReplies& replies);
+  void record_replies(HistorySample sample, const EdgeReplies& replies);
   /// Adds the increases since previous, which is null for a site's first reply.
   void add_counts(const EdgeStatus& status, const EdgeStatus* previous, HistorySample& sample);
   void add_attempts(double unix_s, const EdgeStatus& status, const EdgeStatus* previous);
@@ -50,6 +59,9 @@ class ClusterView {
   /// The recoveries and the handovers with a freeze, which ordinary handovers would displace within seconds.
   std::deque<TimedAttempt> incidents_;
   std::deque<HistorySample> history_;
+  std::optional<Tick> last_restore_tick_;
+  /// When sessions were last without an edge while one was unreachable.
+  std::optional<double> edge_loss_unix_s_;
 };
 
 }  // namespace twinrender

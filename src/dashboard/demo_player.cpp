@@ -89,6 +89,9 @@ json DemoPlayer::watch_state(Tick known_pair_tick) {
 
 void DemoPlayer::queue_tap(double x) {
   const std::scoped_lock lock(mutex_);
+  if (state_.displayed.empty()) {
+    throw InputError("the demo player has no session");
+  }
   if (queued_taps_.size() == queued_tap_count_max) {
     throw InputError(fmt::format("{} taps already wait for the demo player", queued_tap_count_max));
   }
@@ -111,6 +114,7 @@ void DemoPlayer::run_sessions(const std::stop_token& stop) {
     }
     lock.lock();
     state_ = {.error = error_text};
+    queued_taps_.clear();
     watch_condition_.wait_for(lock, stop, retry_delay, [] { return false; });
   }
 }

@@ -92,6 +92,35 @@ TEST_F(ClusterViewTest, ordinary_handovers_do_not_displace_a_recovery) {
   EXPECT_EQ(incidents[0]["kind"], "recovery");
 }
 
+TEST(ClusterView, sessions_and_voters_follow_the_log) {
+  const ClusterConfig config{.logic_nodes = {{{}, 1}}, .edges = std::vector<EdgeConfig>(2)};
+  LogicStatus leader{.id = 1, .members = {{1, "", true}, {2, "", true}}};
+  leader.consensus.is_ready_leader = true;
+  leader.statistics.session_count = 40;
+  const auto make_reply = [](const char* id, Duration feed_lag, std::uint32_t count, std::uint64_t missed_count = 0) {
+    EdgeStatus status;
+    status.site.id = id;
+    status.statistics.feed_lag = feed_lag;
+    status.statistics.instance_count = count;
+    status.missed_refresh_counts["network"] = missed_count;
+    return NodeReply<EdgeStatus>{status};
+  };
+  ClusterView view;
+  const auto add_sample = [&](double unix_s, const EdgeReplies& replies) {
+    return json(view.update_view(unix_s, config, {{leader}}, replies)["history"].back());
+  };
+  json sample = add_sample(1, {make_reply("a", 1ms, 30), make_reply("b", 9s, 25)});
+  EXPECT_EQ(sample["session_count"], 40);
+  EXPECT_EQ(sample["frozen_session_count"], 10);
+  EXPECT_EQ(add_sample(2, {make_reply("a", 1ms, 30), {}})["unserved_session_count"], 10);
+  leader.replica.last_restore_tick = 5;
+  sample = add_sample(3, {make_reply("a", 1ms, 30, 7), make_reply("b", 1ms, 10)});
+  EXPECT_EQ(sample["missed_refresh_counts"], (json{{"unknown", 7}}));
+  EXPECT_EQ(sample["has_restore"], true);
+  leader.consensus.is_ready_leader = false;
+  EXPECT_NE(describe_outage(config, {{leader}}, {}).find("only 1 of 2 voters"), std::string::npos);
+}
+
 TEST(ClusterView, the_first_view_shows_the_latest_attempts_of_all_sites) {
   ClusterConfig config;
   EdgeReplies replies;

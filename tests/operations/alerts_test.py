@@ -59,6 +59,8 @@ class AlertsTest(ProcessFixture):
         self.expect_alerts({})
         self.kill_processes("a")
         self.expect_alerts({"NodeDown": ["a"]})
+        self.kill_processes(1, "b")
+        self.expect_alerts({"NodeDown": [1, "a", "b"], "NoLeader": [""]})
 
     def test_a_blocked_rejoin_gate_raises_alerts(self) -> None:
         self.site_ids = []
@@ -82,7 +84,8 @@ class AlertsTest(ProcessFixture):
         self.wait_for_service(players)
         self.kill_processes(players, "a", "b")
         self.wait_until_ready(1, 2)
-        self.expect_alerts({"ReplicaDiverged": [3], "NodeNotReady": [3], "NodeDown": ["a", "b"]})
+        self.expect_alerts({"ReplicaDiverged": [3], "NodeNotReady": [3], "NodeDown": ["a", "b"],
+                            "SessionsUnserved": [""]})
 
     def test_an_expiring_certificate_raises_an_alert(self) -> None:
         self.start_cluster([1])

@@ -27,7 +27,8 @@ class IncidentPagesTest(PageFixture):
         remedy = "only 1 of 3 voters answer. Start logic node 2, 3"
         self.wait_for_text("#error", remedy)
         self.assertIn(remedy, self.run_command("status", expected_statuses=(1,)))
-        self.wait_for_text(".tile.failure", "all players5 min: up to 2 players")
+        wait_until(lambda: re.search(r"all players[\d.]+ (s|min): up to 2 players",
+                                     "".join(self.get_texts(".tile.failure"))))
         self.assertEqual(len(self.get_texts(".site.failure")), 2)
 
         self.start_nodes()
@@ -79,6 +80,24 @@ class IncidentPagesTest(PageFixture):
 
 
 class FailingEdgePagesTest(PageFixture, ProcessFixture):
+    def test_dashboard_is_not_green_for_players_without_an_edge(self) -> None:
+        self.start_cluster([1])
+        self.run_command("drain", "b")
+        self.open_page(self.start_dashboard()[1])
+        self.wait_for_service(self.start_players())
+        self.wait_for_players("a")
+        self.kill_processes("a")
+        self.wait_for_text(".tile.failure strong", "up to 2")
+        self.wait_for_text("#error", "2 open sessions")
+        self.assertEqual(self.get_texts(".tile.success:nth-child(-n+4)"), [])
+        self.kill_processes("b")
+        self.wait_for_text("#error", "no edge is connected")
+        self.assertIn("no edge is connected", self.run_command("status", expected_statuses=(1,)))
+        self.kill_processes(1)
+        self.wait_for_text(".tile strong", "unknown")
+        self.assertEqual(self.get_texts(".tile.success"), [])
+        self.assertNotEqual(self.evaluate_on_element(".series.text", "getComputedStyle(element).stroke"), "none")
+
     def test_dashboard_shows_recoveries_and_a_slow_server(self) -> None:
         self.start_cluster([1])
         self.open_page(self.start_dashboard()[1])
