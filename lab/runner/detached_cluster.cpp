@@ -27,6 +27,21 @@ std::vector<NodeCommand> list_node_commands(const ClusterConfig& config) {
   return commands;
 }
 
+std::vector<std::string> list_answering_nodes(const ClusterConfig& config) {
+  std::vector<std::string> names;
+  const auto add_names = [&](const auto& nodes, const auto& replies) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      if (replies[index].status) {
+        names.push_back(get_node_command(nodes[index]).name);
+      }
+    }
+  };
+  const ClusterAdmin admin(config);
+  add_names(config.logic_nodes, admin.query_logic_nodes());
+  add_names(config.edges, admin.query_edges());
+  return names;
+}
+
 struct Readiness {
   bool has_leader = false;
   std::vector<std::string> unready_names;
@@ -88,6 +103,12 @@ std::vector<std::string> DetachedCluster::start_nodes(const ClusterConfig& confi
   }
   fs::create_directories(get_lock_path("").parent_path());
   fs::create_directories(get_log_path("").parent_path());
+  for (const std::string& name : list_answering_nodes(config)) {
+    if (!find_lock_holder(get_lock_path(name))) {
+      throw std::runtime_error(fmt::format("a process that was not started from {} answers at the admin_address of {}",
+                                           directory_.string(), name));
+    }
+  }
   std::vector<std::string> started_names;
   for (const NodeCommand& command : list_node_commands(config)) {
     if (!find_lock_holder(get_lock_path(command.name))) {

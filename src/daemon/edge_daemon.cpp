@@ -202,6 +202,9 @@ class EdgeDaemon {
                       .foreign_feed_nodes = feed_network_.list_foreign_nodes(),
                       .token_key_ids = get_token_key_ids(),
                       .last_expiring_tokens = node_.get_last_expiring_tokens()};
+    std::erase_if(status.last_expiring_tokens, [this](const SessionToken& token) {
+      return token.expiry_unix_s <= get_unix_time<std::chrono::seconds>() && !node_.has_instance_of_key(token.key_id);
+    });
     status.conditions = list_conditions(status);
     return status;
   }

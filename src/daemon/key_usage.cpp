@@ -21,6 +21,9 @@ std::vector<std::string> list_key_uses(std::uint32_t key_id, std::int64_t issuin
       if (token.key_id == key_id && token.expiry_unix_s > now_unix_s) {
         uses.push_back(fmt::format("site {} authenticated session {}, whose token expires in {} s", status->site.id,
                                    token.session_id, token.expiry_unix_s - now_unix_s));
+      } else if (token.key_id == key_id && status->statistics.instance_count > 0) {
+        uses.push_back(
+            fmt::format("site {} has streams of this key, which would end; `drain` moves them", status->site.id));
       }
     }
   }

@@ -4,8 +4,8 @@
 
 namespace twinrender {
 
-/// Returns one line for each reason why a token of key_id may be unexpired: the key issued tokens less than
-/// token_lifetime_s ago, an edge has authenticated such a token, or an edge did not reply.
+/// Returns one line for each reason why key_id may be in use: the key issued tokens less than
+/// token_lifetime_s ago, an edge has authenticated an unexpired token or has a stream of it, or an edge did not reply.
 /// issuing_end_unix_s is the result of load_issuing_end_unix_s().
 [[nodiscard]] std::vector<std::string> list_key_uses(std::uint32_t key_id, std::int64_t issuing_end_unix_s,
                                                      int token_lifetime_s, const EdgeReplies& replies,

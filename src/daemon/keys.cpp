@@ -143,11 +143,23 @@ void generate_keys(const fs::path& keys_directory) {
       throw InputError(fmt::format("{} exists already, and keys are never overwritten", path.string()));
     }
   }
-  fs::create_directories(keys_directory);
+  const bool is_new_directory = fs::create_directories(keys_directory);
+  std::vector<fs::path> created_paths;
+  absl::Cleanup remove_created_files = [&] {
+    for (const fs::path& path : created_paths) {
+      unlink(path.c_str());
+    }
+    if (is_new_directory) {
+      rmdir(keys_directory.c_str());
+    }
+  };
   for (const auto& [path, contents] : files) {
-    create_file(path).write_contents(contents);
+    const Descriptor file = create_file(path);
+    created_paths.push_back(path);
+    file.write_contents(contents);
   }
   Descriptor(keys_directory, O_RDONLY).sync_to_disk();
+  std::move(remove_created_files).Cancel();
 }
 
 void renew_certificate_files(const fs::path& keys_directory, const fs::path& authority_key_path,

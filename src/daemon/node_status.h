@@ -72,7 +72,8 @@ struct EdgeStatus {
   /// The cluster of each feed node that has another one.
   std::map<NodeId, ClusterId> foreign_feed_nodes;
   std::vector<std::uint32_t> token_key_ids;
-  /// For each token key, the token that expires last of those that clients have presented.
+  /// For each token key, the token that expires last of those that clients have presented. An expired one remains
+  /// only while a stream uses its key.
   std::vector<SessionToken> last_expiring_tokens;
   /// Oldest first.
   std::vector<ReportedAttempt> recent_attempts;

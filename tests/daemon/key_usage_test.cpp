@@ -31,5 +31,13 @@ TEST(KeyUsage, includes_an_edge_that_does_not_reply) {
               ElementsAre(HasSubstr("south: timeout")));
 }
 
+TEST(KeyUsageOfStreams, an_expired_token_counts_while_its_key_has_a_stream) {
+  EdgeStatus status;
+  status.statistics.instance_count = 1;
+  status.last_expiring_tokens = {{7, 1, 50}};
+  EXPECT_EQ(list_key_uses(7, 0, 0, {{status}}, 100).size(), 1);
+  EXPECT_TRUE(list_key_uses(8, 0, 0, {{status}}, 100).empty());
+}
+
 }  // namespace
 }  // namespace twinrender
