@@ -57,11 +57,14 @@ class World {
   /// Has no effect on an avatar, which lasts as long as its session.
   virtual void remove_entity(EntityId id) = 0;
   /// Replaces the entity's timer. GameLogic::handle_timer runs once, in the first later log entry at or after tick.
+  /// A restore that makes the tick jump postpones the timers of the world that it replaces by that jump.
   virtual void set_timer(EntityId id, api::Tick tick) = 0;
 };
 
-/// The game rules. Every logic node runs them, so they are deterministic, keep no state outside World and do not
-/// throw. Payloads come from players and may be malformed.
+/// The game rules. Every logic node runs them, so they are deterministic and keep no state outside World. Payloads
+/// come from players and may be malformed. If a call throws, its changes are undone: the input is acknowledged without
+/// an effect, the timer is dropped, the session closes, or the join or restore is refused. Only migrate_state() must
+/// not throw when its rules activate, since every node then exits until it gets a corrected build.
 class GameLogic {
  public:
   virtual ~GameLogic() = default;

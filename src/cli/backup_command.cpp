@@ -31,6 +31,25 @@ void check_writable_directory(const fs::path& directory) {
   }
 }
 
+/// Throws if path exists. A file system may lack both RENAME_NOREPLACE and hard links.
+void rename_without_replacing(const fs::path& temporary_path, const fs::path& path) {
+  if (renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0 &&
+      link(temporary_path.c_str(), path.c_str()) != 0) {
+    std::ignore = Descriptor(path, O_WRONLY | O_CREAT | O_EXCL, 0600);
+    fs::rename(temporary_path, path);
+  }
+}
+
+/// The name with tick alone may exist: from an interrupted command, or from a restore into another new cluster.
+fs::path choose_replaced_path(const fs::path& backup_path, Tick tick) {
+  const std::string stem = fmt::format("{}.replaced-{}", backup_path.string(), tick);
+  fs::path path = stem;
+  for (int number = 1; fs::exists(fs::symlink_status(path)); ++number) {
+    path = number == 1 ? stem + ".copy" : fmt::format("{}.copy{}", stem, number);
+  }
+  return path;
+}
+
 /// The file appears only when it is complete and durable, and only its owner can read it.
 void write_backup_file(const fs::path& path, ByteView contents, bool should_replace) {
   const fs::path temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), SystemRandom().draw<std::uint32_t>());
@@ -40,7 +59,7 @@ void write_backup_file(const fs::path& path, ByteView contents, bool should_repl
   if (should_replace) {
     fs::rename(temporary_path, path);
   } else {
-    fs::create_hard_link(temporary_path, path);  // Fails if path has appeared meanwhile.
+    rename_without_replacing(temporary_path, path);
   }
   Descriptor(fs::absolute(path).parent_path(), O_RDONLY).sync_to_disk();
 }
@@ -48,9 +67,6 @@ void write_backup_file(const fs::path& path, ByteView contents, bool should_repl
 /// Returns the tick of the backup that the leader serves at endpoint, which must be expected_tick if that is present.
 Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path& path, bool should_replace,
                  Duration timeout, std::optional<Tick> expected_tick = std::nullopt) {
-  if (!should_replace) {
-    check_new_file(path);
-  }
   Bytes file;
   admin.repeat_on_leader([&](const AdminClient& client) { file = client.fetch_backup(endpoint); },
                          [&](const LogicStatus&) { return !file.empty(); }, timeout, "no backup has completed");
@@ -117,20 +133,14 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
       mismatch && !allows_other_cluster) {
     throw InputError(fmt::format("{}: {}", path.string(), *mismatch));
   }
-  const auto get_default_path = [&](Tick tick) { return fs::path(fmt::format("{}.replaced-{}", path.string(), tick)); };
   check_new_file(save_path);
   check_writable_directory(fs::absolute(save_path.empty() ? path : save_path).parent_path());
   if (const Tick earlier_tick = leader.replica.replaced_world_tick; earlier_tick != 0) {
-    fs::path earlier_path = get_default_path(earlier_tick);
-    // The earlier command may have been interrupted between its save and its release.
-    while (fs::exists(earlier_path)) {
-      earlier_path += ".copy";
-    }
-    save_replaced_world(admin, earlier_path, false, timeout, earlier_tick);
+    save_replaced_world(admin, choose_replaced_path(path, earlier_tick), false, timeout, earlier_tick);
   }
   const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout);
   try {
-    save_replaced_world(admin, save_path.empty() ? get_default_path(tick) : save_path, false, timeout, tick);
+    save_replaced_world(admin, save_path.empty() ? choose_replaced_path(path, tick) : save_path, false, timeout, tick);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}\nThe backup is restored at tick {}. The cluster retains a replaced world "
@@ -152,6 +162,9 @@ void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
            backup->add_flag("--replaced")->description("Save the world that an interrupted restore has replaced"),
        timeout = add_timeout_option(*backup, 60)](const ClusterConfig& config) {
         const ClusterAdmin admin(config);
+        if (!force->as<bool>()) {
+          check_new_file(path->as<std::string>());
+        }
         if (replaced->as<bool>()) {
           save_replaced_world(admin, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
         } else {

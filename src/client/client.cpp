@@ -4,6 +4,7 @@
 #include "client/outage_reporter.h"
 #include "client/presentation/presenter.h"
 #include "client/requests/frame_requester.h"
+#include "client/session/history_filter.h"
 #include "protocol/prefetch.h"
 
 namespace twinrender {
@@ -37,10 +38,18 @@ class Client::Implementation {
   }
 
   bool handle_handshake_reply(TimePoint now, ByteView datagram) {
-    const std::optional<OpenedReply> opened = open_handshake_reply(context, datagram);
+    std::optional<OpenedReply> opened = open_handshake_reply(context, datagram);
     if (!opened) {
       return false;
     }
+    if (const Stream* source = attempts.get_source()) {
+      history_filter.record_state_tick(source->get_status().state_tick);
+    }
+    history_filter.filter_reply(now, context.timeline.get_clock_epoch(), opened->reply);
+    if (history_filter.is_history_replaced()) {
+      return attempts.try_expire(now, AttemptReason::session_rolled_back);
+    }
+    context.session.record_history(opened->reply.status.history_id, opened->reply.status.state_tick);
     // An admission needs its first update at once.
     deadline = now;
     outages.record_reply(now, *opened);
@@ -71,6 +80,7 @@ class Client::Implementation {
   TimePoint deadline;
   std::uint64_t rejected_datagram_count = 0;
   std::array<std::optional<RoutingId>, 4> recent_routing_ids;  ///< Of the latest streams.
+  HistoryFilter history_filter;
   AttemptStateMachine attempts{context};
   Presenter presenter{context, attempts};
   OutageReporter outages{context};

@@ -141,8 +141,10 @@ TWINRENDER_DEFINE_JSON(ConsensusStatus, term, leader_id, is_ready_leader, is_cau
 TWINRENDER_DEFINE_JSON(ConsensusDiagnostics, awaited_voter_ids, damaged_files, is_disk_blocked)
 TWINRENDER_DEFINE_JSON(Checkpoint, tick, state_hash)
 TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash)
+TWINRENDER_DEFINE_JSON(RuleFailures, count, last_tick, last_description)
 TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, rules_awaited_member_ids, verified_checkpoint,
-                       halt, is_disputed, restore_count, last_restore_id, last_restore_tick, replaced_world_tick)
+                       halt, is_disputed, restore_count, last_restore_id, last_restore_tick, replaced_world_tick,
+                       lag_tick_count, rule_failures)
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)

@@ -47,8 +47,12 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   for (const Command& command : exchange_.commands.take_all()) {
     feed_.submit_command(command);
   }
+  for (const RenewCommand& renewal : handshake_server_.take_renewals()) {
+    feed_.submit_command(renewal);
+  }
   const bool has_new_state = apply_feed_output(now, feed_.take_output());
   if (has_new_state) {
+    handshake_server_.set_history_id(view_.versions.back()->get_history_id());
     table_.handle_new_state(now, view_);
   }
   const bool is_maintenance_due = now - maintenance_time_ >= maintenance_interval;
@@ -77,15 +81,26 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
     view_.is_site_owner = !registrar_.is_displaced();
   }
   const bool have_stalls_changed = output.stall_digest && stalls_.handle_digest(now, *output.stall_digest);
-  sites_ = output.sites ? output.sites : sites_;
+  pending_sites_ = output.sites ? output.sites : pending_sites_;
+  const bool have_sites_changed = (output.sites || output.site_lease) && try_accept_pending_sites();
   const bool is_state_corrected = output.corrected_tick > corrected_tick_;
   corrected_tick_ = std::max(corrected_tick_, output.corrected_tick);
-  if (sites_ && (output.sites || have_stalls_changed || is_state_corrected)) {
+  if (sites_ && (have_sites_changed || have_stalls_changed || is_state_corrected)) {
     view_.stalls = stalls_.get_stalls();
     view_.site_update = std::make_shared<EncodedSiteUpdate>(
         encode_site_update(settings_.site.position, *sites_, view_.stalls, stalls_.get_hotspots(), corrected_tick_));
   }
   return !output.versions.empty();
+}
+
+bool EdgeNode::try_accept_pending_sites() {
+  const bool is_unlisted =
+      registrar_.is_displaced() || registrar_.get_registration().ownership == SiteOwnership::removed;
+  if (!pending_sites_ || (!is_unlisted && std::ranges::count(*pending_sites_, settings_.site) == 0)) {
+    return false;
+  }
+  sites_ = std::exchange(pending_sites_, nullptr);
+  return true;
 }
 
 void EdgeNode::run_maintenance(TimePoint now) {

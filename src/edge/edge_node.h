@@ -70,6 +70,9 @@ class EdgeNode {
  private:
   /// Returns true if output has a new version of the world.
   bool apply_feed_output(TimePoint now, FeedOutput output);
+  /// A directory that lacks this edge, although it should be listed, is that of a restored log. Clients that took it
+  /// could forget every running edge, so it waits for this edge's registration.
+  bool try_accept_pending_sites();
   void run_maintenance(TimePoint now);
 
   EdgeSettings settings_;
@@ -78,6 +81,7 @@ class EdgeNode {
   SiteRegistrar registrar_;
   StallAggregator stalls_;
   std::shared_ptr<const SiteList> sites_;
+  std::shared_ptr<const SiteList> pending_sites_;
   Tick corrected_tick_ = 0;
   EdgeView view_;
   FeedLagMonitor lag_monitor_;

@@ -31,6 +31,16 @@ void HandshakeServer::record_token(const SessionToken& token) {
   }
 }
 
+void HandshakeServer::add_renewal(TimePoint now, SessionId session_id) {
+  if (now - renewal_interval_start_time_ >= session_renewal_interval) {
+    renewal_interval_start_time_ = now;
+    renewed_session_ids_.clear();
+  }
+  if (renewed_session_ids_.insert(session_id).second) {
+    renewals_.push_back({session_id});
+  }
+}
+
 bool HandshakeServer::is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
                                       const AddressCookie& cookie) const {
   return cookie.issue_time >= now.time_since_epoch() - cookie_lifetime &&
@@ -63,11 +73,15 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (request->overflow && is_cookie_valid(now, source, token.session_id, request->overflow->cookie)) {
       handler_.handle_overflow(now, request->overflow->kind);
     }
+    if (request->renewal_cookie && is_cookie_valid(now, source, token.session_id, *request->renewal_cookie)) {
+      add_renewal(now, token.session_id);
+    }
     if (request->attach && is_cookie_valid(now, source, token.session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
       reply.attach = {epoch, handler_.decide_attach(now, credentials, source, std::move(*request->attach))};
     }
     reply.status = handler_.get_site_status(now);
+    reply.status.history_id = history_id_;
     const Duration issue_time = now.time_since_epoch();
     reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token.session_id, issue_time)};
   }

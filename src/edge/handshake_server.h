@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <utility>
+
 #include "protocol/datagram.h"
 #include "protocol/handshake_messages.h"
 
@@ -19,7 +22,8 @@ class AdmissionHandler {
                                                          const Address& address, AttachRequest request) = 0;
 };
 
-/// Authenticates handshake requests, validates their addresses and answers them. It keeps no state per client.
+/// Authenticates handshake requests, validates their addresses and answers them. It keeps no state for an unproven
+/// address.
 class HandshakeServer {
  public:
   HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
@@ -27,6 +31,9 @@ class HandshakeServer {
 
   void set_token_keys(std::vector<TokenKey> token_keys) { token_keys_ = std::move(token_keys); }
   void set_wall_clock(std::int64_t now_unix_s) { now_unix_s_ = now_unix_s; }
+  void set_history_id(const HistoryId& history_id) { history_id_ = history_id; }
+  /// Returns the renewals since the last call, of which a session gets one per session_renewal_interval.
+  [[nodiscard]] std::vector<RenewCommand> take_renewals() { return std::exchange(renewals_, {}); }
   [[nodiscard]] const SecretKey& get_cookie_secret() const { return cookie_secret_; }
   /// Returns, for each token key, the authenticated token that expires last.
   [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const { return last_expiring_tokens_; }
@@ -38,6 +45,7 @@ class HandshakeServer {
  private:
   void send_reply(const Address& destination, RoutingId routing_id, const SessionCredentials& credentials,
                   const HandshakeReply& reply);
+  void add_renewal(TimePoint now, SessionId session_id);
   void record_token(const SessionToken& token);
   [[nodiscard]] bool is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,
                                      const AddressCookie& cookie) const;
@@ -50,6 +58,11 @@ class HandshakeServer {
   /// Random for each start, so a request from before a restart is not admitted after it.
   SecretKey cookie_secret_;
   std::optional<std::int64_t> now_unix_s_;
+  HistoryId history_id_;
+  std::vector<RenewCommand> renewals_;
+  /// Since renewal_interval_start_time_.
+  std::set<SessionId> renewed_session_ids_;
+  TimePoint renewal_interval_start_time_ = distant_past;
 };
 
 }  // namespace twinrender

@@ -7,7 +7,6 @@ constexpr double inputs_per_s_max = 120;
 constexpr Duration retry_interval = 80ms;
 /// The retry interval grows with each retry without progress, up to this multiple.
 constexpr int retry_backoff_max = 4;
-constexpr Duration renewal_interval = 5s;
 
 }  // namespace
 
@@ -17,7 +16,7 @@ void InputForwarder::handle_batch(TimePoint now, const SessionView& session, con
   if (!batch.payloads.empty() && !context.view->should_defer_inputs(session_id)) {
     forward_inputs(now, session, batch, context);
   }
-  if (now - submit_time_ >= renewal_interval) {
+  if (now - submit_time_ >= session_renewal_interval) {
     context.exchange.commands.push(RenewCommand{session_id});
     submit_time_ = now;
   }

@@ -39,7 +39,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         game_(game),
         peers_(peers),
         now_(now),
-        replica_(game),
+        replica_(game, static_cast<std::uint32_t>(extend_hash(0, settings.consensus.random_seed))),
         feed_(state_, clock_.get_clock(), edges),
         consensus_(now, settings.consensus, disk, *this, *this) {
     finish_event();
@@ -154,7 +154,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void report_edge_lead(const FeedRequest& request) {
     if ((request.seen_tick > state_.get_tick() || request.seen_clock_epoch > clock_.get_clock().get_epoch()) &&
         (!request.commands.empty() || consensus_.get_status().is_caught_up)) {
-      accept_commands(encode_message(Command(AdvanceClockCommand{request.seen_clock_epoch, request.seen_tick})));
+      accept_commands(encode_message(
+          Command(AdvanceClockCommand{std::max<std::uint64_t>(request.seen_clock_epoch, 1), request.seen_tick})));
     }
   }
 
@@ -213,6 +214,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     const ConsensusStatus status = consensus_.get_status();
     cluster_id_ = status.cluster_id;
+    replica_.set_cluster_id(cluster_id_);
     if (status.is_clock_suspect && !status.is_caught_up) {
       // The estimate lags by the lost time, and a leader that continued it would seal ticks that clients have
       // displayed.
@@ -257,7 +259,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     sealed_rules_version_ = state_.get_rules_version();
     sealed_checkpoint_tick_ = replica_.get_verified().tick;
     sequencer_.emplace(state_);
-    operator_requests_.emplace(state_);
+    operator_requests_.emplace(state_, [this] { return reports_.get_common_version_min(consensus_.get_members()); });
     if (last_sealed_tick_ != 0 && clock_.get_clock().get_epoch() == get_leader_epoch()) {
       sequencer_->hold_inputs_through(restart_tick + reconnection_tick_count);
     }
@@ -438,13 +440,17 @@ ReplicaStatus LogicNode::get_replica_status() const {
                        .is_disputed = node.replica_.is_disputed(),
                        .restore_count = node.state_.get_restore_buffer().restore_count,
                        .last_restore_id = node.state_.get_restore_buffer().last_restore_id,
-                       .last_restore_tick = node.state_.get_restore_buffer().last_restore_tick};
+                       .last_restore_tick = node.state_.get_restore_buffer().last_restore_tick,
+                       .rule_failures = node.state_.get_rule_failures()};
   if (const std::optional<ReplacedWorld>& world = node.state_.get_replaced_world()) {
     status.replaced_world_tick = world->backup.tick;
   }
   if (node.sequencer_) {
     status.rules_awaited_member_ids =
         node.reports_.list_awaited_members(node.now_, node.consensus_.get_members(), status.rules_version);
+  } else {
+    const Tick peer_tick = node.reports_.get_peer_tick_max(node.now_, node.settings_.consensus.node_id);
+    status.lag_tick_count = peer_tick - std::min(peer_tick, node.state_.get_tick());
   }
   return status;
 }

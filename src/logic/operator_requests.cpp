@@ -27,7 +27,15 @@ std::optional<std::string> OperatorRequests::stage_restore(TimePoint now, Restor
     return fmt::format("the world that was replaced at tick={} is not saved yet", world->backup.tick);
   }
   std::optional<std::string> refusal = state_.find_restore_refusal(backup);
+  if (!refusal && !state_.has_rules(backup.rules_version)) {
+    return fmt::format("the backup has rules_version={}, which this build no longer contains", backup.rules_version);
+  }
+  if (!refusal && backup.rules_version < get_rules_version_min_()) {
+    return fmt::format("the backup has rules_version={}, which another member's build no longer contains",
+                       backup.rules_version);
+  }
   if (!refusal) {
+    restore_rules_version_ = backup.rules_version;
     restore_.emplace(state_, std::move(request), backup.tick);
     restore_deadline_ = now;
   }
@@ -56,7 +64,8 @@ std::vector<Command> OperatorRequests::take_commands(TimePoint now) {
 
 void OperatorRequests::discard_expired_requests(TimePoint now) {
   std::erase_if(commands_, [&](const PendingCommand& pending) { return now >= pending.deadline; });
-  if (restore_ && (restore_->is_finished() || now - restore_deadline_ >= staged_backup_lifetime)) {
+  if (restore_ && (restore_->is_finished() || now - restore_deadline_ >= staged_backup_lifetime ||
+                   restore_rules_version_ < get_rules_version_min_())) {
     restore_.reset();
   }
 }

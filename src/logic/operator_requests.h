@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "logic/backup/restore_sender.h"
 
 namespace twinrender {
@@ -11,7 +13,9 @@ inline constexpr Duration operator_request_lifetime = 1s;
 /// connection may hold a message for any time.
 class OperatorRequests {
  public:
-  explicit OperatorRequests(const LogicState& state) : state_(state) {}
+  /// get_rules_version_min returns the oldest rules that every member's build contains.
+  OperatorRequests(const LogicState& state, std::function<RulesVersion()> get_rules_version_min)
+      : state_(state), get_rules_version_min_(std::move(get_rules_version_min)) {}
 
   void add_command(TimePoint now, Command command, TimePoint deadline);
   /// Prepares a restore, which proceeds only after continue_restore(). Returns the reason if that is not possible.
@@ -31,8 +35,10 @@ class OperatorRequests {
   [[nodiscard]] bool is_staged(std::uint64_t restore_id) const;
 
   const LogicState& state_;
+  std::function<RulesVersion()> get_rules_version_min_;
   std::vector<PendingCommand> commands_;
   std::optional<RestoreSender> restore_;
+  RulesVersion restore_rules_version_ = 0;
   TimePoint restore_deadline_ = distant_past;
 };
 

@@ -13,9 +13,14 @@ struct ReplicaReport {
   Checkpoint checkpoint;   ///< The latest that the node has computed. Its tick is 0 before the first.
   Tick disputed_tick = 0;  ///< Of the last checkpoint about which the node knows a disagreement, or 0.
   Tick fed_tick = 0;       ///< The applied tick if the node has subscribed edges, and otherwise 0.
+  /// Changes when the node restarts or replaces its state by a snapshot, which voids its earlier checkpoints.
+  std::uint32_t replica_id = 0;
+  Tick first_undecided_tick = 0;  ///< Of the first disagreement that no majority has settled, or 0.
+  RulesVersion rules_version_min = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.rules_version_max, self.checkpoint, Compact(self.disputed_tick), Compact(self.fed_tick));
+    visit(self.rules_version_max, self.checkpoint, Compact(self.disputed_tick), Compact(self.fed_tick), self.replica_id,
+          Compact(self.first_undecided_tick), Compact(self.rules_version_min));
   }
 };
 

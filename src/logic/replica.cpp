@@ -10,7 +10,7 @@ const TickEvents* Replica::apply_entry(ByteView encoding) {
   }
   migrated_entry_ = migrate_entry(encoding);
   const std::optional<TickEntry> entry = decode_message<TickEntry>(migrated_entry_ ? *migrated_entry_ : encoding);
-  check_invariant(entry && entry->version == tick_entry_version,
+  check_invariant(entry && entry->version >= tick_entry_layout_version && entry->version <= tick_entry_version,
                   "the entry after tick={} is malformed or its version is not from 2 to {}", state_.get_tick(),
                   tick_entry_version);
   halt_ = check_entry(*entry);
@@ -19,6 +19,10 @@ const TickEvents* Replica::apply_entry(ByteView encoding) {
   }
   limits_ = entry->limits;
   const TickEvents& events = state_.apply_entry(*entry);
+  if (events.missing_rules_version) {
+    halt_ = {.cause = HaltCause::missing_rules, .tick = entry->tick, .rules_version = *events.missing_rules_version};
+    return nullptr;
+  }
   checkpoints_.record_state(state_);
   writer_.advance_backup();
   return &events;
@@ -47,10 +51,16 @@ std::optional<ReplicaHalt> Replica::check_entry(const TickEntry& entry) {
 ReplicaReport Replica::get_report() const {
   const Tick disputed_tick = disputes_.get_last_disputed_tick();
   return halt_ ? ReplicaReport{.disputed_tick = disputed_tick}
-               : ReplicaReport{state_.get_rules_version_max(), checkpoints_.get_latest(), disputed_tick};
+               : ReplicaReport{.rules_version_max = state_.get_rules_version_max(),
+                               .checkpoint = checkpoints_.get_latest(),
+                               .disputed_tick = disputed_tick,
+                               .replica_id = replica_id_,
+                               .first_undecided_tick = disputes_.get_first_open_tick(),
+                               .rules_version_min = state_.get_rules_version_min()};
 }
 
 void Replica::compare_with_peer(const ReplicaReport& report) {
+  disputes_.record_disagreement(report.first_undecided_tick);
   disputes_.record_disagreement(report.disputed_tick);
   const auto& [tick, peer_hash] = report.checkpoint;
   if (checkpoints_.find_hash(tick).value_or(peer_hash) != peer_hash) {
@@ -62,6 +72,7 @@ void Replica::restore_snapshot(ByteView snapshot) {
   if (!halt_) {
     writer_.abandon_snapshots();
     checkpoints_ = {};
+    ++replica_id_;
     state_.restore_snapshot(snapshot);
     disputes_.record_settlement(state_.get_tick());
   }

@@ -11,7 +11,11 @@ namespace twinrender {
 /// halts for good at the first failure of either.
 class Replica {
  public:
-  explicit Replica(const Game& game) : state_(game.get_profile(), game.get_logic()) {}
+  /// See ReplicaReport for replica_id, which must differ between the starts of a node.
+  explicit Replica(const Game& game, std::uint32_t replica_id = 0)
+      : replica_id_(replica_id), state_(game.get_profile(), game.get_logic()) {}
+
+  void set_cluster_id(ClusterId cluster_id) { state_.set_cluster_id(cluster_id); }
 
   /// Takes an entry of any released version. Returns null once the replica has halted. The result is valid until the
   /// next call, and for as long as encoding.
@@ -38,6 +42,7 @@ class Replica {
  private:
   [[nodiscard]] std::optional<ReplicaHalt> check_entry(const TickEntry& entry);
 
+  std::uint32_t replica_id_;
   LogicState state_;
   SnapshotWriter writer_{state_};
   CheckpointHistory checkpoints_;

@@ -19,6 +19,13 @@ struct ReplicaHalt {
   std::uint64_t own_hash = 0;
 };
 
+/// The calls of the game's rules that have thrown in this process. Each was undone.
+struct RuleFailures {
+  std::uint64_t count = 0;
+  Tick last_tick = 0;
+  std::string last_description;
+};
+
 struct ReplicaStatus {
   RulesVersion rules_version = 0;      ///< Active. 0 before the first entry.
   RulesVersion rules_version_max = 0;  ///< The newest in this build.
@@ -34,6 +41,9 @@ struct ReplicaStatus {
   std::uint64_t last_restore_id = 0;
   Tick last_restore_tick = 0;
   Tick replaced_world_tick = 0;  ///< Of the ReplacedWorld that awaits its saving, or 0.
+  /// By how many ticks another node is at least ahead of this one.
+  TickCount lag_tick_count = 0;
+  RuleFailures rule_failures;
 };
 
 }  // namespace twinrender

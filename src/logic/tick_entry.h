@@ -4,7 +4,10 @@
 
 namespace twinrender {
 
-inline constexpr std::uint8_t tick_entry_version = 5;
+/// An entry is applied as the release that wrote its version applied it.
+inline constexpr std::uint8_t tick_entry_version = 6;
+/// The first version with the current layout. Older entries are migrated to it.
+inline constexpr std::uint8_t tick_entry_layout_version = 5;
 
 /// Bounds the inputs of an entry, and those that wait for one.
 inline constexpr std::size_t entry_input_size_max = 2U << 20U;

@@ -71,6 +71,9 @@ struct DetachCommand {
   static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch, self.incarnation_id); }
 };
 
+/// The longest time between the commands that an edge submits for a client that it hears.
+inline constexpr Duration session_renewal_interval = 2s;
+
 /// Postpones the expiry of a session that sends no inputs. Inputs and attaches postpone it too.
 struct RenewCommand {
   SessionId session_id = 0;
@@ -106,6 +109,8 @@ struct RemoveSiteCommand {
 /// Names a committed tick and a clock epoch that an edge has seen. If the log has not passed both, it has been restored
 /// from an older copy, and the leader continues beyond them.
 struct AdvanceClockCommand {
+  /// 0 if tick is that of a backup. No time has then passed in the current world, so its timers are postponed by the
+  /// jump.
   std::uint64_t clock_epoch = 0;
   Tick tick = 0;
 

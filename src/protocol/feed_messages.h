@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/commands.h"
+#include "protocol/history_id.h"
 #include "protocol/input_deferral.h"
 #include "protocol/input_digest.h"
 #include "protocol/tick_clock.h"
@@ -174,11 +175,13 @@ struct FeedUpdate {
   std::optional<StallDigest> stall_digest;
   /// A diverged node may have sent wrong states up to this tick, and a majority has outvoted it. Otherwise 0.
   Tick corrected_tick = 0;
+  /// Present in a snapshot, with which every change of the history starts.
+  std::optional<HistoryId> history_id;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
-          self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick));
+          self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id);
   }
 };
 

@@ -3,13 +3,14 @@
 
 #include "protocol/commands.h"
 #include "protocol/handover.h"
+#include "protocol/history_id.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
 
 /// Rises only with a change that appending fields cannot express.
-inline constexpr std::uint16_t client_protocol_version = 5;
+inline constexpr std::uint16_t client_protocol_version = 6;
 
 /// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 192;
@@ -65,8 +66,12 @@ struct HandshakeRequest {
   HandshakePrefix prefix;
   std::optional<AttachRequest> attach;
   std::optional<OverflowClaim> overflow;
+  /// Postpones the expiry of a session that no edge serves.
+  std::optional<AddressCookie> renewal_cookie;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.attach, self.overflow); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.prefix, self.attach, self.overflow, self.renewal_cookie);
+  }
 };
 
 /// What a client must agree with in order to decode a site's frames.
@@ -104,11 +109,12 @@ struct SiteStatus {
   /// By how much the server has delayed many sessions' frames, summed over about 20 s. A server admits whatever its
   /// lateness, for clients that have no better choice.
   std::uint16_t lateness_ms = 0;
+  HistoryId history_id;  ///< At state_tick.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
           self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format,
-          Compact(self.lateness_ms));
+          Compact(self.lateness_ms), self.history_id);
   }
 };
 

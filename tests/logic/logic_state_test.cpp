@@ -102,6 +102,30 @@ TEST_F(LogicStateTest, expiry_counts_entries_since_the_last_activity) {
   EXPECT_EQ(find_session(session_id), nullptr);
 }
 
+TEST_F(LogicStateTest, session_outlasts_120_seconds_of_silence_that_begin_just_before_a_renewal) {
+  apply_commands({RenewCommand{session_id}});
+  apply_empty_entries((session_renewal_interval + 120s) / 1s * ticks_per_second - 1);
+  EXPECT_NE(find_session(session_id), nullptr);
+}
+
+TEST_F(LogicStateTest, restore_renews_sessions_and_revives_no_tombstone) {
+  apply_empty_entries(110 * ticks_per_second);
+  AttachCommand join = make_join(900, 10);
+  apply_commands({join, CloseCommand{900, 1}});
+  Backup backup = state.create_backup_header();
+  backup.snapshot = state.save_snapshot();
+  ASSERT_TRUE(apply_commands({RestorePartCommand{.step = RestoreStep::replace, .data = encode_backup(backup)}})
+                  .is_world_replaced);
+
+  apply_commands({join});
+  EXPECT_EQ(find_session(900), nullptr) << "a delayed join must not open the session again";
+  join.request_tick = state.get_tick();
+  apply_commands({join});
+  EXPECT_NE(find_session(900), nullptr);
+  apply_empty_entries(119 * ticks_per_second);
+  EXPECT_NE(find_session(session_id), nullptr);
+}
+
 TEST_F(LogicStateTest, state_shrinks_back_after_sessions_expire) {
   for (SessionId id = 100; id < 1100; ++id) {
     apply_commands({make_join(id, 10, {static_cast<std::int32_t>(id) * 999, 0}), make_tap(id, 1)});

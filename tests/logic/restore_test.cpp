@@ -72,6 +72,70 @@ TEST_F(RestoreTest, replaces_the_world_and_keeps_the_ticks_and_sites) {
   EXPECT_EQ(get_score(), 2U);
 }
 
+TEST_F(RestoreTest, jump_to_a_later_backup_postpones_the_timers_of_the_replaced_world) {
+  struct LastingMarkerGame final : MarkerGame {
+    void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+      MarkerGame::apply_input(world, session_id, payload);
+      world.set_timer(game_entity_bit | session_id, world.get_tick() + 3600);
+    }
+  };
+  static const LastingMarkerGame lasting_game;
+  run_for(5s);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    restart_node(index, lasting_game);
+    run_for(2s);
+  }
+  commit_tap();
+  LogicScript script;
+  script.apply_commands({}, 5'000'000);
+  Backup backup = script.state.create_backup_header();
+  backup.snapshot = script.state.save_snapshot();
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_for(2s);
+
+  script.state.restore_snapshot(nodes[0]->logic->get_replaced_world().value().snapshot);
+  script.apply_commands({}, 3400);
+  EXPECT_NE(script.state.get_entities().find_entity(game_entity_bit | 1U), nullptr);
+  script.apply_commands({}, 200);
+  EXPECT_EQ(script.state.get_entities().find_entity(game_entity_bit | 1U), nullptr);
+}
+
+/// The backup has rules version 1, and the cluster runs version 2.
+class OldBackupTest : public RestoreTest {
+ protected:
+  OldBackupTest() {
+    for (std::size_t index = 0; index < node_count; ++index) {
+      restart_node(index, revised_game);
+      run_for(2s);
+    }
+    commit_tap();
+    run_for(5s);
+  }
+
+  Backup backup = take_backup(*this);
+};
+
+TEST_F(OldBackupTest, is_refused_if_a_follower_has_dropped_its_rules) {
+  restart_node((find_leader() + 1) % node_count, revised_only_game);
+  run_for(1s);
+  EXPECT_THAT(start_restore(backup).value_or(""), HasSubstr("another member's build no longer contains"));
+  run_for(2s);
+  EXPECT_EQ(get_score(), 20U);
+  EXPECT_THAT(list_halted_nodes(), IsEmpty());
+}
+
+TEST_F(OldBackupTest, halts_a_node_that_replays_the_restore_without_its_rules) {
+  const std::size_t follower_index = (find_leader() + 1) % node_count;
+  kill_node(follower_index);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_for(100ms);
+  restart_node(follower_index, revised_only_game);
+  run_for(2s);
+  EXPECT_EQ(get_score(), 10U);
+  ASSERT_THAT(list_halted_nodes(), testing::ElementsAre(follower_index));
+  EXPECT_EQ(get_status(follower_index).halt.value().cause, HaltCause::missing_rules);
+}
+
 TEST_F(RestoreTest, survives_a_failover_and_a_restart_between_its_parts) {
   add_sessions();
   const Backup backup = take_backup(*this);

@@ -66,6 +66,16 @@ class BackupTest(ProcessFixture):
         self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 4)
         self.wait_for_service(self.start_players())
 
+    def test_a_restore_saves_the_replaced_world_although_its_default_name_exists(self) -> None:
+        self.start_cluster([1])
+        self.run_command("backup", self.backup_path)
+        first_tick = self.get_leader_status()["statistics"]["applied_tick"]
+        for tick in range(first_tick, first_tick + 60 * int(TIMEOUT_S)):
+            (self.directory / f"world.backup.replaced-{tick}").touch()
+        self.run_command("restore", self.backup_path)
+        [saved_path] = [path for path in self.directory.glob("world.backup.*") if path.stat().st_size > 0]
+        self.assertEqual(saved_path.suffix, ".copy")
+
     def test_the_load_generator_resumes_rolled_back_sessions(self) -> None:
         self.start_cluster([1])
         players = self.start_players()

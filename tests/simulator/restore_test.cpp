@@ -68,6 +68,85 @@ TEST_P(Restore, rolls_back_an_application_that_restarted_after_the_copy) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, Restore, testing::Values(RestoreMethod::backup, RestoreMethod::cold_copy));
 
+TEST(ColdCopy, ends_a_running_client_if_no_edge_remembers_its_ticks) {
+  Scenario scenario = create_street(2, 30);
+  add_player(scenario, 0, 20);
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  cluster.advance_time(2s);
+  const TierCopy copy = take_cold_copy(cluster);
+  cluster.advance_time(15s);
+  restore_disks(cluster, copy, 500ms);
+  for (const auto& edge : cluster.get_sites()) {
+    edge->crash();
+    edge->start();
+  }
+  cluster.advance_time(5500ms);
+  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p1")), AttemptReason::session_rolled_back);
+}
+
+TEST(ColdCopy, gives_clients_no_directory_without_their_edge) {
+  Scenario scenario = create_street(2, 30);
+  add_players(scenario, 16, 0, 20);
+  for (ScenarioPlayer& player : scenario.players) {
+    player.waypoints.front().time_s = 8;
+  }
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  SimulatedEdge& new_edge = cluster.get_site("s1");
+  new_edge.crash();
+  cluster.advance_time(3s);
+  SimulatedLogicNode& leader = *cluster.find_leader();
+  leader.get_node().find_operator_requests()->add_command(leader.read_clock(), RemoveSiteCommand{"s1"}, never);
+  cluster.advance_time(1s);
+  ASSERT_EQ(leader.get_node().get_sites().size(), 1U);
+  const TierCopy copy = take_cold_copy(cluster);
+  new_edge.start();
+  cluster.get_site("s2").crash();
+  cluster.advance_time(6s);
+
+  new_edge.isolate();
+  restore_disks(cluster, copy, 0s);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_leader() != nullptr; }, 5s));
+  cluster.advance_time(200ms);
+  new_edge.reconnect();
+  cluster.advance_time(5s);
+  for (const auto& player : cluster.get_players()) {
+    EXPECT_EQ(cluster.get_end_reason(*player), AttemptReason::session_rolled_back);
+  }
+}
+
+TEST(RolledBackSession, is_reported_after_the_restored_log_has_discarded_a_later_tombstone) {
+  Scenario scenario = create_street(1, 100);
+  add_players(scenario, 2, 0, 20);
+  scenario.players[1].waypoints.front().time_s = 7;
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_player("p1").suspend(10s);
+  cluster.advance_time(500ms);
+  const auto backup = std::make_shared<Backup>();
+  ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}, 5s));
+  cluster.advance_time(8s - cluster.get_time());
+  cluster.get_player("p2").suspend(70s);
+  ASSERT_TRUE(run_procedure(cluster, restore_backup(cluster, backup), 2s));
+  cluster.advance_time(4s);
+  cluster.get_player("p1").leave();
+  cluster.advance_time(70s);
+  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p2")), AttemptReason::session_rolled_back);
+}
+
+TEST(RefusedClient, keeps_its_session_beyond_the_session_timeout) {
+  Scenario scenario = create_street(1, 160);
+  add_player(scenario, 0, 20).taps.clear();
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  cluster.advance_time(2s);
+  SimulatedEdge& edge = cluster.get_site("s1");
+  edge.crash();
+  edge.start();
+  edge.get_node().start_drain(1);
+  cluster.advance_time(140s);
+  ASSERT_EQ(edge.get_statistics().instance_count, 0U);
+  EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 1U);
+}
+
 /// Drops all datagrams of a player around the restore that ends its session. The checkers count that as no outage.
 bool has_input_violation(Duration loss_before_restore, Duration loss_after_restore) {
   Scenario scenario = create_street(1, 20);

@@ -23,6 +23,11 @@ std::optional<OutageReason> find_mismatch(const ClientSettings& settings, const 
 
 void send_handshake(TimePoint now, ClientContext& context, const Candidate& destination, HandshakeRequest request) {
   request.prefix = {.tag = destination.tag, .send_time = now.time_since_epoch()};
+  // A site is probed again when its status has become old, which leaves its cookie valid.
+  if (destination.status && now - destination.status_time < 2 * status_lifetime &&
+      destination.status->unavailability != AttemptReason::feed_lagging && context.session.try_start_renewal(now)) {
+    request.renewal_cookie = destination.status->cookie;
+  }
   Bytes plaintext = encode_message(request);
   plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
   context.sender.send_datagram(destination.site.address,

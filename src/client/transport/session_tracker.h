@@ -1,6 +1,8 @@
 #pragma once
 
 #include "client/api/client_events.h"
+#include "protocol/commands.h"
+#include "protocol/history_id.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
@@ -17,7 +19,31 @@ class SessionTracker {
   }
 
   /// This client's incarnation has held the session at state_tick.
-  void record_live_tick(Tick state_tick) { live_tick_ = std::max(live_tick_.value_or(0), state_tick); }
+  void record_live_tick(Tick state_tick) {
+    first_live_tick_ = live_tick_ ? std::min(first_live_tick_, state_tick) : state_tick;
+    live_tick_ = std::max(live_tick_.value_or(0), state_tick);
+    if (state_tick >= history_id_.restore_tick) {
+      live_cluster_id_ = history_id_.cluster_id;
+    }
+    renewal_time_ = never;
+  }
+
+  /// An edge had history_id at state_tick.
+  void record_history(const HistoryId& history_id, Tick state_tick) {
+    if (state_tick > history_tick_) {
+      history_id_ = history_id;
+      history_tick_ = state_tick;
+    }
+  }
+
+  /// Call it for each handshake that could renew the session. Returns true at intervals while no stream does that.
+  [[nodiscard]] bool try_start_renewal(TimePoint now) {
+    const bool is_due = live_tick_ && now >= renewal_time_;
+    if (is_due || renewal_time_ == never) {
+      renewal_time_ = now + session_renewal_interval;
+    }
+    return is_due;
+  }
 
   /// Takes SiteUpdate::corrected_tick.
   void handle_correction(Tick corrected_tick, EventQueue& events) {
@@ -28,11 +54,26 @@ class SessionTracker {
   }
 
   [[nodiscard]] AttemptReason get_end_reason(const StreamEnd& end) const {
+    if ((end.reason == AttemptReason::session_closed || end.reason == AttemptReason::session_replaced) &&
+        is_join_lost()) {
+      return AttemptReason::session_rolled_back;
+    }
     return live_tick_ ? end.get_reason(*live_tick_) : end.reason;
   }
 
  private:
+  /// Returns true if the history has changed since live_tick_, to one in which this incarnation never began.
+  [[nodiscard]] bool is_join_lost() const {
+    return live_tick_ && (*live_tick_ < history_id_.restore_tick || live_cluster_id_ != history_id_.cluster_id) &&
+           !history_id_.is_in_backup(live_cluster_id_, first_live_tick_);
+  }
+
   std::optional<Tick> live_tick_;
+  Tick first_live_tick_ = 0;
+  std::uint64_t live_cluster_id_ = 0;  ///< Of live_tick_.
+  HistoryId history_id_;
+  Tick history_tick_ = 0;
+  TimePoint renewal_time_ = never;
   /// The first state tick that a frame may have shown and no StateCorrected covers.
   std::optional<Tick> first_unreported_tick_;
 };

@@ -26,6 +26,7 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
   next->tick_ = update.tick;
   next->deferred_share_ = update.deferred_share;
   next->previous_tick_ = update.previous_tick;
+  next->history_id_ = update.history_id.value_or(history_id_);
 
   bool is_consistent = true;
   const bool are_cells_valid = visit_records<CellChange>(update.cell_changes, [&](const CellChange& change, ByteView) {

@@ -48,6 +48,7 @@ class WorldVersion {
   [[nodiscard]] Tick get_tick() const { return tick_; }
   /// Returns the tick of the preceding log entry. The ticks between the two are committed and empty.
   [[nodiscard]] Tick get_previous_tick() const { return previous_tick_; }
+  [[nodiscard]] const HistoryId& get_history_id() const { return history_id_; }
   /// Returns whether the logic tier is overloaded and asks for no inputs of the session until a later version.
   [[nodiscard]] bool should_defer_inputs(SessionId session_id) const {
     return is_session_deferred(session_id, tick_, deferred_share_);
@@ -86,6 +87,7 @@ class WorldVersion {
   DeferredShare deferred_share_ = 0;
   Tick tick_ = 0;
   Tick previous_tick_ = 0;
+  HistoryId history_id_;
   absl::flat_hash_map<CellKey, CellSlot> cells_;
   /// Ascending, and parallel to sessions_.
   std::vector<EntityId> session_ids_;

@@ -31,6 +31,7 @@ void UpdateBuilder::add_edge(BootId boot_id, std::uint32_t visible_entity_count_
   Edge& edge = edges_[boot_id];
   edge.visible_entity_count_max = visible_entity_count_max;
   edge.update.is_snapshot = true;
+  edge.update.history_id = state_.get_history_id();
   edge.update.members = members_;
   for (const SessionId session_id : state_.get_sessions().list_sessions(boot_id)) {
     add_session_snapshot(boot_id, edge, session_id);

@@ -117,7 +117,9 @@ void EntityStore::store_entity(Entity entity) {
   const CellKey key = grid_.get_cell_key(entity.position);
   EntityChange change{key, entity.id};
   hash_ += hash_entity(entity);
-  if (Entity* stored = entities_.find(entity.id)) {
+  Entity* stored = entities_.find(entity.id);
+  record_undo(entity_undo_log_, entity.id, stored);
+  if (stored != nullptr) {
     hash_ -= hash_entity(*stored);
     const CellKey previous_key = stored->position == entity.position ? key : grid_.get_cell_key(stored->position);
     change.changed_bytes = find_changed_bytes(*stored, entity);
@@ -141,11 +143,42 @@ void EntityStore::store_entity(Entity entity) {
 
 void EntityStore::erase_entity(EntityId id) {
   cancel_timer(id);
+  erase_record(id);
+}
+
+/// Leaves the entity's timer.
+void EntityStore::erase_record(EntityId id) {
   if (const Entity* entity = find_entity(id)) {
+    record_undo(entity_undo_log_, id, entity);
     hash_ -= hash_entity(*entity);
     remove_from_cell(get_cell_key(id), id);
     entities_.erase(id);
   }
+}
+
+void EntityStore::commit_transaction() {
+  is_in_transaction_ = false;
+  entity_undo_log_.clear();
+  timer_undo_log_.clear();
+}
+
+void EntityStore::roll_back_transaction() {
+  is_in_transaction_ = false;
+  for (const auto& [id, entity] : std::views::reverse(entity_undo_log_)) {
+    if (entity) {
+      store_entity(*entity);
+    } else {
+      erase_record(id);
+    }
+  }
+  for (const auto& [id, timer] : std::views::reverse(timer_undo_log_)) {
+    if (timer) {
+      store_timer(*timer);
+    } else {
+      cancel_timer(id);
+    }
+  }
+  commit_transaction();
 }
 
 void EntityStore::remove_from_cell(CellKey key, EntityId id) {
@@ -166,9 +199,18 @@ void EntityStore::set_timer(EntityId id, api::Tick tick) {
 /// Keeps a tick that has passed, as the timers of a restored world have.
 void EntityStore::store_timer(Timer timer) {
   cancel_timer(timer.id);
+  record_undo<Timer>(timer_undo_log_, timer.id, nullptr);
   hash_ += hash_timer(timer.id, timer.tick);
   timers_.insert(timer);
   queue_timer(timer);
+}
+
+void EntityStore::postpone_timers(TickCount tick_count) {
+  const std::span<const Timer> timers = timers_.get_records();
+  for (const Timer& timer : std::vector(timers.begin(), timers.end())) {
+    // A game may use the highest tick for a timer that is never due.
+    store_timer({timer.id, std::max<Tick>(timer.tick, timer.tick + tick_count)});
+  }
 }
 
 void EntityStore::queue_timer(Timer timer) {
@@ -183,6 +225,7 @@ bool EntityStore::is_timer_set(Timer timer) const {
 
 void EntityStore::cancel_timer(EntityId id) {
   if (const Timer* timer = timers_.find(id)) {
+    record_undo(timer_undo_log_, id, timer);
     hash_ -= hash_timer(id, timer->tick);
     timers_.erase(id);
   }

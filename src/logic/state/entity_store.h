@@ -37,9 +37,15 @@ class EntityStore final : public World {
   void begin_tick(Tick tick);
   /// Removes and returns the earliest timer that is due, with ties broken by id.
   [[nodiscard]] std::optional<EntityId> take_due_timer();
+  void postpone_timers(TickCount tick_count);
   /// Unlike put_entity() and remove_entity(), these two also apply to avatars.
   void store_entity(Entity entity);
   void erase_entity(EntityId id);
+
+  /// Records the changes until commit_transaction() keeps them or roll_back_transaction() undoes them.
+  void begin_transaction() { is_in_transaction_ = true; }
+  void commit_transaction();
+  void roll_back_transaction();
 
   void prefetch_entities(const std::ranges::range auto& ids) const { entities_.prefetch_records(ids); }
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
@@ -75,6 +81,17 @@ class EntityStore final : public World {
     Tick tick = 0;
   };
 
+  /// The value before a change, which is absent before a creation.
+  template <typename Value>
+  using UndoLog = std::vector<std::pair<EntityId, std::optional<Value>>>;
+
+  template <typename Value>
+  void record_undo(UndoLog<Value>& log, EntityId id, const Value* previous) const {
+    if (is_in_transaction_) {
+      log.emplace_back(id, previous != nullptr ? std::optional(*previous) : std::nullopt);
+    }
+  }
+  void erase_record(EntityId id);
   void remove_from_cell(CellKey key, EntityId id);
   /// Returns null if the cell is empty.
   [[nodiscard]] const Cell* load_query_cell(CellKey key) const;
@@ -101,6 +118,9 @@ class EntityStore final : public World {
   std::vector<Timer> due_timers_;
   std::vector<EntityChange> changes_;
   std::vector<SessionId> relocated_avatars_;
+  bool is_in_transaction_ = false;
+  UndoLog<Entity> entity_undo_log_;
+  UndoLog<Timer> timer_undo_log_;
 };
 
 }  // namespace twinrender

@@ -92,13 +92,13 @@ std::optional<Bytes> migrate_commands(TickEntry entry) {
 
 std::optional<Bytes> migrate_entry(ByteView encoding) {
   WireReader reader(encoding);
-  TickEntry entry;
+  TickEntry entry{.version = tick_entry_layout_version};
   std::uint8_t version = 0;
   reader(version, entry.tick, entry.clock_epoch, entry.commands, entry.limits.entry_size, entry.limits.deferred_share);
   if (version >= 3) {
     reader(entry.rules_version, entry.checkpoint);
   }
-  if (!reader.is_valid() || version < 2 || version >= tick_entry_version) {
+  if (!reader.is_valid() || version < 2 || version >= tick_entry_layout_version) {
     return std::nullopt;
   }
   if (version == 4) {

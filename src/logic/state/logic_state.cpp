@@ -31,6 +31,7 @@ void LogicState::activate_rules(RulesVersion version) {
 
 const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   check_invariant(entry.tick > get_tick(), "entry tick={} must exceed applied_tick={}", entry.tick, get_tick());
+  is_version_5_ = entry.version <= 5;
   ++entry_number_;
   previous_tick_ = get_tick();
   clock_epoch_ = entry.clock_epoch;
@@ -49,7 +50,7 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   activate_rules(entry.rules_version);
 
   while (const std::optional<EntityId> id = entities_.take_due_timer()) {
-    logic_->handle_timer(entities_, *id);
+    try_call_rules(entities_, "handle_timer", *id, [&] { logic_->handle_timer(entities_, *id); });
   }
   const bool are_inputs_valid = apply_indexed_inputs(entry.indexed_inputs);
   const auto prefetch = [&](const InputPreview& inputs) {
@@ -63,14 +64,28 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
                command);
   });
   check_invariant(are_inputs_valid && is_valid, "the entry of tick={} holds a malformed command", entry.tick);
-  for (const SessionId session_id : sessions_.find_expired(entry_number_)) {
+  for (const SessionId session_id : sessions_.find_expired(
+           entry_number_, is_version_5_ ? version_5_session_timeout_entry_count : session_timeout_entry_count)) {
     close_session(*sessions_.find(session_id));
   }
   sessions_.discard_tombstones(entry_number_);
   if (const std::optional<RestorePartCommand> restore = std::exchange(completed_restore_, std::nullopt)) {
     replace_world(restore->data, restore->step == RestoreStep::replace_and_retain);
   }
+  if (is_version_5_) {
+    // Each build skipped a backup whose rules it lacked, and the next checkpoint shows whether the majority did.
+    events_.missing_rules_version.reset();
+  } else if (events_.is_world_replaced) {
+    sessions_.reset_lifetimes(entry_number_);
+  }
   return events_;
+}
+
+void LogicState::record_rule_failure(const char* function_name, EntityId id, std::string_view message) {
+  // The message may hold a player's bytes.
+  constexpr std::size_t message_size_max = 200;
+  rule_failures_ = {rule_failures_.count + 1, get_tick(),
+                    fmt::format("{} threw {:?} for id={}", function_name, message.substr(0, message_size_max), id)};
 }
 
 bool LogicState::apply_indexed_inputs(ByteView records) {
@@ -101,14 +116,16 @@ bool LogicState::apply_indexed_inputs(ByteView records) {
   return true;
 }
 
-void LogicState::prefetch_entities(const InputPreview& inputs) const {
+void LogicState::prefetch_entities(const InputPreview& inputs) {
   entities_.prefetch_entities(inputs.session_ids);
   absl::InlinedVector<EntityId, command_batch_size> target_ids;
   for (std::size_t index = 0; index < inputs.session_ids.size(); ++index) {
     const SessionId session_id = inputs.session_ids[index];
     if (const Entity* avatar =
             (session_id.get_value() & game_entity_bit) == 0 ? entities_.find_entity(session_id) : nullptr) {
-      target_ids.push_back(logic_->predict_input_target(*avatar, get_tick(), inputs.payloads[index]));
+      try_call_rules(entities_, "predict_input_target", session_id, [&] {
+        target_ids.push_back(logic_->predict_input_target(*avatar, get_tick(), inputs.payloads[index]));
+      });
     }
   }
   entities_.prefetch_entities(target_ids);
@@ -131,7 +148,7 @@ void LogicState::apply_next_input(Session& session, std::uint16_t unconfirmed_co
       events_.inputs.push_back({instance.boot_id, {session.id, unconfirmed_count, payload}});
     }
   }
-  logic_->apply_input(entities_, session.id, payload);
+  try_call_rules(entities_, "apply_input", session.id, [&] { logic_->apply_input(entities_, session.id, payload); });
 }
 
 void LogicState::end_instances(Session& session, const auto& should_end) {
@@ -205,7 +222,11 @@ Session* LogicState::open_session(const AttachCommand& command) {
   if (!command.join_payload || !sessions_.can_open(command.session_id, command.request_tick)) {
     return nullptr;
   }
-  Entity avatar = logic_->open_session(entities_, command.session_id, *command.join_payload);
+  Entity avatar;
+  if (!try_call_rules(entities_, "open_session", command.session_id,
+                      [&] { avatar = logic_->open_session(entities_, command.session_id, *command.join_payload); })) {
+    return nullptr;
+  }
   avatar.id = command.session_id;
   entities_.store_entity(avatar);
   Session& session = sessions_.open(command.session_id);
@@ -239,7 +260,7 @@ void LogicState::apply_command(const CloseCommand& command) {
 
 void LogicState::close_session(Session& session) {
   end_instances(session, [](const Instance&) { return true; });
-  logic_->close_session(entities_, session.id);
+  try_call_rules(entities_, "close_session", session.id, [&] { logic_->close_session(entities_, session.id); });
   entities_.erase_entity(session.id);
   sessions_.close(session.id, entry_number_, get_tick());
 }
@@ -261,6 +282,10 @@ void LogicState::apply_command(const RemoveSiteCommand& command) {
 
 /// The entry was sealed after the edge had seen the tick committed, so in one history its tick is higher.
 void LogicState::apply_command(const AdvanceClockCommand& command) {
+  if (const Tick start_tick = std::max(get_tick(), clock_floor_.tick);
+      command.clock_epoch == 0 && command.tick > start_tick && !is_version_5_) {
+    entities_.postpone_timers(command.tick - start_tick);
+  }
   if (command.tick >= get_tick() || command.clock_epoch > clock_epoch_) {
     const std::uint64_t generation = get_clock_generation(std::max(command.clock_epoch, clock_epoch_));
     clock_floor_ = {std::max(clock_floor_.generation_offset, generation + 1),

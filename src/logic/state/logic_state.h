@@ -1,12 +1,14 @@
 #pragma once
 
 #include "logic/backup/backup_file.h"
+#include "logic/replica_status.h"
 #include "logic/state/restore_buffer.h"
 #include "logic/state/rules_chain.h"
 #include "logic/state/session_table.h"
 #include "logic/state/site_registry.h"
 #include "logic/state/stall_registry.h"
 #include "logic/tick_entry.h"
+#include "protocol/history_id.h"
 
 namespace twinrender {
 
@@ -30,6 +32,8 @@ struct TickEvents {
   DeferredShare deferred_share = 0;
   /// A backup has replaced the entities and sessions, so no other event describes the change.
   bool is_world_replaced = false;
+  /// The entry restores a backup whose rules this build lacks, so the state is no longer that of the log.
+  std::optional<RulesVersion> missing_rules_version;
 };
 
 /// What a leader's clock must exceed, since edges have seen it in a history that a restore discarded.
@@ -68,7 +72,7 @@ class LogicState {
 
   /// Returns a backup of this state without its snapshot and cluster_id.
   [[nodiscard]] Backup create_backup_header() const;
-  /// Returns why backup cannot replace this world, apart from its tick.
+  /// Returns why backup cannot replace this world, apart from its tick. The result is the same in every build.
   [[nodiscard]] std::optional<std::string> find_restore_refusal(const Backup& backup) const;
 
   /// Covers the entities, the timers, the replaced world and the numbers of sessions, instances and inputs. It takes
@@ -77,6 +81,12 @@ class LogicState {
   /// Returns 0 before the first entry.
   [[nodiscard]] RulesVersion get_rules_version() const { return rules_version_; }
   [[nodiscard]] RulesVersion get_rules_version_max() const { return rules_.get_version_max(); }
+  [[nodiscard]] RulesVersion get_rules_version_min() const { return rules_.get_version_min(); }
+  [[nodiscard]] bool has_rules(RulesVersion version) const { return rules_.find_rules(version) != nullptr; }
+  [[nodiscard]] const RuleFailures& get_rule_failures() const { return rule_failures_; }
+  /// The log does not hold the id, so it affects only get_history_id().
+  void set_cluster_id(ClusterId cluster_id) { history_id_.cluster_id = cluster_id; }
+  [[nodiscard]] const HistoryId& get_history_id() const { return history_id_; }
   [[nodiscard]] const GameProfile& get_profile() const { return profile_; }
   [[nodiscard]] const ClockFloor& get_clock_floor() const { return clock_floor_; }
   [[nodiscard]] const RestoreBuffer& get_restore_buffer() const { return restore_buffer_; }
@@ -96,8 +106,25 @@ class LogicState {
   [[nodiscard]] const StallRegistry& get_stalls() const { return stalls_; }
 
  private:
+  /// Runs call, which calls function_name of the rules for id. If that throws, it undoes the changes of entities and
+  /// returns false. A replica on which only its own call throws has diverged.
+  bool try_call_rules(EntityStore& entities, const char* function_name, EntityId id, const auto& call) {
+    entities.begin_transaction();
+    try {
+      call();
+      entities.commit_transaction();
+      return true;
+    } catch (const std::exception& error) {
+      record_rule_failure(function_name, id, error.what());
+    } catch (...) {
+      record_rule_failure(function_name, id, "no std::exception");
+    }
+    entities.roll_back_transaction();
+    return false;
+  }
+  void record_rule_failure(const char* function_name, EntityId id, std::string_view message);
   void write_snapshot_header(Bytes& output, bool is_backup) const;
-  void prefetch_entities(const InputPreview& inputs) const;
+  void prefetch_entities(const InputPreview& inputs);
   /// Returns false if records are malformed or name no session.
   [[nodiscard]] bool apply_indexed_inputs(ByteView records);
   void apply_next_input(Session& session, std::uint16_t unconfirmed_count, ByteView payload);
@@ -124,6 +151,7 @@ class LogicState {
   RulesChain rules_;
   RulesVersion rules_version_ = 0;
   const GameLogic* logic_ = nullptr;  ///< Of the current entry.
+  bool is_version_5_ = false;         ///< The current entry has version 5 or less.
   std::uint64_t entry_number_ = 0;
   Tick previous_tick_ = 0;
   std::uint64_t clock_epoch_ = 0;
@@ -136,6 +164,8 @@ class LogicState {
   RestoreBuffer restore_buffer_;
   std::optional<ReplacedWorld> replaced_world_;
   std::vector<ClusterId> ancestor_ids_;
+  HistoryId history_id_;
+  RuleFailures rule_failures_;
   /// The last part of the restore that the current entry has completed, with the whole backup as its data.
   std::optional<RestorePartCommand> completed_restore_;
   TickEvents events_;

@@ -4,7 +4,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t snapshot_version = 4;
+constexpr std::uint32_t snapshot_version = 5;
 /// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
 constexpr std::size_t snapshot_bytes_per_session = 384;
 constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
@@ -20,6 +20,7 @@ void LogicState::write_snapshot_header(Bytes& output, bool is_backup) const {
   stalls_.save(writer);
   const std::optional<ReplacedWorld> no_world;
   writer(is_backup ? no_world : replaced_world_);
+  writer(history_id_.restore_tick, history_id_.backup_cluster_id, history_id_.backup_tick);
   output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
                  entities_.get_entity_count() * snapshot_bytes_per_entity);
 }
@@ -66,6 +67,10 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   if (version >= 4) {
     reader(replaced_world_);
   }
+  history_id_ = {.cluster_id = history_id_.cluster_id};
+  if (version >= 5) {
+    reader(history_id_.restore_tick, history_id_.backup_cluster_id, history_id_.backup_tick);
+  }
   sessions_ = {};
   is_snapshot_started_ = false;
   snapshot_remainder_.reset();
@@ -94,14 +99,10 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
     return fmt::format("the backup has rules_version={}, and this cluster runs {}; roll out those rules first",
                        backup.rules_version, rules_version_);
   }
-  if (rules_.find_rules(backup.rules_version) == nullptr) {
-    return fmt::format("the backup has rules_version={}, which this build no longer contains", backup.rules_version);
-  }
   return std::nullopt;
 }
 
-/// The tick, the clock, the rules, the sites and their stalls stay. A replica whose build refuses a backup that the
-/// others accept has diverged, and halts at the next checkpoint.
+/// The tick, the clock, the rules, the sites and their stalls stay.
 void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
   LogicState restored(profile_, *logic_);
   Backup backup;
@@ -113,7 +114,17 @@ void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
   } catch (const InvariantError&) {
     return;
   }
-  if (find_restore_refusal(backup) || restored.get_tick() >= get_tick()) {
+  const Tick restored_tick = restored.get_tick();
+  if (find_restore_refusal(backup) || restored_tick >= get_tick()) {
+    return;
+  }
+  if (!has_rules(backup.rules_version)) {
+    events_.missing_rules_version = backup.rules_version;
+    return;
+  }
+  restored.entities_.begin_tick(get_tick());
+  if (!try_call_rules(restored.entities_, "migrate_state", 0,
+                      [&] { rules_.migrate_state(restored.entities_, restored.rules_version_, rules_version_); })) {
     return;
   }
   if (is_snapshot_started_) {
@@ -127,9 +138,7 @@ void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
     replaced.snapshot = save_snapshot();
     replaced_world_ = {std::move(replaced), get_hash()};
   }
-  restored.entities_.begin_tick(get_tick());
   entities_ = std::move(restored.entities_);
-  rules_.migrate_state(entities_, restored.rules_version_, rules_version_);
   sessions_ = std::move(restored.sessions_);
   entry_number_ = restored.entry_number_;
   // No delayed input of the discarded history may match.
@@ -138,6 +147,7 @@ void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
   std::ranges::copy_if(restored.ancestor_ids_, std::back_inserter(ancestor_ids_),
                        [&](ClusterId id) { return std::ranges::count(ancestor_ids_, id) == 0; });
   restore_buffer_.last_restore_tick = get_tick();
+  history_id_ = {history_id_.cluster_id, get_tick(), backup.cluster_id, restored_tick};
   events_.is_world_replaced = true;
 }
 

@@ -11,6 +11,7 @@ class RulesChain {
   /// Throws InputError unless the versions of newest and its predecessors decrease and are at least 1.
   explicit RulesChain(const GameLogic& newest);
 
+  [[nodiscard]] RulesVersion get_version_min() const { return rules_.front()->get_rules_version(); }
   [[nodiscard]] RulesVersion get_version_max() const { return rules_.back()->get_rules_version(); }
   [[nodiscard]] const GameLogic* find_rules(RulesVersion version) const;
   /// Runs the migration of each version above source_version, up to target_version.

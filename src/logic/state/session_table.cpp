@@ -48,6 +48,13 @@ void SessionTable::index_instances(const Session& session) {
   }
 }
 
+void SessionTable::reset_lifetimes(std::uint64_t entry_number) {
+  for (std::size_t index = 0; index < get_session_count(); ++index) {
+    get_mutable_record(index).activity_entry_number = entry_number;
+  }
+  discard_tombstones(entry_number + tombstone_entry_count);
+}
+
 void SessionTable::discard_tombstones(std::uint64_t entry_number) {
   while (!tombstones_.empty() && entry_number - tombstones_.front().entry_number >= tombstone_entry_count) {
     request_tick_min_ = tombstones_.front().tick + 1;
@@ -56,11 +63,11 @@ void SessionTable::discard_tombstones(std::uint64_t entry_number) {
   }
 }
 
-std::vector<SessionId> SessionTable::find_expired(std::uint64_t entry_number) const {
+std::vector<SessionId> SessionTable::find_expired(std::uint64_t entry_number, std::uint64_t timeout_entry_count) const {
   std::vector<SessionId> session_ids;
   const std::span<const Session> sessions = sessions_.get_records();
   for (std::size_t index = entry_number % expiry_slice_count; index < sessions.size(); index += expiry_slice_count) {
-    if (sessions[index].is_expired(entry_number)) {
+    if (sessions[index].is_expired(entry_number, timeout_entry_count)) {
       session_ids.push_back(sessions[index].id);
     }
   }

@@ -11,8 +11,11 @@
 namespace twinrender {
 
 /// Session and tombstone lifetimes count log entries, not ticks, so that an outage does not advance them.
-/// The session timeout is the longest radio outage after which a player resumes.
-inline constexpr std::uint64_t session_timeout_entry_count = 120 * ticks_per_second;
+/// The session timeout is the longest radio outage after which a player resumes, plus the age that its last renewal may
+/// have when the outage begins.
+inline constexpr std::uint64_t session_timeout_entry_count = (120s + session_renewal_interval) / 1s * ticks_per_second;
+/// Applies to entries up to version 5.
+inline constexpr std::uint64_t version_5_session_timeout_entry_count = 120 * ticks_per_second;
 inline constexpr std::uint64_t tombstone_entry_count = 60 * ticks_per_second;
 /// Each entry checks one of this many slices of the sessions for expiry.
 inline constexpr std::uint64_t expiry_slice_count = 64;
@@ -41,8 +44,9 @@ struct alignas(table_alignment) Session {
   [[nodiscard]] bool has_instance(const Instance& instance) const {
     return std::ranges::count(instances, instance) > 0;
   }
-  [[nodiscard]] bool is_expired(std::uint64_t entry_number) const {
-    return entry_number - activity_entry_number >= session_timeout_entry_count;
+  [[nodiscard]] bool is_expired(std::uint64_t entry_number,
+                                std::uint64_t timeout_entry_count = session_timeout_entry_count) const {
+    return entry_number - activity_entry_number >= timeout_entry_count;
   }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs, self.incarnation_id,
@@ -70,9 +74,12 @@ class SessionTable {
   void set_instances(Session& session, std::span<const Instance> instances);
   void set_incarnation_numbers(IncarnationNumber number);
 
+  /// Gives every session a whole timeout from entry_number, and discards every tombstone.
+  void reset_lifetimes(std::uint64_t entry_number);
   void discard_tombstones(std::uint64_t entry_number);
   /// Returns the expired sessions of this entry's slice.
-  [[nodiscard]] std::vector<SessionId> find_expired(std::uint64_t entry_number) const;
+  [[nodiscard]] std::vector<SessionId> find_expired(std::uint64_t entry_number,
+                                                    std::uint64_t timeout_entry_count) const;
   /// Returns the sessions with an instance on the edge, in ascending order.
   [[nodiscard]] std::vector<SessionId> list_sessions(BootId boot_id) const;
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_records().size(); }

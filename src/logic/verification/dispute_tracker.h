@@ -29,6 +29,8 @@ class DisputeTracker {
     return first_open_tick_ && state_tick >= *first_open_tick_ + ticks_per_second;
   }
 
+  /// Returns 0 without an open disagreement.
+  [[nodiscard]] Tick get_first_open_tick() const { return first_open_tick_.value_or(0); }
   /// Returns 0 without any disagreement.
   [[nodiscard]] Tick get_last_disputed_tick() const { return last_disputed_tick_; }
 

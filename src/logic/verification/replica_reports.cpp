@@ -12,13 +12,18 @@ namespace {
 constexpr Duration report_lifetime = 100ms;
 /// The edges of a node that is silent for longer have changed to another.
 constexpr Duration feed_report_lifetime = 250ms;
+/// Outlasts the pauses between the messages to a node that does not reply.
+constexpr Duration progress_report_lifetime = 5s;
 
 }  // namespace
 
 void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaReport& report) {
-  last_reports_[node_id] = {now, report.rules_version_max, report.fed_tick};
-  // Later hashes are those of a process that has ended or halted.
-  for (auto entry = hashes_.upper_bound(report.checkpoint.tick); entry != hashes_.end(); ++entry) {
+  const LastReport previous =
+      std::exchange(last_reports_[node_id], {now, report.rules_version_max, report.fed_tick, report.replica_id,
+                                             report.checkpoint.tick, report.rules_version_min});
+  // A hash counts only while the state that had it continues. A halted replica reports tick 0.
+  const Tick valid_tick_max = previous.replica_id == report.replica_id ? report.checkpoint.tick : Tick{};
+  for (auto entry = hashes_.upper_bound(valid_tick_max); entry != hashes_.end(); ++entry) {
     entry->second.erase(node_id);
   }
   if (report.checkpoint.tick != 0) {
@@ -59,6 +64,26 @@ std::vector<TickCount> ReplicaReports::list_feed_lags(TimePoint now, Tick tick) 
   }
   std::ranges::sort(lags);
   return lags;
+}
+
+Tick ReplicaReports::get_peer_tick_max(TimePoint now, NodeId own_id) const {
+  Tick tick = 0;
+  for (const auto& [node_id, report] : last_reports_) {
+    if (node_id != own_id && now - report.time <= progress_report_lifetime) {
+      tick = std::max(tick, report.checkpoint_tick);
+    }
+  }
+  return tick;
+}
+
+RulesVersion ReplicaReports::get_common_version_min(std::span<const Member> members) const {
+  RulesVersion version = 0;
+  for (const Member& member : members) {
+    if (const auto report = last_reports_.find(member.id); report != last_reports_.end()) {
+      version = std::max(version, report->second.version_min);
+    }
+  }
+  return version;
 }
 
 bool ReplicaReports::has_recent_report(TimePoint now, NodeId node_id) const {

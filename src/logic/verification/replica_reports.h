@@ -23,7 +23,11 @@ class ReplicaReports {
   /// empty unless that version is above current_version.
   [[nodiscard]] std::vector<NodeId> list_awaited_members(TimePoint now, std::span<const Member> members,
                                                          RulesVersion current_version) const;
+  /// Returns the oldest version that every member contained at its last report.
+  [[nodiscard]] RulesVersion get_common_version_min(std::span<const Member> members) const;
 
+  /// Returns the newest tick that another node than own_id has recently reported as applied, or 0.
+  [[nodiscard]] Tick get_peer_tick_max(TimePoint now, NodeId own_id) const;
   /// Returns the ticks by which each node that feeds edges trails tick, in ascending order.
   [[nodiscard]] std::vector<TickCount> list_feed_lags(TimePoint now, Tick tick) const;
 
@@ -32,6 +36,9 @@ class ReplicaReports {
     TimePoint time;
     RulesVersion version_max = 0;
     Tick fed_tick = 0;
+    std::uint32_t replica_id = 0;
+    Tick checkpoint_tick = 0;
+    RulesVersion version_min = 0;
   };
 
   [[nodiscard]] bool has_recent_report(TimePoint now, NodeId node_id) const;

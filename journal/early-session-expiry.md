@@ -1,0 +1,20 @@
+# Sessions expired before 120 s, and while their client ran
+
+**Found by** two models, which tested the client and checked recorded histories.
+
+**Symptom.** 3 of 10 idle players lost their avatar in a tunnel of 117 s. So did running clients that no edge served for 120 s.
+
+**Cause.** The timeout of 120 s ran from the last renewal, which was up to 5 s old. Only a stream renewed.
+
+**Fix.** Edges renew every 2 s, and the timeout is 122 s
+in log entries of version 6. Entries of version 5 keep 120 s, so that they replay to their hashes. A
+client without frames adds a renewal to one probe every 2 s. It holds an address cookie, so a replayed probe renews nothing after
+3 s, and an edge takes one per session and interval. An abandoned avatar stays 2 s longer, and an idle session takes 4.5
+instead of 1.8 bytes of log per second. A first trial kept 5 s and a timeout of 125 s. It failed
+`restart_tells_a_resumption_from_a_new_session`, which opens a session again after 184 s.
+
+**Not covered.** A renewal that is lost in a change of leader is repeated only after 2 s. An outage of the radio that begins in that
+time can still end an idle session after 118 s.
+
+**Tests.** `LogicStateTest.session_outlasts_120_seconds_of_silence_that_begin_just_before_a_renewal`, `RefusedClient` and `ReleasedLog`,
+whose entries and hashes come from the libraries of fff7454.

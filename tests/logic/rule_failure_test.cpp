@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include "logic/scoring_cluster.h"
+
+namespace twinrender {
+namespace {
+
+using testing::HasSubstr;
+
+/// One function changes, creates and removes entities and timers, and then throws.
+class ThrowingRules final : public MarkerGame {
+ public:
+  Entity open_session(World& world, api::SessionId session_id, ByteView payload) const override {
+    throw_if_selected(world, "open_session");
+    return MarkerGame::open_session(world, session_id, payload);
+  }
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+    MarkerGame::apply_input(world, session_id, payload);
+    throw_if_selected(world, "apply_input");
+  }
+  [[nodiscard]] EntityId predict_input_target(const Entity&, api::Tick, ByteView) const override {
+    if (throwing_function == "predict_input_target") {
+      throw std::bad_alloc();
+    }
+    return 0;
+  }
+  void handle_timer(World& world, EntityId id) const override {
+    MarkerGame::handle_timer(world, id);
+    throw_if_selected(world, "handle_timer");
+  }
+  void close_session(World& world, api::SessionId) const override { throw_if_selected(world, "close_session"); }
+
+  std::string_view throwing_function;
+
+ private:
+  void throw_if_selected(World& world, std::string_view function_name) const {
+    if (function_name == throwing_function) {
+      world.remove_entity(game_entity_bit | 1U);
+      world.put_entity({.id = game_entity_bit | 1U, .position = {900'000, 0}});
+      world.put_entity({.id = game_entity_bit | 7U});
+      world.set_timer(game_entity_bit | 7U, world.get_tick() + 1);
+      throw std::out_of_range("index");
+    }
+  }
+};
+
+class RuleFailure : public testing::Test {
+ protected:
+  RuleFailure() { apply_commands({make_join(1, 10), make_tap(1, 1)}); }
+
+  const TickEvents& apply_commands(const std::vector<Command>& commands, TickCount tick_count = 1) {
+    records = encode_commands(commands);
+    return state.apply_entry({.tick = state.get_tick() + tick_count, .commands = records});
+  }
+
+  ThrowingRules rules;
+  LogicState state{rules.get_profile(), rules};
+  Bytes records;
+};
+
+TEST_F(RuleFailure, input_is_acknowledged_without_an_effect) {
+  const std::uint64_t hash = state.get_entities().get_hash();
+  rules.throwing_function = "apply_input";
+  apply_commands({make_tap(1, 2)});
+  EXPECT_EQ(state.get_entities().get_hash(), hash);
+  EXPECT_EQ(state.get_entities().find_nearest({}, 100, 10).size(), 2U);
+  EXPECT_EQ(state.get_rule_failures().count, 1U);
+  EXPECT_THAT(state.get_rule_failures().last_description, HasSubstr(R"(apply_input threw "index" for id=1)"));
+
+  rules.throwing_function = "predict_input_target";
+  apply_commands({make_tap(1, 3)});
+  EXPECT_EQ(state.get_entities().find_entity(1)->kind, 2U);
+}
+
+TEST_F(RuleFailure, join_is_refused) {
+  const std::uint64_t hash = state.get_hash();
+  rules.throwing_function = "open_session";
+  EXPECT_EQ(apply_commands({make_join(2, 10)}).rejections.at(0).value.reason, AttemptReason::session_closed);
+  EXPECT_EQ(state.get_hash(), hash);
+}
+
+TEST_F(RuleFailure, timer_runs_once_and_session_closes) {
+  rules.throwing_function = "handle_timer";
+  apply_commands({}, 100);
+  apply_commands({}, 100);
+  EXPECT_EQ(state.get_rule_failures().count, 1U);
+  rules.throwing_function = "close_session";
+  apply_commands({CloseCommand{1, 1}});
+  EXPECT_EQ(state.get_sessions().get_session_count(), 0U);
+  EXPECT_THAT(state.get_entities().list_entity_ids(), testing::ElementsAre(game_entity_bit | 1U));
+}
+
+TEST_F(ScoringCluster, play_continues_after_the_rules_throw_on_every_voter) {
+  static ThrowingRules rules;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    restart_node(index, rules);
+    run_for(2s);
+  }
+  rules.throwing_function = "apply_input";
+  commit_tap();
+  run_for(1s);
+  EXPECT_EQ(get_score(), 1U);
+  rules.throwing_function = {};
+  commit_tap();
+  EXPECT_EQ(get_score(), 2U);
+  EXPECT_THAT(list_halted_nodes(), testing::IsEmpty());
+  EXPECT_EQ(client.get_statistics().malformed_message_count, 0U);
+}
+
+}  // namespace
+}  // namespace twinrender
