@@ -37,11 +37,11 @@ HostSample HostMonitor::take_sample() const {
   HostSample sample{
       .cpu_time = read_cpu_time(),
       .handshake_time = workers.front().get_handshake_time(),
-      .probe_time = workers.front().get_probe_time(),
       .core_count = core_count_,
       .link_bytes_per_s = payload_bytes_per_mbit * link_mbit_per_s_.value_or(std::numeric_limits<double>::infinity())};
   for (const WorkerLoop& worker : workers) {
     const UdpCounters counters = worker.get_socket().get_counters();
+    sample.probe_time += worker.get_probe_time();
     sample.receive_drop_count += counters.receive_drop_count;
     sample.overflow_byte_count += counters.overflow_byte_count;
     sample.queued_byte_count += counters.queued_byte_count;

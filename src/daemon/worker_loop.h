@@ -28,8 +28,9 @@ class WorkerLoop final : public DatagramSender {
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
   [[nodiscard]] UdpSocket& get_socket() { return *socket_; }
-  /// These two return totals. Only the loop's thread may call them.
-  [[nodiscard]] Duration get_probe_time() const { return probe_time_; }
+  /// Returns the total. Thread-safe.
+  [[nodiscard]] Duration get_probe_time() const { return Duration(probe_ns_.get_value()); }
+  /// Returns the total. Only the loop's thread may call it.
   [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
  private:
@@ -49,7 +50,7 @@ class WorkerLoop final : public DatagramSender {
   std::size_t batch_frame_count_ = 1;
   TimePoint next_handshake_time_;
   Duration handshake_time_{};
-  Duration probe_time_{};
+  Counter probe_ns_;
   /// Of the last datagram or frame.
   TimePoint activity_time_;
 };

@@ -205,18 +205,23 @@ void InstanceTable::request_departures(std::size_t count) {
   }
 }
 
-void InstanceTable::set_departure_count(std::size_t count) {
+void InstanceTable::set_departure_count(std::size_t count, std::vector<std::size_t> worker_counts) {
+  count -= std::min(count, std::reduce(worker_counts.begin(), worker_counts.end()));
   std::vector<const Entry*> candidates;
   for (const auto& [key, entry] : entries_) {
-    if (count > 0 && entry.reservation && entry.record->is_displayed()) {
+    if (entry.reservation && count + worker_counts[entry.reservation->get_worker_index()] > 0 &&
+        entry.record->is_displayed()) {
       candidates.push_back(&entry);
     } else {
       store_if_changed(entry.record->should_leave, false);
     }
   }
   std::ranges::stable_sort(candidates, {}, &Entry::admission_time);
-  for (std::size_t index = 0; index < candidates.size(); ++index) {
-    store_if_changed(candidates[index]->record->should_leave, index < count);
+  for (const Entry* entry : candidates) {
+    std::size_t& worker_departure_count = worker_counts[entry->record->identity.worker_index];
+    std::size_t& remaining_count = worker_departure_count > 0 ? worker_departure_count : count;
+    store_if_changed(entry->record->should_leave, remaining_count > 0);
+    remaining_count -= remaining_count > 0 ? 1 : 0;
   }
 }
 
@@ -233,20 +238,29 @@ void InstanceTable::cancel_evacuations() {
   }
 }
 
-void InstanceTable::limit_frame_rates(const FrameRateLimit& limit) {
+std::size_t InstanceTable::limit_frame_rates(const FrameRateLimit& limit,
+                                             std::span<const FrameRateLimit> worker_limits) {
   std::vector<const Entry*> candidates;
   for (const auto& [key, entry] : entries_) {
     const StreamRole role = entry.record->role;
-    if (limit.instance_count > 0 && entry.reservation && role != StreamRole::twin && role != StreamRole::handing_over) {
+    if (entry.reservation && role != StreamRole::twin && role != StreamRole::handing_over) {
       candidates.push_back(&entry);
     } else {
       store_if_changed(entry.record->frame_rate_max, ticks_per_second);
     }
   }
   std::ranges::stable_sort(candidates, std::greater{}, &Entry::admission_time);
+  std::vector<std::size_t> newer_counts(worker_limits.size());
+  std::size_t limited_count = 0;
   for (std::size_t index = 0; index < candidates.size(); ++index) {
-    store_if_changed(candidates[index]->record->frame_rate_max, limit.get_frame_rate(index));
+    InstanceRecord& record = *candidates[index]->record;
+    const std::size_t worker_index = record.identity.worker_index;
+    const std::uint8_t frame_rate =
+        std::min(limit.get_frame_rate(index), worker_limits[worker_index].get_frame_rate(newer_counts[worker_index]++));
+    store_if_changed(record.frame_rate_max, frame_rate);
+    limited_count += frame_rate < ticks_per_second ? 1 : 0;
   }
+  return limited_count;
 }
 
 InstanceCounts InstanceTable::count_by_role() const {

@@ -52,14 +52,15 @@ class InstanceTable {
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
   /// Asks the count oldest displayed instances to hand over, and withdraws the request from all others. An overloaded
-  /// worker prefers those, so their handovers do not freeze.
-  void set_departure_count(std::size_t count);
+  /// worker prefers those, so their handovers do not freeze. It first chooses worker_counts[i] instances of worker i.
+  void set_departure_count(std::size_t count, std::vector<std::size_t> worker_counts);
   /// Sets StreamStatus::should_evacuate for up to count more displayed instances.
   void request_evacuations(std::size_t count);
   void cancel_evacuations();
   /// Applies limit to the most recently admitted instances, and restores the full rate of all others. It spares both
-  /// sides of a handover, which would otherwise take several times as long.
-  void limit_frame_rates(const FrameRateLimit& limit);
+  /// sides of a handover, which would otherwise take several times as long. worker_limits[i] applies likewise to
+  /// the instances of worker i. Returns the number of limited instances.
+  std::size_t limit_frame_rates(const FrameRateLimit& limit, std::span<const FrameRateLimit> worker_limits);
 
   [[nodiscard]] std::size_t get_size() const { return reservation_pool_.get_reservation_count(); }
   [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }

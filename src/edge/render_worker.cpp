@@ -155,6 +155,8 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
       }
     }
   }
+  send_queue_limit_.track_blocked_bytes(now, context_.counters.sent_bytes.get_value(), context_.poll_interval,
+                                        limits.measure_send_queue);
   if (std::exchange(context_.has_paced_shards, false)) {
     for (const std::unique_ptr<RenderInstance>& instance : instances_) {
       instance->send_paced_shards(now);

@@ -12,15 +12,16 @@ constexpr Duration feed_settling_time = 1s;
 constexpr Duration egress_limit_time = 100ms;
 /// Outlasts the clients' memory of a loss.
 constexpr Duration egress_failure_memory = 30s;
-/// A handover from an overloaded server may freeze and adds load, so a shorter overload moves and limits nobody. The
-/// handovers still end within 3 s of its start.
-constexpr Duration lasting_overload_time = 1100ms;
-constexpr Duration overload_gap_max = 150ms;
 /// See LoadSample::has_arrival_burst.
 constexpr double arrival_burst_share = 0.05;
 constexpr Duration arrival_time_constant = 500ms;
 /// An effect that all players see doubles all their frames at once, so arrivals get only this share of the link.
 constexpr double link_arrival_share = 0.5;
+/// While a limit of the link is suspected, recent arrivals may equal the other instances or this count. The link is
+/// then measured again before the least frame rate of the excess would fill it.
+constexpr double ramp_arrival_count_min = 64;
+/// Before that, the link must carry the residents at their full frame rate for this long.
+constexpr Duration link_test_time = 300ms;
 
 /// Adds amount to credit, then takes its integer part and returns that, up to count_max.
 std::size_t take_due_count(double& credit, double amount, std::size_t count_max) {
@@ -30,6 +31,24 @@ std::size_t take_due_count(double& credit, double amount, std::size_t count_max)
 }
 
 }  // namespace
+
+SiteAdmission::SiteAdmission(const Site& site)
+    : site_(site),
+      estimator_(site.settings, site.profile),
+      policy_(site.table.get_reservation_pool(), {}),
+      worker_regulators_(site.settings.worker_count,
+                         {get_expected_frame_cost_s(site.settings, site.profile), site.settings.utilization_max}) {
+  CapacityEstimate capacity = estimator_.get_estimate();
+  capacity.placeable_instance_count_max = update_worker_capacities();
+  policy_.set_capacity(capacity);
+}
+
+void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
+  policy_.claim_headroom(now, kind);
+  if (kind == AttemptKind::recovery && estimator_.retest_inferred_limits()) {
+    frame_rate_limiter_ = {};
+  }
+}
 
 SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
   const std::string_view codec_name =
@@ -180,6 +199,21 @@ void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
   recent_arrival_count_ /= 1 + to_seconds(sample.interval) / to_seconds(arrival_time_constant);
   if (site_.lag_monitor.can_render(now)) {
     estimator_.record_sample(sample, health_.has_heavy_loss());
+    has_inferred_quota_ = estimator_.has_inferred_quota();
+    if (worker_regulators_.size() > 1) {
+      record_worker_samples(now, sample);
+    }
+  }
+  probe_idle_share_ = site_.lag_monitor.can_render(now) ? estimator_.get_probe_idle_share() : 0;
+}
+
+void SiteAdmission::record_worker_samples(TimePoint now, const LoadSample& sample) {
+  for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
+    const LoadSample worker_sample{.interval = sample.interval,
+                                   .work = sample.worker_work.at(index),
+                                   .host = {.handshake_time = index == 0 ? sample.host.handshake_time : Duration{}}};
+    worker_regulators_[index].record_sample(now, worker_sample,
+                                            site_.table.get_reservation_pool().get_reservation_count(index));
   }
 }
 
@@ -191,16 +225,9 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
     egress_failure_time_ = now;
   }
   CapacityEstimate capacity = estimator_.get_estimate();
-  const bool was_limited = frame_rate_limit_.instance_count > 0;
-  const bool is_overload_lasting = overload_time_ >= lasting_overload_time;
-  // The speed of a shaped link shows only once the admitted sessions exceed it.
-  const bool is_overadmitted = !site_.settings.is_admission_enabled || capacity.limit_name == "egress";
-  frame_rate_limit_ =
-      frame_rate_limiter_.compute_limit(sample.interval, {table.get_size(), capacity.overload_instance_count_max,
-                                                          is_overadmitted, is_overload_lasting, health_.is_failing()});
-  if (was_limited || frame_rate_limit_.instance_count > 0) {
-    table.limit_frame_rates(frame_rate_limit_);
-  }
+  capacity.placeable_instance_count_max = update_worker_capacities();
+  limit_frame_rates(sample.interval, capacity);
+  rate_limit_time_ = frame_rate_limit_.instance_count > 0 ? now : rate_limit_time_;
   capacity.is_saturated |= frame_rate_limit_.instance_count > 0 || health_.is_failing();
   reserve_link_slack(now, capacity);
   policy_.set_capacity(capacity);
@@ -208,16 +235,50 @@ void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
   if (excess_count > 0) {
     table.drop_newest_twin();
   }
-  // Under a quota, only some samples have late frames.
-  overload_end_time_ = excess_count > 0 || health_.is_failing() ? now + overload_gap_max : overload_end_time_;
-  overload_time_ = std::clamp(overload_time_ + (now < overload_end_time_ ? sample.interval : -sample.interval),
-                              Duration{}, 2 * lasting_overload_time);
+  overload_.record_sample(now, sample.interval, excess_count > 0 || health_.is_failing());
   if (drain_rate_) {
     table.request_departures(
         take_due_count(departure_credit_, *drain_rate_ * to_seconds(sample.interval), table.get_size()));
   } else {
-    table.set_departure_count(is_overload_lasting ? excess_count : 0);
+    shed_sessions(excess_count);
   }
+}
+
+void SiteAdmission::limit_frame_rates(Duration interval, const CapacityEstimate& capacity) {
+  // The speed of a shaped link shows only once the admitted sessions exceed it.
+  const bool is_overadmitted = !site_.settings.is_admission_enabled || capacity.limit_name == "egress";
+  frame_rate_limit_ =
+      frame_rate_limiter_.compute_limit(interval, {site_.table.get_size(), capacity.overload_instance_count_max,
+                                                   is_overadmitted, overload_.is_lasting(), health_.is_failing()});
+  std::vector<FrameRateLimit> worker_limits;
+  std::ranges::transform(worker_regulators_, std::back_inserter(worker_limits), &WorkerRegulator::get_frame_rate_limit);
+  const auto is_active = [](const FrameRateLimit& limit) { return limit.instance_count > 0; };
+  if (limited_instance_count_ > 0 || is_active(frame_rate_limit_) || std::ranges::any_of(worker_limits, is_active)) {
+    limited_instance_count_ = site_.table.limit_frame_rates(frame_rate_limit_, worker_limits);
+  }
+}
+
+std::uint32_t SiteAdmission::update_worker_capacities() {
+  constexpr std::uint32_t unlimited_count = CapacityEstimate{}.placeable_instance_count_max;
+  ReservationPool& pool = site_.table.get_reservation_pool();
+  const double mean_capacity = std::min<double>(estimator_.get_instances_per_worker(), unlimited_count);
+  double placeable_count = 0;
+  for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
+    const double capacity = worker_regulators_[index].get_capacity(mean_capacity);
+    pool.set_worker_capacity(index, capacity);
+    placeable_count += std::max(std::floor(capacity), static_cast<double>(pool.get_reservation_count(index)));
+  }
+  return site_.settings.is_admission_enabled
+             ? static_cast<std::uint32_t>(std::min<double>(placeable_count, unlimited_count))
+             : unlimited_count;
+}
+
+void SiteAdmission::shed_sessions(std::size_t excess_count) {
+  std::vector<std::size_t> worker_counts(worker_regulators_.size());
+  if (site_.settings.is_admission_enabled) {
+    std::ranges::transform(worker_regulators_, worker_counts.begin(), &WorkerRegulator::get_departure_count);
+  }
+  site_.table.set_departure_count(overload_.is_lasting() ? excess_count : 0, std::move(worker_counts));
 }
 
 void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const {
@@ -228,8 +289,20 @@ void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity
     count = static_cast<std::uint32_t>(std::min<double>(count, count_max));
   };
   apply_limit(capacity.peak_cost_instance_count_max);
-  if (now - egress_failure_time_ < egress_failure_memory) {
+  const LinkSpeedMeter& link_speed = estimator_.get_link_speed();
+  if (now - egress_failure_time_ < egress_limit_time || std::isfinite(link_speed.get_bytes_per_s())) {
     apply_limit(capacity.instance_count_max);
+  }
+  if (site_.settings.is_admission_enabled && link_speed.is_limit_suspected()) {
+    const double resident_count = std::max(static_cast<double>(site_.table.get_size()) - recent_arrival_count_, 0.0);
+    const bool is_link_tested = now - rate_limit_time_ >= link_test_time;
+    capacity.ramp_instance_count_max = static_cast<std::uint32_t>(
+        resident_count + (is_link_tested ? std::max(resident_count, ramp_arrival_count_min) : 0));
+    // More residents than the recurring speed carries disprove it.
+    if (const double recurring_count = estimator_.get_recurring_link_instance_count();
+        resident_count <= recurring_count) {
+      capacity.optional_instance_count_max = link_arrival_share * recurring_count;
+    }
   }
 }
 
@@ -257,8 +330,8 @@ void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
   statistics.is_draining = drain_rate_.has_value();
   statistics.are_migrations_paused = are_migrations_paused_;
   statistics.capacity = policy_.get_limit(AdmissionPriority::recovery);
-  statistics.capacity_limit = estimator_.get_estimate().limit_name;
-  statistics.limited_instance_count = static_cast<std::uint32_t>(frame_rate_limit_.instance_count);
+  statistics.capacity_limit = policy_.is_limited_by_placement() ? "workers" : estimator_.get_estimate().limit_name;
+  statistics.limited_instance_count = static_cast<std::uint32_t>(limited_instance_count_);
   if (const std::optional<SlowCause> cause = health_.get_slow_cause()) {
     statistics.slow_cause = slow_cause_names[static_cast<std::size_t>(*cause)];
   }

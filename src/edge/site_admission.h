@@ -4,6 +4,7 @@
 #include "edge/admission/frame_rate_limiter.h"
 #include "edge/admission/health_monitor.h"
 #include "edge/admission/lateness_meter.h"
+#include "edge/admission/worker_regulator.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
 #include "edge/instance_table.h"
@@ -28,13 +29,10 @@ class SiteAdmission final : public AdmissionHandler {
     RandomSource& random;
   };
 
-  explicit SiteAdmission(const Site& site)
-      : site_(site),
-        estimator_(site.settings, site.profile),
-        policy_(site.table.get_reservation_pool(), estimator_.get_estimate()) {}
+  explicit SiteAdmission(const Site& site);
 
   [[nodiscard]] SiteStatus get_site_status(TimePoint now) const override;
-  void handle_overflow(TimePoint now, AttemptKind kind) override { policy_.claim_headroom(now, kind); }
+  void handle_overflow(TimePoint now, AttemptKind kind) override;
   std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
                                                  const Address& address, AttachRequest request) override;
 
@@ -51,6 +49,10 @@ class SiteAdmission final : public AdmissionHandler {
   void fill_view(TimePoint now, EdgeView& view) const;
   void configure_pacer(CpuPacer& pacer) const { estimator_.configure_pacer(pacer); }
   [[nodiscard]] double get_probe_load() const { return estimator_.get_probe_load(); }
+  /// Returns the share of each worker's idle time that amounts to get_probe_load(). Thread-safe.
+  [[nodiscard]] double get_probe_idle_share() const { return probe_idle_share_; }
+  /// True while a probe may start, so an idle worker must not block. Thread-safe.
+  [[nodiscard]] bool has_inferred_quota() const { return has_inferred_quota_; }
   [[nodiscard]] double get_handshake_load() const { return estimator_.get_handshake_load(); }
   void fill_statistics(EdgeStatistics& statistics) const;
   /// Returns the highest instance count since the last call.
@@ -70,20 +72,29 @@ class SiteAdmission final : public AdmissionHandler {
                                        AttachRequest request, Reservation reservation);
   void record_sample(TimePoint now, LoadSample sample);
   void reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const;
+  void record_worker_samples(TimePoint now, const LoadSample& sample);
+  void limit_frame_rates(Duration interval, const CapacityEstimate& capacity);
+  /// Passes each worker's capacity to the ReservationPool, and returns CapacityEstimate::placeable_instance_count_max.
+  std::uint32_t update_worker_capacities();
+  void shed_sessions(std::size_t excess_count);
   void evacuate_sessions();
 
   Site site_;
   CapacityEstimator estimator_;
+  std::atomic<double> probe_idle_share_ = 0;
+  std::atomic<bool> has_inferred_quota_ = false;
   AdmissionPolicy policy_;
   HealthMonitor health_;
   LatenessMeter lateness_;
   TimePoint feed_lag_time_ = distant_past;
   FrameRateLimiter frame_rate_limiter_;
   FrameRateLimit frame_rate_limit_;
+  /// They get no samples on a site with one worker, where the site's own limits apply.
+  std::vector<WorkerRegulator> worker_regulators_;
+  std::size_t limited_instance_count_ = 0;
   TimePoint egress_failure_time_ = distant_past;
-  /// Rises while frames fail or instances exceed the capacity, and falls otherwise.
-  Duration overload_time_{};
-  TimePoint overload_end_time_ = distant_past;
+  TimePoint rate_limit_time_ = distant_past;  ///< When frame_rate_limit_ last limited an instance.
+  OverloadTimer overload_;
   /// The highest instance count of the current evacuation, and the number of evacuations that are due.
   std::size_t slow_instance_count_ = 0;
   double evacuation_credit_ = 0;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <limits>
+#include <vector>
 
 #include "protocol/time.h"
 
@@ -9,7 +11,7 @@ namespace twinrender {
 /// Exceeds the time slices of a few processes that share a core.
 inline constexpr Duration throttling_stall_time_min = 20ms;
 
-/// The work of all workers since their start, or during an interval.
+/// The work of one or all workers since their start, or during an interval.
 struct WorkTotals {
   Duration busy_time{};
   std::uint64_t frame_count = 0;
@@ -21,6 +23,24 @@ struct WorkTotals {
   /// How long due frames waited for room in a send queue.
   Duration link_wait_time{};
 };
+
+/// Applies operation to each pair of fields.
+WorkTotals combine_work(const WorkTotals& left, const WorkTotals& right, const auto& operation) {
+  return {operation(left.busy_time, right.busy_time),
+          operation(left.frame_count, right.frame_count),
+          operation(left.tick_count, right.tick_count),
+          operation(left.missed_tick_count, right.missed_tick_count),
+          operation(left.sent_byte_count, right.sent_byte_count),
+          operation(left.link_wait_time, right.link_wait_time)};
+}
+
+inline WorkTotals sum_work(const std::vector<WorkTotals>& worker_work) {
+  WorkTotals sum;
+  for (const WorkTotals& work : worker_work) {
+    sum = combine_work(sum, work, std::plus{});
+  }
+  return sum;
+}
 
 /// See EdgeHost.
 struct HostSample {
@@ -53,6 +73,8 @@ struct LoadSample {
   Duration stall_interval{};
   /// Many instances are new. Their allocations and first frames inflate the cost per frame.
   bool has_arrival_burst = false;
+  /// Each worker's part of work.
+  std::vector<WorkTotals> worker_work;
 };
 
 }  // namespace twinrender

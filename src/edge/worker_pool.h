@@ -19,18 +19,25 @@ class WorkerPool {
     return sum;
   }
 
-  /// Returns the work since baseline, and advances baseline to the present.
+  /// Returns each worker's work since its element of baselines, and advances those to the present.
+  [[nodiscard]] std::vector<WorkTotals> measure_workers(std::vector<WorkTotals>& baselines) const {
+    baselines.resize(workers_.size());
+    std::vector<WorkTotals> work;
+    for (std::size_t index = 0; index < workers_.size(); ++index) {
+      const WorkerCounters& counters = workers_[index]->get_counters();
+      const WorkTotals totals{Duration(counters.busy_ns.get_value()), counters.rendered_frames.get_value(),
+                              counters.run_ticks.get_value(),         counters.missed_ticks.get_value(),
+                              counters.sent_bytes.get_value(),        Duration(counters.link_wait_ns.get_value())};
+      work.push_back(combine_work(totals, std::exchange(baselines[index], totals), std::minus{}));
+    }
+    return work;
+  }
+
+  /// Returns the work of all workers since baseline, and advances baseline to the present.
   [[nodiscard]] WorkTotals measure_work(WorkTotals& baseline) const {
-    const WorkTotals previous = std::exchange(
-        baseline, {Duration(sum_counters(&WorkerCounters::busy_ns)), sum_counters(&WorkerCounters::rendered_frames),
-                   sum_counters(&WorkerCounters::run_ticks), sum_counters(&WorkerCounters::missed_ticks),
-                   sum_counters(&WorkerCounters::sent_bytes), Duration(sum_counters(&WorkerCounters::link_wait_ns))});
-    return {baseline.busy_time - previous.busy_time,
-            baseline.frame_count - previous.frame_count,
-            baseline.tick_count - previous.tick_count,
-            baseline.missed_tick_count - previous.missed_tick_count,
-            baseline.sent_byte_count - previous.sent_byte_count,
-            baseline.link_wait_time - previous.link_wait_time};
+    std::vector<WorkTotals> zero_baselines;
+    const WorkTotals totals = sum_work(measure_workers(zero_baselines));
+    return combine_work(totals, std::exchange(baseline, totals), std::minus{});
   }
 
  private:

@@ -77,8 +77,8 @@ TEST(AdmissionPolicy, admits_only_recoveries_beyond_the_peak_cost_and_sheds_the_
 TEST(Reservation, returns_its_capacity_exactly_once) {
   ReservationPool pool(1);
   {
-    Reservation first = pool.reserve_instance(0);
-    Reservation second = pool.reserve_instance(0);
+    Reservation first = pool.reserve_instance();
+    Reservation second = pool.reserve_instance();
     EXPECT_EQ(pool.get_reservation_count(), 2U);
     first = std::move(second);
     EXPECT_EQ(pool.get_reservation_count(), 1U);
@@ -86,11 +86,13 @@ TEST(Reservation, returns_its_capacity_exactly_once) {
   EXPECT_EQ(pool.get_reservation_count(), 0U);
 }
 
-TEST(Reservation, packs_workers_and_then_balances_them) {
+TEST(Reservation, uses_the_worker_with_the_most_spare_capacity) {
   ReservationPool pool(2);
+  pool.set_worker_capacity(0, 10);
+  pool.set_worker_capacity(1, 11.5);
   std::vector<Reservation> reservations;
-  for (const std::size_t expected_index : {0, 0, 1, 1, 0, 1}) {
-    EXPECT_EQ(reservations.emplace_back(pool.reserve_instance(2.5)).get_worker_index(), expected_index);
+  for (const std::size_t expected_index : {1, 1, 0, 1, 0, 1}) {
+    EXPECT_EQ(reservations.emplace_back(pool.reserve_instance()).get_worker_index(), expected_index);
   }
 }
 

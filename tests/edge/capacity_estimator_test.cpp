@@ -132,6 +132,19 @@ TEST_F(CapacityEstimation, infers_an_unstated_cpu_limit_from_late_frames_and_rai
   EXPECT_EQ(estimator.get_probe_load(), 0);
 }
 
+TEST_F(CapacityEstimation, discards_an_inferred_quota_of_any_size_at_any_load) {
+  is_probe_served = true;
+  for (const std::uint64_t session_count : {0, 200, 550}) {
+    estimator = {EdgeSettings{.max_sessions = 5000, .worker_count = 8}, GameProfile{}};
+    missed_tick_count = 30;
+    record_load(1s, 650, 100us);
+    ASSERT_LT(get_capacity(), 650U);
+    missed_tick_count = 0;
+    record_load(3s, session_count, 100us);
+    EXPECT_GT(get_capacity(), 1150U) << "session_count=" << session_count;
+  }
+}
+
 TEST_F(CapacityEstimation, infers_the_link_speed_from_the_bytes_that_the_kernel_accepts) {
   host.overflow_byte_count = 50 * ticks_per_sample * frame_size;
   record_load(200ms, 100, 100us);

@@ -57,5 +57,49 @@ TEST(SendQueueLimit, keeps_a_saturated_link_busy_with_a_short_queue) {
   EXPECT_NEAR(queue_size, 2 * bytes_per_poll, 2 * frame_size);
 }
 
+TEST(SendQueueLimit, ignores_the_datagrams_that_wait_for_an_unresolved_neighbor) {
+  constexpr std::uint64_t frame_size = 2000;
+  // A physical interface completes its transmissions only after the poll, and a virtual one at once.
+  for (const std::uint64_t pending_size : {frame_size, std::uint64_t{0}}) {
+    SendQueueLimit limit;
+    std::uint64_t sent_byte_count = 0;
+    std::uint64_t blocked_size = 0;
+    for (int poll_index = 0; poll_index < 2000; ++poll_index) {
+      // The kernel discards the neighbor's queue every 3 s.
+      blocked_size = poll_index % 750 == 0 ? 0 : blocked_size;
+      std::uint64_t transmitted_size = 0;
+      const auto measure_queue = [&] { return blocked_size + transmitted_size; };
+      limit.track_blocked_bytes(start_time + poll_index * poll_interval, sent_byte_count, poll_interval, measure_queue);
+      for (int frame_index = 0; frame_index < 2; ++frame_index) {
+        ASSERT_TRUE(limit.has_room(sent_byte_count, measure_queue)) << "poll_index=" << poll_index;
+        sent_byte_count += frame_size;
+        if (poll_index % 4 == 0 && frame_index == 0) {
+          blocked_size = std::min<std::uint64_t>(blocked_size + frame_size, 106'000);
+        } else {
+          transmitted_size += pending_size;
+        }
+      }
+    }
+  }
+}
+
+TEST(SendQueueLimit, does_not_take_the_constant_queue_of_a_saturated_link_for_blocked) {
+  constexpr std::uint64_t frame_size = 1000;
+  for (const std::uint64_t bytes_per_poll : {0, 1000, 8000}) {
+    SendQueueLimit limit;
+    std::uint64_t sent_byte_count = 0;
+    std::uint64_t queue_size = 0;
+    const auto measure_queue = [&] { return queue_size; };
+    for (TimePoint now = start_time; now < start_time + 1s; now += poll_interval) {
+      queue_size -= std::min(queue_size, bytes_per_poll);
+      limit.track_blocked_bytes(now, sent_byte_count, poll_interval, measure_queue);
+      for (; limit.has_room(sent_byte_count, measure_queue); sent_byte_count += frame_size) {
+        queue_size += frame_size;
+      }
+    }
+    EXPECT_LE(queue_size, 33'000U);
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

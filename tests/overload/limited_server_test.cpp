@@ -1,6 +1,7 @@
 // Servers that lose CPU time or bandwidth.
 #include "overload_support.h"
 #include "support/creatures_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -67,14 +68,27 @@ class LimitedServer : public testing::Test {
     return cluster->get_site("s1");
   }
 
-  /// The link carries 3 times the residents' traffic.
-  void limit_link(bool is_stated) {
+  /// The link carries traffic_ratio times the residents' traffic.
+  void limit_link(bool is_stated, double traffic_ratio = 3) {
     game = &get_creatures_game();
     SimulatedEdge& server = run_until_onset(onset_time - 1500ms);
     const std::uint64_t initial_byte_count = server.get_statistics().sent_byte_count;
     cluster->advance_time(1s);
     const std::uint64_t bytes_per_s = server.get_statistics().sent_byte_count - initial_byte_count;
-    server.get_host().set_link_speed(3 * static_cast<double>(bytes_per_s), is_stated);
+    server.get_host().set_link_speed(traffic_ratio * static_cast<double>(bytes_per_s), is_stated);
+  }
+
+  /// The players of one of two workers leave, and the demand of the others becomes 1.3 workers.
+  void overload_one_worker(std::size_t site_count) {
+    scenario = create_street(site_count, 15);
+    scenario.sites[0].worker_count = 2;
+    for (std::size_t index = 0; index < 2 * resident_count; ++index) {
+      ScenarioPlayer& player = add_player(scenario, 0, 0);
+      player.waypoints.front().time_s = 0.1 * static_cast<double>(index);
+      player.waypoints.back().time_s = index % 2 == 0 ? scenario.duration_s : 9;
+    }
+    run_until_onset(11s).set_frame_cost(from_seconds(1.3 / (resident_count * ticks_per_second)));
+    finish_run();
   }
 
   void stall_periodically(Duration stall_time, Duration period, Duration duration) {
@@ -156,6 +170,53 @@ TEST_F(LimitedServer, protects_its_residents_from_a_herd_that_exceeds_a_shaped_l
   limit_link(false);
   check_residents_are_unaffected();
   EXPECT_LE(statistics.instance_count, 3 * resident_count);
+}
+
+TEST_F(LimitedServer, protects_its_residents_while_arrivals_keep_testing_a_shaped_link) {
+  create_scenario(1, 0.1, 60);
+  add_arrivals(160, 0);
+  limit_link(false);
+  check_residents_are_unaffected();
+}
+
+TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_link_limit) {
+  create_scenario(2, 0.1, 300);
+  // In the first minute, returning players test whether the limit has ended.
+  gaps.start_time = 60s;
+  limit_link(false, 0.6);
+  // Known issue: later tests of the link saturate it too. See journal/link-speed-expiry.md.
+  EXPECT_KNOWN_FAILURE(check_residents_are_unaffected());
+  EXPECT_LE(cluster->get_player_counters().completed_handover_count, 2 * resident_count);
+}
+
+TEST_F(LimitedServer, admits_only_what_fits_single_workers) {
+  scenario = create_street(1, 6);
+  scenario.sites[0].worker_count = 3;
+  scenario.sites[0].render_extra_cost = 8500;
+  add_players(scenario, 5, 0, 0);
+  run_until_onset();
+  finish_run();
+  EXPECT_EQ(statistics.instance_count, 3U);
+  EXPECT_EQ(statistics.capacity, 3U);
+}
+
+TEST_F(LimitedServer, uses_all_its_workers_when_the_frame_cost_rises) {
+  create_scenario(1, 0.4, 8);
+  scenario.sites[0].worker_count = 3;
+  run_until_onset().set_frame_cost(from_seconds(1.8 / (resident_count * ticks_per_second)));
+  check_residents_are_unaffected();
+}
+
+TEST_F(LimitedServer, limits_the_sessions_of_one_overloaded_worker) {
+  overload_one_worker(1);
+  EXPECT_GT(statistics.limited_instance_count, 0U);
+  EXPECT_LE(statistics.limited_instance_count, 2 * resident_count / 3);
+}
+
+TEST_F(LimitedServer, sheds_the_excess_of_one_overloaded_worker) {
+  overload_one_worker(2);
+  EXPECT_EQ(statistics.limited_instance_count, 0U);
+  EXPECT_NEAR(statistics.instance_count, resident_count * 0.9 / 1.3, 4);
 }
 
 TEST_F(LimitedServer, hands_over_enough_players_within_3_s_of_a_cpu_limit) {

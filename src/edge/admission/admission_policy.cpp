@@ -29,7 +29,7 @@ std::uint32_t AdmissionPolicy::get_limit(AdmissionPriority priority) const {
       capacity_.is_measured ? ordinary_limit : peak_limit,  // overflow_join
       capacity,                                             // recovery
   };
-  return std::min(capacity, limits[static_cast<std::size_t>(priority)]);
+  return std::min({capacity, capacity_.placeable_instance_count_max, limits[static_cast<std::size_t>(priority)]});
 }
 
 AdmissionPriority AdmissionPolicy::get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure) const {
@@ -58,7 +58,12 @@ void AdmissionPolicy::claim_headroom(TimePoint now, AttemptKind kind) {
 }
 
 std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure) const {
-  const std::size_t limit = get_limit(get_priority(now, kind, source_pressure));
+  if (kind == AttemptKind::handover && source_pressure == 0 &&
+      static_cast<double>(pool_.get_reservation_count()) >= capacity_.optional_instance_count_max) {
+    return 0;
+  }
+  const std::size_t limit =
+      std::min(get_limit(get_priority(now, kind, source_pressure)), capacity_.ramp_instance_count_max);
   return static_cast<std::uint32_t>(limit - std::min(limit, pool_.get_reservation_count()));
 }
 
@@ -66,7 +71,7 @@ std::optional<Reservation> AdmissionPolicy::try_reserve(TimePoint now, AttemptKi
   if (get_spare_count(now, kind, source_pressure) == 0) {
     return std::nullopt;
   }
-  return pool_.reserve_instance(capacity_.low_load_instance_count);
+  return pool_.reserve_instance();
 }
 
 std::uint8_t AdmissionPolicy::get_pressure() const {

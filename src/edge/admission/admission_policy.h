@@ -39,6 +39,9 @@ class AdmissionPolicy {
   [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {
     return now < std::max(recovery_claim_end_time_, join_claim_end_time_);
   }
+  [[nodiscard]] bool is_limited_by_placement() const {
+    return capacity_.placeable_instance_count_max < capacity_.instance_count_max;
+  }
   /// See StreamStatus::pressure.
   [[nodiscard]] std::uint8_t get_pressure() const;
   /// Returns how many instances should leave, because their cost has risen since their admission.

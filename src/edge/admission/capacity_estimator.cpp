@@ -1,6 +1,5 @@
 #include "edge/admission/capacity_estimator.h"
 
-#include <numeric>
 #include <utility>
 
 #include "protocol/datagram.h"
@@ -17,19 +16,19 @@ constexpr double quota_arrival_share = 0.9;
 constexpr double handshake_load_min = 0.02;
 constexpr double handshake_load_max = 0.3;
 
+}  // namespace
+
 double get_expected_frame_cost_s(const EdgeSettings& settings, const GameProfile& profile) {
   return 1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost + settings.render_serial_cost);
 }
 
-}  // namespace
-
 CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GameProfile& profile)
     : max_sessions_(settings.max_sessions),
       worker_count_(static_cast<double>(settings.worker_count)),
-      utilization_max_(settings.utilization_max),
       is_enabled_(settings.is_admission_enabled),
       worker_time_(get_expected_frame_cost_s(settings, profile), worker_count_, settings.utilization_max),
       cpu_time_(get_expected_frame_cost_s(settings, profile), HostSample{}.core_count, settings.utilization_max),
+      quota_detector_(settings.worker_count),
       egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max) {}
 
 void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_loss) {
@@ -44,9 +43,23 @@ void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_l
   quota_detector_.record_sample(sample, cpu_time_.get_load(), has_heavy_loss);
   cpu_time_.record_usage(sample, exclude_handshakes(host.cpu_time - host.probe_time),
                          std::min(host.core_count, quota_detector_.get_quota()));
-  link_speed_.record_sample(sample, egress_.get_load());
+  link_speed_.record_sample(sample);
   egress_.record_usage(sample, static_cast<double>(work.sent_byte_count),
                        std::min(host.link_bytes_per_s, link_speed_.get_bytes_per_s()));
+}
+
+bool CapacityEstimator::retest_inferred_limits() {
+  quota_detector_.reset_backoff();
+  return link_speed_.try_discard_measurement() && get_estimate().limit_name == "egress";
+}
+
+double CapacityEstimator::get_recurring_link_instance_count() const {
+  return link_speed_.get_recurring_bytes_per_s() / (egress_.get_frame_cost() * ticks_per_second);
+}
+
+double CapacityEstimator::get_probe_idle_share() const {
+  const double probe_load = get_probe_load();
+  return probe_load > 0 ? probe_load / std::max(worker_count_ - worker_time_.get_load(), probe_load) : 0;
 }
 
 void CapacityEstimator::configure_pacer(CpuPacer& pacer) const {
@@ -70,18 +83,16 @@ std::uint32_t CapacityEstimator::limit_instance_count(double instance_count) con
 
 CapacityEstimate CapacityEstimator::get_estimate() const {
   const std::uint32_t configured_count = limit_instance_count(max_sessions_);
-  CapacityEstimate estimate{
-      .instance_count_max = configured_count,
-      .peak_cost_instance_count_max = configured_count,
-      .low_load_instance_count = low_load_share / (worker_time_.get_frame_cost() * ticks_per_second),
-      .limit_name = "max_sessions"};
+  CapacityEstimate estimate{.instance_count_max = configured_count,
+                            .peak_cost_instance_count_max = configured_count,
+                            .limit_name = "max_sessions"};
   for (const auto& [name, resource] :
        {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_}, std::pair{"egress", &egress_}}) {
     const bool is_quota = resource == &cpu_time_ && stated_core_count_ < worker_count_;
     const double peak_count = resource->get_peak_cost_instance_count_max() * (is_quota ? quota_arrival_share : 1);
     const double count = resource->get_instance_count_max();
     estimate.overload_instance_count_max =
-        std::min(estimate.overload_instance_count_max, count * std::midpoint(1.0, 1 / utilization_max_));
+        std::min(estimate.overload_instance_count_max, resource->get_overload_instance_count_max());
     if (limit_instance_count(count) < estimate.instance_count_max) {
       estimate.instance_count_max = limit_instance_count(count);
       estimate.is_measured = true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "edge/admission/cpu_pacer.h"
 #include "edge/admission/link_speed_meter.h"
 #include "edge/admission/quota_detector.h"
@@ -18,13 +20,20 @@ struct CapacityEstimate {
   bool is_measured = false;
   /// True if a resource's utilization has exceeded utilization_max in every recent interval.
   bool is_saturated = false;
-  /// The instance count up to which one worker's load is low.
-  double low_load_instance_count = 0;
   /// The instances at the full frame rate that the resources carry with half the slack that utilization_max leaves.
   double overload_instance_count_max = std::numeric_limits<double>::infinity();
   /// What limits instance_count_max: "max_sessions", "workers", "cpu" or "egress".
   std::string_view limit_name;
+  /// No request is admitted from this count on, because no single worker has room. It sheds nobody.
+  std::uint32_t placeable_instance_count_max = std::numeric_limits<std::uint32_t>::max();
+  /// The same for the growth that a suspected limit of the link allows until the next estimate.
+  std::uint32_t ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
+  /// The same for handovers from a site without pressure, whose players can wait.
+  double optional_instance_count_max = std::numeric_limits<double>::infinity();
 };
+
+/// Returns the time of one frame before any has been measured.
+[[nodiscard]] double get_expected_frame_cost_s(const EdgeSettings& settings, const GameProfile& profile);
 
 /// Estimates a site's capacity from max_sessions and the measured cost of a frame. See journal/admission.md.
 class CapacityEstimator {
@@ -33,12 +42,25 @@ class CapacityEstimator {
 
   /// has_heavy_loss is that of HealthMonitor.
   void record_sample(const LoadSample& sample, bool has_heavy_loss);
+  /// Stops relying on old measurements of the link's speed and the CPU quota. A recovery has found no room. Returns
+  /// true if the link's speed limited the capacity and was discarded.
+  bool retest_inferred_limits();
   [[nodiscard]] CapacityEstimate get_estimate() const;
+  /// Returns the instances that one worker carries at the mean cost of all.
+  [[nodiscard]] double get_instances_per_worker() const {
+    return worker_time_.get_instance_count_max() / worker_count_;
+  }
+  /// Returns the instances that fill LinkSpeedMeter::get_recurring_bytes_per_s().
+  [[nodiscard]] double get_recurring_link_instance_count() const;
+  [[nodiscard]] const LinkSpeedMeter& get_link_speed() const { return link_speed_; }
   /// Returns the instances that the link carries at the least recent frame size, which excludes a burst of keyframes.
   [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_least_cost_instance_count_max(); }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
   [[nodiscard]] double get_probe_load() const { return quota_detector_.get_probe_load(); }
+  /// See SiteAdmission::get_probe_idle_share().
+  [[nodiscard]] double get_probe_idle_share() const;
+  [[nodiscard]] bool has_inferred_quota() const { return std::isfinite(quota_detector_.get_quota()); }
   [[nodiscard]] bool is_pacing_ineffective() const { return quota_detector_.is_pacing_ineffective(); }
   void configure_pacer(CpuPacer& pacer) const;
 
@@ -47,7 +69,6 @@ class CapacityEstimator {
 
   std::uint32_t max_sessions_;
   double worker_count_;
-  double utilization_max_;
   bool is_enabled_;
   /// Wall-clock time, so it includes the time that other processes or tenants take from a busy worker.
   ResourceEstimator worker_time_;

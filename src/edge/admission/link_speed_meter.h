@@ -4,26 +4,39 @@
 
 namespace twinrender {
 
-/// Measures the speed of a link while it is saturated, which reveals a shaper that the host does not state.
+/// Measures the speed of a link while it is saturated, which reveals a shaper that the host does not state. Only more
+/// load shows that a limit has ended, so each measurement expires. See journal/link-speed-expiry.md.
 class LinkSpeedMeter {
  public:
-  /// previous_bytes_per_s is the load before sample.
-  void record_sample(const LoadSample& sample, double previous_bytes_per_s);
-  /// Is infinite at first. It grows with the age of the measurement, since only more load shows that a limit has risen.
+  void record_sample(const LoadSample& sample);
+  /// Discards the measurement unless the link has just been saturated or tested. Returns true if it did.
+  bool try_discard_measurement();
+
+  /// Is infinite without a measurement. After a hold time, it grows with the measurement's age until that expires.
   [[nodiscard]] double get_bytes_per_s() const;
+  /// True if a speed was measured in the last minutes, so the limit may still exist.
+  [[nodiscard]] bool is_limit_suspected() const { return age_ < limit_memory; }
+  /// Returns the last speed for some minutes if it has returned after an expiry, as a shaper's does. Otherwise
+  /// infinite.
+  [[nodiscard]] double get_recurring_bytes_per_s() const;
 
  private:
-  /// The value grows with the third power of its age, and has doubled at this age.
-  static constexpr Duration default_doubling_age = 120s;
+  static constexpr Duration limit_memory = 600s;
+
+  void expire_measurement();
 
   /// The current series of saturated intervals, from the end of its first one.
   Duration series_time_{};
   std::uint64_t series_byte_count_ = 0;
-  double bytes_per_s_before_series_ = 0;
   bool is_saturated_ = false;
-  double bytes_per_s_ = std::numeric_limits<double>::infinity();
-  Duration age_{};
-  Duration doubling_age_ = default_doubling_age;
+  double bytes_per_s_ = 0;
+  bool has_expired_ = true;
+  /// The speed of the previous measurement that expired, or 0.
+  double expired_bytes_per_s_ = 0;
+  Duration time_since_expiry_ = limit_memory;
+  Duration age_ = limit_memory;
+  /// Grows with the time for which measurements have confirmed the limit.
+  Duration hold_time_{};
 };
 
 }  // namespace twinrender

@@ -25,9 +25,9 @@ class LoadSampler {
   /// interval is the time since the previous call.
   [[nodiscard]] LoadSample take_sample(Duration interval, const HostSample& host) {
     const HostSample previous = std::exchange(host_, host);
-    LoadSample sample{
-        interval,       workers_.measure_work(work_), host_, previous.queued_byte_count, std::exchange(stall_time_, {}),
-        stall_interval_};
+    LoadSample sample{interval, {}, host_, previous.queued_byte_count, std::exchange(stall_time_, {}), stall_interval_};
+    sample.worker_work = workers_.measure_workers(work_);
+    sample.work = sum_work(sample.worker_work);
     sample.host.cpu_time -= previous.cpu_time;
     sample.host.handshake_time -= previous.handshake_time;
     sample.host.probe_time -= previous.probe_time;
@@ -39,7 +39,7 @@ class LoadSampler {
  private:
   const WorkerPool& workers_;
   Duration poll_interval_;
-  WorkTotals work_;
+  std::vector<WorkTotals> work_;
   HostSample host_;
   std::optional<TimePoint> poll_time_;
   Duration stall_time_{};

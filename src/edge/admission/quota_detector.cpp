@@ -83,18 +83,19 @@ void QuotaDetector::advance_probe(const LoadSample& sample, double session_load)
     quota_ = received_load / carryover_ratio;
     failed_step_count_ = 0;
   } else if (has_probed) {
-    failed_step_count_ = std::min(failed_step_count_ + 1, failed_step_count_max);
+    // Only a stall is evidence of a quota. A step also fails if other processes take a part of its load.
+    failed_step_count_ = std::min(failed_step_count_ + (has_stalled ? 1 : 0), failed_step_count_max);
     return;
   }
-  const double load =
-      std::pow(load_ratio, 1 + 2 * std::max(successful_step_count_ + 1 - slow_step_count, 0)) * quota_ - session_load;
-  // At a low load, or near the stated supply, the measured quota does not limit admission.
-  if (session_load >= low_load_share * quota_ && load <= 1 - low_load_share &&
-      session_load + load <= sample.host.core_count) {
-    probe_load_ = std::max(load, 0.0);
-  } else if (has_probed) {
+  const double supply = std::min(worker_count_, sample.host.core_count);
+  const bool has_limit_ended = successful_step_count_ >= slow_step_count && session_load < low_load_share * quota_;
+  // Near the stated supply, the measured quota hardly limits admission, and no probe could exceed it.
+  if (has_limit_ended || load_ratio * quota_ > supply) {
     quota_ = std::numeric_limits<double>::infinity();
+    return;
   }
+  const double ratio = std::pow(load_ratio, 1 + 2 * std::max(successful_step_count_ + 1 - slow_step_count, 0));
+  probe_load_ = std::max(std::min(ratio * quota_, supply) - session_load, 0.0);
 }
 
 }  // namespace twinrender

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <numeric>
+#include <ranges>
 #include <vector>
 
 namespace twinrender {
@@ -31,24 +32,29 @@ class Reservation {
 /// Counts the reservations of each worker. It must outlive them.
 class ReservationPool {
  public:
-  explicit ReservationPool(std::size_t worker_count) : reservation_counts_(worker_count) {}
+  explicit ReservationPool(std::size_t worker_count) : reservation_counts_(worker_count), capacities_(worker_count) {}
 
   [[nodiscard]] std::size_t get_reservation_count() const {
     return std::reduce(reservation_counts_.begin(), reservation_counts_.end());
   }
 
-  /// Uses the first worker that stays within packed_count reservations, or else the one with the fewest.
-  [[nodiscard]] Reservation reserve_instance(double packed_count) {
-    auto worker =
-        std::ranges::find_if(reservation_counts_, [&](std::uint32_t count) { return count + 1 <= packed_count; });
-    if (worker == reservation_counts_.end()) {
-      worker = std::ranges::min_element(reservation_counts_);
-    }
-    return {static_cast<std::size_t>(worker - reservation_counts_.begin()), *worker};
+  [[nodiscard]] std::size_t get_reservation_count(std::size_t worker_index) const {
+    return reservation_counts_[worker_index];
+  }
+  /// capacity is a finite instance count.
+  void set_worker_capacity(std::size_t worker_index, double capacity) { capacities_[worker_index] = capacity; }
+
+  /// Uses the worker with the most spare capacity, since an instance cannot move when its cost rises.
+  [[nodiscard]] Reservation reserve_instance() {
+    const std::size_t worker_index =
+        std::ranges::max(std::views::iota(std::size_t{0}, capacities_.size()), {},
+                         [&](std::size_t index) { return capacities_[index] - reservation_counts_[index]; });
+    return {worker_index, reservation_counts_[worker_index]};
   }
 
  private:
   std::vector<std::uint32_t> reservation_counts_;
+  std::vector<double> capacities_;
 };
 
 }  // namespace twinrender

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "edge/work_totals.h"
 #include "protocol/windowed_extremum.h"
@@ -9,7 +10,7 @@
 namespace twinrender {
 
 /// Below this share of the maximum load, wake-ups dominate the cost and an overload is remote. In that range, peaks of
-/// the cost are neither recorded nor enforced, and no further worker is used.
+/// the cost are neither recorded nor enforced.
 inline constexpr double low_load_share = 0.5;
 
 /// Estimates how many instances one resource can serve. Its unit is seconds or bytes, and a load is that unit per
@@ -28,6 +29,10 @@ class ResourceEstimator {
   [[nodiscard]] double get_instance_count_max() const { return count_instances(get_frame_cost()); }
   [[nodiscard]] double get_least_cost_instance_count_max() const { return count_instances(frame_cost_.get_minimum()); }
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
+  /// See CapacityEstimate::overload_instance_count_max.
+  [[nodiscard]] double get_overload_instance_count_max() const {
+    return get_instance_count_max() * std::midpoint(1.0, 1 / utilization_max_);
+  }
   /// True if the utilization has exceeded utilization_max in every recent interval.
   [[nodiscard]] bool is_saturated() const { return load_.get_minimum() > load_max_; }
 

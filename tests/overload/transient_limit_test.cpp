@@ -1,0 +1,109 @@
+// Servers whose link or CPU is limited for a while.
+#include "overload_support.h"
+#include "support/creatures_fixture.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t player_count = 40;
+constexpr Duration return_time_max = 15s;
+
+/// The parameters are the worker count, the percentage of the used resource that remains, and the limit's seconds.
+class TransientLimit : public testing::TestWithParam<std::tuple<int, int, int>> {
+ protected:
+  /// The players take utilization of s1's workers. They are so near s2 that they do not return from it.
+  void start_cluster(std::size_t site_count, const Game& game, double utilization) {
+    const int worker_count = std::get<0>(GetParam());
+    Scenario scenario = create_street(site_count, 120);
+    for (auto& site : scenario.sites) {
+      site.worker_count = worker_count;
+      site.render_extra_cost =
+          static_cast<std::uint32_t>(1e6 * utilization * worker_count / (player_count * ticks_per_second));
+    }
+    add_players(scenario, player_count, 140, 140);
+    cluster.emplace(scenario, game, ClusterOptions{.state_check_interval = 60});
+    cluster->advance_time(3s);
+    initial = get_server().get_statistics();
+    ASSERT_GE(initial.instance_count, player_count * 3 / 4);
+  }
+
+  SimulatedEdge& get_server() { return cluster->get_site("s1"); }
+
+  void limit_link() {
+    const auto [worker_count, percent, duration_s] = GetParam();
+    cluster->advance_time(1s);
+    const std::uint64_t bytes_per_s = get_server().get_statistics().sent_byte_count - initial.sent_byte_count;
+    get_server().get_host().set_link_speed(static_cast<double>(bytes_per_s) * percent / 100, false);
+    cluster->advance_time(duration_s * 1s);
+    get_server().get_host().set_link_speed(SimulatedHost::unlimited, false);
+  }
+
+  void stall_periodically() {
+    const auto [worker_count, percent, duration_s] = GetParam();
+    for (int count = 10 * duration_s; count > 0; --count) {
+      get_server().stall((100 - percent) * 1ms);
+      cluster->advance_time(100ms);
+    }
+  }
+
+  void expect_full_service() {
+    cluster->advance_time(return_time_max - 1s);
+    const std::uint64_t frame_count = cluster->get_player_counters().frame_count;
+    cluster->advance_time(1s);
+    const EdgeStatistics statistics = get_server().get_statistics();
+    EXPECT_EQ(statistics.limited_instance_count, 0U);
+    EXPECT_GE(cluster->get_player_counters().frame_count - frame_count, player_count * (ticks_per_second - 1));
+    EXPECT_GE(statistics.capacity, 0.9 * initial.capacity) << statistics.capacity_limit;
+  }
+
+  void expect_recoveries() {
+    cluster->advance_time(1s);
+    RecordProperty("recovery_count", std::to_string(count_served_players(*cluster, "s2")));
+    cluster->get_site("s2").crash();
+    cluster->advance_time(2s);
+    EXPECT_EQ(count_served_players(*cluster, "s1"), player_count);
+  }
+
+  std::optional<SimulatedCluster> cluster;
+  EdgeStatistics initial;
+};
+
+INSTANTIATE_TEST_SUITE_P(Faults, TransientLimit,
+                         testing::Combine(testing::Values(1, 8), testing::Values(5, 25, 55), testing::Values(2, 12)));
+
+TEST_P(TransientLimit, service_returns_after_a_link_dip) {
+  start_cluster(1, get_creatures_game(), 0);
+  limit_link();
+  expect_full_service();
+}
+
+TEST_P(TransientLimit, recoveries_are_admitted_after_a_link_dip) {
+  start_cluster(2, get_creatures_game(), 0);
+  limit_link();
+  expect_recoveries();
+}
+
+TEST_P(TransientLimit, service_returns_after_stalls) {
+  start_cluster(1, get_tiny_game(), 0.7);
+  stall_periodically();
+  expect_full_service();
+}
+
+TEST_P(TransientLimit, recoveries_are_admitted_after_stalls) {
+  start_cluster(2, get_tiny_game(), 0.4);
+  stall_periodically();
+  expect_recoveries();
+}
+
+TEST_P(TransientLimit, service_returns_after_an_unstated_quota) {
+  const auto [worker_count, percent, duration_s] = GetParam();
+  start_cluster(1, get_tiny_game(), 0.7);
+  SimulatedHost& host = get_server().get_host();
+  host.set_cpu_quota(host.get_core_usage() * percent / 100);
+  cluster->advance_time(duration_s * 4s);
+  host.set_cpu_quota(SimulatedHost::unlimited);
+  expect_full_service();
+}
+
+}  // namespace
+}  // namespace twinrender
