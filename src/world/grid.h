@@ -89,6 +89,22 @@ class Grid {
     }
   }
 
+  /// Calls visit(CellKey) for each cell that is exactly radius columns or rows from center, and no more of either.
+  static void visit_ring(CellKey center, int radius, auto&& visit) {
+    for (int column = -radius; column <= radius; ++column) {
+      const int row_step = column == -radius || column == radius ? 1 : 2 * radius;
+      for (int row = -radius; row <= radius; row += row_step) {
+        visit(make_key(static_cast<std::uint32_t>(center >> 32U) + column, static_cast<std::uint32_t>(center) + row));
+      }
+    }
+  }
+
+  /// The rings up to radius around the cell of a position contain everything within the returned distance of it.
+  [[nodiscard]] std::int32_t get_ring_range_cm(int radius) const {
+    return static_cast<std::int32_t>(std::min<std::int64_t>((std::int64_t{cell_size_} << unit_shift_) * radius,
+                                                            std::numeric_limits<std::int32_t>::max()));
+  }
+
  private:
   static constexpr std::int32_t cell_size_max = std::numeric_limits<std::int16_t>::max() / (neighborhood_radius + 1);
 

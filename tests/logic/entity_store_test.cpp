@@ -35,6 +35,28 @@ TEST(EntityStore, find_nearest_equals_brute_force) {
   }
 }
 
+TEST(EntityStore, find_nearest_beyond_the_view_range_examines_only_nearby_entities) {
+  std::mt19937 random(1);
+  std::uniform_int_distribution coordinate(-200, 200);
+  const auto draw_position = [&] { return WorldPosition{2500 * coordinate(random), 2500 * coordinate(random)}; };
+  for (const std::int32_t view_range_cm : {15'000, 30'001}) {
+    EntityStore store(view_range_cm);
+    std::vector<Entity> entities;
+    for (EntityId index = 0; index < 20'000; ++index) {
+      entities.push_back({.id = game_entity_bit | index, .position = draw_position()});
+      store.put_entity(entities.back());
+    }
+    for (int query = 0; query < 200; ++query) {
+      const WorldPosition center = draw_position();
+      const std::int32_t range_cm = query % 2 == 0 ? view_range_cm + 1 : std::numeric_limits<std::int32_t>::max();
+      const std::size_t count_max = 1 + random() % 50;
+      ASSERT_EQ(copy_entities(store.find_nearest(center, range_cm, count_max)),
+                find_nearest_by_brute_force(entities, center, range_cm, count_max));
+      ASSERT_LT(store.collect_candidates(center, range_cm, count_max).size(), entities.size() / 20);
+    }
+  }
+}
+
 TEST(EntityStore, find_nearest_sees_changes_after_an_earlier_query) {
   constexpr std::int32_t range_cm = 15'000;
   std::mt19937 random(1);

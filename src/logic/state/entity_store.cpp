@@ -7,6 +7,15 @@
 namespace twinrender {
 namespace {
 
+void append_pointers(std::span<const Entity> entities, std::vector<const Entity*>& pointers) {
+  for (const Entity& entity : entities) {
+    pointers.push_back(&entity);
+  }
+}
+
+}  // namespace
+namespace {
+
 /// The timer queue is rebuilt when cancellations have made it this many times as large as necessary.
 constexpr std::size_t queued_timer_factor_max = 32;
 
@@ -55,7 +64,7 @@ const Cell* EntityStore::load_query_cell(CellKey key) const {
 
 std::vector<const Entity*> EntityStore::find_nearest(WorldPosition center, std::int32_t range_cm,
                                                      std::size_t count_max) const {
-  if (range_cm < 0) {
+  if (range_cm < 0 || count_max == 0) {
     return {};
   }
   std::vector<const Entity*> entities = collect_candidates(center, range_cm, count_max);
@@ -70,25 +79,46 @@ std::vector<const Entity*> EntityStore::find_nearest(WorldPosition center, std::
   return entities;
 }
 
-/// Returns a superset of the result of find_nearest(), in unspecified order.
+std::vector<const Entity*> EntityStore::collect_ring_candidates(WorldPosition center, std::int32_t range_cm,
+                                                                std::size_t count_max) const {
+  const auto get_distance = [&](const Entity* entity) { return compute_squared_distance(center, entity->position); };
+  auto distance_max = compute_squared_distance({}, {range_cm, 0});
+  std::vector<const Entity*> entities;
+  // Beyond one cell per entity, reading every entity is cheaper.
+  std::size_t cell_count = 0;
+  for (int radius = 0; cell_count < entities_.get_records().size(); ++radius) {
+    const std::size_t previous_count = entities.size();
+    Grid::visit_ring(grid_.get_cell_key(center), radius, [&](CellKey key) {
+      ++cell_count;
+      for (const EntityId id : get_cell_entity_ids(key)) {
+        entities.push_back(find_entity(id));
+      }
+    });
+    if (previous_count < count_max && entities.size() >= count_max) {
+      std::ranges::nth_element(entities, entities.begin() + (count_max - 1), {}, get_distance);
+      distance_max = std::min(distance_max, get_distance(entities[count_max - 1]));
+    }
+    if (compute_squared_distance({}, {grid_.get_ring_range_cm(radius), 0}) >= distance_max) {
+      return entities;
+    }
+  }
+  entities.clear();
+  append_pointers(entities_.get_records(), entities);
+  return entities;
+}
+
 std::vector<const Entity*> EntityStore::collect_candidates(WorldPosition center, std::int32_t range_cm,
                                                            std::size_t count_max) const {
+  if (range_cm > grid_.get_view_range_cm()) {
+    return collect_ring_candidates(center, range_cm, count_max);
+  }
   std::vector<const Entity*> entities;
   if (!grid_.is_exact_within(range_cm)) {
-    const auto collect_entities = [&](std::span<const Entity> candidates) {
-      for (const Entity& entity : candidates) {
-        entities.push_back(&entity);
+    Grid::visit_neighborhood(grid_.get_cell_key(center), [&](CellKey key) {
+      if (const Cell* cell = load_query_cell(key)) {
+        append_pointers(cell->get_entities(), entities);
       }
-    };
-    if (range_cm <= grid_.get_view_range_cm()) {
-      Grid::visit_neighborhood(grid_.get_cell_key(center), [&](CellKey key) {
-        if (const Cell* cell = load_query_cell(key)) {
-          collect_entities(cell->get_entities());
-        }
-      });
-    } else {
-      collect_entities(entities_.get_records());
-    }
+    });
     return entities;
   }
   NearestEntityQuery query(grid_, center, range_cm, count_max);

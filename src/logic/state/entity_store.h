@@ -27,6 +27,9 @@ class EntityStore final : public World {
   [[nodiscard]] const Entity* find_entity(EntityId id) const override { return entities_.find(id); }
   [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
                                                         std::size_t count_max) const override;
+  /// Returns the entities that find_nearest() examines, in unspecified order. They include its result.
+  [[nodiscard]] std::vector<const Entity*> collect_candidates(WorldPosition center, std::int32_t range_cm,
+                                                              std::size_t count_max) const;
   /// Ignores an avatar that has no session.
   void put_entity(const Entity& entity) override;
   /// Also cancels the entity's timer.
@@ -100,8 +103,8 @@ class EntityStore final : public World {
   [[nodiscard]] bool is_timer_set(Timer timer) const;
   void collect_due_timers();
   void cancel_timer(EntityId id);
-  [[nodiscard]] std::vector<const Entity*> collect_candidates(WorldPosition center, std::int32_t range_cm,
-                                                              std::size_t count_max) const;
+  [[nodiscard]] std::vector<const Entity*> collect_ring_candidates(WorldPosition center, std::int32_t range_cm,
+                                                                   std::size_t count_max) const;
 
   Grid grid_;
   Tick tick_ = 0;
