@@ -15,8 +15,11 @@ The library's disassembly has no static destructor, and four other functions wit
 reaches only `expand_key`, if its input is the first of a stream's 2^23 datagrams under one key. That would have to happen twice
 on one thread, the second time in its exit handler.
 
-**Limit.** An application that uses OpenSSL before it loads the library with `dlopen` has already registered the cleanup. It must
-destroy its handles before that runs.
+That constructor alone still crashed 31 of 60 runs of the test, probably because another library of its program initializes
+OpenSSL first. `SystemRandom` therefore uses `getrandom`.
+
+**Limit.** In a process that initializes OpenSSL before this library, the cleanup still runs. A key derivation after it, as for a
+new stream, uses freed state.
 
 **Tests.** `ExitHandler.sends_an_input_after_later_thread_local_objects_are_destroyed` and
 `CApiArgumentsTest.a_handle_sends_handshakes_during_an_exit_handler`.
