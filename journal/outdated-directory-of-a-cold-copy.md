@@ -8,4 +8,5 @@
 
 **Fix.** An edge withholds a directory that lacks its own entry, unless it has been removed or displaced.
 
-**Test.** `ColdCopy.gives_clients_no_directory_without_their_edge`.
+**Test.** `ColdCopy.gives_clients_no_directory_without_their_edge`. It also passes without the fix, so a regression
+test is still missing.

@@ -181,8 +181,7 @@ TEST_F(LimitedServer, protects_its_residents_while_arrivals_keep_testing_a_shape
 
 TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_link_limit) {
   create_scenario(2, 0.1, 300);
-  // In the first minute, returning players test whether the limit has ended.
-  gaps.start_time = 60s;
+  gaps.start_time = onset_time + 10s;
   limit_link(false, 0.6);
   // Known issue: later tests of the link saturate it too. See journal/link-speed-expiry.md.
   EXPECT_KNOWN_FAILURE(check_residents_are_unaffected());
