@@ -14,6 +14,7 @@ std::optional<Bytes> forge_reply(ByteView encoding, TimePoint reply_time, const 
     return std::nullopt;
   }
   message->sender_address.clear();
+  message->generation = {};
   message->body = create_body(std::get<Request>(message->body), message->send_time);
   message->send_time = reply_time.time_since_epoch();
   return encode_message(*message);

@@ -1,5 +1,6 @@
 #include "simulator/simulated_logic_node.h"
 
+#include "logic/consensus/lost_time_detector.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -45,6 +46,11 @@ void SimulatedLogicNode::crash_on_expected_error(const auto& action) {
 
 ConsensusStatus SimulatedLogicNode::get_status() {
   return node_ ? node_->get_consensus().get_status() : ConsensusStatus{};
+}
+
+DiskContents SimulatedLogicNode::get_disk_contents() const {
+  const bool is_expired = read_clock() - activity_time_ > LostTimeDetector::inactivity_max;
+  return disk_contents_ == DiskContents::intact && is_expired ? DiskContents::unproven : disk_contents_;
 }
 
 void SimulatedLogicNode::set_disk_stalled(bool is_stalled) {
@@ -153,6 +159,9 @@ void SimulatedLogicNode::handle_crash() {
   observed_status_ = {};
   has_unnoticed_lost_time_ = false;
   check_recorded_wall_clock();
+  if (const std::optional<RecordContents> record = disk_record_.load_contents({})) {
+    activity_time_ = TimePoint(record->freshness.clock_offsets.activity_time);
+  }
   crash_observer_();
 }
 
@@ -173,6 +182,8 @@ void SimulatedLogicNode::finish_event() {
     return;
   }
   ++event_count_;
+  disk_contents_ = get_disk_contents();
+  activity_time_ = read_clock();
   set_timer(std::min(node_->get_deadline(), disk_.get_deadline()));
   const ConsensusStatus status = get_status();
   const ConsensusStatus previous = std::exchange(observed_status_, status);

@@ -18,7 +18,8 @@ using LogicNodeList = std::vector<std::unique_ptr<SimulatedLogicNode>>;
 
 /// What a node's data directory holds, as far as the injected faults tell.
 enum class DiskContents : std::uint8_t {
-  unproven,  ///< The node's own data, but the node has not caught up since a power loss or a replacement.
+  unproven,  ///< The node's own data, but the node has not caught up since a power loss, a replacement or a long
+             ///< inactivity.
   intact,    ///< The node has caught up, and only its process has stopped since.
   corrupt,
   foreign,  ///< The data of another cluster.
@@ -70,7 +71,7 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   void rewind_monotonic_clock(TimePoint time);
   void step_wall_clock(Duration step) override;
   [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
-  [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
+  [[nodiscard]] DiskContents get_disk_contents() const;
   /// Returns whether the node found a log at its last start.
   [[nodiscard]] bool has_stored_log() const { return has_stored_log_; }
   /// Makes every write take longer than an election timeout.
@@ -121,6 +122,7 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   SimulatedDisk disk_;
   SimulatedIntactDiskRecord disk_record_;
   DiskContents disk_contents_ = DiskContents::unproven;
+  TimePoint activity_time_;  ///< When the node last ran, as far as it can tell.
   bool has_stored_log_ = false;
   /// These two describe the time since the process started.
   bool has_wall_clock_stepped_ = false;

@@ -5,9 +5,9 @@
 
 namespace twinrender {
 
-/// should_bootstrap is the operator's statement that the cluster is new.
+/// See ConsensusSettings for should_bootstrap and accepts_data_loss.
 void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game,
-                      const NodeExtension& extension = create_empty_hooks);
+                      const NodeExtension& extension = create_empty_hooks, bool accepts_data_loss = false);
 void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game,
                      const NodeExtension& extension = create_empty_hooks);
 

@@ -1,7 +1,5 @@
 #include <malloc.h>
 
-#include <asio/signal_set.hpp>
-
 #include "daemon/admin_paths.h"
 #include "daemon/admin_requests.h"
 #include "daemon/backup_service.h"
@@ -12,6 +10,7 @@
 #include "daemon/logic_network.h"
 #include "daemon/metrics.h"
 #include "daemon/node_conditions.h"
+#include "daemon/node_signals.h"
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
@@ -33,11 +32,12 @@ constexpr Duration leadership_transfer_timeout = 1s;
 constexpr std::size_t commit_latency_count_max = 3600;
 
 LogicSettings make_settings(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap,
-                            IntactDiskRecord& disk_record) {
+                            bool accepts_data_loss, IntactDiskRecord& disk_record) {
   LogicSettings settings;
   settings.first_tick = cluster.first_tick;
   settings.consensus.node_id = config.id;
   settings.consensus.should_bootstrap = should_bootstrap;
+  settings.consensus.accepts_data_loss = accepts_data_loss;
   settings.consensus.snapshot_interval_entry_count = config.snapshot_interval_entry_count;
   settings.consensus.intact_disk_record = &disk_record;
   settings.consensus.read_wall_clock_offset = read_wall_clock_offset;
@@ -66,14 +66,14 @@ void retain_freed_memory() {
 
 class LogicDaemon {
  public:
-  LogicDaemon(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap, const Game& game,
-              const NodeExtension& extension)
+  LogicDaemon(const ClusterConfig& cluster, const LogicConfig& config, bool should_bootstrap, bool accepts_data_loss,
+              const Game& game, const NodeExtension& extension)
       : cluster_(cluster),
         config_(config),
         local_node_(get_tls_files(cluster.keys_directory, logic_role), config.id, cluster.name),
         log_(json{{"node_id", config.id}}),
         hooks_(extension({cluster, nullptr, local_node_, log_})),
-        signals_(local_node_.io_context, SIGTERM, SIGINT, SIGHUP),
+        signals_(local_node_.io_context),
         timer_(local_node_.io_context),
         edges_(local_node_.io_context, log_, config.realtime_priority,
                {.handle_message = [this](ConnectionId id,
@@ -90,8 +90,8 @@ class LogicDaemon {
         disk_record_(
             config.data_directory,
             [this](const std::string& cause) { log_.log_event("disk_record_unavailable", {{"cause", cause}}); }),
-        node_(Clock::now(), make_settings(cluster, config, should_bootstrap, disk_record_), game, disk_, *network_,
-              edges_),
+        node_(Clock::now(), make_settings(cluster, config, should_bootstrap, accepts_data_loss, disk_record_), game,
+              disk_, *network_, edges_),
         backup_service_(local_node_, node_, game, log_),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
     network_->set_receiver(node_);
@@ -287,7 +287,7 @@ class LogicDaemon {
   LocalNode local_node_;  ///< The tasks of log_ use it until log_'s destructor returns.
   EventLog log_;
   NodeHooks hooks_;
-  asio::signal_set signals_;
+  NodeSignals signals_;
   asio::steady_timer timer_;
   TimePoint timer_expiry_ = never;
   TimePoint maintenance_time_;
@@ -312,10 +312,10 @@ class LogicDaemon {
 }  // namespace
 
 void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game,
-                      const NodeExtension& extension) {
+                      const NodeExtension& extension, bool accepts_data_loss) {
   raise_descriptor_limit();
   retain_freed_memory();
-  LogicDaemon(cluster, cluster.get_logic_node(id), should_bootstrap, game, extension).run();
+  LogicDaemon(cluster, cluster.get_logic_node(id), should_bootstrap, accepts_data_loss, game, extension).run();
 }
 
 }  // namespace twinrender

@@ -61,6 +61,15 @@ std::string describe_foreign_peers(const LogicStatus& status) {
                                 "Check the data_directory and address of both");
 }
 
+std::string describe_forked_peers(const LogicStatus& status) {
+  const std::vector<NodeId>& ids = status.diagnostics.forked_peer_ids;
+  return ids.empty() ? ""
+                     : fmt::format(
+                           "the log has forked: node {} has committed other entries than this node. Stop the side "
+                           "whose history you abandon, keep its data directories, and start it with empty ones",
+                           fmt::join(ids, ", "));
+}
+
 std::string describe_divergence(const LogicStatus& status) {
   const std::optional<ReplicaHalt>& halt = status.replica.halt;
   if (!halt || halt->cause != HaltCause::diverged) {
@@ -173,6 +182,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"no_membership", false, describe_missing_membership},
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},
+    {"forked_peers", false, describe_forked_peers},
     {"replaced_world_unsaved", false, describe_replaced_world},
     {"world_restored", false, describe_recent_restore},
     {"rules_rollout", false, describe_rules_rollout},

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 
 #include "protocol/overloaded.h"
 #include "protocol/time.h"
+#include "protocol/wire.h"
 
 namespace twinrender {
 namespace {
@@ -26,6 +28,7 @@ constexpr std::size_t chunk_size = std::size_t{512} << 10U;
 constexpr Duration chunk_pause = 3ms;
 constexpr std::size_t spare_count_max = 32;
 constexpr std::string_view spare_prefix = ".spare-";
+constexpr std::array<std::uint8_t, 4> origin_marker{'T', 'W', 'R', 'O'};
 
 /// An open file or directory. Every failure throws DiskError.
 class File {
@@ -54,6 +57,19 @@ class File {
       offset += size;
     }
     return data;
+  }
+
+  /// Returns origin_marker and a number that a rename or a reboot preserves, and a copy does not.
+  [[nodiscard]] Bytes read_origin_stamp() const {
+    struct statx status{};
+    check_result(::statx(descriptor_, "", AT_EMPTY_PATH, STATX_BTIME | STATX_INO, &status) == 0, "stat");
+    const auto birth_time =
+        std::chrono::seconds(status.stx_btime.tv_sec) + std::chrono::nanoseconds(status.stx_btime.tv_nsec);
+    Bytes stamp;
+    WireWriter{stamp}(origin_marker, (status.stx_mask & STATX_BTIME) != 0
+                                         ? static_cast<std::uint64_t>(birth_time.count())
+                                         : std::uint64_t{status.stx_ino});
+    return stamp;
   }
 
   void sync_data() const { check_result(::fdatasync(descriptor_) == 0, "fdatasync"); }
@@ -163,7 +179,8 @@ class FileDisk::Implementation {
     for (DiskOperation& operation : operations) {
       std::visit(Overloaded{[&](AppendToFile& append) { append_to_file(append); },
                             [&](ReplaceFile& replace) {
-                              replace_file(path_ / replace.name, *replace.data, replace.data->size(), queue);
+                              replace_file(path_ / replace.name, *replace.data, replace.data->size(), queue,
+                                           chunk_pause, replace.has_origin_stamp);
                             },
                             [&](RemoveFile& remove) { remove_file(remove.name); }},
                  operation);
@@ -198,10 +215,13 @@ class FileDisk::Implementation {
   }
 
   /// The new file has size bytes. data holds all of them, or one chunk that is repeated.
-  void replace_file(const fs::path& path, ByteView data, std::size_t size, DiskQueue queue,
-                    Duration pause = chunk_pause) {
+  void replace_file(const fs::path& path, ByteView data, std::size_t size, DiskQueue queue, Duration pause,
+                    bool has_origin_stamp = false) {
     const fs::path temporary_path = path_ / fmt::format(".temporary-{}", static_cast<int>(queue));
     const File file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+    if (has_origin_stamp) {
+      file.write_at(size, file.read_origin_stamp());
+    }
     for (std::size_t offset = 0; offset < size; offset += chunk_size) {
       std::this_thread::sleep_for(offset == 0 ? 0ms : pause);
       file.write_at(offset, data.subspan(offset % data.size(), std::min(chunk_size, size - offset)));
@@ -288,6 +308,18 @@ Bytes FileDisk::read_file(const std::string& name) const {
   // So do the pages of an earlier fsync that failed, which the kernel marks as clean.
   file.drop_cached_pages();
   return file.read_all();
+}
+
+bool FileDisk::is_copied_file(const std::string& name) const {
+  const File file(implementation_->get_path() / name, O_RDONLY);
+  const Bytes contents = file.read_all();
+  const Bytes stamp = file.read_origin_stamp();
+  if (contents.size() < stamp.size()) {
+    return false;
+  }
+  const ByteView stored_stamp = ByteView(contents).last(stamp.size());
+  return std::ranges::equal(stored_stamp.first(origin_marker.size()), origin_marker) &&
+         !std::ranges::equal(stored_stamp, stamp);
 }
 
 void FileDisk::submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) {

@@ -21,6 +21,7 @@ class FileDisk final : public Disk {
 
   [[nodiscard]] std::vector<std::string> list_files() const override;
   [[nodiscard]] Bytes read_file(const std::string& name) const override;
+  [[nodiscard]] bool is_copied_file(const std::string& name) const override;
   void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) override;
 
  private:

@@ -1,5 +1,7 @@
 #include "logic/consensus/consensus.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -18,6 +20,11 @@ namespace {
 constexpr Duration gossip_interval = 1s;
 /// A node that suspects lost time leaves Raft unless the voters refute that within this time.
 constexpr Duration suspension_timeout = 200ms;
+/// An idle node runs and updates its record this often, so that LostTimeDetector can tell it from a paused one.
+constexpr Duration activity_interval = 200ms;
+/// A node that a majority contradicts replies as an empty one for this long before it stops, so that the others' rejoin
+/// gates need not wait for it.
+constexpr Duration fork_exit_delay = 500ms;
 
 ConsensusSettings validate_settings(ConsensusSettings settings) {
   std::ranges::sort(settings.seed_members, {}, &Member::id);
@@ -38,16 +45,28 @@ class Consensus::Implementation {
  public:
   Implementation(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,
                  ReplicatedStateMachine& state_machine)
-      : context(validate_settings(std::move(settings)), disk, peers),
+      : context(now, validate_settings(std::move(settings)), disk, peers),
         recovery(now, context, state_machine),
-        applier(context, state_machine) {}
+        applier(context, state_machine),
+        start_time_(now) {}
 
   /// Begins every call that can change state.
   void start_call(TimePoint now) {
     context.channel.set_time(now);
+    if (context.lost_time_detector.update_activity_time(now) && context.store.get_identity().cluster_id != 0) {
+      if (std::exchange(context.covers_record, false)) {
+        context.erase_record();
+      }
+      return_to_gate(now);
+    }
     if (context.lost_time_detector.update_wall_clock(context.settings.read_wall_clock_offset()) &&
         context.store.get_identity().cluster_id != 0) {
       suspect_lost_time(now, 0);
+    }
+    if (now >= activity_deadline_) {
+      activity_deadline_ = now + activity_interval;
+      context.update_record();
+      context.fork_detector.expire_peers(now);
     }
   }
 
@@ -112,20 +131,21 @@ class Consensus::Implementation {
     if (context.lost_time_detector.has_peer_clock_jumped(now, sender_id, message)) {
       suspect_lost_time(now, sender_id);
     }
+    ForkDetector& forks = context.fork_detector;
     if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
       context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
       resolve_suspicion();
-      learn_generations(reply->known_generations);
+      learn_generations(now, reply->known_generations);
+      if (reply->is_forked && context.log.get_commit_index() != 0 && TimePoint(reply->request_time) >= start_time_) {
+        forks.add_forked_peer(now, sender_id, reply->commits.is_voter);
+      } else {
+        forks.compare_commits(now, sender_id, reply->commits);
+      }
     }
     if (const auto* position_request = std::get_if<PositionRequest>(&message.body)) {
-      // A record that this start cannot see will lack these generations, so it must not confirm the directory again.
-      context.store.set_generation(context.generation);
-      learn_generations(position_request->known_generations);
-      PositionReply reply = make_position_reply(context, position_request->nonce);
-      reply.has_recovered = is_in_raft() && recovery.can_vote();
-      reply.is_leader = is_in_raft() && participant.value().get_leader() != nullptr;
-      reply.request_time = message.send_time;
-      context.channel.send_message(sender_id, std::move(reply));
+      answer_position_request(now, sender_id, message.send_time, *position_request);
+    } else if (forks.is_forked(sender_id) || fork_exit_time_ != never) {
+      return;
     } else if (const auto* copy_request = std::get_if<CopyRequest>(&message.body)) {
       if (!participant || is_in_raft()) {
         context.channel.send_message(sender_id, context.copy_server.serve_request(now, sender_id, *copy_request));
@@ -137,7 +157,35 @@ class Consensus::Implementation {
     }
   }
 
+  void answer_position_request(TimePoint now, NodeId sender_id, Duration send_time, const PositionRequest& request) {
+    // A record that this start cannot see will lack these generations, so it must not confirm the directory again.
+    context.store.set_generation(context.generation);
+    learn_generations(now, request.known_generations);
+    PositionReply reply = make_position_reply(context, request.nonce);
+    reply.has_recovered = is_in_raft() && recovery.can_vote();
+    reply.is_leader = is_in_raft() && participant.value().get_leader() != nullptr;
+    reply.request_time = send_time;
+    if (fork_exit_time_ == never) {
+      reply.is_forked = context.fork_detector.compare_commits(now, sender_id, request.commits);
+      context.channel.send_message(sender_id, std::move(reply));
+      return;
+    }
+    reply.last_position = {};
+    reply.commit_index = 0;
+    reply.commits = {};
+    reply.is_disk_intact = false;
+    context.channel.send_message(sender_id, 0, std::move(reply));
+  }
+
   void handle_raft_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
+    // A learner that has not passed the gate as a voter has no generation, and makes no promise.
+    if (message.generation.number != 0 && message.generation < find_generation(context.known_generations, sender_id)) {
+      return;
+    }
+    if (std::holds_alternative<VoteRequest>(message.body) && get_voters(context.log.get_latest_members()).size() > 3) {
+      // Only a majority of the other voters must know a generation, and it is the candidate that counts the votes.
+      context.channel.send_message(sender_id, context.make_position_request(0));
+    }
     RaftParticipant& raft = participant.value();
     if (raft.get_leader_id() != 0) {
       outdated_appends_ = {};
@@ -162,15 +210,17 @@ class Consensus::Implementation {
     if (is_in_raft()) {
       participant.value().handle_timeout(now);
     } else if (participant && now >= get_suspension_deadline()) {
-      participant->discard_unconfirmed_entries();
-      participant.reset();
-      recovery.restart_gate(now);
+      return_to_gate(now);
     } else if (!participant && !applier.is_halted()) {
       recovery.handle_timeout(now);
     }
   }
 
   [[nodiscard]] TimePoint get_deadline() const {
+    return std::min({get_phase_deadline(), activity_deadline_, fork_exit_time_});
+  }
+
+  [[nodiscard]] TimePoint get_phase_deadline() const {
     if (applier.is_halted()) {
       return never;
     }
@@ -186,6 +236,7 @@ class Consensus::Implementation {
 
   /// Ends every call that can change state. Messages leave before the state machine runs, since peers wait for them.
   void finish_call(TimePoint now) {
+    stop_if_forked(now);
     if (applier.is_halted()) {
       return;
     }
@@ -197,6 +248,7 @@ class Consensus::Implementation {
     }
     if (!participant && recovery.advance_phase(now)) {
       context.update_record();
+      context.has_participated = true;
       participant.emplace(now, context, recovery.can_vote());
     }
     if (!context.lost_time_detector.is_suspect()) {
@@ -245,6 +297,33 @@ class Consensus::Implementation {
   std::map<NodeId, ClusterId> foreign_peers;
 
  private:
+  /// For a node that may lack promises that were made under its id.
+  void return_to_gate(TimePoint now) {
+    if (participant) {
+      participant->discard_unconfirmed_entries();
+      participant.reset();
+    }
+    if (!applier.is_halted()) {
+      recovery.restart_gate(now);
+    }
+  }
+
+  void stop_if_forked(TimePoint now) {
+    if (fork_exit_time_ == never && context.fork_detector.is_majority_forked()) {
+      fork_exit_time_ = now + fork_exit_delay;
+      applier.halt();
+      participant.reset();
+    }
+    if (now >= fork_exit_time_) {
+      throw InputError(fmt::format(
+          "the log has forked: node {} has committed entries up to index={} that nodes {} contradict. Its data "
+          "directory "
+          "dates from before the restore of a cold copy, or a machine was rolled back. It may hold the only copy of "
+          "acknowledged inputs; move it away, keep it, and start the node with an empty one",
+          context.settings.node_id, context.log.get_commit_index(), context.fork_detector.list_forked_peers()));
+    }
+  }
+
   void suspect_lost_time(TimePoint now, NodeId jumped_peer_id) {
     context.lost_time_detector.start_suspicion(now, context.random(), jumped_peer_id);
     context.erase_record();
@@ -264,9 +343,14 @@ class Consensus::Implementation {
     return context.lost_time_detector.get_suspicion_time() + suspension_timeout;
   }
 
-  void learn_generations(const GenerationTable& generations) {
+  void learn_generations(TimePoint now, const GenerationTable& generations) {
     merge_generations(context.known_generations, generations, context.log.get_latest_members());
     context.update_record();
+    if (recovery.get_gate_passage() != GatePassage::waiting && recovery.can_vote() &&
+        context.generation < find_generation(context.known_generations, context.settings.node_id)) {
+      // Another process has run as this node.
+      return_to_gate(now);
+    }
   }
 
   void send_gossip(TimePoint now) {
@@ -275,8 +359,8 @@ class Consensus::Implementation {
     detector.retain_voters(context.log.get_latest_members());
     for (const Member& voter : get_voters(context.log.get_latest_members())) {
       if (voter.id != context.settings.node_id) {
-        context.channel.send_message(
-            voter.id, PositionRequest{detector.is_suspect() ? detector.get_nonce() : 0, context.known_generations});
+        context.channel.send_message(voter.id,
+                                     context.make_position_request(detector.is_suspect() ? detector.get_nonce() : 0));
       }
     }
   }
@@ -288,6 +372,9 @@ class Consensus::Implementation {
     }
   }
 
+  TimePoint start_time_;
+  TimePoint activity_deadline_ = distant_past;
+  TimePoint fork_exit_time_ = never;
   bool is_applying_ = false;
   OutdatedAppendQueue outdated_appends_;
   TimePoint gossip_time_ = distant_past;
@@ -360,6 +447,14 @@ void Consensus::halt(TimePoint /*now*/) {
   implementation_->participant.reset();
 }
 
+void Consensus::report_missing_commits(std::string_view evidence) {
+  const ConsensusContext& context = implementation_->context;
+  if (is_sole_voter(context.log.get_latest_members(), context.settings.node_id) &&
+      !context.settings.accepts_data_loss) {
+    implementation_->recovery.refuse_old_log(evidence);
+  }
+}
+
 ConsensusStatus Consensus::get_status() const {
   const Implementation& node = *implementation_;
   const LogPosition applied_position = node.applier.get_applied_position();
@@ -383,7 +478,8 @@ ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
           .awaited_voter_ids = get_awaited_voter_ids(),
           .damaged_files = get_damaged_files(),
           .foreign_peers = node.foreign_peers,
-          .is_disk_blocked = node.context.disk_monitor.is_blocked(now)};
+          .is_disk_blocked = node.context.disk_monitor.is_blocked(now),
+          .forked_peer_ids = node.context.fork_detector.list_forked_peers()};
 }
 
 const std::vector<Member>& Consensus::get_members() const {

@@ -54,6 +54,9 @@ struct ConsensusSettings {
   /// The operator's statement that the cluster is new, with seed_members as its first membership. It has no effect on
   /// a disk that holds a log.
   bool should_bootstrap = false;
+  /// The operator's statement that a sole voter should continue from the best log that it finds, although that log may
+  /// lack acknowledged entries.
+  bool accepts_data_loss = false;
   std::uint64_t snapshot_interval_entry_count = 450;
   std::uint32_t random_seed = 0;
   /// Must outlive the node. If it is null, every start takes the full rejoin gate.
@@ -101,11 +104,14 @@ struct ConsensusDiagnostics {
   std::map<NodeId, ClusterId> foreign_peers;
   /// A write to the log has been pending for much longer than this disk usually takes.
   bool is_disk_blocked = false;
+  /// The peers whose committed entries contradict this node's.
+  std::vector<NodeId> forked_peer_ids;
 };
 
 /// One member of the Raft group, without I/O: the log, snapshots, the rejoin gate and membership changes.
 /// Any call may throw DiskError, after which the node must stop. Invalid seed_members throw InputError, and so
-/// does the constructor or any later call if the data belongs to another node or cluster.
+/// does the constructor or any later call if the data belongs to another node, cluster or history, or is a sole
+/// voter's and may be old.
 class Consensus {
  public:
   /// Loads disk, and may call state_machine before it returns. random_seed must differ between starts.
@@ -129,6 +135,10 @@ class Consensus {
   /// Leaves Raft for good, and calls the state machine no more. The node still serves its log to recovering peers.
   /// The state machine may call it.
   void halt(TimePoint now);
+  /// Reports that an edge has received committed entries that this leader's log lacks. Several voters get there only by
+  /// the restore of a cold copy. A sole voter's disk may just be old, so it throws InputError with evidence, unless
+  /// settings.accepts_data_loss is set.
+  void report_missing_commits(std::string_view evidence);
 
   [[nodiscard]] ConsensusStatus get_status() const;
   [[nodiscard]] ConsensusDiagnostics get_diagnostics(TimePoint now) const;

@@ -4,6 +4,7 @@
 
 #include "logic/consensus/copy_server.h"
 #include "logic/consensus/disk_monitor.h"
+#include "logic/consensus/fork_detector.h"
 #include "logic/consensus/lost_time_detector.h"
 #include "logic/consensus/peer_channel.h"
 
@@ -11,14 +12,15 @@ namespace twinrender {
 
 /// What all parts of one Consensus share.
 struct ConsensusContext {
-  ConsensusContext(ConsensusSettings initial_settings, Disk& disk, PeerSender& peers)
+  ConsensusContext(TimePoint now, ConsensusSettings initial_settings, Disk& disk, PeerSender& peers)
       : settings(std::move(initial_settings)),
         store(disk),
         log(store.get_log()),
-        channel(settings, store, peers),
+        channel(settings, store, generation, peers),
         copy_server(store),
         random(settings.random_seed ^ (settings.node_id << 32U)),
-        lost_time_detector(settings.read_wall_clock_offset()) {}
+        lost_time_detector(now, settings.read_wall_clock_offset()),
+        fork_detector(settings.node_id, log) {}
 
   /// Returns whether the store holds every promise that this node has made, as far as the node alone can tell.
   [[nodiscard]] bool is_disk_intact() const { return covers_record && !lost_time_detector.is_suspect(); }
@@ -32,6 +34,10 @@ struct ConsensusContext {
     }
   }
 
+  [[nodiscard]] PositionRequest make_position_request(Nonce nonce) const {
+    return {nonce, known_generations, fork_detector.summarize_commits()};
+  }
+
   void erase_record() const {
     if (settings.intact_disk_record != nullptr) {
       settings.intact_disk_record->erase_contents(store.get_durable_state());
@@ -41,15 +47,18 @@ struct ConsensusContext {
   const ConsensusSettings settings;
   LogStore store;
   const MemoryLog& log;
+  RecordGeneration generation;
   PeerChannel channel;
   CopyServer copy_server;
   DiskMonitor disk_monitor;
   std::mt19937_64 random;
   LostTimeDetector lost_time_detector;
+  ForkDetector fork_detector;
+  /// This process has taken part in Raft, so its log's membership is more recent than settings.seed_members.
+  bool has_participated = false;
   /// The store holds every promise that this node has made under generation: its record says so, or it has passed the
   /// gate as a voter must and has copied what it lacked.
   bool covers_record = false;
-  RecordGeneration generation;
   /// It has a row for this node only once a peer has reported one, or the node has passed the gate.
   GenerationTable known_generations;
 };

@@ -36,6 +36,8 @@ struct AppendToFile {
 struct ReplaceFile {
   std::string name;
   std::shared_ptr<const Bytes> data;
+  /// Lets the disk append bytes with which Disk::is_copied_file() tells this file from its copies.
+  bool has_origin_stamp = false;
 };
 
 /// The file may reappear after a power loss.
@@ -63,6 +65,8 @@ class Disk {
   [[nodiscard]] virtual std::vector<std::string> list_files() const = 0;
   /// The returned contents are durable.
   [[nodiscard]] virtual Bytes read_file(const std::string& name) const = 0;
+  /// Returns whether the file was written with has_origin_stamp and has been copied since. It blocks, like read_file().
+  [[nodiscard]] virtual bool is_copied_file(const std::string& /*name*/) const { return false; }
   /// Never blocks. sequence increases with each call.
   virtual void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) = 0;
 };

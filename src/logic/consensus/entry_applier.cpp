@@ -39,7 +39,10 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
 bool EntryApplier::advance_snapshot(TimePoint now) {
   const LogIndex applied_index = applied_position_.index;
   if (!partial_snapshot_ && is_snapshot_due()) {
-    partial_snapshot_ = PartialSnapshot{{applied_position_, context_.log.get_membership_at(applied_index)}};
+    const std::span<const TermStart> term_starts = context_.log.get_term_starts(applied_index);
+    partial_snapshot_ = PartialSnapshot{{.position = applied_position_,
+                                         .membership = context_.log.get_membership_at(applied_index),
+                                         .term_starts = {term_starts.begin(), term_starts.end()}}};
   }
   if (!partial_snapshot_ || std::exchange(partial_snapshot_->last_part_index, applied_index) == applied_index ||
       !state_machine_.append_snapshot_part(partial_snapshot_->builder.get_output()) || is_halted_) {

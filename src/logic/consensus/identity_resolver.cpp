@@ -103,6 +103,16 @@ std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimeP
     if (reply.identity.cluster_id != 0 && is_established(now, reply.identity.cluster_id)) {
       return adopt_identity(reply.identity);
     }
+    if (reply.identity.cluster_id != 0 && is_empty && is_own_learner(reply.position)) {
+      if (!context_.settings.accepts_data_loss) {
+        throw InputError(fmt::format(
+            "the data directory of node {} is empty, but node {} holds a log of cluster {:016x} with it as the only "
+            "voter. Put the current directory back, or start once with --accept-data-loss to continue from that log, "
+            "which may lack acknowledged inputs",
+            context_.settings.node_id, id, reply.identity.cluster_id));
+      }
+      return adopt_identity(reply.identity);
+    }
   }
   const HistoryComparison comparison = compare_histories(replies_);
   if (const std::optional<std::string> conflict = find_conflict(comparison)) {
@@ -146,6 +156,12 @@ std::optional<std::string> IdentityResolver::find_conflict(const HistoryComparis
   }
   return fmt::format("the logs of nodes {} share no history with those of nodes {}", comparison.conflicting_ids,
                      comparison.matching_ids);
+}
+
+bool IdentityResolver::is_own_learner(const PositionReply& peer) const {
+  const ConsensusSettings& settings = context_.settings;
+  return peer.last_position.index != 0 && is_sole_voter(peer.members, settings.node_id) &&
+         get_voters(settings.seed_members) == peer.members;
 }
 
 bool IdentityResolver::is_identity_damaged() const {
@@ -203,7 +219,7 @@ bool IdentityResolver::is_founder(TimePoint now) const {
   const auto has_id = [&](const Member& member) {
     return member.is_voter && replies_.contains(member.id) && replies_.at(member.id).identity.cluster_id != 0;
   };
-  if (!has_all_replies(get_required_voters(settings, best)) || std::ranges::any_of(voters, has_id) ||
+  if (!has_all_replies(get_required_voters(settings.seed_members, best)) || std::ranges::any_of(voters, has_id) ||
       std::ranges::any_of(settings.seed_members, has_id)) {
     return false;
   }
@@ -219,7 +235,7 @@ bool IdentityResolver::is_founder(TimePoint now) const {
 
 std::vector<NodeId> IdentityResolver::get_awaited_voter_ids() const {
   std::vector<NodeId> ids;
-  for (const Member& voter : get_required_voters(context_.settings, get_best_position(0))) {
+  for (const Member& voter : get_required_voters(context_.settings.seed_members, get_best_position(0))) {
     if (!replies_.contains(voter.id)) {
       ids.push_back(voter.id);
     }

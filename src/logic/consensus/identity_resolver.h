@@ -43,6 +43,8 @@ class IdentityResolver {
   [[nodiscard]] bool has_all_replies(const Membership& members) const;
   [[nodiscard]] bool has_majority(const Membership& members, ClusterId cluster_id) const;
   [[nodiscard]] bool is_established(TimePoint now, ClusterId cluster_id) const;
+  /// Returns whether this node is the only voter both in its configuration and in the log of peer.
+  [[nodiscard]] bool is_own_learner(const PositionReply& peer) const;
   [[nodiscard]] bool is_identity_damaged() const;
   [[nodiscard]] bool is_founder(TimePoint now) const;
   [[nodiscard]] Result adopt_identity(const NodeIdentity& peer_identity) const;

@@ -10,7 +10,7 @@
 namespace twinrender {
 
 /// A record of another version confirms nothing.
-inline constexpr std::uint8_t intact_disk_record_version = 2;
+inline constexpr std::uint8_t intact_disk_record_version = 3;
 
 /// Counts the records of a node's log. Each start begins a new segment, so the counter never repeats.
 struct WriteCounter {
@@ -75,8 +75,9 @@ struct PeerClockOffset {
 struct ClockOffsets {
   Duration wall_clock_offset{};
   std::vector<PeerClockOffset> peers;
+  Duration activity_time{};  ///< When the node last ran, on the monotonic clock.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.wall_clock_offset, self.peers); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.wall_clock_offset, self.peers, self.activity_time); }
 };
 
 /// What shows that a record is its node's latest, and that the peers' records are theirs.

@@ -118,7 +118,11 @@ void LogCopier::store_chunk(const SnapshotChunk& chunk) {
   }
   Bytes encoded_snapshot = std::exchange(partial_snapshot, {});
   const std::optional<SnapshotView> snapshot = decode_snapshot(encoded_snapshot);
-  if (!snapshot || snapshot->position.index <= context_.log.get_commit_index()) {
+  const LogIndex commit_index = context_.log.get_commit_index();
+  if (!snapshot || snapshot->position.index <= commit_index ||
+      detect_fork(commit_index, context_.log.get_term_starts(commit_index), snapshot->position.index,
+                  snapshot->term_starts)
+          .value_or(false)) {
     has_failed_ = true;
     return;
   }

@@ -25,9 +25,17 @@ bool EntryBatch::is_well_formed() const {
   return true;
 }
 
+bool are_term_starts_ordered(std::span<const TermStart> term_starts) {
+  return std::ranges::adjacent_find(term_starts, [](const TermStart& first, const TermStart& second) {
+           return first.term >= second.term || first.index >= second.index;
+         }) == term_starts.end();
+}
+
 bool SnapshotView::is_well_formed() const {
   return position.is_well_formed() && membership.index > 0 && membership.index <= position.index &&
-         !find_membership_error(membership.members);
+         !find_membership_error(membership.members) && are_term_starts_ordered(term_starts) &&
+         (term_starts.empty() ||
+          (term_starts.back().term == position.term && term_starts.back().index <= position.index));
 }
 
 }  // namespace twinrender

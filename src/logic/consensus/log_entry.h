@@ -26,7 +26,7 @@ struct LogPosition {
 
 enum class EntryKind : std::uint8_t {
   command,     ///< The data belongs to the state machine.
-  barrier,     ///< A leader's first entry, without data.
+  barrier,     ///< A leader's first entry. The data is a TermStart::tag, or empty.
   membership,  ///< The data is an encoded Membership.
 };
 
@@ -74,10 +74,25 @@ struct NodeIdentity {
   }
 };
 
+/// The first entry of a term in a log.
+struct TermStart {
+  Term term = 0;
+  LogIndex index = 0;
+  /// Distinguishes two leaders of one term, which a restore or a rollback makes possible. 0 if unknown.
+  std::uint32_t tag = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.term, self.index, self.tag); }
+};
+
+/// Returns whether both the terms and the indexes ascend strictly.
+[[nodiscard]] bool are_term_starts_ordered(std::span<const TermStart> term_starts);
+
 struct SnapshotView {
   LogPosition position;
   IndexedMembership membership;
   ByteView state;
+  /// Up to position. It follows the visited fields in the file, unless it is empty.
+  std::vector<TermStart> term_starts;
 
   [[nodiscard]] bool is_well_formed() const;
   static void visit_fields(auto& self, auto& visit) { visit(self.position, self.membership, self.state); }

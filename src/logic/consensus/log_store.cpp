@@ -40,6 +40,7 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   term_ = std::max(term_, log_.get_last_position().term);
   durable_index_ = log_.get_last_index();
   durable_record_ = {0, submitted_counter_, term_};
+  has_lost_entries_ = has_lost_entries_ || commit_index_after_gap_ > log_.get_last_index();
   find_missing_files();
   if (identity_.cluster_id == 0) {
     compute_fingerprint();
@@ -50,6 +51,7 @@ void LogStore::load_identity_file() {
   if (const std::optional<IdentityFile> file = decode_identity_file(disk_.read_file(identity_file_name))) {
     load_identity(identity_file_name, file->identity);
     identity_file_segment_number_ = file->segment_number;
+    is_copy_ = disk_.is_copied_file(identity_file_name);
   } else {
     damaged_files_.emplace_back(identity_file_name);
   }
@@ -68,6 +70,8 @@ void LogStore::load_identity(const std::string& file_name, const NodeIdentity& i
 void LogStore::find_missing_files() {
   if (submitted_counter_.segment_number < identity_file_segment_number_) {
     missing_files_ = fmt::format("log segment {}", format_segment_name(identity_file_segment_number_));
+  } else if (last_readable_segment_number_ < identity_file_segment_number_) {
+    missing_files_ = fmt::format("every record of log segment {}", format_segment_name(identity_file_segment_number_));
   } else if (segments_.empty() && !encoded_snapshot_->empty()) {
     missing_files_ = "every log segment";
   } else if (log_.get_last_index() < written_index_) {
@@ -115,7 +119,11 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
   }
   submitted_counter_ = {number, contents.records.size()};
   segment_count_since_snapshot_ += segment.index_max > log_.get_snapshot_position().index ? 1 : 0;
-  has_lost_entries_ = has_lost_entries_ || contents.has_gap;
+  has_gap_ = has_gap_ || contents.has_gap;
+  commit_index_after_gap_ = std::max(commit_index_after_gap_, contents.commit_index_after_gap);
+  if (!contents.records.empty()) {
+    last_readable_segment_number_ = number;
+  }
   return contents.has_invalid_record ? std::optional(std::move(file)) : std::nullopt;
 }
 
@@ -223,7 +231,8 @@ void LogStore::handle_completion(const DiskCompletion& completion) {
         durable_record_.counter.segment_number > identity_file_segment_number_) {
       identity_file_segment_number_ = durable_record_.counter.segment_number;
       auto file = std::make_shared<Bytes>(encode_identity_file({identity_, identity_file_segment_number_}));
-      submit_operation(DiskQueue::background, ReplaceFile{identity_file_name, std::move(file)});
+      submit_operation(DiskQueue::background,
+                       ReplaceFile{.name = identity_file_name, .data = std::move(file), .has_origin_stamp = true});
     }
   } else if (snapshot_sequence_ != 0 && completion.sequence >= snapshot_sequence_) {
     snapshot_sequence_ = 0;

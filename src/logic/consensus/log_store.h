@@ -26,6 +26,10 @@ class LogStore {
   [[nodiscard]] std::size_t get_segment_count_since_snapshot() const { return segment_count_since_snapshot_; }
   /// Returns the files that failed their checksum when they were loaded.
   [[nodiscard]] const std::vector<std::string>& get_damaged_files() const { return damaged_files_; }
+  /// The directory is a copy of the one that a node last wrote, so that node may have written more since.
+  [[nodiscard]] bool is_copy() const { return is_copy_; }
+  /// A valid record follows an invalid one in some segment.
+  [[nodiscard]] bool has_gap() const { return has_gap_; }
   /// Loading found damage that an interrupted last write does not explain.
   [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
   /// Describes the files whose absence shortened the loaded log. Empty if none is known.
@@ -99,6 +103,10 @@ class LogStore {
   /// They wait for the first write, since the directory may still prove foreign.
   std::vector<ReplaceFile> damaged_copies_;
   bool has_lost_entries_ = false;
+  bool is_copy_ = false;
+  bool has_gap_ = false;
+  LogIndex commit_index_after_gap_ = 0;
+  SegmentNumber last_readable_segment_number_ = 0;
   std::string missing_files_;
   /// The log's last index when the last loaded record was written.
   LogIndex written_index_ = 0;

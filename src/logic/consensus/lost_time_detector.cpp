@@ -18,11 +18,16 @@ Duration get_drift_max(TimePoint now, const PeerClockOffset& offset) {
 }  // namespace
 
 bool LostTimeDetector::try_resume(const ClockOffsets& recorded) {
-  if (std::chrono::abs(offsets_.wall_clock_offset - recorded.wall_clock_offset) >= tolerance) {
+  if (std::chrono::abs(offsets_.wall_clock_offset - recorded.wall_clock_offset) >= tolerance ||
+      offsets_.activity_time - recorded.activity_time > inactivity_max) {
     return false;
   }
   offsets_.peers = recorded.peers;
   return true;
+}
+
+bool LostTimeDetector::update_activity_time(TimePoint now) {
+  return now.time_since_epoch() - std::exchange(offsets_.activity_time, now.time_since_epoch()) > inactivity_max;
 }
 
 bool LostTimeDetector::update_wall_clock(Duration wall_clock_offset) {

@@ -16,10 +16,18 @@ class LostTimeDetector {
   /// Shorter steps and losses are ignored. It exceeds the round trip between voters.
   static constexpr Duration tolerance = 250ms;
 
-  explicit LostTimeDetector(Duration wall_clock_offset) : offsets_{wall_clock_offset} {}
+  /// A return to a memory snapshot whose clocks are advanced equals a pause or a stop as long as the snapshot's age,
+  /// and no peer can refute it. This bound leaves time for a service manager to restart a crashed process.
+  static constexpr Duration inactivity_max = 2500ms;
 
-  /// Continues from the offsets of an earlier process. Returns false if the wall clock has stepped since.
+  LostTimeDetector(TimePoint now, Duration wall_clock_offset)
+      : offsets_{.wall_clock_offset = wall_clock_offset, .activity_time = now.time_since_epoch()} {}
+
+  /// Continues from the offsets of an earlier process. Returns false if the wall clock has stepped since, or if
+  /// that process last ran more than inactivity_max ago.
   [[nodiscard]] bool try_resume(const ClockOffsets& recorded);
+  /// Returns true if the previous call was more than inactivity_max ago.
+  [[nodiscard]] bool update_activity_time(TimePoint now);
   /// These two return true if the reading is a reason for start_suspicion().
   [[nodiscard]] bool update_wall_clock(Duration wall_clock_offset);
   [[nodiscard]] bool has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const;

@@ -43,6 +43,10 @@ const IndexedMembership& MemoryLog::get_membership_at(LogIndex index) const {
       std::ranges::upper_bound(memberships_.begin() + 1, memberships_.end(), index, {}, &IndexedMembership::index));
 }
 
+std::span<const TermStart> MemoryLog::get_term_starts(LogIndex index) const {
+  return {term_starts_.begin(), std::ranges::upper_bound(term_starts_, index, {}, &TermStart::index)};
+}
+
 void MemoryLog::advance_commit_index(LogIndex index) {
   check_invariant(index <= get_last_index(), "commit_index={} exceeds last_index={}", index, get_last_index());
   commit_index_ = std::max(commit_index_, index);
@@ -50,6 +54,7 @@ void MemoryLog::advance_commit_index(LogIndex index) {
 
 void MemoryLog::rewind_to(LogIndex index) {
   entries_.resize(index - get_base_index());
+  term_starts_.resize(get_term_starts(index).size());
   while (memberships_.back().index > index) {
     memberships_.pop_back();
   }
@@ -61,6 +66,10 @@ void MemoryLog::put_entry(LogIndex index, const EntryView& entry) {
                   "index={} must be above commit_index={} and at most one above last_index={}", index, commit_index_,
                   get_last_index());
   rewind_to(index - 1);
+  if (entry.term > get_last_position().term) {
+    const ByteView tag = entry.kind == EntryKind::barrier ? entry.data : ByteView{};
+    term_starts_.push_back({entry.term, index, decode_message<std::uint32_t>(tag).value_or(0)});
+  }
   entries_.push_back({entry.term, entry.kind, Bytes(entry.data.begin(), entry.data.end())});
   if (entry.kind == EntryKind::membership) {
     // A leader appends a membership only after the previous one has committed.
@@ -78,12 +87,18 @@ void MemoryLog::compact_to(const SnapshotView& snapshot, std::size_t trailing_co
     base_position_ = get_position(get_base_index() + removed_count);
     entries_.erase(entries_.begin(), entries_.begin() + removed_count);
     std::erase_if(memberships_, [&](const IndexedMembership& membership) { return membership.index <= index; });
+    const std::ptrdiff_t excess_count = std::ssize(get_term_starts(index)) - compacted_term_count_max;
+    term_starts_.erase(term_starts_.begin(), term_starts_.begin() + std::max<std::ptrdiff_t>(excess_count, 0));
   } else {
     check_invariant(index > commit_index_, "snapshot_index={} conflicts with the log, whose commit_index={}", index,
                     commit_index_);
     base_position_ = snapshot.position;
     entries_.clear();
     memberships_.clear();
+    term_starts_ = snapshot.term_starts;
+    if (term_starts_.empty()) {
+      term_starts_.push_back({snapshot.position.term, index});
+    }
   }
   memberships_.push_front(snapshot.membership);
   snapshot_position_ = snapshot.position;

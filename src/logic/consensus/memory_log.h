@@ -27,6 +27,9 @@ class MemoryLog {
   [[nodiscard]] const IndexedMembership& get_membership_at(LogIndex index) const;
   [[nodiscard]] const Membership& get_latest_members() const { return memberships_.back().members; }
 
+  /// Returns the known starts of terms up to index, including those before the snapshot.
+  [[nodiscard]] std::span<const TermStart> get_term_starts(LogIndex index) const;
+
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   /// Has no effect if index is lower than the commit index.
   void advance_commit_index(LogIndex index);
@@ -42,6 +45,8 @@ class MemoryLog {
   static constexpr std::size_t batch_size_limit = std::size_t{256} << 10U;
 
  private:
+  static constexpr std::ptrdiff_t compacted_term_count_max = 16384;
+
   struct Entry {
     Term term = 0;
     EntryKind kind = EntryKind::command;
@@ -53,6 +58,7 @@ class MemoryLog {
   std::deque<Entry> entries_;
   /// The snapshot's membership, followed by that of each later membership entry.
   std::deque<IndexedMembership> memberships_{IndexedMembership{}};
+  std::vector<TermStart> term_starts_;
   LogIndex commit_index_ = 0;
 };
 

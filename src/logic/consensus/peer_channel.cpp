@@ -7,8 +7,13 @@
 
 namespace twinrender {
 
-PeerChannel::PeerChannel(const ConsensusSettings& settings, const LogStore& store, PeerSender& sender)
-    : node_id_(settings.node_id), seed_members_(settings.seed_members), store_(store), sender_(sender) {
+PeerChannel::PeerChannel(const ConsensusSettings& settings, const LogStore& store, const RecordGeneration& generation,
+                         PeerSender& sender)
+    : node_id_(settings.node_id),
+      seed_members_(settings.seed_members),
+      store_(store),
+      generation_(generation),
+      sender_(sender) {
   for (const Member& member : settings.seed_members) {
     learn_address(member.id, member.address);
   }
@@ -43,7 +48,7 @@ void PeerChannel::send_message(NodeId peer_id, Term term, PeerMessageBody body) 
       std::holds_alternative<CopyRequest>(body) || std::holds_alternative<CopyReply>(body) ||
       (std::holds_alternative<IdentityReply>(body) && store_.is_identity_durable());
   Bytes message = encode_message(PeerMessage{find_peer(node_id_).value_or(Member{}).address, term, std::move(body),
-                                             store_.get_identity().cluster_id, now_.time_since_epoch()});
+                                             store_.get_identity().cluster_id, now_.time_since_epoch(), generation_});
   if (is_recovery_message || store_.is_term_durable()) {
     sender_.send_to_peer(*peer, std::move(message));
   } else if (held_messages_.size() < held_message_count_max) {

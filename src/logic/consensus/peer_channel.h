@@ -10,7 +10,8 @@ namespace twinrender {
 /// Addresses and encodes outgoing messages, and holds them until the term that they depend on is durable.
 class PeerChannel {
  public:
-  PeerChannel(const ConsensusSettings& settings, const LogStore& store, PeerSender& sender);
+  PeerChannel(const ConsensusSettings& settings, const LogStore& store, const RecordGeneration& generation,
+              PeerSender& sender);
 
   /// Sets the send_time of the following messages.
   void set_time(TimePoint now) { now_ = now; }
@@ -32,6 +33,7 @@ class PeerChannel {
   NodeId node_id_;
   const Membership& seed_members_;
   const LogStore& store_;
+  const RecordGeneration& generation_;
   PeerSender& sender_;
   TimePoint now_;
   std::map<NodeId, std::string> learned_addresses_;

@@ -18,7 +18,7 @@ bool is_valid_time(Duration time) {
 
 bool is_valid_reply(const PositionReply& reply) {
   return !find_membership_error(reply.members) && reply.known_generations.size() <= member_count_max &&
-         is_valid_time(reply.request_time);
+         is_valid_time(reply.request_time) && are_term_starts_ordered(reply.commits.term_starts);
 }
 
 bool is_valid_message(const PeerMessage& message) {
@@ -34,7 +34,10 @@ bool is_valid_message(const PeerMessage& message) {
                    const auto* batch = std::get_if<EntryBatch>(&reply.content);
                    return batch == nullptr || is_valid_batch(*batch, message.term);
                  },
-                 [](const PositionRequest& request) { return request.known_generations.size() <= member_count_max; },
+                 [](const PositionRequest& request) {
+                   return request.known_generations.size() <= member_count_max &&
+                          are_term_starts_ordered(request.commits.term_starts);
+                 },
                  [](const PositionReply& reply) { return is_valid_reply(reply); },
                  [](const IdentityRequest& request) { return request.hash_indexes.size() <= member_count_max; },
                  [](const IdentityReply& reply) {

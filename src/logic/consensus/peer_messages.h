@@ -79,11 +79,21 @@ struct TransferRequest {
   static void visit_fields(auto& self, auto& visit) { visit(self.last_position); }
 };
 
+/// Identifies a node's committed entries. See ForkDetector.
+struct CommitSummary {
+  LogIndex commit_index = 0;
+  std::vector<TermStart> term_starts;  ///< The latest ones up to commit_index.
+  bool is_voter = false;               ///< In the node's own log.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.commit_index, self.term_starts, self.is_voter); }
+};
+
 struct PositionRequest {
   Nonce nonce = 0;
   GenerationTable known_generations;
+  CommitSummary commits;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.known_generations); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.known_generations, self.commits); }
 };
 
 struct PositionReply {
@@ -103,12 +113,16 @@ struct PositionReply {
   /// Includes those of the request.
   GenerationTable known_generations;
   Duration request_time{};  ///< The request's PeerMessage::send_time.
+  CommitSummary commits;
+  /// The sender's committed entries contradict those of the request.
+  bool is_forked = false;
 
   /// The most up-to-date log has the highest rank.
   [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
-          self.start_id, self.is_disk_intact, self.generation, self.known_generations, self.request_time);
+          self.start_id, self.is_disk_intact, self.generation, self.known_generations, self.request_time, self.commits,
+          self.is_forked);
   }
 };
 
@@ -199,9 +213,11 @@ struct PeerMessage {
   PeerMessageBody body;
   ClusterId cluster_id = 0;
   Duration send_time{};  ///< On the sender's monotonic clock.
+  /// The sender's. Raft ignores a process whose node has since started a later one.
+  RecordGeneration generation;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.sender_address, self.term, self.body, self.cluster_id, self.send_time);
+    visit(self.sender_address, self.term, self.body, self.cluster_id, self.send_time, self.generation);
   }
 };
 

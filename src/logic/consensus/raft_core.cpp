@@ -99,7 +99,8 @@ void RaftCore::Closer::operator()(raft* core) const {
   delete core;
 }
 
-RaftCore::RaftCore(TimePoint now, NodeId node_id, LogStore& store) : store_(store), start_time_(now) {
+RaftCore::RaftCore(TimePoint now, NodeId node_id, std::uint32_t random_seed, LogStore& store)
+    : store_(store), start_time_(now), random_seed_(random_seed) {
   auto core = std::make_unique<raft>();
   check_result(raft_init(core.get(), nullptr, nullptr, node_id, ""), "raft_init");
   raft_.reset(core.release());
@@ -206,6 +207,15 @@ void RaftCore::submit_entry(TimePoint now, EntryKind kind, ByteView data) {
   step(now, event, store_.get_log().get_last_index() + 1, {&entry, 1});
 }
 
+void RaftCore::submit_barrier(TimePoint now) {
+  submit_entry(now, EntryKind::barrier, encode_term_tag(now));
+}
+
+/// The time distinguishes two continuations of one memory snapshot.
+Bytes RaftCore::encode_term_tag(TimePoint now) const {
+  return encode_message(std::max(random_seed_ ^ static_cast<std::uint32_t>(now.time_since_epoch().count()), 1U));
+}
+
 void RaftCore::report_store_progress(TimePoint now) {
   if (store_.get_durable_index() > raft_->last_stored) {
     raft_event event{.type = RAFT_PERSISTED_ENTRIES};
@@ -251,8 +261,8 @@ void RaftCore::step(TimePoint now, raft_event event, LogIndex first_index, std::
       // The entry's record stores the commit index that came with it.
       store_.advance_commit_index(std::min<LogIndex>(raft_commit_index(raft_.get()), index - 1));
       // The only entry that the library makes itself is a new leader's barrier.
-      store_.put_entry(index,
-                       data.empty() ? EntryView{store_.get_term(), EntryKind::barrier} : data[index - first_index]);
+      store_.put_entry(index, data.empty() ? EntryView{store_.get_term(), EntryKind::barrier, encode_term_tag(now)}
+                                           : data[index - first_index]);
     }
   }
   store_.advance_commit_index(raft_commit_index(raft_.get()));

@@ -35,7 +35,7 @@ class RaftCore {
   static constexpr Duration quorum_timeout = 100ms;
 
   /// Everything in store must be durable. A sole voter becomes leader at once, in the store's term.
-  RaftCore(TimePoint now, NodeId node_id, LogStore& store);
+  RaftCore(TimePoint now, NodeId node_id, std::uint32_t random_seed, LogStore& store);
   ~RaftCore();
 
   void receive_message(TimePoint now, NodeId sender_id, Term term, const AppendRequest& request);
@@ -51,6 +51,8 @@ class RaftCore {
   void send_heartbeats(TimePoint now);
   /// Only for a leader. A membership requires that the previous one has committed.
   void submit_entry(TimePoint now, EntryKind kind, ByteView data);
+  /// Only for a leader whose term has no entry yet.
+  void submit_barrier(TimePoint now);
   /// Tells the library about the store's durable index and committed membership.
   void report_store_progress(TimePoint now);
   /// Tells the library that the store has compacted its own log.
@@ -71,9 +73,11 @@ class RaftCore {
   void receive(TimePoint now, NodeId sender_id, raft_message message, const EntryBatch& batch = {});
   void report_membership(TimePoint now, const IndexedMembership& membership);
   void queue_output(const raft_message& message);
+  [[nodiscard]] Bytes encode_term_tag(TimePoint now) const;
 
   LogStore& store_;
   TimePoint start_time_;
+  std::uint32_t random_seed_;
   std::unique_ptr<raft, Closer> raft_;
   std::vector<Output> outputs_;
 };

@@ -34,7 +34,7 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
       successor_search_(context, core),
       announced_commit_index_(context.log.get_commit_index()) {
   if (context.log.get_last_position().term != context.store.get_term()) {
-    core.submit_entry(now, EntryKind::barrier, {});
+    core.submit_barrier(now);
   }
   first_index_ = context.log.get_last_index();
 }

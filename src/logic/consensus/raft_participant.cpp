@@ -27,7 +27,7 @@ RaftParticipant::RaftParticipant(TimePoint now, ConsensusContext& context, bool 
     : context_(context),
       can_vote_(can_vote),
       nonce_(context.random()),
-      core_(now, context.settings.node_id, context.store),
+      core_(now, context.settings.node_id, context.settings.random_seed, context.store),
       term_(context.store.get_term()),
       confirmed_index_(context.log.get_last_index()) {
   election_timer_.restart(now, get_succession_rank(0));
@@ -79,6 +79,10 @@ void RaftParticipant::handle_append_request(TimePoint now, NodeId sender_id, Ter
   if (term < term_) {
     // The library's own reply to an earlier term has an uninitialized index.
     context_.channel.send_message(sender_id, AppendReply{});
+    return;
+  }
+  if (contradicts_commits(context_.log, request.batch)) {
+    context_.fork_detector.add_forked_peer(now, sender_id, true);
     return;
   }
   check_invariant(!leader_ || term > term_, "nodes {} and {} both lead term {}", leader_id_, sender_id, term);
@@ -242,6 +246,11 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                             election_timer_.handle_granted_vote(now, reply.is_pre_vote);
                           }
                           reply.nonce = vote_request_nonce_;
+                          // The library answers a pre-vote in the request's term. A candidate whose term is too low
+                          // would never learn that, and its log may be the only one that can win.
+                          if (!reply.is_granted) {
+                            output.term = std::max(output.term, term_);
+                          }
                           send(reply);
                         }},
              output.body);

@@ -15,8 +15,8 @@ namespace {
 bool holds_recorded_state(const LogStore& store, const DiskState& recorded) {
   // A damaged segment remains on disk until a snapshot covers it, also after its entries were copied again. Damage can
   // bring back replaced entries of a higher term, so only the recorded position itself proves such a log complete.
-  const bool is_log_complete =
-      !store.has_lost_entries() || store.get_log().has_position({recorded.last_entry_term, recorded.last_entry_index});
+  const bool is_log_complete = (!store.has_lost_entries() && !store.has_gap()) ||
+                               store.get_log().has_position({recorded.last_entry_term, recorded.last_entry_index});
   return is_log_complete && store.get_missing_files().empty() && store.get_durable_state().covers_state(recorded);
 }
 
@@ -56,6 +56,9 @@ void Recovery::start_first_gate(TimePoint now) {
   IntactDiskRecord* record = context_.settings.intact_disk_record;
   const std::optional<RecordContents> recorded =
       record != nullptr ? record->load_contents(store.get_durable_state()) : std::nullopt;
+  if (recorded && recorded->disk_state.cluster_id == store.get_identity().cluster_id) {
+    recorded_position_ = {recorded->disk_state.last_entry_term, recorded->disk_state.last_entry_index};
+  }
   if (recorded && recorded->freshness.generation == store.get_generation() &&
       holds_recorded_state(store, recorded->disk_state) &&
       context_.lost_time_detector.try_resume(recorded->freshness.clock_offsets)) {
@@ -64,7 +67,8 @@ void Recovery::start_first_gate(TimePoint now) {
     // A record cannot confirm itself.
     std::ranges::copy_if(recorded->freshness.known_generations, std::back_inserter(context_.known_generations),
                          [this](const NodeGeneration& row) { return row.node_id != context_.settings.node_id; });
-  } else {
+  } else if (!is_sole_voter(context_.log.get_latest_members(), context_.settings.node_id)) {
+    // A sole voter's record is the only proof of a loss, so it remains until the gate opens.
     context_.erase_record();
   }
   gate_.emplace(now, context_);
@@ -174,6 +178,9 @@ void Recovery::adopt_identity(TimePoint now, const IdentityResolver::Result& res
 }
 
 void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result) {
+  if (result.is_sole_voter && !context_.has_participated && !context_.settings.accepts_data_loss) {
+    check_sole_voter_log(result.recovery_position);
+  }
   context_.covers_record = context_.is_disk_intact() && result.generation == context_.generation;
   context_.generation = result.generation;
   context_.store.set_generation(result.generation);
@@ -193,6 +200,25 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   is_copy_required_ = true;
   copier_.emplace(now, context_, copy_progress_, result.holder_id,
                   result.compared_position.value_or(result.recovery_position), result.compared_position.has_value());
+}
+
+void Recovery::check_sole_voter_log(LogPosition best_position) const {
+  if (recorded_position_ && best_position < *recorded_position_) {
+    refuse_old_log(fmt::format("its log ends at index={} in term={}, but it had stored index={} in term={}",
+                               best_position.index, best_position.term, recorded_position_->index,
+                               recorded_position_->term));
+  }
+  if (!recorded_position_ && context_.store.is_copy()) {
+    refuse_old_log("its data directory is a copy");
+  }
+}
+
+void Recovery::refuse_old_log(std::string_view evidence) const {
+  throw InputError(
+      fmt::format("node {} is the only voter, and may lack acknowledged inputs: {}. Put the current data directory and "
+                  "configuration back, or start once with --accept-data-loss to continue from this log, as for the "
+                  "restore of a cold copy",
+                  context_.settings.node_id, evidence));
 }
 
 void Recovery::bootstrap_log() {

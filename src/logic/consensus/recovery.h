@@ -25,6 +25,9 @@ class Recovery {
   /// Takes the next steps. Returns true if the node must now take part in Raft.
   bool advance_phase(TimePoint now);
 
+  /// Throws the InputError that tells a sole voter's operator what to do.
+  [[noreturn]] void refuse_old_log(std::string_view evidence) const;
+
   [[nodiscard]] bool can_vote() const { return can_vote_; }
   [[nodiscard]] GatePassage get_gate_passage() const { return resolver_ || gate_ ? GatePassage::waiting : passage_; }
   /// The node answers no edge before it has applied this position, or an entry of a later term.
@@ -36,6 +39,8 @@ class Recovery {
   void adopt_identity(TimePoint now, const IdentityResolver::Result& result);
   void adopt_gate_result(TimePoint now, const RejoinGate::Result& result);
   void bootstrap_log();
+  /// Throws InputError if a sole voter has a reason to think that it once held more than best_position.
+  void check_sole_voter_log(LogPosition best_position) const;
 
   ConsensusContext& context_;
   std::optional<IdentityResolver> resolver_;
@@ -48,6 +53,8 @@ class Recovery {
   bool can_vote_ = false;
   bool has_advanced_term_ = false;
   LogPosition recovery_position_;
+  /// The last position in the record that this start found, even if that record does not confirm the disk.
+  std::optional<LogPosition> recorded_position_;
 };
 
 }  // namespace twinrender

@@ -15,6 +15,7 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   reply.is_disk_intact = context.is_disk_intact();
   reply.generation = context.generation;
   reply.known_generations = context.known_generations;
+  reply.commits = context.fork_detector.summarize_commits();
   if (log.get_last_index() == 0) {
     reply.members = context.settings.seed_members;
     return reply;
@@ -27,11 +28,11 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   return reply;
 }
 
-Membership get_required_voters(const ConsensusSettings& settings, const PositionReply& best) {
+Membership get_required_voters(const Membership& seed_members, const PositionReply& best) {
   Membership voters = best.last_position.index == 0 ? Membership{} : get_voters(best.members);
   if (voters.size() <= 1) {
     // Such a log names no peer that could reveal it as old or foreign, so the seed voters must reply.
-    for (const Member& voter : get_voters(settings.seed_members)) {
+    for (const Member& voter : get_voters(seed_members)) {
       put_member(voters, voter);
     }
   }
@@ -47,6 +48,7 @@ void check_seed_members(const ConsensusSettings& settings, NodeId sender_id, con
 
 RejoinGate::RejoinGate(TimePoint now, ConsensusContext& context)
     : context_(context),
+      seed_members_(context.has_participated ? context.log.get_latest_members() : context.settings.seed_members),
       first_nonce_(context.random()),
       start_time_(now),
       next_request_time_(now),
@@ -83,7 +85,7 @@ void RejoinGate::record_leader_reply(Term term, const PositionReply& reply) {
 
 void RejoinGate::handle_contact(NodeId sender_id) {
   if (!replies_.contains(sender_id)) {
-    context_.channel.send_message(sender_id, PositionRequest{first_nonce_ + round_, context_.known_generations});
+    context_.channel.send_message(sender_id, context_.make_position_request(first_nonce_ + round_));
   }
 }
 
@@ -97,14 +99,15 @@ void RejoinGate::handle_timeout(TimePoint now) {
 void RejoinGate::send_requests() {
   // A node that has replied is asked again, because its membership may change while another one stays silent.
   context_.channel.send_to_seeds_and_members(get_best_reply().second.members,
-                                             PositionRequest{first_nonce_ + round_, context_.known_generations});
+                                             context_.make_position_request(first_nonce_ + round_));
 }
 
 std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
+  std::erase_if(replies_, [this](const auto& reply) { return context_.fork_detector.is_forked(reply.first); });
   check_committed_position();
   const auto& [holder_id, best] = get_best_reply(has_intact_majority());
   const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
-  const bool awaits_seeds = awaits_optional_replies && replies_.size() < context_.settings.seed_members.size();
+  const bool awaits_seeds = awaits_optional_replies && replies_.size() < seed_members_.size();
   const bool awaits_contact = has_found_log() && !context_.is_disk_intact() && now < start_time_ + contact_timeout;
   if (!list_awaited_seeds().empty() ||
       ((awaits_seeds || awaits_contact) && is_sole_voter(best.members, context_.settings.node_id))) {
@@ -112,6 +115,7 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
     return std::nullopt;
   }
   Result result{term_, best.last_position, holder_id, get_passage(awaits_optional_replies)};
+  result.is_sole_voter = is_sole_voter(best.members, context_.settings.node_id);
   const bool is_open = best.last_position.index == 0 ? result.permits_voting() && can_bootstrap()
                                                      : result.passage != GatePassage::waiting;
   if (!is_open) {
@@ -135,7 +139,7 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
 
 bool RejoinGate::is_cold_start() const {
   return get_best_reply().second.last_position.term > bootstrap_term &&
-         std::ranges::none_of(get_required_voters(context_.settings, get_best_reply().second),
+         std::ranges::none_of(get_required_voters(seed_members_, get_best_reply().second),
                               std::bind_front(&RejoinGate::has_intact_disk, this), &Member::id);
 }
 
@@ -152,15 +156,27 @@ void RejoinGate::choose_comparison(Result& result) const {
 
 std::vector<NodeId> RejoinGate::list_awaited_seeds() const {
   std::vector<NodeId> ids;
-  if (has_found_log() && !context_.is_disk_intact() &&
-      is_sole_voter(get_best_reply().second.members, context_.settings.node_id)) {
-    for (const Member& seed : context_.settings.seed_members) {
-      if (!replies_.contains(seed.id)) {
+  const bool awaits_all = is_sole_voter(get_best_reply().second.members, context_.settings.node_id);
+  const bool awaits_voters = !has_new_commit_ && !context_.has_participated &&
+                             !has_voter_majority(seed_members_, [this](NodeId id) { return replies_.contains(id); });
+  if (has_found_log() && !context_.is_disk_intact() && (awaits_all || awaits_voters)) {
+    for (const Member& seed : seed_members_) {
+      if (!replies_.contains(seed.id) && (awaits_all || seed.is_voter)) {
         ids.push_back(seed.id);
       }
     }
   }
   return ids;
+}
+
+bool RejoinGate::is_contradicted(NodeId id) const {
+  const CommitSummary& commits = replies_.at(id).commits;
+  return std::ranges::any_of(replies_, [&](const auto& reply) {
+    const CommitSummary& other = reply.second.commits;
+    return other.is_voter &&
+           detect_fork(commits.commit_index, commits.term_starts, other.commit_index, other.term_starts)
+               .value_or(false);
+  });
 }
 
 bool RejoinGate::lacks_committed_entries(const PositionReply& reply) const {
@@ -190,7 +206,7 @@ bool RejoinGate::has_intact_disk(NodeId id) const {
 
 bool RejoinGate::has_intact_majority() const {
   return has_intact_disk(context_.settings.node_id) &&
-         has_voter_majority(get_required_voters(context_.settings, get_best_reply().second),
+         has_voter_majority(get_required_voters(seed_members_, get_best_reply().second),
                             std::bind_front(&RejoinGate::has_intact_disk, this));
 }
 
@@ -252,7 +268,7 @@ std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {
 }
 
 Membership RejoinGate::get_other_voters() const {
-  Membership voters = get_required_voters(context_.settings, get_best_reply().second);
+  Membership voters = get_required_voters(seed_members_, get_best_reply().second);
   std::erase_if(voters, [this](const Member& voter) { return voter.id == context_.settings.node_id; });
   return voters;
 }
@@ -264,7 +280,8 @@ std::vector<NodeId> RejoinGate::list_silent_voters() const {
   });
   std::vector<NodeId> ids;
   for (const Member& voter : voters) {
-    if (!replies_.contains(voter.id) || (requires_current_round && get_round(replies_.at(voter.id)) != round_)) {
+    if (!replies_.contains(voter.id) || is_contradicted(voter.id) ||
+        (requires_current_round && get_round(replies_.at(voter.id)) != round_)) {
       ids.push_back(voter.id);
     }
   }

@@ -32,6 +32,7 @@ class RejoinGate {
     RecordGeneration generation;
     /// Set if the node already has recovery_position, but must compare its data with the holder's up to here.
     std::optional<LogPosition> compared_position;
+    bool is_sole_voter = false;  ///< In the log of holder_id.
 
     [[nodiscard]] bool permits_voting() const {
       return passage != GatePassage::waiting && passage != GatePassage::learner_majority;
@@ -69,9 +70,12 @@ class RejoinGate {
   [[nodiscard]] bool can_bootstrap() const;
   [[nodiscard]] Membership get_other_voters() const;
   [[nodiscard]] std::vector<NodeId> list_silent_voters() const;
-  /// Returns the silent configured nodes, if this node is a sole voter on an unconfirmed disk.
+  /// Returns the silent configured nodes that an unconfirmed disk must await, since its membership may be old: all of
+  /// them for a sole voter, and otherwise the voters, until a majority of them has replied.
   [[nodiscard]] std::vector<NodeId> list_awaited_seeds() const;
   [[nodiscard]] bool is_cold_start() const;
+  /// Returns whether the log of id contradicts another voter's. Neither counts as a reply until one has given way.
+  [[nodiscard]] bool is_contradicted(NodeId id) const;
   void choose_comparison(Result& result) const;
   [[nodiscard]] bool has_intact_disk(NodeId id) const;
   [[nodiscard]] bool has_intact_majority() const;
@@ -86,6 +90,7 @@ class RejoinGate {
   [[nodiscard]] std::uint64_t get_round(const PositionReply& reply) const { return reply.nonce - first_nonce_; }
 
   ConsensusContext& context_;
+  Membership seed_members_;
   Nonce first_nonce_;
   /// Increases with each first reply from a start of a node.
   std::uint64_t round_ = 0;
@@ -101,7 +106,7 @@ class RejoinGate {
 
 [[nodiscard]] PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce);
 /// Returns the voters that a node must hear if best is the most up-to-date log.
-[[nodiscard]] Membership get_required_voters(const ConsensusSettings& settings, const PositionReply& best);
+[[nodiscard]] Membership get_required_voters(const Membership& seed_members, const PositionReply& best);
 /// Throws InputError if the empty sender is a seed voter and has other seed members.
 void check_seed_members(const ConsensusSettings& settings, NodeId sender_id, const PositionReply& reply);
 

@@ -61,6 +61,25 @@ bool is_well_formed(const IdentityFile& file) {
   return file.identity.node_id != 0 && file.identity.cluster_id != 0;
 }
 
+void append_term_starts(Bytes& snapshot_file, const std::vector<TermStart>& term_starts) {
+  if (!term_starts.empty()) {
+    WireWriter{snapshot_file}(term_starts);
+  }
+}
+
+template <typename Payload>
+std::optional<Payload> decode_payload(ByteView input) {
+  Payload payload;
+  WireReader reader(input);
+  reader(payload);
+  if constexpr (std::is_same_v<Payload, SnapshotView>) {
+    if (!reader.get_remainder().empty()) {
+      reader(payload.term_starts);
+    }
+  }
+  return reader.is_valid() ? std::optional(std::move(payload)) : std::nullopt;
+}
+
 /// Advances input past the record if it is valid.
 template <typename Payload>
 std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
@@ -75,7 +94,7 @@ std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
     throw DiskError(fmt::format("the data directory has format version {}, but this program reads only up to {}",
                                 body.front(), identity_version));
   }
-  std::optional<Payload> payload = decode_message<Payload>(body.subspan(1));
+  std::optional<Payload> payload = decode_payload<Payload>(body.subspan(1));
   if (!payload || !is_well_formed(*payload)) {
     return std::nullopt;
   }
@@ -83,19 +102,22 @@ std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
   return payload;
 }
 
-/// Skips the first byte. Most of a segment is preallocated zeros, which memchr() passes with SIMD instructions.
-bool contains_valid_record(SegmentNumber number, ByteView input) {
+/// input starts at the first invalid record. Most of a segment is preallocated zeros, which memchr() passes with SIMD
+/// instructions.
+void scan_records_after_gap(SegmentNumber number, ByteView input, SegmentContents& contents) {
   while (input.size() > 1) {
     const void* candidate = std::memchr(&input[1], record_marker.front(), input.size() - 1);
     if (candidate == nullptr) {
-      return false;
+      return;
     }
     input = input.subspan(static_cast<const std::uint8_t*>(candidate) - input.data());
-    if (decode_record<LogRecord>(number, input)) {
-      return true;
+    while (const std::optional<LogRecord> record = decode_record<LogRecord>(number, input)) {
+      contents.has_gap = true;
+      if (const auto* entry_record = std::get_if<EntryRecord>(&*record)) {
+        contents.commit_index_after_gap = std::max(contents.commit_index_after_gap, entry_record->commit_index);
+      }
     }
   }
-  return false;
 }
 
 }  // namespace
@@ -120,6 +142,7 @@ Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
 
 Bytes encode_snapshot(const SnapshotView& snapshot) {
   Bytes file = start_record(snapshot, snapshot.state.size());
+  append_term_starts(file, snapshot.term_starts);
   finish_record(whole_file_salt, file);
   return file;
 }
@@ -131,7 +154,7 @@ Bytes encode_identity_file(const IdentityFile& file) {
 }
 
 SnapshotFileBuilder::SnapshotFileBuilder(const SnapshotView& snapshot)
-    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)) {
+    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)), term_starts_(snapshot.term_starts) {
   // The empty state's length is the last byte.
   file_.resize(file_.size() - 1 + padded_length_size);
   state_offset_ = file_.size();
@@ -142,6 +165,7 @@ Bytes SnapshotFileBuilder::finish_file() {
   for (std::size_t offset = state_offset_ - padded_length_size; offset < state_offset_; ++offset, length >>= 7U) {
     file_[offset] = (length & 0x7FU) | (offset + 1 < state_offset_ ? 0x80U : 0U);
   }
+  append_term_starts(file_, term_starts_);
   finish_record(whole_file_salt, file_);
   return std::move(file_);
 }
@@ -151,7 +175,7 @@ SegmentContents decode_segment(SegmentNumber number, ByteView file) {
   while (std::optional<LogRecord> record = decode_record<LogRecord>(number, file)) {
     contents.records.push_back(*record);
   }
-  contents.has_gap = contains_valid_record(number, file);
+  scan_records_after_gap(number, file, contents);
   contents.has_invalid_record =
       contents.has_gap || std::ranges::any_of(file.first(std::min(file.size(), append_padding_size)), std::identity{});
   return contents;

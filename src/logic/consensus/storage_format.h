@@ -51,6 +51,8 @@ struct SegmentContents {
   bool has_invalid_record = false;
   /// A valid record follows an invalid one, so the damage may be more than a torn tail.
   bool has_gap = false;
+  /// The highest commit index in the records after the gap. A sole voter had synced the entries up to it.
+  LogIndex commit_index_after_gap = 0;
 };
 
 [[nodiscard]] std::string format_segment_name(SegmentNumber number);
@@ -72,6 +74,7 @@ class SnapshotFileBuilder {
  private:
   Bytes file_;
   std::size_t state_offset_ = 0;
+  std::vector<TermStart> term_starts_;
 };
 
 /// The decoders throw DiskError on a record that has a valid checksum and an unknown format version.

@@ -1,0 +1,15 @@
+# A single voter accepted lost commits, and refused a torn write
+
+**Found by** a reviewing model and a model that tested consensus. It became ready on an old directory, also one from before the cluster grew,
+and with a wholly corrupt last segment. It refused every start after a power cut that tore only unsynced records.
+
+**Cause.** It erased the record that proved a loss, compared only segment numbers, and took any valid record after an invalid one for corruption.
+
+**Fix.** The identity file's segment must have a valid record. A gap is a loss only if a later record depends on it or holds a higher commit index.
+The voter exits with 2 if its record is ahead, its directory is an unconfirmed copy, an edge has later ticks, or it is empty beside its
+learner. **Cost:** its cold copy needs `--accept-data-loss`.
+
+**Remainder.** Without a record or a witness, a restored disk image has the bytes of a power cut at the image's time. Refusing it would end
+unattended reboots. The checks for a copy and for an edge's ticks have no automated test yet.
+
+**Test.** `SoleVoterDisk.*` and `SoleVoter.*` in `tests/consensus/rollback_test.cpp`. Not yet run without the fix.

@@ -1,0 +1,295 @@
+// Old directories, old processes and restores, none of which may replace committed entries.
+#include <gmock/gmock.h>
+
+#include "consensus/test_cluster.h"
+#include "logic/consensus/log_store.h"
+#include "logic/consensus/lost_time_detector.h"
+#include "protocol/errors.h"
+#include "protocol/wire.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr Duration snapshot_age = LostTimeDetector::inactivity_max + 100ms;
+
+void reboot_all_nodes(TestCluster& cluster) {
+  for (const NodeId id : cluster.get_node_ids()) {
+    cluster.get_node(id).record.reboot_machine();
+  }
+  cluster.restart_all_nodes();
+}
+
+LogPosition load_last_position(SimulatedDisk::Files files) {
+  SimulatedDisk disk([] { return TimePoint{}; }, 1);
+  disk.restore_files(std::move(files));
+  return LogStore(disk).get_log().get_last_position();
+}
+
+/// Two histories that continue one cold copy with equal terms.
+struct ForkedClusters {
+  ForkedClusters(Duration abandoned_duration, Duration restored_duration) {
+    restored.run_for(1s);
+    abandoned.run_for(1s);
+    abandoned.random.discard(1);
+    reboot_all_nodes(abandoned);
+    reboot_all_nodes(restored);
+    abandoned.run_for(abandoned_duration);
+    restored.run_for(restored_duration);
+  }
+
+  TestCluster restored{{.keeps_records = true}};
+  TestCluster abandoned{{.keeps_records = true}};
+};
+
+TEST(Fork, abandoned_directory_is_refused_and_kept_whatever_its_length_and_term) {
+  for (const auto& [abandoned_duration, restored_duration] : {std::pair(9s, 1s), {1s, 9s}, {1s, 1s}}) {
+    for (const int extra_reboot_count : {0, 12}) {
+      ForkedClusters clusters(abandoned_duration, restored_duration);
+      for (int count = 0; count < extra_reboot_count; ++count) {
+        reboot_all_nodes(clusters.abandoned);
+        ASSERT_TRUE(clusters.abandoned.wait_for_progress({1, 2, 3}, 1s));
+      }
+      TestCluster& cluster = clusters.restored;
+      const SimulatedDisk::Files files = clusters.abandoned.get_node(1).disk.get_files();
+      cluster.restart_with_foreign_files(1, files);
+      cluster.get_node(2).record.reboot_machine();
+      cluster.start_node(2);
+      cluster.run_for(1s);
+      EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr("the log has forked"));
+      EXPECT_EQ(load_last_position(cluster.get_node(1).disk.get_files()), load_last_position(files));
+      EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
+    }
+  }
+}
+
+TEST(Fork, empty_voter_does_not_choose_between_two_histories) {
+  ForkedClusters clusters(9s, 1s);
+  TestCluster& cluster = clusters.restored;
+  cluster.restart_with_foreign_files(1, clusters.abandoned.get_node(1).disk.get_files());
+  cluster.restart_with_files(2, {});
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_leader_id(), 0);
+  EXPECT_THAT(cluster.get_node(3).consensus->get_diagnostics(cluster.get_time()).forked_peer_ids, ElementsAre(1));
+  cluster.restart_with_files(1, {});
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
+}
+
+/// Reverts the first voters with their records and running clocks, after commits that the last voter lacks. It isolates
+/// the other holders of those commits.
+void revert_minority(TestCluster& cluster, Duration age) {
+  const NodeId voter_count = cluster.get_node_ids().size();
+  cluster.run_for(2s);
+  cluster.isolate_node(voter_count);
+  std::map<NodeId, std::pair<SimulatedDisk::Files, SimulatedIntactDiskRecord>> images;
+  for (NodeId id = 1; id <= voter_count / 2; ++id) {
+    images.try_emplace(id, cluster.get_node(id).disk.get_files(), cluster.get_node(id).record);
+  }
+  cluster.run_for(age);
+  cluster.network = {};
+  for (const auto& [id, image] : images) {
+    cluster.isolate_node(id + voter_count / 2);
+    cluster.get_node(id).record = image.second;
+    cluster.restart_with_files(id, image.first);
+  }
+}
+
+TEST(RevertedVoter, with_running_clocks_awaits_the_other_holders_of_its_commits) {
+  for (const NodeId voter_count : {3, 5}) {
+    TestCluster cluster({.voter_count = voter_count, .keeps_records = true});
+    revert_minority(cluster, snapshot_age);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_leader_id(), 0);
+    cluster.network = {};
+    EXPECT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 1s));
+  }
+}
+
+TEST(RevertedVoter, long_pause_takes_the_full_gate) {
+  TestCluster cluster({.keeps_records = true});
+  cluster.run_for(2s);
+  cluster.pause_node(1, snapshot_age);
+  cluster.stop_node(2);
+  cluster.run_for(snapshot_age + 2s);
+  EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre(2));
+  cluster.start_node(2);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+}
+
+TEST(RevertedVoter, long_isolation_is_no_pause) {
+  TestCluster cluster({.keeps_records = true});
+  cluster.run_for(2s);
+  cluster.stop_node(2);
+  cluster.isolate_node(1);
+  cluster.run_for(30s);
+  cluster.start_node(1);
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({1, 3}, 1s));
+}
+
+TEST(Fork, only_holder_of_lost_commits_keeps_them_through_restarts) {
+  TestCluster cluster({.keeps_records = true, .planted_bug = ConsensusBug::record_confirms_any_disk});
+  revert_minority(cluster, 1s);
+  for (const NodeId id : {1, 2, 3}) {
+    cluster.get_node(id).has_foreign_data = true;
+  }
+  cluster.run_for(500ms);
+  TestCluster::Node& holder = cluster.get_node(2);
+  const LogPosition last_position = load_last_position(holder.disk.get_files());
+  cluster.network = {};
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    cluster.run_for(5s);
+    EXPECT_THAT(std::exchange(holder.refusal, {}), HasSubstr("the log has forked"));
+    EXPECT_EQ(load_last_position(holder.disk.get_files()), last_position);
+    cluster.start_node(2);
+  }
+}
+
+TEST(ReplacedVoter, acknowledgements_of_its_earlier_process_commit_nothing) {
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const NodeId follower_id = leader_id % 3 + 1;
+  Bytes old_encoding;
+  cluster.get_node(follower_id).observe_message = [&](const Bytes& encoding) { old_encoding = encoding; };
+  cluster.run_for(100ms);
+  cluster.get_node(follower_id).observe_message = nullptr;
+  cluster.restart_with_files(follower_id, {});
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+  cluster.isolate_node(leader_id);
+  cluster.run_for(50ms);
+  Consensus& leader = *cluster.get_node(leader_id).consensus;
+  const ConsensusStatus status = leader.get_status();
+  ASSERT_TRUE(status.is_ready_leader);
+  PeerMessage message = decode_peer_message(old_encoding).value();
+  message.body = AppendReply{.last_index = status.last_index};
+  leader.handle_message(cluster.get_time(), follower_id, encode_message(message));
+  EXPECT_EQ(leader.get_status().applied_index, status.applied_index);
+}
+
+TEST(RemovedVoter, forms_no_majority_with_an_old_disk) {
+  TestCluster cluster({.voter_count = 2});
+  cluster.run_for(1s);
+  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
+  ASSERT_TRUE(cluster.remove_member(2, 2s));
+  cluster.stop_node(2);
+  for (const NodeId id : {1, 3, 4}) {
+    cluster.get_node(id).settings.seed_members = {TestCluster::make_member(1, true), TestCluster::make_member(3, true),
+                                                  TestCluster::make_member(4, true)};
+  }
+  cluster.start_node(3);
+  cluster.start_node(4);
+  for (const NodeId id : {3, 4}) {
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, true), 2s));
+  }
+  cluster.isolate_node(3);
+  cluster.isolate_node(4);
+  cluster.get_node(2).has_foreign_data = true;
+  cluster.start_node(2);
+  cluster.get_node(2).history_size_at_start = 0;
+  cluster.restart_with_files(1, old_files);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_leader_id(), 0);
+  EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre(3, 4));
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({1, 3, 4}, 2s));
+}
+
+/// A single voter that has just been killed.
+class SoleVoterDisk : public testing::Test {
+ protected:
+  SoleVoterDisk() {
+    cluster.run_for(2s);
+    old_files = node.disk.get_files();
+    cluster.run_for(1s);
+    cluster.stop_node(1);
+    files = node.disk.get_files();
+  }
+
+  void run_with_files(const SimulatedDisk::Files& start_files) {
+    cluster.restart_with_files(1, start_files);
+    cluster.run_for(1s);
+  }
+
+  Bytes& get_last_segment() { return files.at(format_segment_name(2)); }
+
+  /// Appends a page of zeros, and the entry that follows the missing one.
+  void append_record_after_gap(bool is_missing_entry_committed) {
+    const auto [term, index] = load_last_position(files);
+    get_last_segment().resize(get_last_segment().size() + 4096);
+    const EntryRecord record{{term, index + 1}, is_missing_entry_committed ? index + 1 : index, {term}};
+    std::ranges::copy(encode_log_record(2, record), std::back_inserter(get_last_segment()));
+    node.record.reboot_machine();
+  }
+
+  TestCluster cluster{{.voter_count = 1, .keeps_records = true}};
+  TestCluster::Node& node = cluster.get_node(1);
+  SimulatedDisk::Files old_files;
+  SimulatedDisk::Files files;
+};
+
+TEST_F(SoleVoterDisk, is_refused_without_any_record_of_its_last_segment) {
+  node.record.reboot_machine();
+  for (const std::size_t size : {0, 4096}) {
+    get_last_segment().assign(size, 0xA5);
+    EXPECT_THROW(run_with_files(files), DiskError);
+  }
+}
+
+TEST_F(SoleVoterDisk, is_accepted_with_a_gap_among_unsynced_records) {
+  append_record_after_gap(false);
+  run_with_files(files);
+  EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
+  cluster.start_node(1);
+  EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
+}
+
+TEST_F(SoleVoterDisk, is_refused_with_a_gap_among_committed_records) {
+  append_record_after_gap(true);
+  EXPECT_THROW(run_with_files(files), DiskError);
+}
+
+TEST_F(SoleVoterDisk, is_refused_at_every_start_if_it_is_behind_its_record) {
+  get_last_segment().resize(get_last_segment().size() - 100);
+  for (const SimulatedDisk::Files& start_files : {old_files, old_files, files}) {
+    EXPECT_THAT([&] { run_with_files(start_files); }, ThrowsMessage<InputError>(HasSubstr("--accept-data-loss")));
+  }
+  node.settings.accepts_data_loss = true;
+  cluster.restart_with_foreign_files(1, old_files);
+  node.history_size_at_start = 0;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_leader_id(), 1);
+}
+
+TEST(SoleVoter, empty_disk_continues_from_its_learner_only_if_the_operator_accepts_that) {
+  TestCluster cluster({.voter_count = 1, .learner_count = 1});
+  cluster.run_for(3s);
+  cluster.restart_with_files(1, {});
+  EXPECT_THAT([&] { cluster.run_for(1s); }, ThrowsMessage<InputError>(HasSubstr("--accept-data-loss")));
+  cluster.get_node(1).settings.accepts_data_loss = true;
+  cluster.start_node(1);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2}, 1s));
+}
+
+TEST(Election, completes_if_the_voter_with_the_shorter_log_is_several_terms_ahead) {
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const NodeId lagging_id = leader_id % 3 + 1;
+  cluster.isolate_node(lagging_id);
+  cluster.run_for(400ms);
+  cluster.stop_node(leader_id);
+  Consensus& lagging = *cluster.get_node(lagging_id).consensus;
+  const ConsensusStatus status = lagging.get_status();
+  lagging.handle_message(cluster.get_time(), leader_id,
+                         encode_message(PeerMessage{"", status.term + 3, VoteRequest{}, status.cluster_id}));
+  ASSERT_EQ(lagging.get_status().term, status.term + 3);
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({lagging_id, lagging_id % 3 + 1}, 500ms));
+}
+
+}  // namespace
+}  // namespace twinrender
