@@ -88,6 +88,34 @@ TEST(Display, rate_change_during_an_overlap_loses_no_tick) {
   }
 }
 
+class UndeclaredRate : public testing::TestWithParam<std::pair<double, double>> {};
+
+TEST_P(UndeclaredRate, displays_every_tick_that_the_display_can_show) {
+  const auto [declared_rate_hz, rate_hz] = GetParam();
+  const auto configure_player = [declared_interval = get_refresh_interval(declared_rate_hz),
+                                 interval = get_refresh_interval(rate_hz)](std::size_t, PlayerOptions& options) {
+    options.refresh_interval = interval;
+    options.configure_client = [=](ClientSettings& settings) { settings.refresh_interval = declared_interval; };
+  };
+  FrameLog log;
+  const Evaluation evaluation =
+      run_scenario(create_riders(vsync_phase_count), get_tiny_game(),
+                   {.clock_drift_ppm_max = 0, .configure_player = configure_player, .history = &log});
+  EXPECT_EQ(evaluation.get_figure("handover_count"), vsync_phase_count);
+  const Duration gap_max = get_refresh_interval(rate_hz) * static_cast<int>(std::ceil(rate_hz / ticks_per_second));
+  for (std::size_t index = 0; index < vsync_phase_count; ++index) {
+    EXPECT_LT(get_longest_gap(log.get_frames(index), 2'000'000), gap_max + 1ms) << "player_index=" << index;
+    EXPECT_NEAR(static_cast<double>(get_presentations(log.get_frames(index)).size()),
+                9 * std::min<double>(rate_hz, ticks_per_second), 3)
+        << "player_index=" << index;
+  }
+}
+
+const std::vector<std::pair<double, double>> undeclared_rates{{60, 62},  {60, 72},  {60, 90},   {60, 120},
+                                                              {60, 144}, {60, 240}, {60, 50},   {60, 33},
+                                                              {30, 60},  {120, 90}, {120, 144}, {90, 60}};
+INSTANTIATE_TEST_SUITE_P(DeclaredAndActualHertz, UndeclaredRate, testing::ValuesIn(undeclared_rates));
+
 /// Returns 600 s in which one player rides around four sites, with a handover every 10 s.
 Scenario create_long_ride() {
   constexpr std::size_t lap_count = 15;

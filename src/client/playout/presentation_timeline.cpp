@@ -13,7 +13,6 @@ constexpr Duration display_time_tolerance = 1ms;
 constexpr Duration delay_max = 200ms;
 /// Keeps a small rise of the required delay from needing state lag.
 constexpr Duration delay_headroom = 3ms;
-constexpr double rate_tolerance = 0.005;
 
 std::int64_t divide_down(Duration dividend, Duration divisor) {
   return dividend / divisor - (dividend % divisor < Duration{} ? 1 : 0);
@@ -33,9 +32,9 @@ void PresentationTimeline::add_clock_reading(TimePoint now, const TickClockReadi
   newest_state_tick_ = 0;
   anchor_tick_ = get_current_tick(now);
   anchor_due_time_ = clock_.get_seal_time(anchor_tick_) + target_delay_ + latch_time_;
-  if (last_display_time_ && is_phase_locked()) {
-    anchor_due_time_ = *last_display_time_ -
-                       refresh_interval_ * divide_down(*last_display_time_ - anchor_due_time_, refresh_interval_);
+  if (const std::optional<TimePoint>& display_time = refreshes_.get_display_time(); display_time && is_phase_locked()) {
+    anchor_due_time_ =
+        *display_time - get_refresh_interval() * divide_down(*display_time - anchor_due_time_, get_refresh_interval());
   }
   ++id_;
 }
@@ -65,7 +64,8 @@ void PresentationTimeline::follow_clock_step(TimePoint now, const TickClockReadi
 }
 
 void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction) {
-  last_display_time_ = display_time;
+  const Duration elapsed_time = display_time - refreshes_.get_display_time().value_or(distant_past);
+  refreshes_.record_refresh(display_time);
   latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, delay_max));
   latch_time_ = latch_times_.get_value();
   if (!is_started()) {
@@ -74,7 +74,8 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
   const Tick tick = get_due_tick(display_time);
   anchor_due_time_ = get_due_time(tick);
   anchor_tick_ = tick;
-  if (is_phase_locked()) {
+  // A refresh that comes this early belongs to a higher rate, which has yet to be measured.
+  if (is_phase_locked() && elapsed_time > get_refresh_interval() * 3 / 4) {
     lock_phase(display_time);
   }
   if (!should_defer_correction || std::chrono::abs(get_delay() - target_delay_) > delay_max) {
@@ -85,8 +86,8 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
 void PresentationTimeline::lock_phase(TimePoint display_time) {
   const Duration offset = display_time - anchor_due_time_;
   // After a rate change the nearest refresh may have passed without a tick, so the due times move only later.
-  const Duration advance_max = std::exchange(has_rate_changed_, false) ? display_time_tolerance : refresh_interval_ / 2;
-  anchor_due_time_ += offset - refresh_interval_ * divide_down(offset + advance_max, refresh_interval_);
+  const Duration advance_max = refreshes_.take_change() ? display_time_tolerance : get_refresh_interval() / 2;
+  anchor_due_time_ += offset - get_refresh_interval() * divide_down(offset + advance_max, get_refresh_interval());
 }
 
 Duration PresentationTimeline::get_delay() const {
@@ -95,7 +96,7 @@ Duration PresentationTimeline::get_delay() const {
 
 void PresentationTimeline::correct_delay() {
   const Duration delay = get_delay();
-  const Duration phase_range = is_phase_locked() ? refresh_interval_ : Duration{};
+  const Duration phase_range = is_phase_locked() ? get_refresh_interval() : Duration{};
   // A repeated tick is a missed refresh, so it waits until drift has used up a tick, less the
   // drift of one deferral.
   const bool is_pending = std::exchange(is_target_pending_, false);
@@ -103,7 +104,7 @@ void PresentationTimeline::correct_delay() {
   const bool is_too_short = delay < delay_min;
   if (is_too_short || delay > target_delay_ + phase_range + drift_tolerance) {
     const Duration error = delay - (is_too_short && !is_pending ? delay_min + delay_headroom : target_delay_);
-    anchor_due_time_ -= is_phase_locked() ? refresh_interval_ * divide_down(error, refresh_interval_) : error;
+    anchor_due_time_ -= is_phase_locked() ? get_refresh_interval() * divide_down(error, get_refresh_interval()) : error;
     ++id_;
     correction_count_ += is_pending ? 0 : 1;
   }
@@ -124,8 +125,8 @@ void PresentationTimeline::record_required_delay(TimePoint now, Duration require
 }
 
 bool PresentationTimeline::is_phase_locked() const {
-  const double refreshes_per_tick = std::chrono::duration<double>(tick_period) / refresh_interval_;
-  return std::abs(std::round(refreshes_per_tick) / refreshes_per_tick - 1) < rate_tolerance;
+  const double refreshes_per_tick = std::chrono::duration<double>(tick_period) / get_refresh_interval();
+  return std::abs(std::round(refreshes_per_tick) / refreshes_per_tick - 1) < refresh_rate_tolerance;
 }
 
 TimePoint PresentationTimeline::get_due_time(Tick tick) const {

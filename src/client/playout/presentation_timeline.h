@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/playout/refresh_meter.h"
 #include "protocol/tick_clock.h"
 
 namespace twinrender {
@@ -13,11 +14,9 @@ class PresentationTimeline {
   /// Covers the commit, the feed, the downlink and its margin at a site with up to about 20 ms of backhaul.
   static constexpr Duration default_delay = 44ms;
 
-  explicit PresentationTimeline(Duration refresh_interval) : refresh_interval_(refresh_interval) {}
+  explicit PresentationTimeline(Duration refresh_interval) : refreshes_(refresh_interval) {}
 
-  void set_refresh_interval(Duration refresh_interval) {
-    has_rate_changed_ = std::exchange(refresh_interval_, refresh_interval) != refresh_interval || has_rate_changed_;
-  }
+  void set_refresh_interval(Duration refresh_interval) { refreshes_.declare_interval(refresh_interval); }
   void add_clock_reading(TimePoint now, const TickClockReading& reading, Duration path_delay);
   /// True if reading is more than a tick ahead of the estimate, even without its path's delay.
   [[nodiscard]] bool is_behind_reading(TimePoint now, const TickClockReading& reading) const;
@@ -49,7 +48,7 @@ class PresentationTimeline {
   [[nodiscard]] Tick get_current_tick(TimePoint now) const;
   /// Returns how long before a refresh the application asks for its frame.
   [[nodiscard]] Duration get_latch_time() const { return latch_time_; }
-  [[nodiscard]] Duration get_refresh_interval() const { return refresh_interval_; }
+  [[nodiscard]] Duration get_refresh_interval() const { return refreshes_.get_interval(); }
   /// Changes with every correction.
   [[nodiscard]] std::uint8_t get_id() const { return id_; }
   [[nodiscard]] std::uint64_t get_clock_epoch() const { return clock_epoch_; }
@@ -64,8 +63,7 @@ class PresentationTimeline {
   /// Moves the due times to the target delay if they are outside the accepted range.
   void correct_delay();
 
-  Duration refresh_interval_;
-  bool has_rate_changed_ = false;  ///< Since the phase was last locked.
+  RefreshMeter refreshes_;
   TickClock clock_;
   std::uint64_t clock_epoch_ = 0;
   Tick newest_state_tick_ = 0;
@@ -75,7 +73,6 @@ class PresentationTimeline {
   bool is_target_pending_ = false;  ///< The next refresh raises the delay to at least target_delay_.
   WindowedExtremum<Duration, std::greater<>> latch_times_{1s};
   Duration latch_time_{};
-  std::optional<TimePoint> last_display_time_;
   Tick anchor_tick_ = 0;
   TimePoint anchor_due_time_;
   std::uint8_t id_ = 0;

@@ -1,0 +1,18 @@
+# A display at another rate than the declared one froze
+
+**Found by** an independent model tester of the client library.
+
+**Symptom.** The declared rate defaults to 60 Hz, and a phone changes its rate by itself. In the simulator, a display of 72 to
+240 Hz that had declared 60 Hz had gaps of up to 200 ms. So had displays of 62 and 33 Hz.
+
+**Cause.** `lock_phase` moves the due times to the nearest refresh. That follows a drift of 0.1%, but at another rate it moved
+them by milliseconds at every refresh. The correction of that error waits during a handover, until it is 200 ms.
+
+**Fix.** `RefreshMeter` sums the display times' errors against the assumed interval, less a tolerance of 0.5%. Once a sum
+exceeds one interval, the mean interval of those refreshes replaces the assumed one. Jitter cancels in the sums, and an omitted
+refresh adds nothing. A median of the intervals was rejected unbuilt, since 1 ms of jitter exceeds the tolerance. A refresh that
+comes a quarter of an interval early moves no due time.
+
+**Tests.** `UndeclaredRate.displays_every_tick_that_the_display_can_show` (9 of its 12 pairs failed before) and `RefreshMeterTest`.
+
+**Cost.** None known.
