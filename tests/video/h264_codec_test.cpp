@@ -51,6 +51,44 @@ TEST(H264Codec, follows_a_changing_bitrate) {
   }
 }
 
+/// Returns the level_idc of packet's sequence parameter set, or 0 if it has none.
+int read_level(const VideoPacket& packet) {
+  // A start code, a sequence parameter set and the Baseline profile. The constraint flags and level_idc follow.
+  const auto header = std::ranges::search(packet.encoded, std::array<std::uint8_t, 5>{0, 0, 1, 0x67, 66});
+  return packet.encoded.end() - header.end() >= 2 ? header.end()[1] : 0;
+}
+
+TEST(H264Codec, declares_no_higher_level_than_it_needs) {
+  for (const auto& [format, level] :
+       {std::pair{FrameFormat{128, 72}, 31}, {{640, 360}, 31}, {{1280, 720}, 32}, {{1920, 1080}, 42}}) {
+    const Bytes frame(format.get_frame_size(), 128);
+    EXPECT_EQ(read_level(VideoStream("h264", format).transmit_frame({1, {}, frame, {8000}})), level) << format.width;
+  }
+}
+
+TEST(H264Codec, raises_the_level_only_for_a_bitrate_beyond_it) {
+  const VideoClip clip = render_clip(1, street, 2, 2);
+  VideoStream stream("h264", clip.format);
+  Tick tick = 0;
+  for (const auto& [bitrate_kbit_per_s, level] :
+       {std::pair{600U, 31}, {14'000U, 0}, {18'000U, 32}, {600U, 0}, {20'000U, 0}, {40'000U, 42}}) {
+    EXPECT_EQ(read_level(stream.transmit_frame(clip.get_input(++tick, {bitrate_kbit_per_s}))), level) << tick;
+  }
+}
+
+TEST(H264Codec, sends_a_keyframe_in_place_of_a_wraparound_of_the_frame_number) {
+  constexpr Tick frame_number_count = 1U << 15U;
+  VideoStream stream("h264", {16, 16});
+  const Bytes frame(stream.picture.size(), 128);
+  std::vector<Tick> keyframe_ticks;
+  for (Tick tick = 1; tick < 2 * frame_number_count + 10; ++tick) {
+    if (stream.transmit_frame({tick, {}, frame, {600}}).link.reference_tick == 0) {
+      keyframe_ticks.push_back(tick);
+    }
+  }
+  EXPECT_EQ(keyframe_ticks, (std::vector<Tick>{1, frame_number_count + 1, 2 * frame_number_count + 1}));
+}
+
 TEST(H264Codec, reproduces_every_plane) {
   for (const std::uint32_t frame_scale : {1, 15}) {
     VideoClip clip = render_clip(1, street, 3, frame_scale);

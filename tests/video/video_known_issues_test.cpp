@@ -34,15 +34,5 @@ TEST(KnownIssue, an_accepted_lossy_blend_does_not_flicker_when_the_scene_turns_w
   EXPECT_KNOWN_FAILURE(EXPECT_LE(transition.get_flicker(), 1));
 }
 
-TEST(KnownIssue, h264_declares_no_higher_level_than_it_needs) {
-  const VideoClip clip = render_clip(1, street, 1, 1);
-  VideoStream stream("h264", clip.format);
-  const Bytes encoded = stream.transmit_frame(clip.get_input(1, {600})).encoded;
-  // A start code, a sequence parameter set and the Baseline profile. The constraint flags and level_idc follow.
-  const auto header = std::ranges::search(encoded, std::array<std::uint8_t, 5>{0, 0, 1, 0x67, 66});
-  ASSERT_GE(encoded.end() - header.end(), 2);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(header.end()[1], 32));
-}
-
 }  // namespace
 }  // namespace twinrender

@@ -2,6 +2,7 @@
 
 #include <wels/codec_api.h>
 
+#include <algorithm>
 #include <array>
 #include <stdexcept>
 #include <string>
@@ -27,6 +28,30 @@ constexpr Tick coarse_tick_count = 5 * ticks_per_second;
 constexpr int large_frames_per_s = 10;
 constexpr std::uint32_t bitrate_kbit_per_s_min = 10;
 constexpr std::uint32_t bitrate_kbit_per_s_max = 200'000;
+
+/// The limits of a level, from table A-1 of H.264. At 60 frames per second, that on macroblocks implies the others.
+struct Level {
+  ELevelIdc id;
+  int macroblocks_per_s_max;
+  int bitrate_max;  ///< In bit/s.
+};
+
+/// A rise of the level needs a keyframe, so the levels whose bitrates a stream may well exceed are left out.
+constexpr std::array<Level, 6> levels{{{LEVEL_3_1, 108'000, 14'000'000},
+                                       {LEVEL_3_2, 216'000, 20'000'000},
+                                       {LEVEL_4_2, 522'240, 50'000'000},
+                                       {LEVEL_5_0, 589'824, 135'000'000},
+                                       {LEVEL_5_1, 983'040, 240'000'000},
+                                       {LEVEL_5_2, 2'073'600, 240'000'000}}};
+
+/// Returns the lowest level that permits the stream, or else the highest.
+const Level& choose_level(const FrameFormat& format, int bitrate) {
+  const int height = format.height * (format.has_alpha ? 2 : 1);
+  const int macroblocks_per_s = (format.width + 15) / 16 * ((height + 15) / 16) * ticks_per_second;
+  return *std::find_if(levels.begin(), levels.end() - 1, [&](const Level& level) {
+    return macroblocks_per_s <= level.macroblocks_per_s_max && bitrate <= level.bitrate_max;
+  });
+}
 
 void check_result(int result, const char* operation) {
   if (result != 0) {
@@ -62,8 +87,7 @@ void configure_encoder(ISVCEncoder& encoder, const FrameFormat& format, int bitr
   layer.fFrameRate = parameters.fMaxFrameRate;
   layer.iSpatialBitrate = bitrate;
   layer.uiProfileIdc = PRO_BASELINE;
-  // The level caps the bitrate, which may rise later.
-  layer.uiLevelIdc = LEVEL_5_2;
+  layer.uiLevelIdc = choose_level(format, bitrate).id;
   layer.bVideoSignalTypePresent = true;
   layer.uiVideoFormat = VF_UNDEF;
   layer.bFullRange = true;
@@ -133,6 +157,7 @@ class H264Encoder final : public StreamEncoder {
     encoder_.reset(encoder);
     pending_marking_.reset();
     set_option(ENCODER_OPTION_TRACE_LEVEL, int{WELS_LOG_QUIET});
+    level_bitrate_max_ = choose_level(format_, bitrate_).bitrate_max;
     configure_encoder(*encoder_, format_, bitrate_, quantizer_min_);
   }
 
@@ -149,7 +174,7 @@ class H264Encoder final : public StreamEncoder {
 
   void set_bitrate(int bitrate) {
     const bool has_changed = std::exchange(bitrate_, bitrate) != bitrate;
-    if (!encoder_) {
+    if (!encoder_ || bitrate > level_bitrate_max_) {
       open_encoder();
     } else if (has_changed) {
       set_option(ENCODER_OPTION_BITRATE, SBitrateInfo{SPATIAL_LAYER_ALL, bitrate});
@@ -178,7 +203,9 @@ class H264Encoder final : public StreamEncoder {
                             previous_tick - chain_.get_chain_start_tick() >= chain_tick_count_min;
     // OpenH264 assumes that every keyframe arrives.
     const Tick keyframe_tick = chain_.get_keyframe_tick();
-    if (chain_.needs_keyframe() || (feedback.decoded_tick < keyframe_tick && feedback.blocked_tick > keyframe_tick)) {
+    // Android's libavc fails for good after a loss across a wraparound of frame_num, which comes every 9 minutes.
+    if (chain_.needs_keyframe() || has_last_frame_number_ ||
+        (feedback.decoded_tick < keyframe_tick && feedback.blocked_tick > keyframe_tick)) {
       check_result(encoder_->ForceIntraFrame(true), "ForceIntraFrame");
     } else if (chain_.is_chain_broken() || is_overdue) {
       // A current frame number of -1 selects the newest acknowledged long-term reference, and invalidates none.
@@ -211,6 +238,7 @@ class H264Encoder final : public StreamEncoder {
 
   FrameLink record_slice(Tick tick, const SliceHeader& header) {
     FrameLink link{tick, chain_.get_previous_tick(), chain_.get_previous_tick()};
+    has_last_frame_number_ = header.has_last_frame_number;
     if (header.idr_picture_id) {
       idr_picture_id_ = *header.idr_picture_id;
       pending_marking_.reset();
@@ -232,6 +260,8 @@ class H264Encoder final : public StreamEncoder {
   Bytes stacked_frame_;
   std::unique_ptr<ISVCEncoder, decltype(&WelsDestroySVCEncoder)> encoder_{nullptr, WelsDestroySVCEncoder};
   int bitrate_ = 0;  ///< In bit/s.
+  int level_bitrate_max_ = 0;
+  bool has_last_frame_number_ = false;
   int quantizer_min_ = finest_quantizer;
   Tick overflow_tick_ = 0;
   int keyframe_size_ = 0;

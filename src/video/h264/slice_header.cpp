@@ -112,7 +112,8 @@ std::optional<SliceHeader> SliceHeaderReader::read_nal_unit(ByteView nal_unit) {
     reader.read_exp_golomb();  // num_ref_idx_l0_active_minus1
   }
   return SliceHeader{.reference_long_term_index = read_reference_selection(reader),
-                     .marking = read_marking(reader, frame_number, frame_number_bit_count_)};
+                     .marking = read_marking(reader, frame_number, frame_number_bit_count_),
+                     .has_last_frame_number = frame_number + 1 == 1U << frame_number_bit_count_};
 }
 
 }  // namespace twinrender

@@ -17,6 +17,8 @@ struct SliceHeader {
   /// Empty if the slice references the previous picture, or none.
   std::optional<std::uint32_t> reference_long_term_index;
   std::optional<LongTermMarking> marking;
+  /// The next picture's frame_num wraps around to 0, unless it is an IDR picture.
+  bool has_last_frame_number = false;
 };
 
 /// Reads the syntax that OpenH264's Baseline encoder writes (H.264, sections 7.3.2.1 and 7.3.3). It never sees input
