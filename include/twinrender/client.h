@@ -80,7 +80,7 @@ typedef struct twinrender_decoder {
   /// keyframe. The frame replaces the one in slot_index, from 0 to 4. For "h264", encoded is one Annex B access unit.
   bool (*decode)(void* stream, uint64_t tick, uint64_t reference_tick, uint8_t slot_index, const uint8_t* encoded,
                  size_t encoded_size, uint8_t* pixels, size_t size);
-  /// Runs on any thread that uses the handle, possibly during a call for another stream.
+  /// Runs on any thread, possibly during decode for another stream. twinrender_client_destroy() waits for it.
   void (*destroy)(void* stream);
   bool is_lossless;  ///< As the edge's codec.
   void* user_data;

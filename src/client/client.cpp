@@ -64,9 +64,9 @@ class Client::Implementation {
     return true;
   }
 
-  void finish_video_work() {
+  void finish_video_work(TimePoint now) {
     while (!is_video_work_deferred && presenter.has_work()) {
-      presenter.run_work(run_in_place);
+      presenter.run_work(now, run_in_place);
     }
     for (Stream* stream : attempts.get_streams()) {
       if (stream != nullptr) {
@@ -167,7 +167,7 @@ void Client::handle_datagram(TimePoint now, MutableByteView datagram) {
   if (!implementation_->attempts.is_closed() && !implementation_->handle_datagram(now, datagram)) {
     ++implementation_->rejected_datagram_count;
   }
-  implementation_->finish_video_work();
+  implementation_->finish_video_work(now);
 }
 
 void Client::handle_timeout(TimePoint now) {
@@ -209,7 +209,7 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
                                               frame ? std::optional(frame->tick) : std::nullopt)) {
     source->send_message(get_freeze());
   }
-  implementation_->finish_video_work();
+  implementation_->finish_video_work(now);
   return frame;
 }
 
@@ -226,12 +226,16 @@ bool Client::has_video_work() const {
   return implementation_->presenter.has_work();
 }
 
-void Client::run_video_work(const UnlockedRunner& run_unlocked) {
-  implementation_->presenter.run_work(run_unlocked);
+VideoStep Client::run_video_work(TimePoint now, const UnlockedRunner& run_unlocked) {
+  return implementation_->presenter.run_work(now, run_unlocked);
 }
 
-void Client::record_video_work_time(Duration duration) {
-  implementation_->context.playout.record_decode_time(duration);
+void Client::record_video_work_time(VideoStep step, Duration duration) {
+  if (step == VideoStep::first_decode) {
+    implementation_->context.playout.record_first_decode_time(duration);
+  } else if (step == VideoStep::decode) {
+    implementation_->context.playout.record_decode_time(duration);
+  }
 }
 
 std::optional<ClientEvent> Client::poll_event() {

@@ -55,9 +55,9 @@ class Client {
   void defer_video_work();
   [[nodiscard]] bool has_video_work() const;
   /// Does one step. Any other method may be called while run_unlocked runs.
-  void run_video_work(const UnlockedRunner& run_unlocked);
-  /// Records how long one step took. Frames are requested earlier by the mean.
-  void record_video_work_time(Duration duration);
+  VideoStep run_video_work(TimePoint now, const UnlockedRunner& run_unlocked);
+  /// Records how long step took. Frames are requested earlier by as much.
+  void record_video_work_time(VideoStep step, Duration duration);
 
   [[nodiscard]] std::optional<ClientEvent> poll_event();
   /// Ends the session and reports every unfinished attempt.

@@ -1,28 +1,74 @@
 #include "sdk/application_decoder.h"
 
+#include <future>
+#include <mutex>
+
 #include "protocol/errors.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
 namespace {
 
-class ApplicationDecoder final : public StreamDecoder {
+/// Calls twinrender_decoder::destroy on other threads, one call at a time. A stream ends under the handle's lock,
+/// usually in twinrender_client_get_frame(), where a slow call would cost refreshes.
+class DestructionQueue {
  public:
-  explicit ApplicationDecoder(const twinrender_decoder& callbacks)
-      : decode_(callbacks.decode), stream_(callbacks.create(callbacks.user_data), callbacks.destroy) {
-    if (!stream_) {
-      throw std::runtime_error("twinrender_decoder.create returned null");
+  explicit DestructionQueue(decltype(twinrender_decoder::destroy) destroy) : destroy_(destroy) {}
+
+  void destroy_stream(void* stream) noexcept {
+    const std::scoped_lock lock(mutex_);
+    auto task = [destroy = destroy_, stream, previous = last_call_]() mutable {
+      wait_for_call(std::exchange(previous, {}));
+      destroy(stream);
+    };
+    try {
+      last_call_ = std::async(std::launch::async, task);
+    } catch (const std::exception&) {
+      // The system has refused a thread.
+      task();
     }
   }
 
+  void wait_until_empty() {
+    std::unique_lock lock(mutex_);
+    const std::shared_future<void> call = last_call_;
+    lock.unlock();
+    wait_for_call(call);
+  }
+
+ private:
+  static void wait_for_call(const std::shared_future<void>& call) {
+    if (call.valid()) {
+      call.wait();
+    }
+  }
+
+  decltype(twinrender_decoder::destroy) destroy_;
+  std::mutex mutex_;
+  std::shared_future<void> last_call_;  ///< Its destructor joins the thread, which has waited for the earlier ones.
+};
+
+class ApplicationDecoder final : public StreamDecoder {
+ public:
+  ApplicationDecoder(const twinrender_decoder& callbacks, DestructionQueue& destructions)
+      : decode_(callbacks.decode), destructions_(destructions), stream_(callbacks.create(callbacks.user_data)) {
+    if (stream_ == nullptr) {
+      throw std::runtime_error("twinrender_decoder.create returned null");
+    }
+  }
+  ApplicationDecoder(const ApplicationDecoder&) = delete;
+  ApplicationDecoder& operator=(const ApplicationDecoder&) = delete;
+  ~ApplicationDecoder() override { destructions_.destroy_stream(stream_); }
+
   bool decode(const FrameLink& link, ByteView encoded, MutableByteView frame) override {
-    return decode_(stream_.get(), link.tick, link.reference_tick, link.slot_index, encoded.data(), encoded.size(),
+    return decode_(stream_, link.tick, link.reference_tick, link.slot_index, encoded.data(), encoded.size(),
                    frame.data(), frame.size());
   }
 
  private:
   decltype(twinrender_decoder::decode) decode_;
-  std::unique_ptr<void, decltype(twinrender_decoder::destroy)> stream_;
+  DestructionQueue& destructions_;
+  void* stream_;
 };
 
 class ApplicationCodec final : public StreamCodec {
@@ -32,10 +78,15 @@ class ApplicationCodec final : public StreamCodec {
   [[nodiscard]] std::size_t get_encoded_size_max() const override { return frame_payload_size_max; }
   [[nodiscard]] bool is_lossless() const override { return callbacks_.is_lossless; }
   std::unique_ptr<StreamEncoder> create_encoder() override { throw InvariantError("a client does not encode"); }
-  std::unique_ptr<StreamDecoder> create_decoder() override { return std::make_unique<ApplicationDecoder>(callbacks_); }
+  std::unique_ptr<StreamDecoder> create_decoder() override {
+    // A device may have only two hardware decoders.
+    destructions_.wait_until_empty();
+    return std::make_unique<ApplicationDecoder>(callbacks_, destructions_);
+  }
 
  private:
   twinrender_decoder callbacks_;
+  DestructionQueue destructions_{callbacks_.destroy};
 };
 
 }  // namespace

@@ -327,7 +327,7 @@ twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t
       return TWINRENDER_EMPTY;
     }
     while (client->should_decode_in_get_frame && core.has_video_work()) {
-      core.run_video_work(run_in_place);
+      core.run_video_work(now, run_in_place);
     }
     const std::optional<PresentedFrame> presented = core.get_frame(now, display_time, {pixels, client->frame_size});
     if (presented && frame != nullptr) {

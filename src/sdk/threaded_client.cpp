@@ -64,8 +64,8 @@ void ThreadedClient::run_video_thread(const std::stop_token& stop_token) noexcep
     while (video_work_condition_.wait(lock, stop_token, [&] { return !failure_ && client_.has_video_work(); }) &&
            !stop_token.stop_requested()) {
       const TimePoint start_time = read_clock();
-      client_.run_video_work(run_unlocked);
-      client_.record_video_work_time(read_clock() - start_time);
+      const VideoStep step = client_.run_video_work(start_time, run_unlocked);
+      client_.record_video_work_time(step, read_clock() - start_time);
       if (!outbox_.empty()) {
         socket_->interrupt_wait();
       }

@@ -279,6 +279,35 @@ TEST_F(CApiClusterTest, an_application_decoder_has_one_state_per_stream_and_runs
   EXPECT_EQ(counts.destroyed_count, counts.created_count);
 }
 
+TEST_F(CApiClusterTest, frames_continue_while_a_decoder_is_destroyed) {
+  struct State {
+    std::promise<void> release;
+    std::shared_future<void> released = release.get_future();
+    std::atomic<int> destroying_count = 0;
+    std::atomic<int> destroyed_count = 0;
+  };
+  State state;
+  const auto decode = [](void* /*stream*/, std::uint64_t /*tick*/, std::uint64_t /*reference_tick*/,
+                         std::uint8_t /*slot_index*/, const std::uint8_t* encoded, std::size_t size,
+                         std::uint8_t* output,
+                         std::size_t output_size) { return size == output_size && std::copy_n(encoded, size, output); };
+  const auto destroy = [](void* stream) {
+    State& shared_state = *static_cast<State*>(stream);
+    ++shared_state.destroying_count;
+    shared_state.released.wait_for(30s);
+    ++shared_state.destroyed_count;
+  };
+  decoder = {[](void* user_data) { return user_data; }, decode, destroy, true, &state};
+  start_session(0);
+  play_until([&] { return state.destroying_count > 0; });
+  play_until([&, tick = frame.tick] { return frame.tick > tick + 3 || state.destroyed_count > 0; });
+  EXPECT_EQ(state.destroyed_count, 0);
+  state.release.set_value();
+  client.reset();
+  EXPECT_GE(state.destroyed_count, 2);
+  EXPECT_EQ(state.destroyed_count, state.destroying_count);
+}
+
 TEST_F(CApiClusterTest, the_gate_applies_the_application_thresholds) {
   games[1].frame_hook = [](const Scene&, ByteView, MutableByteView image) { image.back() = 0; };
   start_session(0);

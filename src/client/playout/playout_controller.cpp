@@ -69,8 +69,11 @@ void PlayoutController::record_decode_time(Duration decode_time) {
 
 Duration PlayoutController::get_slack_floor(const PlayoutConditions& conditions) const {
   const bool is_near = conditions.is_near_handover || conditions.is_near_boundary;
-  return base_slack + std::max(std::min(conditions.budget.queueing_time, tuning_.latency_budget),
-                               is_near ? tuning_.handover_extra_lead : Duration{});
+  // No frame of the source is decoded while the twin's decoder is created.
+  const Duration creation_time = conditions.is_near_handover ? first_decode_time_ - base_slack / 2 : Duration{};
+  return base_slack +
+         std::max(std::min(std::max(conditions.budget.queueing_time, creation_time), tuning_.latency_budget),
+                  is_near ? tuning_.handover_extra_lead : Duration{});
 }
 
 Duration PlayoutController::choose_slack(const PlayoutConditions& conditions, const GapForecast& forecast) const {

@@ -64,6 +64,9 @@ class PlayoutController {
 
   void record_gap(TimePoint now, const Gap& gap);
   void record_decode_time(Duration decode_time);
+  /// decode_time includes the creation of the stream's decoder.
+  void record_first_decode_time(Duration decode_time) { first_decode_time_ = decode_time; }
+  [[nodiscard]] Duration get_decode_time() const { return mean_decode_time_; }
 
   /// Lead is added at once and given back gradually, so call it at least once per tick.
   const RequestTiming& plan_timing(TimePoint now, const PlayoutConditions& conditions);
@@ -80,6 +83,7 @@ class PlayoutController {
   GapHistory gaps_;
   TimePoint long_path_time_ = distant_past;  ///< When the path was last longer than the reference link.
   Duration mean_decode_time_{};
+  Duration first_decode_time_{};
   Duration gap_slack_{};
   RequestTiming timing_;
   TimePoint plan_time_ = distant_past;

@@ -9,6 +9,8 @@ namespace {
 constexpr TickCount suspension_tick_count = 12;
 /// A repeated tick extends the frame before it, which must not be the last one of a handover.
 constexpr Duration correction_guard_time = get_tick_duration(3);
+/// Covers the variation of two decodes, and a comparison between them.
+constexpr Duration decode_margin = tick_period / 2;
 
 }  // namespace
 
@@ -75,29 +77,43 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
                         .integrity = integrity};
 }
 
-Stream* Presenter::find_stream_to_decode() const {
-  for (Stream* stream : attempts_.get_streams()) {
-    if (stream != nullptr && stream->get_decode_queue()->has_work()) {
-      return stream;
-    }
+Stream* Presenter::find_stream_to_decode(TimePoint now) const {
+  const auto [source, twin] = attempts_.get_streams();
+  if (!has_frame_to_decode(source)) {
+    return has_frame_to_decode(twin) ? twin : nullptr;
   }
-  return nullptr;
+  // Creating a decoder may take several ticks, which only the source's decoded frames can bridge.
+  if (!has_frame_to_decode(twin) || !twin->get_decode_queue()->has_decoder()) {
+    return source;
+  }
+  const bool is_twin_earlier = twin->get_decode_queue()->get_next_tick() < source->get_decode_queue()->get_next_tick();
+  return is_twin_earlier && !is_decode_urgent(now, *source) ? twin : source;
 }
 
-void Presenter::run_work(const UnlockedRunner& run_unlocked) {
-  if (const Stream* undecoded = find_stream_to_decode()) {
+bool Presenter::is_decode_urgent(TimePoint now, const Stream& stream) const {
+  return has_frame_to_decode(&stream) &&
+         now + 2 * context_.playout.get_decode_time() + decode_margin >=
+             context_.timeline.get_arrival_deadline(stream.get_decode_queue()->get_next_tick());
+}
+
+VideoStep Presenter::run_work(TimePoint now, const UnlockedRunner& run_unlocked) {
+  // The next refresh replaces the pair, and two streams can keep a decoder busy without a pause.
+  if (pending_pair_) {
+    compare_pending_pair(run_unlocked);
+  } else if (const Stream* undecoded = find_stream_to_decode(now)) {
     std::shared_ptr<DecodeQueue> queue = undecoded->get_decode_queue();
+    const VideoStep step = queue->has_decoder() ? VideoStep::decode : VideoStep::first_decode;
     queue->decode_next_frame(run_unlocked);
     for (Stream* stream : attempts_.get_streams()) {
       if (stream != nullptr && stream->get_decode_queue() == queue) {
         stream->handle_decoder_progress();
       }
     }
-  } else if (pending_pair_) {
-    compare_pending_pair(run_unlocked);
+    return step;
   } else if (!blended_frames_.empty()) {
     measure_blended_frame(run_unlocked);
   }
+  return VideoStep::comparison;
 }
 
 void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
@@ -179,8 +195,9 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
     gate.compare_state(source_frame->header, frame->header);
   }
   const HandoverStrategy strategy = context_.settings.tuning.strategy;
+  const bool is_twin_at_risk = attempts_.is_twin_lossy() || is_decode_urgent(now, *attempts_.get_twin());
   const bool has_passed_gate =
-      gate.is_open(displayed_tick_) && frame->header.tick == due_tick && (is_replacing || !attempts_.is_twin_lossy());
+      gate.is_open(displayed_tick_) && frame->header.tick == due_tick && (is_replacing || !is_twin_at_risk);
   const bool may_bypass_gate = (is_replacing && !gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
   const bool is_granted = frame->header.is_granted || strategy == HandoverStrategy::ungated;
   if (!is_granted || !(has_passed_gate || may_bypass_gate)) {

@@ -15,9 +15,10 @@ class Presenter {
                                                             MutableByteView pixels, bool should_decode);
   /// See Client::run_video_work().
   [[nodiscard]] bool has_work() const {
-    return pending_pair_ || !blended_frames_.empty() || find_stream_to_decode() != nullptr;
+    return pending_pair_ || !blended_frames_.empty() ||
+           std::ranges::any_of(attempts_.get_streams(), has_frame_to_decode);
   }
-  void run_work(const UnlockedRunner& run_unlocked);
+  VideoStep run_work(TimePoint now, const UnlockedRunner& run_unlocked);
   void set_observer(std::function<void(const OverlapSnapshot&)> observer) { observer_ = std::move(observer); }
 
  private:
@@ -43,7 +44,14 @@ class Presenter {
   };
 
   void measure_blended_frame(const UnlockedRunner& run_unlocked);
-  [[nodiscard]] Stream* find_stream_to_decode() const;
+  [[nodiscard]] static bool has_frame_to_decode(const Stream* stream) {
+    return stream != nullptr && stream->get_decode_queue()->has_work();
+  }
+  /// Returns the stream with the earlier frame, unless decoding the twin's would make the source's late. Returns null
+  /// if neither has a frame.
+  [[nodiscard]] Stream* find_stream_to_decode(TimePoint now) const;
+  /// True if the next frame of stream cannot wait for a decode of the other stream.
+  [[nodiscard]] bool is_decode_urgent(TimePoint now, const Stream& stream) const;
   void compare_pending_pair(const UnlockedRunner& run_unlocked);
   [[nodiscard]] bool should_defer_correction(TimePoint display_time);
   /// Returns the newest frame of stream that is due and follows the displayed one, or null.

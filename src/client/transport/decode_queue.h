@@ -38,6 +38,10 @@ class DecodeQueue {
   [[nodiscard]] bool has_work() const {
     return accepted_count_ > 0 && received_frames_.front().header.tick <= due_tick_;
   }
+  /// Requires has_work().
+  [[nodiscard]] Tick get_next_tick() const { return received_frames_.front().header.tick; }
+  /// Must not overlap with decode_next_frame().
+  [[nodiscard]] bool has_decoder() const { return decoder_ != nullptr; }
   /// Requires has_work(). Calls must not overlap. The other methods may be called
   /// while run_unlocked runs.
   void decode_next_frame(const UnlockedRunner& run_unlocked);
@@ -62,7 +66,7 @@ class DecodeQueue {
   Tick due_tick_ = std::numeric_limits<Tick>::max();
   Tick decoded_tick_ = 0;
   Tick discarded_tick_ = 0;
-  std::unique_ptr<StreamDecoder> decoder_;  ///< Only decode_frame() uses it.
+  std::unique_ptr<StreamDecoder> decoder_;  ///< decode_frame() uses it without the lock.
 };
 
 }  // namespace twinrender
