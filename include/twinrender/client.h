@@ -174,7 +174,9 @@ twinrender_result twinrender_client_connect(const twinrender_settings* settings,
 /// The same with the application's decoder, which it copies. settings has neither codec nor decode_frame.
 twinrender_result twinrender_client_connect_with_decoder(const twinrender_settings* settings,
                                                          const twinrender_decoder* decoder, twinrender_client** client);
-/// Ends the session and joins the network thread, which first sends the release. client may be null.
+/// Ends the session and joins the network thread, which first sends the pending inputs and the release. It waits for no
+/// reply, so those inputs are applied at most once; to be sure of them, first wait for pending_input_count to reach 0.
+/// The session stays open if the handle has failed or has not yet requested it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 
 /// Queues an input, which is applied exactly once and in order. sequence, which may be null, receives its number.

@@ -141,11 +141,10 @@ void Client::set_latency_budget(Duration latency_budget) {
 }
 
 bool Client::set_credentials(const SessionCredentials& credentials) {
-  SessionCredentials& current = implementation_->context.settings.credentials;
-  if (credentials.token.session_id != current.token.session_id) {
+  if (credentials.token.session_id != implementation_->context.settings.credentials.token.session_id) {
     return false;
   }
-  current = credentials;
+  implementation_->attempts.set_credentials(credentials);
   return true;
 }
 

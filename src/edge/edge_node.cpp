@@ -54,6 +54,7 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   if (has_new_state) {
     handshake_server_.set_history_id(view_.versions.back()->get_history_id());
     table_.handle_new_state(now, view_);
+    handshake_server_.get_session_closer().submit_commands(now, feed_, boot_id_, view_.get_state_tick());
   }
   const bool is_maintenance_due = now - maintenance_time_ >= maintenance_interval;
   if (is_maintenance_due) {
@@ -75,6 +76,7 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
   versions.erase(versions.begin(), versions.end() - std::min(versions.size(), retained_version_count));
   for (const AttachRejection& rejection : output.rejections) {
     table_.handle_rejection(rejection);
+    handshake_server_.get_session_closer().handle_rejection(rejection);
   }
   if (output.site_lease) {
     registrar_.handle_lease(*output.site_lease, output.site_lease_tick);

@@ -76,6 +76,9 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (request->renewal_cookie && is_cookie_valid(now, source, token.session_id, *request->renewal_cookie)) {
       add_renewal(now, token.session_id);
     }
+    if (request->close) {
+      session_closer_.add_request(now, token.session_id, *request->close);
+    }
     if (request->attach && is_cookie_valid(now, source, token.session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
       reply.attach = {epoch, handler_.decide_attach(now, credentials, source, std::move(*request->attach))};

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "edge/session_closer.h"
 #include "protocol/datagram.h"
 #include "protocol/handshake_messages.h"
 
@@ -23,7 +24,7 @@ class AdmissionHandler {
 };
 
 /// Authenticates handshake requests, validates their addresses and answers them. It keeps no state for an unproven
-/// address.
+/// address, except one CloseRequest per session.
 class HandshakeServer {
  public:
   HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
@@ -34,6 +35,7 @@ class HandshakeServer {
   void set_history_id(const HistoryId& history_id) { history_id_ = history_id; }
   /// Returns the renewals since the last call, of which a session gets one per session_renewal_interval.
   [[nodiscard]] std::vector<RenewCommand> take_renewals() { return std::exchange(renewals_, {}); }
+  [[nodiscard]] SessionCloser& get_session_closer() { return session_closer_; }
   [[nodiscard]] const SecretKey& get_cookie_secret() const { return cookie_secret_; }
   /// Returns, for each token key, the authenticated token that expires last.
   [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const { return last_expiring_tokens_; }
@@ -59,6 +61,7 @@ class HandshakeServer {
   SecretKey cookie_secret_;
   std::optional<std::int64_t> now_unix_s_;
   HistoryId history_id_;
+  SessionCloser session_closer_;
   std::vector<RenewCommand> renewals_;
   /// Since renewal_interval_start_time_.
   std::set<SessionId> renewed_session_ids_;

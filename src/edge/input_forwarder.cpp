@@ -4,17 +4,23 @@ namespace twinrender {
 namespace {
 
 constexpr double inputs_per_s_max = 120;
-constexpr Duration retry_interval = 80ms;
+constexpr Duration retry_interval_min = 80ms;
 /// The retry interval grows with each retry without progress, up to this multiple.
 constexpr int retry_backoff_max = 4;
+
+/// During an overlap the client may have learned of a commit from the other edge first.
+InputSequence get_committed_sequence(const SessionView& session, const InputBatch& batch) {
+  return std::max(session.input_sequence, batch.confirmed_sequence);
+}
 
 }  // namespace
 
 void InputForwarder::handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch,
-                                  WorkerContext& context) {
+                                  std::size_t skipped_count, WorkerContext& context) {
   const SessionId session_id = session.avatar.id;
   if (!batch.payloads.empty() && !context.view->should_defer_inputs(session_id)) {
-    forward_inputs(now, session, batch, context);
+    update_progress(now, get_committed_sequence(session, batch), context.view->feed_delay);
+    forward_inputs(now, session, batch, skipped_count, context);
   }
   if (now - submit_time_ >= session_renewal_interval) {
     context.exchange.commands.push(RenewCommand{session_id});
@@ -22,10 +28,21 @@ void InputForwarder::handle_batch(TimePoint now, const SessionView& session, con
   }
 }
 
-void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch,
-                                    WorkerContext& context) {
-  // During an overlap the client may have learned of a commit from the other edge first.
-  const InputSequence committed_sequence = std::max(session.input_sequence, batch.confirmed_sequence);
+bool InputForwarder::handle_final_inputs(TimePoint now, const SessionView& session, const FinalInputs& inputs,
+                                         WorkerContext& context) {
+  if (!final_token_count_) {
+    final_token_count_ = pending_input_count_max;
+    // The log may have lost any uncommitted input.
+    forwarded_sequence_ = 0;
+  }
+  forwarded_sequence_ = std::max(forwarded_sequence_, get_committed_sequence(session, inputs.range.batch));
+  forward_inputs(now, session, inputs.range.batch, inputs.range.skipped_count, context);
+  return forwarded_sequence_ >= inputs.last_sequence;
+}
+
+void InputForwarder::update_progress(TimePoint now, InputSequence committed_sequence, Duration feed_delay) {
+  // An input travels to the logic tier, waits for a tick, and returns in the feed.
+  const Duration retry_interval = std::max(retry_interval_min, 2 * (feed_delay + tick_period));
   if (committed_sequence != committed_sequence_ || forwarded_sequence_ <= committed_sequence) {
     committed_sequence_ = committed_sequence;
     forwarded_sequence_ = std::max(forwarded_sequence_, committed_sequence);
@@ -36,8 +53,13 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
     progress_time_ = now;
     retry_count_ = std::min(retry_count_ + 1, retry_backoff_max - 1);
   }
+}
 
-  for (auto index = forwarded_sequence_ - batch.confirmed_sequence; index < batch.payloads.size(); ++index) {
+void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch,
+                                    std::size_t skipped_count, WorkerContext& context) {
+  // The index wraps around if an input before the batch is missing, so nothing is forwarded out of order.
+  for (auto index = forwarded_sequence_ - batch.confirmed_sequence - skipped_count; index < batch.payloads.size();
+       ++index) {
     if (!try_take_token(now)) {
       context.counters.rate_limited_inputs.add(1);
       return;
@@ -45,11 +67,20 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
     const ByteView payload = batch.payloads[index];
     context.exchange.commands.push(InputCommand{session.avatar.id, ++forwarded_sequence_, batch.confirmed_sequence,
                                                 Bytes(payload.begin(), payload.end()), session.incarnation_number});
+    highest_forwarded_sequence_ = std::max(highest_forwarded_sequence_, forwarded_sequence_);
     submit_time_ = now;
   }
 }
 
 bool InputForwarder::try_take_token(TimePoint now) {
+  if (!final_token_count_) {
+    return (forwarded_sequence_ < highest_forwarded_sequence_ ? repeat_limiter_ : new_input_limiter_)
+        .try_take_token(now);
+  }
+  return std::exchange(*final_token_count_, std::max<std::size_t>(*final_token_count_, 1) - 1) > 0;
+}
+
+bool InputForwarder::RateLimiter::try_take_token(TimePoint now) {
   const double elapsed_s = to_seconds(now - std::exchange(refill_time_, now));
   token_count_ = std::min(burst_input_count, token_count_ + elapsed_s * inputs_per_s_max);
   if (token_count_ < 1) {

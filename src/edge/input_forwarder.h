@@ -9,20 +9,40 @@ namespace twinrender {
 /// input that is lost or over the rate limit arrives again.
 class InputForwarder {
  public:
-  explicit InputForwarder(TimePoint now) : refill_time_(now), submit_time_(now) {}
+  explicit InputForwarder(TimePoint now) : submit_time_(now) {}
 
-  /// session is from context.view, and has the instance that received batch.
-  void handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context);
+  /// session is from context.view, and has the instance that received batch. See InputRange for skipped_count.
+  void handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch, std::size_t skipped_count,
+                    WorkerContext& context);
+  /// Returns true once every input has been forwarded. They cannot arrive again, so the rate limit does not apply.
+  [[nodiscard]] bool handle_final_inputs(TimePoint now, const SessionView& session, const FinalInputs& inputs,
+                                         WorkerContext& context);
 
  private:
-  void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, WorkerContext& context);
+  class RateLimiter {
+   public:
+    bool try_take_token(TimePoint now);
+
+   private:
+    static constexpr double burst_input_count = 64;
+    double token_count_ = burst_input_count;
+    TimePoint refill_time_ = distant_past;
+  };
+
+  /// Returns to the oldest uncommitted input if its commit is overdue.
+  void update_progress(TimePoint now, InputSequence committed_sequence, Duration feed_delay);
+  void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, std::size_t skipped_count,
+                      WorkerContext& context);
   bool try_take_token(TimePoint now);
 
-  static constexpr double burst_input_count = 64;
-  double token_count_ = burst_input_count;
-  TimePoint refill_time_;
+  /// A repeat takes nothing from the client's limit, since the log has lost or delayed the input.
+  RateLimiter new_input_limiter_;
+  RateLimiter repeat_limiter_;
+  /// Set by the first FinalInputs, after which it is the only limit.
+  std::optional<std::size_t> final_token_count_;
   TimePoint submit_time_;
   InputSequence forwarded_sequence_ = 0;
+  InputSequence highest_forwarded_sequence_ = 0;
   InputSequence committed_sequence_ = 0;
   /// When the oldest uncommitted input was forwarded, or the last one committed.
   TimePoint progress_time_ = distant_past;

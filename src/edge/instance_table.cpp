@@ -121,7 +121,8 @@ bool InstanceTable::repeat_close(TimePoint now, Entry& entry) {
   if (now < entry.next_submit_time) {
     return true;
   }
-  if (entry.close_repeat_count++ == close_repeat_count_max) {
+  // An outage of the logic tier uses up no repeats.
+  if (now - state_time_ < close_retry_interval && entry.close_repeat_count++ == close_repeat_count_max) {
     return false;
   }
   if (!entry.live_tick) {

@@ -32,6 +32,11 @@ Duration add_wrapping(Duration first, Duration second) {
   return Duration(static_cast<std::uint64_t>(first.count()) + static_cast<std::uint64_t>(second.count()));
 }
 
+bool is_valid_batch(const InputBatch& batch) {
+  return batch.payloads.size() <= inputs_per_update_max &&
+         std::ranges::all_of(batch.payloads, [](ByteView payload) { return payload.size() <= input_payload_size_max; });
+}
+
 }  // namespace
 
 RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> record, WorkerContext& context)
@@ -130,6 +135,8 @@ bool RenderInstance::handle_message(TimePoint now, UplinkMessage& message) {
   std::visit(Overloaded{
                  [&](const StreamUpdate& update) { is_valid = handle_update(now, update); },
                  [&](const InputBatch& batch) { is_valid = handle_inputs(now, batch); },
+                 [&](const InputRange& range) { is_valid = handle_inputs(now, range.batch, range.skipped_count); },
+                 [&](const FinalInputs& inputs) { is_valid = handle_final_inputs(now, inputs); },
                  [&](PoseHistory& history) {
                    is_valid = history.poses.size() <= pose_history_count_max;
                    if (is_valid && !std::exchange(has_pose_history_, true) && frame_count_ == 0) {
@@ -189,14 +196,27 @@ bool RenderInstance::handle_resend(TimePoint now, const ResendRequest& resend) {
   return true;
 }
 
-bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch) {
-  if (batch.payloads.size() > inputs_per_update_max ||
-      std::ranges::any_of(batch.payloads, [](ByteView payload) { return payload.size() > input_payload_size_max; })) {
+bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch, std::size_t skipped_count) {
+  if (!is_valid_batch(batch)) {
     return false;
   }
   confirmed_sequence_ = std::max(confirmed_sequence_, batch.confirmed_sequence);
   if (const SessionView* session = find_attached_session()) {
-    input_forwarder_.handle_batch(now, *session, batch, context_);
+    input_forwarder_.handle_batch(now, *session, batch, skipped_count, context_);
+  }
+  return true;
+}
+
+bool RenderInstance::handle_final_inputs(TimePoint now, const FinalInputs& inputs) {
+  if (!is_valid_batch(inputs.range.batch)) {
+    return false;
+  }
+  if (const SessionView* session = find_attached_session(); session != nullptr && !record_->has_ended()) {
+    // If some inputs never arrive, the end of the lease closes the session.
+    record_->should_close_session = true;
+    if (input_forwarder_.handle_final_inputs(now, *session, inputs, context_)) {
+      handle_release({.should_close_session = true});
+    }
   }
   return true;
 }

@@ -10,7 +10,7 @@
 namespace twinrender {
 
 /// Rises only with a change that appending fields cannot express.
-inline constexpr std::uint16_t client_protocol_version = 6;
+inline constexpr std::uint16_t client_protocol_version = 7;
 
 /// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 192;
@@ -61,6 +61,14 @@ struct OverflowClaim {
   static void visit_fields(auto& self, auto& visit) { visit(self.cookie, self.kind); }
 };
 
+/// Ends the session if incarnation_id holds it. It needs no cookie, since a replay names an incarnation that has ended.
+struct CloseRequest {
+  IncarnationId incarnation_id = 0;
+  StreamEpoch highest_epoch = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.incarnation_id, self.highest_epoch); }
+};
+
 /// A probe if attach is absent.
 struct HandshakeRequest {
   HandshakePrefix prefix;
@@ -68,9 +76,10 @@ struct HandshakeRequest {
   std::optional<OverflowClaim> overflow;
   /// Postpones the expiry of a session that no edge serves.
   std::optional<AddressCookie> renewal_cookie;
+  std::optional<CloseRequest> close;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.prefix, self.attach, self.overflow, self.renewal_cookie);
+    visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close);
   }
 };
 

@@ -16,7 +16,8 @@
 namespace twinrender {
 
 inline constexpr std::size_t inputs_per_update_max = 32;
-inline constexpr std::size_t acknowledgements_per_status_max = 32;
+/// Covers the inputs of the longest round trip at their rate limit.
+inline constexpr std::size_t acknowledgements_per_status_max = 48;
 inline constexpr std::size_t parity_count_max = 8;
 /// A frame gets StreamUpdate::parity_count parity shards for each started group of this many data shards.
 inline constexpr std::size_t parity_group_shard_count = 16;
@@ -70,6 +71,23 @@ struct InputBatch {
   absl::InlinedVector<ByteView, 4> payloads;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.confirmed_sequence, self.payloads); }
+};
+
+/// Unacknowledged inputs that need not start with the oldest.
+struct InputRange {
+  InputBatch batch;
+  std::uint8_t skipped_count = 0;  ///< The payloads start this many inputs later than InputBatch says.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.batch, self.skipped_count); }
+};
+
+/// Takes the place of the StreamRelease that closes a session, if inputs are pending. The instance closes the session
+/// once it has forwarded them all, so the close overtakes none.
+struct FinalInputs {
+  InputRange range;
+  InputSequence last_sequence = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.range, self.last_sequence); }
 };
 
 /// Part of every update, and sent alone when a frame cannot be decoded, so that recovery does not wait for a tick.
@@ -181,7 +199,7 @@ struct PathChallenge {
 };
 
 using UplinkMessage = std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge,
-                                   AttemptSummary, FrameFeedback, Freeze>;
+                                   AttemptSummary, FrameFeedback, Freeze, InputRange, FinalInputs>;
 
 /// Part of every frame, and sent alone for a tick without a frame.
 struct StreamStatus {

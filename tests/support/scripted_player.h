@@ -44,6 +44,7 @@ class ScriptedPlayer final : private DatagramSender {
     }
   }
 
+  [[nodiscard]] Client& get_client() { return client_; }
   [[nodiscard]] ClientStatus get_status() const { return client_.get_status(); }
 
   const Address address;

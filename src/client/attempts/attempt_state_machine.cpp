@@ -4,6 +4,7 @@
 #include "client/attempts/source_monitor.h"
 #include "client/playout/join_delay.h"
 #include "client/session/handshake.h"
+#include "client/session/incarnation_order.h"
 #include "protocol/overloaded.h"
 
 namespace twinrender {
@@ -102,6 +103,7 @@ void AttemptStateMachine::advance_state(TimePoint now) {
     return;
   }
   planner_.record_wakeup(now);
+  apply_pending_credentials();
   if (now >= reporter_.get_deadline()) {
     reporter_.finish_settling();
   }
@@ -126,6 +128,18 @@ TimePoint AttemptStateMachine::get_deadline(TimePoint now) const {
                             [](const Idle&) { return never; }, [](const auto& state) { return state.deadline; }},
                  state_);
   return std::min(state_deadline, detector_.get_deadline() > now ? detector_.get_deadline() : never);
+}
+
+void AttemptStateMachine::set_credentials(const SessionCredentials& credentials) {
+  pending_credentials_ = credentials;
+  apply_pending_credentials();
+}
+
+void AttemptStateMachine::apply_pending_credentials() {
+  if (pending_credentials_ && !std::holds_alternative<Requesting>(state_)) {
+    context_.settings.credentials = *pending_credentials_;
+    pending_credentials_.reset();
+  }
 }
 
 void AttemptStateMachine::assess_source(TimePoint now) {
@@ -274,6 +288,10 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
 }
 
 void AttemptStateMachine::start_attempt(TimePoint now, AttemptKind kind, Candidate destination) {
+  if (highest_stream_epoch_ == 0) {
+    context_.incarnation_id =
+        create_incarnation_id(context_.timeline.get_current_tick(now), context_.incarnation_id.get_value());
+  }
   attempt_ =
       std::make_unique<Attempt>(now, context_, kind, ++highest_stream_epoch_, source_.get(), std::move(destination));
   if (!context_.is_session_open) {
@@ -334,6 +352,9 @@ void AttemptStateMachine::handle_refusal(TimePoint now, const Refusal& refusal) 
 bool AttemptStateMachine::try_resume(TimePoint now, const std::optional<ResumeHint>& hint) {
   if (!hint || context_.is_session_open) {
     return false;
+  }
+  if (is_successor(hint->incarnation_id, context_.incarnation_id, context_.timeline.get_current_tick(now))) {
+    return try_expire(now, AttemptReason::session_replaced);
   }
   replaced_incarnation_id_ = hint->incarnation_id;
   highest_stream_epoch_ = std::max(highest_stream_epoch_, hint->highest_epoch);
@@ -431,6 +452,7 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   summary.reason = reason;
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   state_ = Idle{now + selection_interval};
+  apply_pending_credentials();
   if (attempt->twin) {
     attempt->twin->send_repeatedly(StreamRelease{});
   }
@@ -482,8 +504,24 @@ void AttemptStateMachine::publish_attempt(const AttemptFinished& attempt) {
 }
 
 void AttemptStateMachine::close_session(TimePoint now) {
-  if (!is_closed()) {
-    enter_closed(now, AttemptReason::session_closed, {.should_close_session = true});
+  if (is_closed()) {
+    return;
+  }
+  std::vector<UplinkMessage> messages;
+  // As in FrameRequester, no input leaves before the session is open.
+  if (context_.is_session_open) {
+    std::ranges::move(context_.inputs.create_final_inputs(), std::back_inserter(messages));
+  }
+  if (messages.empty()) {
+    messages.emplace_back(StreamRelease{.should_close_session = true});
+  }
+  enter_closed(now, AttemptReason::session_closed, true, messages);
+  // The instances may have expired or may not exist yet, and their edges may die before the close commits.
+  if (highest_stream_epoch_ != 0) {
+    for (SiteDescriptor& site : context_.selector.rank_sites(server_sample_size)) {
+      send_handshake(now, context_, {.site = std::move(site)},
+                     {.close = CloseRequest{context_.incarnation_id, highest_stream_epoch_}});
+    }
   }
 }
 
@@ -492,22 +530,23 @@ bool AttemptStateMachine::try_expire(TimePoint now, AttemptReason reason) {
       reason != AttemptReason::session_rolled_back) {
     return false;
   }
-  enter_closed(now, reason, {});
+  enter_closed(now, reason, false, {StreamRelease{}});
   context_.events.push(SessionExpired{reason});
   return true;
 }
 
-void AttemptStateMachine::enter_closed(TimePoint now, AttemptReason reason, const StreamRelease& release) {
+void AttemptStateMachine::enter_closed(TimePoint now, AttemptReason reason, bool is_abandoned,
+                                       const std::vector<UplinkMessage>& last_messages) {
   reporter_.finish_settling();
   if (attempt_) {
-    AttemptSummary summary = summarize_attempt(
-        now, release.should_close_session ? AttemptOutcome::abandoned : attempt_->get_failure_outcome());
+    AttemptSummary summary =
+        summarize_attempt(now, is_abandoned ? AttemptOutcome::abandoned : attempt_->get_failure_outcome());
     summary.reason = reason;
     reporter_.report_failure({attempt_->start_time, summary});
   }
   for (Stream* stream : get_streams()) {
     if (stream != nullptr) {
-      stream->send_repeatedly(release);
+      stream->send_repeatedly(last_messages);
     }
   }
   attempt_.reset();

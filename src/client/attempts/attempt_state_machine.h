@@ -28,6 +28,8 @@ class AttemptStateMachine {
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const;
   /// Ends the session and reports every unfinished attempt. It has no effect once is_closed().
   void close_session(TimePoint now);
+  /// They apply once no attach request is pending, since its instance has the key of its first transmission.
+  void set_credentials(const SessionCredentials& credentials);
   /// Ends the client if reason applies to the whole session.
   bool try_expire(TimePoint now, AttemptReason reason);
 
@@ -69,6 +71,7 @@ class AttemptStateMachine {
   [[nodiscard]] std::string_view get_destination_site_id() const;
 
  private:
+  void apply_pending_credentials();
   void assess_source(TimePoint now);
   /// Keeps a search running exactly while the source is not healthy.
   void update_search(TimePoint now);
@@ -104,8 +107,9 @@ class AttemptStateMachine {
   [[nodiscard]] AttemptSummary summarize_attempt(TimePoint end_time, AttemptOutcome outcome) const;
   /// refusal_delay is set if the destination has refused.
   void fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay = std::nullopt);
-  /// Reports every unfinished attempt, releases the streams and enters Closed.
-  void enter_closed(TimePoint now, AttemptReason reason, const StreamRelease& release);
+  /// Reports every unfinished attempt, sends last_messages to the streams and enters Closed.
+  void enter_closed(TimePoint now, AttemptReason reason, bool is_abandoned,
+                    const std::vector<UplinkMessage>& last_messages);
   void publish_attempt(const AttemptFinished& attempt);
 
   ClientContext& context_;
@@ -121,6 +125,7 @@ class AttemptStateMachine {
   SourceHealth health_ = SourceHealth::silent;
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;
+  std::optional<SessionCredentials> pending_credentials_;
   TimePoint next_join_refusal_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;
 };

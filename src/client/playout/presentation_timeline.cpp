@@ -9,8 +9,10 @@ namespace {
 constexpr Duration drift_tolerance = 7ms;
 /// A display time may precede a due time by this much, through rounding and jitter.
 constexpr Duration display_time_tolerance = 1ms;
-/// Of the presentation delay, of the latch time, and of an error that counts as drift.
+/// Of the presentation delay, and of an error that counts as drift.
 constexpr Duration delay_max = 200ms;
+/// The C API accepts a display time up to this far ahead.
+constexpr Duration latch_time_max = 1s;
 /// Keeps a small rise of the required delay from needing state lag.
 constexpr Duration delay_headroom = 3ms;
 
@@ -66,7 +68,7 @@ void PresentationTimeline::follow_clock_step(TimePoint now, const TickClockReadi
 void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction) {
   const Duration elapsed_time = display_time - refreshes_.get_display_time().value_or(distant_past);
   refreshes_.record_refresh(display_time);
-  latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, delay_max));
+  latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, latch_time_max));
   latch_time_ = latch_times_.get_value();
   if (!is_started()) {
     return;

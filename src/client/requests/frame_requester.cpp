@@ -182,6 +182,11 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
       stream->send_message(poses_.get_history());
     }
     stream->send_message(message);
+    if (context_.is_session_open && stream == attempts_.get_source()) {
+      if (const std::optional<InputRange> range = context_.inputs.create_next_range(update.inputs)) {
+        stream->send_message(*range);
+      }
+    }
     if (protection_.should_repeat_requests) {
       ResendRequest repetition = stream->create_resend_request(now);
       repetition.requests.push_back({update.request});

@@ -53,6 +53,7 @@ struct ClientContext {
   EventQueue events;
   SiteSelector selector;
   StallPrior stalls{selector};
+  /// Random until the first attach request. See create_incarnation_id().
   IncarnationId incarnation_id;
   /// An instance has shown that the session is open under incarnation_id, so no later request may open or resume it.
   bool is_session_open = false;

@@ -1,5 +1,7 @@
 #include "client/transport/input_queue.h"
 
+#include <ranges>
+
 #include "protocol/input_digest.h"
 
 namespace twinrender {
@@ -7,7 +9,11 @@ namespace {
 
 /// The variant index, and the fields of an InputBatch without payloads.
 constexpr std::size_t empty_batch_size_max = 16;
+/// The same for FinalInputs, which contains an InputRange.
+constexpr std::size_t empty_range_size_max =
+    empty_batch_size_max + sizeof(InputRange::skipped_count) + sizeof(InputSequence);
 constexpr std::size_t length_prefix_size_max = 2;
+static_assert(pending_input_count_max - 1 <= std::numeric_limits<decltype(InputRange::skipped_count)>::max());
 
 }  // namespace
 
@@ -32,8 +38,33 @@ void InputQueue::fill_update(StreamUpdate& update) const {
   }
 }
 
-void InputQueue::add_payloads(InputBatch& batch, std::size_t message_size) const {
-  for (const Bytes& payload : pending_) {
+std::optional<InputRange> InputQueue::create_next_range(const InputBatch& first_batch) {
+  const std::size_t first_count = first_batch.payloads.size();
+  if (first_count == pending_.size()) {
+    return std::nullopt;
+  }
+  const std::size_t sent_count = std::max(range_end_sequence_, acknowledged_sequence_) - acknowledged_sequence_;
+  InputRange range = create_range(sent_count < pending_.size() ? std::max(sent_count, first_count) : first_count);
+  range_end_sequence_ = acknowledged_sequence_ + range.skipped_count + range.batch.payloads.size();
+  return range;
+}
+
+std::vector<FinalInputs> InputQueue::create_final_inputs() const {
+  std::vector<FinalInputs> messages;
+  for (std::size_t count = 0; count < pending_.size(); count += messages.back().range.batch.payloads.size()) {
+    messages.push_back({create_range(count), acknowledged_sequence_ + pending_.size()});
+  }
+  return messages;
+}
+
+InputRange InputQueue::create_range(std::size_t skipped_count) const {
+  InputRange range{{.confirmed_sequence = acknowledged_sequence_}, static_cast<std::uint8_t>(skipped_count)};
+  add_payloads(range.batch, empty_range_size_max, skipped_count);
+  return range;
+}
+
+void InputQueue::add_payloads(InputBatch& batch, std::size_t message_size, std::size_t skipped_count) const {
+  for (const Bytes& payload : pending_ | std::views::drop(skipped_count)) {
     message_size += payload.size() + length_prefix_size_max;
     if (message_size > stream_plaintext_size_max || batch.payloads.size() == inputs_per_update_max) {
       break;

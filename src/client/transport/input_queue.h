@@ -16,6 +16,10 @@ class InputQueue {
   void fill_batch(InputBatch& batch) const;
   /// The same for the inputs of update, whose other fields must have their final values.
   void fill_update(StreamUpdate& update) const;
+  /// Returns some of the inputs that first_batch has no room for, if any. Successive calls cycle through them.
+  [[nodiscard]] std::optional<InputRange> create_next_range(const InputBatch& first_batch);
+  /// Returns all pending inputs, in order.
+  [[nodiscard]] std::vector<FinalInputs> create_final_inputs() const;
   void handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events);
   /// True if the state of a frame, which came with status, contradicts the acknowledgements or the frames so far.
   [[nodiscard]] bool is_rolled_back(const FrameHeader& header, const StreamStatus& status) const;
@@ -35,9 +39,11 @@ class InputQueue {
   };
 
   /// message_size is the encoded size of the message that contains batch, without payloads.
-  void add_payloads(InputBatch& batch, std::size_t message_size) const;
+  void add_payloads(InputBatch& batch, std::size_t message_size, std::size_t skipped_count = 0) const;
+  [[nodiscard]] InputRange create_range(std::size_t skipped_count) const;
 
   std::deque<Bytes> pending_;
+  InputSequence range_end_sequence_ = 0;  ///< The last one that create_next_range() has returned.
   InputSequence acknowledged_sequence_ = 0;
   /// The tick of that input, and the session's input digest after it.
   Tick acknowledged_tick_ = 0;

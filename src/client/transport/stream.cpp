@@ -116,9 +116,11 @@ void Stream::send_message(const UplinkMessage& message) {
   sender_.send_datagram(site_.address, datagram_buffer_);
 }
 
-void Stream::send_repeatedly(const UplinkMessage& message) {
+void Stream::send_repeatedly(std::span<const UplinkMessage> messages) {
   for (int repeat = 0; repeat < repeat_count; ++repeat) {
-    send_message(message);
+    for (const UplinkMessage& message : messages) {
+      send_message(message);
+    }
   }
 }
 

@@ -54,7 +54,9 @@ class Stream {
   void set_end(const StreamEnd& end) { end_ = end; }
   void send_message(const UplinkMessage& message);
   /// Sends a message that is not acknowledged several times, against loss.
-  void send_repeatedly(const UplinkMessage& message);
+  void send_repeatedly(const UplinkMessage& message) { send_repeatedly(std::span(&message, 1)); }
+  /// Repeats the whole series, so that a receiver that needs its order tolerates reordering.
+  void send_repeatedly(std::span<const UplinkMessage> messages);
   /// Call it at least once per tick. After the presentation delay has risen, the instance is ahead and has nothing to
   /// send, which is no silence.
   void record_next_tick(TimePoint now, Tick next_tick) { ahead_time_ = newest_tick_ >= next_tick ? now : ahead_time_; }

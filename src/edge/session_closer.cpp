@@ -1,0 +1,52 @@
+#include "edge/session_closer.h"
+
+namespace twinrender {
+namespace {
+
+/// The commands are repeated across a failover, until the log rejects an attach.
+constexpr int submit_count_max = 8;
+/// The first wait lets an instance that still runs forward the session's last inputs, over the slowest backhaul.
+constexpr Duration submit_interval = 1s;
+
+}  // namespace
+
+void SessionCloser::add_request(TimePoint now, SessionId session_id, const CloseRequest& request) {
+  if (request.highest_epoch.get_value() >= std::numeric_limits<std::uint32_t>::max() - submit_count_max) {
+    return;
+  }
+  const PendingClose close{request, now + submit_interval};
+  PendingClose& pending = pending_closes_.try_emplace(session_id, close).first->second;
+  if (request.incarnation_id > pending.request.incarnation_id) {
+    pending = close;
+  }
+}
+
+void SessionCloser::handle_rejection(const AttachRejection& rejection) {
+  const auto pending = pending_closes_.find(rejection.session_id);
+  if (pending != pending_closes_.end() && pending->second.request.incarnation_id == rejection.incarnation_id &&
+      pending->second.submit_count > 0 && rejection.reason != AttemptReason::stale_request) {
+    pending_closes_.erase(pending);
+  }
+}
+
+void SessionCloser::submit_commands(TimePoint now, FeedClient& feed, BootId boot_id, Tick state_tick) {
+  for (auto& [session_id, pending] : pending_closes_) {
+    if (now < pending.submit_time) {
+      continue;
+    }
+    // Each repeat takes a new epoch, since an attach whose close was lost is detached as an orphan.
+    const StreamEpoch epoch = ++pending.request.highest_epoch;
+    const IncarnationId incarnation_id = pending.request.incarnation_id;
+    feed.submit_command(AttachCommand{.session_id = session_id,
+                                      .epoch = epoch,
+                                      .boot_id = boot_id,
+                                      .request_tick = state_tick,
+                                      .incarnation_id = incarnation_id});
+    feed.submit_command(CloseCommand{session_id, epoch, incarnation_id});
+    pending.submit_time = now + submit_interval;
+    ++pending.submit_count;
+  }
+  std::erase_if(pending_closes_, [](const auto& entry) { return entry.second.submit_count == submit_count_max; });
+}
+
+}  // namespace twinrender

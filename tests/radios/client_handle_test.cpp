@@ -1,0 +1,81 @@
+#include "radio_fixture.h"
+#include "support/known_issue.h"
+
+namespace twinrender {
+namespace {
+
+TEST(Resumption, a_handle_that_was_replaced_before_its_first_frame_does_not_end_its_successor) {
+  Scenario scenario = create_street(2, 30);
+  add_player(scenario, 0, 0).taps.clear();
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
+  SimulatedDevice& first = cluster.get_player("p1");
+  cluster.set_datagram_filter([](const RadioDatagram& datagram) {
+    return parse_datagram_header(datagram.data).value().type != DatagramType::downlink;
+  });
+  ASSERT_TRUE(cluster.run_until([&] { return count_instances(cluster) == 1; }, 2s));
+  first.suspend(6s);
+  cluster.advance_time(3s);
+  cluster.set_datagram_filter(nullptr);
+  const SimulatedDevice& second = cluster.restart_player(first);
+  cluster.advance_time(6s);
+  EXPECT_EQ(cluster.get_end_reason(first), AttemptReason::session_replaced);
+  EXPECT_EQ(cluster.get_end_reason(second), std::nullopt);
+}
+
+TEST(Close, outlasts_an_outage_of_the_logic_tier) {
+  SimulatedCluster cluster(create_riders(1, 3), get_tiny_game());
+  cluster.advance_time(2s);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+  cluster.advance_time(100ms);
+  cluster.get_player("p1").leave();
+  cluster.advance_time(13s);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+  cluster.advance_time(5s);
+  ASSERT_NE(cluster.find_leader(), nullptr);
+  EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0);
+}
+
+TEST(Close, outlasts_the_death_of_the_serving_edge) {
+  SimulatedCluster cluster(create_riders(1), get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_site("s1").crash();
+  cluster.get_player("p1").leave();
+  cluster.advance_time(2s);
+  EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0);
+}
+
+TEST(KnownIssue, close_before_the_first_request_of_a_restarted_application_ends_the_session) {
+  SimulatedCluster cluster(create_riders(1, 3), get_tiny_game(), {.player_restart_count_max = 1});
+  cluster.advance_time(2s);
+  SimulatedDevice& first = cluster.get_player("p1");
+  first.suspend(20s);
+  cluster.set_datagram_filter(
+      [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
+  SimulatedDevice& second = cluster.restart_player(first);
+  cluster.advance_time(50ms);
+  second.leave();
+  cluster.advance_time(5s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0));
+}
+
+TEST(Handover, completes_with_any_permitted_display_time) {
+  for (const Duration latch_time : {300ms, 990ms}) {
+    SimulatedCluster cluster(
+        create_riders(1), get_tiny_game(),
+        {.configure_player = [&](std::size_t, PlayerOptions& options) { options.latch_time = latch_time; }});
+    EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 9s));
+  }
+}
+
+TEST(Handover, completes_if_the_credentials_change_during_its_request) {
+  SimulatedCluster cluster(create_riders(1), get_tiny_game());
+  ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
+  SimulatedDevice& player = cluster.get_player("p1");
+  EXPECT_TRUE(player.get_client().set_credentials(issue_credentials(cluster.get_token_key(), player.get_session_id(),
+                                                                    player.get_credentials().token.expiry_unix_s + 1)));
+  cluster.run_to_end();
+  expect_handovers_without_freeze(cluster.evaluate_run(), 1);
+}
+
+}  // namespace
+}  // namespace twinrender
