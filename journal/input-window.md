@@ -12,10 +12,11 @@ long backhaul, the edge also repeated inputs after 80 ms although their commits 
 waits at least one feed round trip before a repeat, and repeats have their own token bucket. A status has up to 48 acknowledgements
 instead of 32, which covered only 266 ms at the rate limit.
 
-A first trial had only the second batch, and passed one of the three reproductions. Its field in every update also changed the sizes of
+A first trial had only the second batch, and passed one of the three reproductions: the batch followed the newest inputs, and never
+returned to a gap. Its field in every update also changed the sizes of
 all sessions' datagrams, so the range is now a message of its own.
 
-**Test.** `InputDelivery.large_inputs_below_the_rate_limit_build_no_backlog`.
+**Tests.** `InputDelivery.large_inputs_below_the_rate_limit_build_no_backlog` and `InputDelivery.backlog_of_large_inputs_drains_while_more_follow`.
 
 **Cost.** While the pending inputs exceed one datagram, a client sends a second one per tick. During a logic outage an edge may submit
 240 inputs per second for a session instead of 120.

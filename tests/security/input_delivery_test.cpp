@@ -41,6 +41,16 @@ TEST_F(InputDelivery, large_inputs_below_the_rate_limit_build_no_backlog) {
   EXPECT_LT(player.get_status().pending_input_count, 32);
 }
 
+TEST_F(InputDelivery, backlog_of_large_inputs_drains_while_more_follow) {
+  downlink_delay = 150ms;
+  play_for(2s);
+  for (int count = 0; count < 600; ++count) {
+    ASSERT_EQ(send_large_input().status, InputStatus::queued);
+    play_for(count < 100 ? 0ms : 12ms);
+  }
+  EXPECT_LT(player.get_status().pending_input_count, 32);
+}
+
 TEST_F(InputDelivery, close_sends_the_pending_inputs_first) {
   play_for(1s);
   InputSequence sequence = 0;

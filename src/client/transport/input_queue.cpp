@@ -45,7 +45,9 @@ std::optional<InputRange> InputQueue::create_next_range(const InputBatch& first_
   }
   const std::size_t sent_count = std::max(range_end_sequence_, acknowledged_sequence_) - acknowledged_sequence_;
   InputRange range = create_range(sent_count < pending_.size() ? std::max(sent_count, first_count) : first_count);
-  range_end_sequence_ = acknowledged_sequence_ + range.skipped_count + range.batch.payloads.size();
+  const std::size_t end_count = range.skipped_count + range.batch.payloads.size();
+  // The cycle restarts even if new inputs keep coming, since the edge drops everything after a lost one.
+  range_end_sequence_ = end_count < pending_.size() ? acknowledged_sequence_ + end_count : InputSequence{};
   return range;
 }
 

@@ -43,7 +43,7 @@ class InputQueue {
   [[nodiscard]] InputRange create_range(std::size_t skipped_count) const;
 
   std::deque<Bytes> pending_;
-  InputSequence range_end_sequence_ = 0;  ///< The last one that create_next_range() has returned.
+  InputSequence range_end_sequence_ = 0;  ///< create_next_range() continues after it.
   InputSequence acknowledged_sequence_ = 0;
   /// The tick of that input, and the session's input digest after it.
   Tick acknowledged_tick_ = 0;
