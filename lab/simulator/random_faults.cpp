@@ -73,6 +73,13 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
   if (random_.draw_bernoulli(0.5)) {
     cluster_.schedule_at(draw_time(1s, last_start_time - 2s), [this] { roll_back_voter_beside_lagging_minority(); });
   }
+  // These need seconds of preparation, so they start early. Their own generator leaves the other seeds' draws alone.
+  SeededRandom early_random(SeededRandom(random)(), 1);
+  for (const auto kind : {&RandomFaults::fail_leader_on_slow_disks, &RandomFaults::crash_during_snapshot_copy}) {
+    if (const Duration time = from_seconds(early_random.draw_uniform(0.5, 5)); early_random.draw_bernoulli(0.2)) {
+      cluster_.schedule_at(time, [this, kind] { (this->*kind)(); });
+    }
+  }
 }
 
 void RandomFaults::fail_logic_node() {

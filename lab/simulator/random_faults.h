@@ -45,6 +45,8 @@ class RandomFaults {
   void duplicate_site();
   void block_leader_disk();
   void slow_down_snapshot_link();
+  void fail_leader_on_slow_disks();
+  void crash_during_snapshot_copy();
   void diverge_replica();
   void diverge_replica_without_majority();
   void abandon_command();

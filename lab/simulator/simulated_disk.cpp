@@ -41,7 +41,8 @@ std::optional<DiskCompletion> SimulatedDisk::take_completion() {
   PendingOperation pending = std::move(queue->operations.front());
   queue->operations.pop_front();
   DiskCompletion completion{static_cast<DiskQueue>(queue - queues_.begin()), pending.sequence};
-  if (is_full_ && !std::holds_alternative<RemoveFile>(pending.operation)) {
+  if (is_full_ && !std::holds_alternative<RemoveFile>(pending.operation) &&
+      !std::holds_alternative<TruncateFile>(pending.operation)) {
     tear_operation(std::move(pending.operation));
     queue->has_failed = true;
     completion.error = "cannot write to the simulated disk: No space left on device";
@@ -94,7 +95,11 @@ void SimulatedDisk::execute_operation(const DiskOperation& operation) {
                           data.insert(data.end(), append.data.begin(), append.data.end());
                         },
                         [&](const ReplaceFile& replace) { files_[replace.name] = *replace.data; },
-                        [&](const RemoveFile& remove) { files_.erase(remove.name); }},
+                        [&](const RemoveFile& remove) { files_.erase(remove.name); },
+                        [&](const TruncateFile& truncate) {
+                          Bytes& data = files_.at(truncate.name);
+                          data.resize(std::min(data.size(), truncate.size));
+                        }},
              operation);
 }
 

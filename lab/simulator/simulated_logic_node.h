@@ -52,6 +52,9 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   [[nodiscard]] ConsensusStatus get_status();
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
   [[nodiscard]] const std::vector<Member>& get_seed_members() const { return settings_.consensus.seed_members; }
+  [[nodiscard]] std::uint64_t get_snapshot_interval_entry_count() const {
+    return settings_.consensus.snapshot_interval_entry_count;
+  }
   /// These take effect at the next start.
   void set_seed_members(std::vector<Member> members) { settings_.consensus.seed_members = std::move(members); }
   void install_game(const Game& game) { installed_game_ = &game; }

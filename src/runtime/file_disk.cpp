@@ -114,11 +114,7 @@ class FileDisk::Implementation {
         handle_completion_(std::move(handle_completion)) {
     directory_.acquire_lock();
     directory_.sync_all();
-    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
-      if (entry.path().filename().string().starts_with(spare_prefix)) {
-        spares_.push_back(entry.path());
-      }
-    }
+    load_spares();
     if (spares_.empty()) {
       create_spare(0ms);
     }
@@ -147,6 +143,28 @@ class FileDisk::Implementation {
   };
 
   Queue& get_queue(DiskQueue queue) { return queues_[static_cast<std::size_t>(queue)]; }
+
+  /// A record's checksum depends on its segment's name, so a spare must never get a name that it has had. The spares of
+  /// a history that a cold copy has replaced can have later names than every segment.
+  void load_spares() {
+    std::string last_segment_name;
+    std::vector<std::string> names;
+    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+      if (const std::string name = entry.path().filename(); name.starts_with(spare_prefix)) {
+        names.push_back(name.substr(spare_prefix.size()));
+      } else if (name.starts_with(log_segment_prefix)) {
+        last_segment_name = std::max(last_segment_name, name);
+      }
+    }
+    for (const std::string& name : names) {
+      const fs::path spare = path_ / fmt::format("{}{}", spare_prefix, name);
+      if (name.starts_with(log_segment_prefix) && name >= last_segment_name) {
+        fs::remove(spare);
+      } else {
+        spares_.push_back(spare);
+      }
+    }
+  }
 
   void run_queue(const std::stop_token& stop_token, DiskQueue queue) {
     Queue& source = get_queue(queue);
@@ -182,7 +200,8 @@ class FileDisk::Implementation {
                               replace_file(path_ / replace.name, *replace.data, replace.data->size(), queue,
                                            chunk_pause, replace.has_origin_stamp);
                             },
-                            [&](RemoveFile& remove) { remove_file(remove.name); }},
+                            [&](RemoveFile& remove) { remove_file(remove.name); },
+                            [&](TruncateFile& truncate) { truncate_file(truncate); }},
                  operation);
     }
     if (queue == DiskQueue::log) {
@@ -197,10 +216,11 @@ class FileDisk::Implementation {
     }
     log_file_->write_at(log_size_, append.data);
     log_size_ += append.data.size();
+    has_unsynced_data_ = true;
   }
 
   void sync_log_file() {
-    if (log_file_) {
+    if (std::exchange(has_unsynced_data_, false)) {
       log_file_->write_at(log_size_, std::array<std::uint8_t, append_padding_size>{});
       log_file_->sync_data();
     }
@@ -231,10 +251,17 @@ class FileDisk::Implementation {
     directory_.sync_all();
   }
 
+  void truncate_file(const TruncateFile& truncate) const {
+    if (const fs::path path = path_ / truncate.name; fs::file_size(path) > truncate.size) {
+      fs::resize_file(path, truncate.size);
+    }
+  }
+
   void remove_file(const std::string& name) {
+    sync_log_file();
     const fs::path spare = path_ / fmt::format("{}{}", spare_prefix, name);
     fs::rename(path_ / name, spare);
-    if (!add_spare(spare)) {
+    if (fs::file_size(spare) < log_segment_size || !add_spare(spare)) {
       fs::remove(spare);
     }
   }
@@ -281,6 +308,7 @@ class FileDisk::Implementation {
   std::optional<File> log_file_;
   std::string log_name_;
   std::size_t log_size_ = 0;
+  bool has_unsynced_data_ = false;
 
   std::vector<std::jthread> threads_;  ///< Last, so that the threads end before the other members.
 };

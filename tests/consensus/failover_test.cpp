@@ -109,6 +109,27 @@ TEST_P(Failover, does_not_happen_on_scheduling_or_disk_stalls) {
   EXPECT_EQ(cluster.get_node(1).consensus->get_status().term, term);
 }
 
+TEST_P(Failover, takes_one_term_on_slow_disks) {
+  for (const std::uint64_t seed : get_seed_range(100)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster({.seed = seed, .voter_count = GetParam()});
+    const Duration latency = 30ms + 20ms * (seed % 5);
+    for (const NodeId id : cluster.get_node_ids()) {
+      cluster.get_node(id).disk.set_latency(latency - 5ms, latency);
+    }
+    ASSERT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 10s));
+    cluster.run_for(3s + Duration(cluster.random() % Duration(1s).count()));
+    std::vector<NodeId> ids = cluster.get_node_ids();
+    const NodeId leader_id = cluster.get_leader_id();
+    const std::uint64_t term = cluster.get_node(leader_id).consensus->get_status().term;
+    cluster.stop_node(leader_id);
+    std::erase(ids, leader_id);
+    // The election timeout, and one sync each for the term, the barrier and an entry.
+    EXPECT_TRUE(cluster.wait_for_progress(ids, 200ms + 3 * latency));
+    EXPECT_EQ(cluster.get_node(ids.front()).consensus->get_status().term, term + 1);
+  }
+}
+
 TEST_P(Failover, completes_on_disks_that_take_half_a_second) {
   TestCluster cluster({.voter_count = GetParam()});
   for (const NodeId id : cluster.get_node_ids()) {

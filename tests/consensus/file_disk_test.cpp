@@ -77,6 +77,52 @@ TEST_F(RealFiles, log_and_snapshot_survive_reopening_and_files_are_reused) {
   EXPECT_THAT(loaded.get_damaged_files(), testing::IsEmpty());
 }
 
+TEST_F(RealFiles, spare_of_an_abandoned_history_is_not_reused_for_its_own_segment_number) {
+  const Bytes data(1000, 7);
+  {
+    LogStore store(*disk);
+    for (LogIndex index = 1; index <= 10; ++index) {
+      store.put_entry(index, {1, EntryKind::command, data});
+    }
+    finish_writes(store);
+  }
+  disk.reset();
+  fs::remove(directory / ".spare-new");
+  fs::rename(directory / format_segment_name(1), directory / (".spare-" + format_segment_name(1)));
+  reopen_disk();
+  LogStore store(*disk);
+  store.put_entry(1, {1, EntryKind::command, data});
+  finish_writes(store);
+  reopen_disk();
+  EXPECT_THAT(LogStore(*disk).get_damaged_files(), testing::IsEmpty());
+}
+
+TEST_F(RealFiles, starts_without_a_snapshot_do_not_fill_the_disk) {
+  constexpr LogIndex entry_count = 6;
+  constexpr Term start_count = 2 * entry_count;
+  const Bytes data(1000, 7);
+  for (Term term = 1; term <= start_count; ++term) {
+    LogStore store(*disk);
+    store.advance_term(term);
+    if (term % 2 == 1) {
+      store.put_entry(term / 2 + 1, {term, EntryKind::command, data});
+    }
+    finish_writes(store);
+    reopen_disk();
+  }
+  std::size_t size = 0;
+  for (const std::string& name : disk->list_files()) {
+    size += fs::file_size(directory / name);
+  }
+  EXPECT_LT(size, 2 * log_segment_size);
+  EXPECT_LE(disk->list_files().size(), entry_count + 1);
+  const LogStore loaded(*disk);
+  EXPECT_EQ(loaded.get_term(), start_count);
+  EXPECT_EQ(loaded.get_log().get_last_index(), entry_count);
+  EXPECT_EQ(loaded.get_missing_files(), "");
+  EXPECT_THAT(loaded.get_damaged_files(), testing::IsEmpty());
+}
+
 TEST_F(RealFiles, directory_has_one_user) {
   EXPECT_THAT([&] { FileDisk(directory, {}); }, testing::ThrowsMessage<DiskError>(testing::HasSubstr("cannot lock")));
 }

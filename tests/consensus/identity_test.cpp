@@ -353,6 +353,44 @@ TEST(Migration, voter_that_lags_behind_the_snapshots_copies_the_log) {
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
 }
 
+TEST(Migration, names_the_log_to_keep_beside_a_lagging_and_an_empty_voter) {
+  TestCluster cluster({});
+  cluster.assume_history(44);
+  const SimulatedDisk::Files current_files = Version1Log{3, 30, 45}.encode_files(cluster.get_node(3));
+  cluster.restart_with_foreign_files(1, Version1Log{2, 5, 10}.encode_files(cluster.get_node(1)));
+  cluster.restart_with_files(2, {});
+  cluster.restart_with_foreign_files(3, current_files);
+  cluster.run_for(2s);
+  for (const NodeId id : {1, 3}) {
+    EXPECT_THAT(cluster.get_node(id).refusal,
+                AllOf(testing::Not(HasSubstr("share no history")), HasSubstr("keep the directories of nodes [3]"),
+                      HasSubstr("move those of nodes [1] away")));
+  }
+  cluster.restart_with_files(1, {});
+  cluster.restart_with_files(3, current_files);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+}
+
+TEST(Migration, of_the_same_directories_gives_the_same_cluster_id) {
+  std::set<ClusterId> ids;
+  for (const std::uint64_t seed : get_seed_range(10)) {
+    MigratingCluster cluster(seed);
+    if (seed % 2 == 0) {
+      cluster.stop_node(4);
+    }
+    ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+    ids.insert(get_cluster_id(cluster, 1));
+  }
+  EXPECT_EQ(ids.size(), 1U);
+  TestCluster other({});
+  other.assume_history(44);
+  for (const NodeId id : {1, 2, 3}) {
+    other.restart_with_files(id, Version1Log{3, 30, 45}.encode_files(other.get_node(id)));
+  }
+  ASSERT_TRUE(other.wait_for_progress({1, 2, 3}, 1s));
+  EXPECT_FALSE(ids.contains(get_cluster_id(other, 1)));
+}
+
 TEST(Migration, foreign_learner_does_not_replace_the_voters_logs) {
   MigratingCluster cluster;
   for (const NodeId id : {1, 2, 3}) {

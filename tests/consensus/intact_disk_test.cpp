@@ -264,6 +264,33 @@ TEST(WallClockStep, during_a_partition_beside_a_dead_voter_is_refuted_afterwards
   EXPECT_TRUE(cluster.wait_for_progress({cluster.leader_id, cluster.follower_id}, 1s));
 }
 
+TEST(WallClockStep, while_the_process_is_stopped_is_refuted_beside_a_dead_voter) {
+  for (const Duration step : {Duration(1s), Duration(-1h)}) {
+    KillableCluster cluster;
+    cluster.stop_node(cluster.other_id);
+    cluster.stop_node(cluster.follower_id);
+    cluster.run_for(1s);
+    cluster.get_node(cluster.follower_id).wall_clock_offset = step;
+    cluster.start_node(cluster.follower_id);
+    EXPECT_TRUE(cluster.wait_for_progress({cluster.leader_id, cluster.follower_id}, 1s));
+  }
+}
+
+TEST(WallClockStep, is_refuted_by_a_new_voter_whose_first_clock_exchange_was_lost) {
+  KillableCluster cluster;
+  cluster.start_node(4);
+  cluster.network.blocked_links.insert({cluster.follower_id, 4});
+  ASSERT_TRUE(cluster.add_member(TestCluster::make_member(4, true), 1s));
+  ASSERT_TRUE(cluster.remove_member(cluster.other_id, 1s));
+  cluster.run_for(10ms);
+  cluster.network = {};
+  cluster.run_for(100ms);
+  cluster.stop_node(cluster.other_id);
+  cluster.stop_node(cluster.leader_id);
+  cluster.get_node(cluster.follower_id).wall_clock_offset = 1h;
+  EXPECT_TRUE(cluster.wait_for_progress({cluster.follower_id, 4}, 1s));
+}
+
 TEST(WallClockStep, is_refuted_by_a_voter_that_has_just_joined) {
   for (const std::uint64_t seed : get_seed_range(10)) {
     KillableCluster cluster(seed);

@@ -235,5 +235,70 @@ TEST(SettledRemoval, power_loss_of_all_nodes_does_not_wait_for_the_removed_voter
   }
 }
 
+TEST(Membership, removal_does_not_count_a_voter_that_replies_with_a_blocked_disk) {
+  for (const NodeId voter_count : {3, 5}) {
+    TestCluster cluster({.voter_count = voter_count});
+    cluster.run_for(1s);
+    const auto get_id = [&, leader_id = cluster.get_leader_id()](NodeId offset) {
+      return (leader_id + offset - 1) % voter_count + 1;
+    };
+    for (NodeId offset = 1; offset <= voter_count / 2; ++offset) {
+      cluster.get_node(get_id(offset)).disk.set_blocked(true);
+    }
+    cluster.run_for(1s);
+    EXPECT_THAT(cluster.get_node(get_id(0)).consensus->remove_member(cluster.get_time(), get_id(voter_count - 1)),
+                Optional(HasSubstr("no majority")));
+    EXPECT_TRUE(cluster.wait_for_progress({get_id(0)}, 100ms));
+    EXPECT_TRUE(cluster.remove_member(get_id(1), 1s));
+  }
+}
+
+TEST(Membership, is_not_settled_while_a_change_is_uncommitted) {
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
+  const NodeId blocked_id = cluster.get_leader_id() % 3 + 1;
+  cluster.get_node(blocked_id).disk.set_blocked(true);
+  ASSERT_EQ(leader.remove_member(cluster.get_time(), blocked_id % 3 + 1), std::nullopt);
+  cluster.run_for(1s);
+  ASSERT_EQ(leader.get_members().size(), 3U);
+  EXPECT_FALSE(leader.get_status().is_membership_settled);
+  cluster.get_node(blocked_id).disk.set_blocked(false);
+  EXPECT_TRUE(cluster.run_until([&] { return leader.get_status().is_membership_settled; }, 1s));
+  EXPECT_EQ(leader.get_members().size(), 2U);
+}
+
+TEST(Membership, learner_joins_beside_a_dead_voter_after_more_node_ids_than_a_cluster_can_have_members) {
+  TestCluster cluster({.keeps_records = true});
+  constexpr NodeId last_id = 75;
+  for (NodeId id = 4; id < last_id; ++id) {
+    cluster.start_node(id);
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, false), 1s));
+    ASSERT_TRUE(cluster.wait_for_progress({id}, 1s)) << "id=" << id;
+    ASSERT_TRUE(cluster.remove_member(id, 1s));
+    cluster.stop_node(id);
+  }
+  cluster.stop_node(cluster.get_leader_id() % 3 + 1);
+  // Its configuration lacks a voter, as after a replacement.
+  cluster.get_node(last_id).settings.seed_members = {TestCluster::make_member(cluster.get_leader_id(), true)};
+  cluster.start_node(last_id);
+  ASSERT_TRUE(cluster.add_member(TestCluster::make_member(last_id, false), 1s));
+  EXPECT_TRUE(cluster.wait_for_progress({last_id}, 1s));
+}
+
+TEST(Membership, leader_is_removed_despite_slow_disks_and_links) {
+  for (const std::uint64_t seed : get_seed_range(60)) {
+    TestCluster cluster({.seed = seed, .voter_count = 2 + seed % 4});
+    cluster.network.delay_min = cluster.network.delay_max = 10ms * (1 + seed % 3);
+    for (const NodeId id : cluster.get_node_ids()) {
+      const Duration latency = 30ms * (1 + cluster.random() % 4);
+      cluster.get_node(id).disk.set_latency(latency, latency);
+    }
+    ASSERT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 10s)) << "seed=" << seed;
+    cluster.run_for(4s);
+    EXPECT_TRUE(cluster.remove_member(cluster.get_leader_id(), 2s)) << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -18,6 +18,10 @@ namespace {
 
 /// A node in Raft exchanges generations and clock readings with every voter this often.
 constexpr Duration gossip_interval = 1s;
+/// For one gossip_interval after a change of the membership, so that a lost exchange is soon repeated.
+constexpr Duration new_member_gossip_interval = 50ms;
+/// Bounds the round trips and write latencies that set the timeouts of elections.
+constexpr Duration reply_latency_max = 1s;
 /// A node that suspects lost time leaves Raft unless the voters refute that within this time.
 constexpr Duration suspension_timeout = 200ms;
 /// An idle node runs and updates its record this often, so that LostTimeDetector can tell it from a paused one.
@@ -134,7 +138,11 @@ class Consensus::Implementation {
     ForkDetector& forks = context.fork_detector;
     if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
       context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
+      record_reply_latency(now, sender_id, *reply);
       resolve_suspicion();
+      if (reply->last_position > context.log.get_last_position()) {
+        context.reported_voters = reply->members;
+      }
       learn_generations(now, reply->known_generations);
       if (reply->is_forked && context.log.get_commit_index() != 0 && TimePoint(reply->request_time) >= start_time_) {
         forks.add_forked_peer(now, sender_id, reply->commits.is_voter);
@@ -261,11 +269,14 @@ class Consensus::Implementation {
     if (const LogIndex index = context.log.get_membership_at(context.log.get_last_index()).index;
         std::exchange(membership_index_, index) != index) {
       gossip_time_ = now;
+      membership_time_ = now;
     }
     if (now >= gossip_time_ && (participant || context.lost_time_detector.is_suspect())) {
       send_gossip(now);
     }
     context.disk_monitor.update_wait(now, context.store.has_pending_write());
+    context.disk_monitor.update_write_latency(now, context.store.get_submitted_counter(),
+                                              context.store.get_durable_state().write_counter);
     // A log without an identity may yet be discarded. The state machine may submit an entry while it applies one.
     if (context.store.get_identity().cluster_id != 0 && !std::exchange(is_applying_, true)) {
       apply_entries(now);
@@ -335,6 +346,17 @@ class Consensus::Implementation {
     context.update_record();
   }
 
+  /// A candidate stores its term while its voters store theirs, so the slower disk counts.
+  void record_reply_latency(TimePoint now, NodeId sender_id, const PositionReply& reply) {
+    const Duration receive_time = now.time_since_epoch();
+    if (has_voter(context.log.get_latest_members(), sender_id) && reply.request_time <= receive_time &&
+        reply.request_time > receive_time - reply_latency_max) {
+      const Duration write_latency = std::max(reply.write_latency, context.disk_monitor.get_write_latency());
+      context.reply_latencies.add_sample(
+          sender_id, receive_time - reply.request_time + std::min(write_latency, reply_latency_max));
+    }
+  }
+
   void resolve_suspicion() {
     context.lost_time_detector.resolve_suspicion(context.settings.node_id, context.log.get_latest_members());
   }
@@ -344,7 +366,7 @@ class Consensus::Implementation {
   }
 
   void learn_generations(TimePoint now, const GenerationTable& generations) {
-    merge_generations(context.known_generations, generations, context.log.get_latest_members());
+    context.add_generations(generations);
     context.update_record();
     if (recovery.get_gate_passage() != GatePassage::waiting && recovery.can_vote() &&
         context.generation < find_generation(context.known_generations, context.settings.node_id)) {
@@ -357,8 +379,12 @@ class Consensus::Implementation {
     LostTimeDetector& detector = context.lost_time_detector;
     gossip_time_ = now + (detector.is_suspect() ? RejoinGate::request_interval : gossip_interval);
     detector.retain_voters(context.log.get_latest_members());
+    context.reply_latencies.retain_voters(context.log.get_latest_members());
     for (const Member& voter : get_voters(context.log.get_latest_members())) {
       if (voter.id != context.settings.node_id) {
+        if (now < membership_time_ + gossip_interval && !detector.has_offset(voter.id)) {
+          gossip_time_ = std::min(gossip_time_, now + new_member_gossip_interval);
+        }
         context.channel.send_message(voter.id,
                                      context.make_position_request(detector.is_suspect() ? detector.get_nonce() : 0));
       }
@@ -379,6 +405,7 @@ class Consensus::Implementation {
   OutdatedAppendQueue outdated_appends_;
   TimePoint gossip_time_ = distant_past;
   LogIndex membership_index_ = 0;
+  TimePoint membership_time_ = distant_past;
 };
 
 Consensus::Consensus(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,

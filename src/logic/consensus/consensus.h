@@ -77,8 +77,8 @@ struct ConsensusStatus {
   std::uint64_t malformed_message_count = 0;
   ClusterId cluster_id = 0;  ///< Never changes once it is nonzero.
   bool is_halted = false;
-  /// This node leads, and a majority has durably stored that get_members() has committed. Until then a restart of all
-  /// nodes may wait for a voter that has just been removed.
+  /// This node leads, no change is uncommitted, and a majority has durably stored that get_members() has committed.
+  /// Until then a restart of all nodes may wait for a voter that has just been removed.
   bool is_membership_settled = false;
   /// The monotonic clock may have lost time. See LostTimeDetector.
   bool is_clock_suspect = false;

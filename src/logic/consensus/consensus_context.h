@@ -5,8 +5,10 @@
 #include "logic/consensus/copy_server.h"
 #include "logic/consensus/disk_monitor.h"
 #include "logic/consensus/fork_detector.h"
+#include "logic/consensus/generation_table.h"
 #include "logic/consensus/lost_time_detector.h"
 #include "logic/consensus/peer_channel.h"
+#include "logic/consensus/reply_latencies.h"
 
 namespace twinrender {
 
@@ -38,6 +40,15 @@ struct ConsensusContext {
     return {nonce, known_generations, fork_detector.summarize_commits()};
   }
 
+  /// An empty or old log does not name the voters, so the rows of reported_voters remain too.
+  void add_generations(const GenerationTable& generations) {
+    merge_generations(known_generations, generations, [this](NodeId id) {
+      return std::pair(
+          id == settings.node_id || has_voter(reported_voters, id) || has_voter(log.get_latest_members(), id),
+          find_member(log.get_latest_members(), id) != nullptr);
+    });
+  }
+
   void erase_record() const {
     if (settings.intact_disk_record != nullptr) {
       settings.intact_disk_record->erase_contents(store.get_durable_state());
@@ -51,6 +62,7 @@ struct ConsensusContext {
   PeerChannel channel;
   CopyServer copy_server;
   DiskMonitor disk_monitor;
+  ReplyLatencies reply_latencies;
   std::mt19937_64 random;
   LostTimeDetector lost_time_detector;
   ForkDetector fork_detector;
@@ -61,6 +73,8 @@ struct ConsensusContext {
   bool covers_record = false;
   /// It has a row for this node only once a peer has reported one, or the node has passed the gate.
   GenerationTable known_generations;
+  /// Those of the last reply from a peer with a more up-to-date log.
+  Membership reported_voters;
 };
 
 }  // namespace twinrender

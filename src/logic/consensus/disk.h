@@ -3,6 +3,7 @@
 #include <memory>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -20,6 +21,8 @@ class DiskError : public std::runtime_error {
 enum class DiskQueue : std::uint8_t { log, background };
 inline constexpr std::size_t disk_queue_count = 2;
 
+/// The names of the log's files start with this, and ascend with time.
+inline constexpr std::string_view log_segment_prefix = "log-";
 /// The size at which the log starts a new file, and therefore the size that a Disk should preallocate.
 inline constexpr std::size_t log_segment_size = std::size_t{16} << 20U;
 /// A file written by AppendToFile either ends after its data, or continues with this many zeros and then any bytes.
@@ -40,12 +43,18 @@ struct ReplaceFile {
   bool has_origin_stamp = false;
 };
 
-/// The file may reappear after a power loss.
+/// It follows the durable completion of the queue's earlier operations. The file may reappear after a power loss.
 struct RemoveFile {
   std::string name;
 };
 
-using DiskOperation = std::variant<AppendToFile, ReplaceFile, RemoveFile>;
+/// Frees a file's space beyond size, if it is longer. The space may reappear after a power loss.
+struct TruncateFile {
+  std::string name;
+  std::size_t size = 0;
+};
+
+using DiskOperation = std::variant<AppendToFile, ReplaceFile, RemoveFile, TruncateFile>;
 
 struct DiskCompletion {
   DiskQueue queue = DiskQueue::log;
@@ -67,7 +76,7 @@ class Disk {
   [[nodiscard]] virtual Bytes read_file(const std::string& name) const = 0;
   /// Returns whether the file was written with has_origin_stamp and has been copied since. It blocks, like read_file().
   [[nodiscard]] virtual bool is_copied_file(const std::string& /*name*/) const { return false; }
-  /// Never blocks. sequence increases with each call.
+  /// Never blocks. sequence is unique, and increases with each call for one queue.
   virtual void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) = 0;
 };
 

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
-#include "protocol/time.h"
+#include "logic/consensus/intact_disk_record.h"
 
 namespace twinrender {
 
@@ -21,6 +22,21 @@ class DiskMonitor {
     wait_start_ = has_pending_write ? std::min(wait_start_, now) : never;
   }
 
+  /// Times one record after another. The counters are those of the last submitted and the last durable record.
+  void update_write_latency(TimePoint now, WriteCounter submitted, WriteCounter durable) {
+    if (timed_write_start_ != never && durable >= timed_counter_) {
+      const Duration latency = now - std::exchange(timed_write_start_, never);
+      write_latency_ = write_latency_ == Duration{} ? latency : (3 * write_latency_ + latency) / 4;
+    }
+    if (timed_write_start_ == never && submitted > durable) {
+      timed_write_start_ = now;
+      timed_counter_ = submitted;
+    }
+  }
+
+  /// Returns a moving average of the time until a record is durable.
+  [[nodiscard]] Duration get_write_latency() const { return write_latency_; }
+
   [[nodiscard]] bool is_blocked(TimePoint now) const {
     return wait_start_ != never && now - wait_start_ >= std::clamp(4 * get_longest_wait(now), timeout_min, timeout_max);
   }
@@ -38,6 +54,9 @@ class DiskMonitor {
   TimePoint wait_start_ = never;
   Duration longest_wait_{};
   TimePoint longest_wait_expiry_ = distant_past;
+  TimePoint timed_write_start_ = never;
+  WriteCounter timed_counter_;
+  Duration write_latency_{};
 };
 
 }  // namespace twinrender

@@ -24,9 +24,10 @@ class ElectionTimer {
   }
 
   /// A pre-vote postpones only once, so that a candidate that cannot receive does not suppress all others.
-  void handle_granted_vote(TimePoint now, bool is_pre_vote) {
+  /// vote_latency is the measured time in which a majority answers a candidate.
+  void handle_granted_vote(TimePoint now, bool is_pre_vote, Duration vote_latency) {
     if (can_postpone_ || !is_pre_vote) {
-      deadline_ = std::max(deadline_, now + get_retry_interval());
+      deadline_ = std::max(deadline_, now + get_retry_interval(vote_latency));
     }
     can_postpone_ = false;
   }
@@ -37,8 +38,9 @@ class ElectionTimer {
     lease_end_ = distant_past;
   }
 
-  void schedule_retry(TimePoint now, std::uint64_t random_value) {
-    const Duration interval = get_retry_interval();
+  /// A retry discards the votes that are in flight, but not the pre-votes, so those need no vote_latency.
+  void schedule_retry(TimePoint now, std::uint64_t random_value, Duration vote_latency = {}) {
+    const Duration interval = get_retry_interval(vote_latency);
     deadline_ = now + interval + interval * rank_ * 2 / 3 + Duration(random_value % (interval / 4).count());
   }
 
@@ -54,10 +56,12 @@ class ElectionTimer {
   /// Shorter than election_timeout by more than two ticks: the first candidate's peers may have heard the leader later.
   static constexpr Duration leader_lease = 90ms;
   static constexpr Duration retry_interval_min = 35ms;
+  static constexpr Duration measured_retry_interval_max = 400ms;
   static constexpr int doubling_count_max = 5;
 
-  [[nodiscard]] Duration get_retry_interval() const {
-    return retry_interval_min * (1 << std::max(failed_election_count_ - 1, 0));
+  [[nodiscard]] Duration get_retry_interval(Duration vote_latency) const {
+    return std::max(retry_interval_min * (1 << std::max(failed_election_count_ - 1, 0)),
+                    std::min(vote_latency * 3 / 2, measured_retry_interval_max));
   }
 
   TimePoint deadline_ = never;

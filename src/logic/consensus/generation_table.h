@@ -12,8 +12,9 @@ namespace twinrender {
   return row == table.end() ? RecordGeneration{} : row->generation;
 }
 
-/// Keeps the later generation of each node. Beyond member_count_max rows, it drops the earliest ones outside members.
-inline void merge_generations(GenerationTable& table, const GenerationTable& other, const Membership& members) {
+/// Keeps the later generation of each node. Beyond member_count_max rows, it drops the earliest of the nodes
+/// with the lowest get_priority(node_id).
+void merge_generations(GenerationTable& table, const GenerationTable& other, const auto& get_priority) {
   for (const NodeGeneration& other_row : other) {
     const auto row = std::ranges::find(table, other_row.node_id, &NodeGeneration::node_id);
     if (row == table.end()) {
@@ -23,7 +24,7 @@ inline void merge_generations(GenerationTable& table, const GenerationTable& oth
     }
     if (table.size() > member_count_max) {
       table.erase(std::ranges::min_element(table, {}, [&](const NodeGeneration& candidate) {
-        return std::pair(find_member(members, candidate.node_id) != nullptr, candidate.generation);
+        return std::pair(get_priority(candidate.node_id), candidate.generation);
       }));
     }
   }

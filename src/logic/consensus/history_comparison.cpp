@@ -78,8 +78,9 @@ HistoryComparison compare_histories(const std::map<NodeId, IdentityReply>& repli
   }
   // Without a majority, the most up-to-date log is another cluster's, or a disk has lost the entries that it committed.
   const auto is_matching = [&](NodeId id) { return std::ranges::count(result.matching_ids, id) > 0; };
-  std::ranges::copy_if(lagging_ids, std::back_inserter(result.conflicting_ids),
+  std::ranges::copy_if(lagging_ids, std::back_inserter(result.unverified_ids),
                        [&](NodeId id) { return !has_voter_majority(replies.at(id).position.members, is_matching); });
+  std::ranges::copy(result.unverified_ids, std::back_inserter(result.conflicting_ids));
   return result;
 }
 

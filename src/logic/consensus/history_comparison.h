@@ -18,6 +18,8 @@ struct HistoryComparison {
   std::vector<NodeId> matching_ids;
   /// The nodes whose log contradicts it, or ends before its snapshot while matching_ids are no majority.
   std::vector<NodeId> conflicting_ids;
+  /// Those conflicting_ids whose log ends before the snapshot, so that it may be a lagging voter's.
+  std::vector<NodeId> unverified_ids;
 };
 
 /// Ignores the replies with a cluster id or an empty log.

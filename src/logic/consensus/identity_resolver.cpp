@@ -13,6 +13,7 @@ namespace {
 
 /// A node that has found a conflict answers for this long before it stops, so that its peers find the conflict too.
 constexpr Duration refusal_delay = 1s;
+constexpr std::string_view conflict_advice = "move each directory away that is old or of another cluster";
 
 }  // namespace
 
@@ -118,10 +119,9 @@ std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimeP
   if (const std::optional<std::string> conflict = find_conflict(comparison)) {
     refusal_time_ = std::min(refusal_time_, now + refusal_delay);
     if (now >= refusal_time_) {
-      throw InputError(
-          fmt::format("cannot migrate the data directory of node {}, which is unchanged: {}; move each "
-                      "directory away that is old or of another cluster, and start all voters again",
-                      context_.settings.node_id, *conflict));
+      throw InputError(fmt::format(
+          "cannot migrate the data directory of node {}, which is unchanged: {}, and start all voters again",
+          context_.settings.node_id, *conflict));
     }
   }
   if (!comparison.is_complete || !comparison.conflicting_ids.empty() || !is_founder(now)) {
@@ -136,7 +136,24 @@ std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimeP
       identity.migrated_fingerprints.push_back(reply.fingerprint);
     }
   }
+  if (!is_bootstrap) {
+    identity.cluster_id = derive_cluster_id().value_or(identity.cluster_id);
+  }
   return Result{identity};
+}
+
+/// A cold copy from before the migration then gets the same id again, which running edges expect.
+std::optional<ClusterId> IdentityResolver::derive_cluster_id() const {
+  const IdentityReply* best = nullptr;
+  for (const Member& voter : get_voters(get_best_position(0).members)) {
+    if (const IdentityReply& reply = replies_.at(voter.id);
+        best == nullptr || reply.position.get_rank() > best->position.get_rank()) {
+      best = &reply;
+    }
+  }
+  return best != nullptr && best->position.last_position.index != 0 && best->fingerprint != 0
+             ? std::optional(best->fingerprint)
+             : std::nullopt;
 }
 
 std::optional<std::string> IdentityResolver::find_conflict(const HistoryComparison& comparison) const {
@@ -147,15 +164,24 @@ std::optional<std::string> IdentityResolver::find_conflict(const HistoryComparis
   }
   for (const auto& [id, reply] : replies_) {
     if (reply.identity.cluster_id != 0 && has_voter(members, id)) {
-      return fmt::format("it took no part in the migration of cluster {:016x}, to which node {} belongs",
-                         reply.identity.cluster_id, id);
+      return fmt::format("it took no part in the migration of cluster {:016x}, to which node {} belongs; {}",
+                         reply.identity.cluster_id, id, conflict_advice);
     }
   }
   if (comparison.conflicting_ids.empty()) {
     return std::nullopt;
   }
-  return fmt::format("the logs of nodes {} share no history with those of nodes {}", comparison.conflicting_ids,
-                     comparison.matching_ids);
+  if (comparison.conflicting_ids == comparison.unverified_ids) {
+    return fmt::format(
+        "the logs of nodes {0} end before the snapshot of nodes {1}, so they cannot be compared, and too few voters "
+        "confirm the newer log. "
+        "If nodes {1} have this cluster's data, nodes {0} only lag: keep the directories of nodes {1}, and move those "
+        "of nodes {0} away. "
+        "Otherwise move those of nodes {1} away. Keep what you move",
+        comparison.unverified_ids, comparison.matching_ids);
+  }
+  return fmt::format("the logs of nodes {} share no history with those of nodes {}; {}", comparison.conflicting_ids,
+                     comparison.matching_ids, conflict_advice);
 }
 
 bool IdentityResolver::is_own_learner(const PositionReply& peer) const {

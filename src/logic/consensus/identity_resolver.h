@@ -46,6 +46,7 @@ class IdentityResolver {
   /// Returns whether this node is the only voter both in its configuration and in the log of peer.
   [[nodiscard]] bool is_own_learner(const PositionReply& peer) const;
   [[nodiscard]] bool is_identity_damaged() const;
+  [[nodiscard]] std::optional<ClusterId> derive_cluster_id() const;
   [[nodiscard]] bool is_founder(TimePoint now) const;
   [[nodiscard]] Result adopt_identity(const NodeIdentity& peer_identity) const;
 

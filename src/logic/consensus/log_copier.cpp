@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "logic/consensus/membership.h"
+
 namespace twinrender {
 namespace {
 
 constexpr Duration retry_interval_max = 8s;
 /// The copy fails after this many intervals without a reply.
 constexpr int silent_interval_count_max = 7;
+/// After an election, a source that has been silent for this long is presumed to be the failed leader.
+constexpr Duration source_silence_min = 100ms;
 constexpr std::size_t snapshot_size_max = std::size_t{1} << 30U;
 
 }  // namespace
@@ -19,7 +23,9 @@ LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progres
       progress_(progress),
       target_(target),
       must_compare_(must_compare),
-      previous_index_(context.log.get_commit_index()) {
+      previous_index_(context.log.get_commit_index()),
+      start_term_(context.store.get_term()),
+      source_message_time_(now) {
   if (std::exchange(progress_.source_id, source_id) != source_id) {
     progress_.partial_snapshot = {};
   }
@@ -46,6 +52,25 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
   progress_.retry_interval = std::clamp(2 * (now - send_times_[attempt_index]), retry_interval_min, retry_interval_max);
   has_measured_link_ = true;
   start_request(now);
+}
+
+void LogCopier::observe_message(TimePoint now, NodeId sender_id, const PeerMessage& message) {
+  const bool is_append_request = std::holds_alternative<AppendRequest>(message.body);
+  const auto* relayed = std::get_if<RelayedAppendRequest>(&message.body);
+  if (sender_id == progress_.source_id) {
+    source_message_time_ = now;
+    candidate_ids_.clear();
+  } else if (std::holds_alternative<VoteRequest>(message.body)) {
+    // A minority that has lost its leader campaigns without end, and must not interrupt a slow copy.
+    const Membership& members = context_.log.get_latest_members();
+    if (candidate_ids_.size() < member_count_max) {
+      candidate_ids_.insert(sender_id);
+    }
+    has_failed_ = has_failed_ || (has_voter(members, context_.settings.node_id) &&
+                                  2 * (candidate_ids_.size() + 1) > get_voters(members).size());
+  } else if (is_append_request || (relayed != nullptr && relayed->leader_id != progress_.source_id)) {
+    has_failed_ = has_failed_ || (message.term > start_term_ && now >= source_message_time_ + source_silence_min);
+  }
 }
 
 void LogCopier::handle_timeout(TimePoint now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "logic/consensus/consensus_context.h"
 
 namespace twinrender {
@@ -27,6 +29,8 @@ class LogCopier {
             bool must_compare = false);
 
   void handle_reply(TimePoint now, Term term, const CopyReply& reply);
+  /// Takes every message. The copy fails if the source is silent while this node's vote or a new leader waits.
+  void observe_message(TimePoint now, NodeId sender_id, const PeerMessage& message);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const { return retry_time_; }
   [[nodiscard]] State get_state() const;
@@ -47,6 +51,10 @@ class LogCopier {
   Nonce first_nonce_ = 0;
   std::vector<TimePoint> send_times_;
   TimePoint retry_time_;
+  Term start_term_;
+  TimePoint source_message_time_;
+  /// The nodes that have asked for a vote since the source's last message.
+  std::set<NodeId> candidate_ids_;
   bool has_measured_link_ = false;
   bool has_failed_ = false;
 };

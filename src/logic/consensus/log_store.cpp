@@ -74,7 +74,7 @@ void LogStore::find_missing_files() {
     missing_files_ = fmt::format("every record of log segment {}", format_segment_name(identity_file_segment_number_));
   } else if (segments_.empty() && !encoded_snapshot_->empty()) {
     missing_files_ = "every log segment";
-  } else if (log_.get_last_index() < written_index_) {
+  } else if (log_.get_last_index() < written_index_ && !is_written_entry_obsolete_) {
     missing_files_ = fmt::format("the snapshot or the log segment with entry {}", log_.get_last_index() + 1);
   }
 }
@@ -108,10 +108,12 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
     if (const auto* entry_record = std::get_if<EntryRecord>(&record)) {
       segment.index_max = std::max(segment.index_max, entry_record->previous.index + 1);
       written_index_ = entry_record->previous.index + 1;
+      is_written_entry_obsolete_ = entry_record->entry.term < log_.get_snapshot_position().term;
       load_entry(*entry_record);
     } else if (const auto* header = std::get_if<SegmentHeader>(&record)) {
       load_identity(format_segment_name(number), header->identity);
       term_ = std::max(term_, header->term);
+      is_written_entry_obsolete_ = is_written_entry_obsolete_ && header->last_index == written_index_;
       written_index_ = header->last_index;
     } else {
       term_ = std::max(term_, std::get<TermRecord>(record).term);
@@ -124,6 +126,9 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
   if (!contents.records.empty()) {
     last_readable_segment_number_ = number;
   }
+  if (!contents.has_invalid_record) {
+    segment.used_size = contents.valid_size + append_padding_size;
+  }
   return contents.has_invalid_record ? std::optional(std::move(file)) : std::nullopt;
 }
 
@@ -131,7 +136,7 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
 /// prefix of some leader's log.
 void LogStore::load_entry(const EntryRecord& record) {
   const LogIndex snapshot_index = log_.get_snapshot_position().index;
-  if (record.previous.index < snapshot_index) {
+  if (record.previous.index < snapshot_index || record.entry.term < log_.get_snapshot_position().term) {
     log_.rewind_to(snapshot_index);
   } else if (log_.has_position(record.previous)) {
     log_.rewind_to(record.previous.index);
@@ -143,8 +148,8 @@ void LogStore::load_entry(const EntryRecord& record) {
 }
 
 DiskState LogStore::get_durable_state() const {
-  // A copied snapshot can cover entries that are not durable. Too high a position only costs the full gate.
-  const LogPosition position = log_.get_position(std::max(durable_index_, log_.get_base_index()));
+  const LogPosition position =
+      position_before_copy_.value_or(log_.get_position(std::max(durable_index_, log_.get_base_index())));
   return {identity_.cluster_id,    identity_.node_id, durable_record_.term,
           durable_record_.counter, position.term,     position.index};
 }
@@ -202,6 +207,10 @@ void LogStore::write_last_entry() {
 }
 
 void LogStore::put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapshot, std::size_t trailing_count) {
+  if (!log_.has_position(snapshot.position) || snapshot.position.index > durable_index_ + trailing_count) {
+    const DiskState durable = get_durable_state();
+    position_before_copy_ = {durable.last_entry_term, durable.last_entry_index};
+  }
   if (!log_.has_position(snapshot.position)) {
     pending_entries_.clear();
     durable_index_ = snapshot.position.index;
@@ -236,12 +245,33 @@ void LogStore::handle_completion(const DiskCompletion& completion) {
     }
   } else if (snapshot_sequence_ != 0 && completion.sequence >= snapshot_sequence_) {
     snapshot_sequence_ = 0;
+    position_before_copy_.reset();
+    for (auto& [sequence, operation] : std::exchange(deferred_operations_, {})) {
+      disk_.submit_operation(DiskQueue::log, sequence, std::move(operation));
+    }
     remove_obsolete_segments();
+  }
+}
+
+/// Each start opens a preallocated segment, and only a snapshot frees one, so a restart loop would fill the disk.
+void LogStore::shrink_loaded_segments() {
+  for (auto segment = segments_.begin(); segment != segments_.end();) {
+    const std::optional<std::size_t> used_size = std::exchange(segment->used_size, std::nullopt);
+    if (used_size && segment->index_max == 0 && segment->number < last_readable_segment_number_) {
+      submit_operation(DiskQueue::log, RemoveFile{format_segment_name(segment->number)});
+      segment = segments_.erase(segment);
+      continue;
+    }
+    if (used_size && *used_size < log_segment_size / 2) {
+      submit_operation(DiskQueue::log, TruncateFile{format_segment_name(segment->number), *used_size});
+    }
+    ++segment;
   }
 }
 
 /// Every segment starts with the identity and the term, so that removing earlier ones cannot lose them.
 void LogStore::start_segment(LogIndex last_index) {
+  shrink_loaded_segments();
   submitted_counter_ = {std::max(submitted_counter_.segment_number, identity_file_segment_number_) + 1};
   segments_.push_back({submitted_counter_.segment_number});
   ++segment_count_since_snapshot_;
@@ -274,7 +304,11 @@ std::uint64_t LogStore::submit_operation(DiskQueue queue, DiskOperation operatio
   for (ReplaceFile& copy : std::exchange(damaged_copies_, {})) {
     disk_.submit_operation(DiskQueue::background, ++last_sequence_, std::move(copy));
   }
-  disk_.submit_operation(queue, ++last_sequence_, std::move(operation));
+  if (queue == DiskQueue::log && position_before_copy_) {
+    deferred_operations_.emplace_back(++last_sequence_, std::move(operation));
+  } else {
+    disk_.submit_operation(queue, ++last_sequence_, std::move(operation));
+  }
   return last_sequence_;
 }
 

@@ -36,7 +36,8 @@ class LogStore {
   [[nodiscard]] const std::string& get_missing_files() const { return missing_files_; }
 
   [[nodiscard]] DiskState get_durable_state() const;
-  [[nodiscard]] bool has_pending_write() const { return !pending_records_.empty(); }
+  [[nodiscard]] WriteCounter get_submitted_counter() const { return submitted_counter_; }
+  [[nodiscard]] bool has_pending_write() const { return !pending_records_.empty() && !position_before_copy_; }
   [[nodiscard]] bool is_identity_durable() const { return completed_log_sequence_ >= identity_sequence_; }
   [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }
   [[nodiscard]] bool is_term_durable() const { return completed_log_sequence_ >= term_sequence_; }
@@ -66,6 +67,8 @@ class LogStore {
   struct Segment {
     SegmentNumber number = 0;
     LogIndex index_max = 0;
+    /// The size of a loaded segment's records and padding, unless it is damaged or has been truncated.
+    std::optional<std::size_t> used_size;
   };
   struct PendingEntry {
     std::uint64_t sequence = 0;
@@ -86,6 +89,7 @@ class LogStore {
   std::optional<Bytes> load_segment(SegmentNumber number);
   void load_entry(const EntryRecord& record);
   void write_last_entry();
+  void shrink_loaded_segments();
   void start_segment(LogIndex last_index);
   std::uint64_t append_record(const LogRecord& record);
   std::uint64_t write_record(const LogRecord& record);
@@ -110,6 +114,8 @@ class LogStore {
   std::string missing_files_;
   /// The log's last index when the last loaded record was written.
   LogIndex written_index_ = 0;
+  /// The snapshot has since replaced that last entry by one of a later term.
+  bool is_written_entry_obsolete_ = false;
   SegmentNumber identity_file_segment_number_ = 0;
 
   std::deque<Segment> segments_;
@@ -127,6 +133,10 @@ class LogStore {
   WriteCounter submitted_counter_;
   std::deque<PendingRecord> pending_records_;
   PendingRecord durable_record_;
+  /// While a copied snapshot is being written: the last position that is durable without it, and the log queue's
+  /// operations, whose records would not attach to the log on disk.
+  std::optional<LogPosition> position_before_copy_;
+  std::vector<std::pair<std::uint64_t, DiskOperation>> deferred_operations_;
 };
 
 }  // namespace twinrender

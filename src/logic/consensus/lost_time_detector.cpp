@@ -18,10 +18,10 @@ Duration get_drift_max(TimePoint now, const PeerClockOffset& offset) {
 }  // namespace
 
 bool LostTimeDetector::try_resume(const ClockOffsets& recorded) {
-  if (std::chrono::abs(offsets_.wall_clock_offset - recorded.wall_clock_offset) >= tolerance ||
-      offsets_.activity_time - recorded.activity_time > inactivity_max) {
+  if (offsets_.activity_time - recorded.activity_time > inactivity_max) {
     return false;
   }
+  offsets_.wall_clock_offset = recorded.wall_clock_offset;
   offsets_.peers = recorded.peers;
   return true;
 }
@@ -87,6 +87,10 @@ void LostTimeDetector::accept_lost_time() {
   if (std::exchange(suspicion_, std::nullopt)) {
     offsets_.peers.clear();
   }
+}
+
+bool LostTimeDetector::has_offset(NodeId id) const {
+  return std::ranges::count(offsets_.peers, id, &PeerClockOffset::node_id) > 0;
 }
 
 void LostTimeDetector::retain_voters(const Membership& members) {

@@ -23,8 +23,8 @@ class LostTimeDetector {
   LostTimeDetector(TimePoint now, Duration wall_clock_offset)
       : offsets_{.wall_clock_offset = wall_clock_offset, .activity_time = now.time_since_epoch()} {}
 
-  /// Continues from the offsets of an earlier process. Returns false if the wall clock has stepped since, or if
-  /// that process last ran more than inactivity_max ago.
+  /// Continues from the offsets of an earlier process. Returns false if that process last ran more than
+  /// inactivity_max ago. The next update_wall_clock() reports a step since then.
   [[nodiscard]] bool try_resume(const ClockOffsets& recorded);
   /// Returns true if the previous call was more than inactivity_max ago.
   [[nodiscard]] bool update_activity_time(TimePoint now);
@@ -47,6 +47,7 @@ class LostTimeDetector {
   /// These two require is_suspect().
   [[nodiscard]] TimePoint get_suspicion_time() const { return suspicion_.value().start_time; }
   [[nodiscard]] Nonce get_nonce() const { return suspicion_.value().nonce; }
+  [[nodiscard]] bool has_offset(NodeId id) const;
   [[nodiscard]] const ClockOffsets& get_offsets() const { return offsets_; }
 
  private:

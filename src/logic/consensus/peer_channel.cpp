@@ -37,7 +37,7 @@ void PeerChannel::send_to_seeds_and_members(const Membership& members, const Pee
   }
 }
 
-void PeerChannel::send_message(NodeId peer_id, Term term, PeerMessageBody body) {
+void PeerChannel::send_message(NodeId peer_id, Term term, PeerMessageBody body, bool can_precede_term) {
   std::optional<Member> peer = find_peer(peer_id);
   if (!peer) {
     return;
@@ -49,7 +49,7 @@ void PeerChannel::send_message(NodeId peer_id, Term term, PeerMessageBody body) 
       (std::holds_alternative<IdentityReply>(body) && store_.is_identity_durable());
   Bytes message = encode_message(PeerMessage{find_peer(node_id_).value_or(Member{}).address, term, std::move(body),
                                              store_.get_identity().cluster_id, now_.time_since_epoch(), generation_});
-  if (is_recovery_message || store_.is_term_durable()) {
+  if (is_recovery_message || can_precede_term || store_.is_term_durable()) {
     sender_.send_to_peer(*peer, std::move(message));
   } else if (held_messages_.size() < held_message_count_max) {
     held_messages_.emplace_back(std::move(*peer), std::move(message));

@@ -20,7 +20,7 @@ class PeerChannel {
   [[nodiscard]] bool has_address(NodeId id) const { return find_peer(id).has_value(); }
   void send_to_seeds_and_members(const Membership& members, const PeerMessageBody& body);
   void send_message(NodeId peer_id, PeerMessageBody body) { send_message(peer_id, store_.get_term(), std::move(body)); }
-  void send_message(NodeId peer_id, Term term, PeerMessageBody body);
+  void send_message(NodeId peer_id, Term term, PeerMessageBody body, bool can_precede_term = false);
   /// Call it after each disk completion.
   void release_held_messages();
 

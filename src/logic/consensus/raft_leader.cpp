@@ -14,13 +14,17 @@ namespace {
 /// Longer than a tick, so that entries replace heartbeats.
 constexpr Duration heartbeat_interval = 25ms;
 constexpr Duration reply_timeout = 250ms;
-constexpr Duration transfer_timeout = 80ms;
+constexpr Duration transfer_timeout_min = 80ms;
+/// Below the time for which edges predict.
+constexpr Duration transfer_timeout_max = 400ms;
 /// A transfer suspends new entries, so one that fails must not repeat at once.
-constexpr Duration yield_interval = 4 * transfer_timeout;
+constexpr Duration yield_delay = 3 * transfer_timeout_min;
 /// Bounds the entries that wait for a majority, and those that wait for this node's disk.
 constexpr LogIndex pending_entry_count_max = 512;
 /// A learner that trails the commit index by more than this is not promoted yet.
 constexpr LogIndex promotion_lag_max = 8;
+/// A voter whose disk trails the commit index by more than this cannot be part of the majority that a removal leaves.
+constexpr LogIndex removal_lag_max = reply_timeout / tick_period;
 
 }  // namespace
 
@@ -134,7 +138,7 @@ void RaftLeader::send_commit_notices() {
 
 bool RaftLeader::is_membership_settled() const {
   const MemoryLog& log = context_.log;
-  return log.get_membership_at(log.get_commit_index()).index == membership_index_ &&
+  return !has_pending_membership() && log.get_membership_at(log.get_commit_index()).index == membership_index_ &&
          log.get_commit_index() >= settling_index_;
 }
 
@@ -199,13 +203,18 @@ std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
     return error;
   }
   const Membership voters = get_voters(members);
-  const std::size_t responsive_count =
-      std::ranges::count_if(voters, [&](const Member& voter) { return is_responsive(now, voter.id); });
-  if (2 * responsive_count <= voters.size()) {
+  // A voter with a blocked disk still answers heartbeats.
+  const std::size_t usable_count = std::ranges::count_if(voters, [&](const Member& voter) {
+    const LogIndex stored_index =
+        voter.id == context_.settings.node_id ? context_.store.get_durable_index() : core_.get_match_index(voter.id);
+    return is_responsive(now, voter.id) && stored_index + removal_lag_max >= context_.log.get_commit_index();
+  });
+  if (2 * usable_count <= voters.size()) {
     return now < start_time_ + reply_timeout
                ? std::nullopt
-               : std::optional(fmt::format("without member {}, only {} of {} voters reply, which is no majority", id,
-                                           responsive_count, voters.size()));
+               : std::optional(fmt::format("without member {}, only {} of {} voters reply and have stored the recent "
+                                           "commits, which is no majority",
+                                           id, usable_count, voters.size()));
   }
   if (id == context_.settings.node_id) {
     // A node whose log holds its own removal refuses all votes, and the others may need its vote to elect a leader.
@@ -239,8 +248,8 @@ void RaftLeader::transfer_leadership(TimePoint now) {
 void RaftLeader::yield_if_disk_blocked(TimePoint now) {
   if (now >= next_yield_time_ && context_.disk_monitor.is_blocked(now) &&
       context_.log.get_commit_index() > context_.store.get_durable_index()) {
-    next_yield_time_ = now + yield_interval;
     transfer_leadership(now);
+    next_yield_time_ = std::max(now + transfer_timeout_min, transfer_deadline_) + yield_delay;
   }
 }
 
@@ -257,7 +266,9 @@ bool RaftLeader::search_successor(TimePoint now) {
 void RaftLeader::start_transfer(TimePoint now, NodeId transferee_id) {
   if (transferee_id != 0 && now >= transfer_deadline_) {
     transferee_id_ = transferee_id;
-    transfer_deadline_ = now + transfer_timeout;
+    // The transferee stores the last entry, and its vote request must arrive before this node appends another.
+    transfer_deadline_ = now + std::clamp(2 * context_.reply_latencies.get_latency(transferee_id), transfer_timeout_min,
+                                          transfer_timeout_max);
     send_transfer_request(now);
   }
 }

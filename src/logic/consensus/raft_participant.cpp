@@ -1,6 +1,7 @@
 #include "logic/consensus/raft_participant.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "logic/consensus/membership.h"
 #include "protocol/errors.h"
@@ -11,6 +12,9 @@ namespace {
 
 /// Probes cannot tell that an idle disk is slow, so two leaders could otherwise transfer to each other without end.
 constexpr Duration search_cooldown = 30s;
+/// On a slower disk, a candidate asks for votes while it stores its term. A fast one stores the term first, which costs
+/// little and keeps it from raising the others' terms if its disk has just blocked.
+constexpr Duration parallel_vote_latency_min = 15ms;
 
 /// Removes the entries that the snapshot covers. They are committed, so the leader's are the same.
 void skip_compacted_entries(EntryBatch& batch, LogPosition snapshot_position) {
@@ -56,11 +60,7 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
                  },
                  [&](RouteProbe& probe) { handle_route_probe(probe); },
                  [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
-                 [&](VoteReply& reply) {
-                   if (reply.nonce == nonce_ && !is_provisional_voter(context_.log, sender_id)) {
-                     core_.receive_message(now, sender_id, term, reply);
-                   }
-                 },
+                 [&](VoteReply& reply) { handle_vote_reply(now, sender_id, term, reply); },
                  [&](TransferRequest& request) { core_.receive_message(now, sender_id, term, request); }, [](auto&) {}},
       message.body);
   if (!std::holds_alternative<AppendReply>(message.body) || has_voter(context_.log.get_latest_members(), sender_id)) {
@@ -156,6 +156,20 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
   core_.receive_message(now, sender_id, term, request);
 }
 
+void RaftParticipant::handle_vote_reply(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply) {
+  if (reply.nonce != nonce_ || is_provisional_voter(context_.log, sender_id)) {
+    return;
+  }
+  if (reply.is_granted && !reply.is_pre_vote && !context_.store.is_term_durable()) {
+    // A candidate that could still forget its own vote must not lead.
+    if (term == term_ && has_voter(context_.log.get_latest_members(), sender_id)) {
+      early_votes_[sender_id] = reply;
+    }
+  } else {
+    core_.receive_message(now, sender_id, term, reply);
+  }
+}
+
 void RaftParticipant::handle_timeout(TimePoint now) {
   if (leader_) {
     leader_->handle_timeout(now);
@@ -179,6 +193,12 @@ void RaftParticipant::flush_outputs(TimePoint now) {
     return;
   }
   update_role(now);
+  if (!early_votes_.empty() && context_.store.is_term_durable()) {
+    for (const auto& [voter_id, reply] : std::exchange(early_votes_, {})) {
+      handle_vote_reply(now, voter_id, term_, reply);
+    }
+    update_role(now);
+  }
   core_.report_store_progress(now);
   for (RaftCore::Output& output : core_.take_outputs()) {
     send_output(now, output);
@@ -210,10 +230,11 @@ void RaftParticipant::update_role(TimePoint now) {
   }
   if (context_.store.get_term() != term_) {
     term_ = context_.store.get_term();
+    early_votes_.clear();
     leader_id_ = 0;
     election_timer_.handle_new_term();
     if (core_.get_role() == RaftCore::Role::candidate) {
-      election_timer_.schedule_retry(now, context_.random());
+      election_timer_.schedule_retry(now, context_.random(), get_vote_latency());
     }
   }
   if (is_leader && !leader_) {
@@ -239,11 +260,13 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                         },
                         [&](VoteRequest& request) {
                           request.nonce = nonce_;
-                          send(request);
+                          context_.channel.send_message(
+                              output.peer_id, output.term, request,
+                              context_.disk_monitor.get_write_latency() >= parallel_vote_latency_min);
                         },
                         [&](VoteReply& reply) {
                           if (reply.is_granted) {
-                            election_timer_.handle_granted_vote(now, reply.is_pre_vote);
+                            election_timer_.handle_granted_vote(now, reply.is_pre_vote, get_vote_latency());
                           }
                           reply.nonce = vote_request_nonce_;
                           // The library answers a pre-vote in the request's term. A candidate whose term is too low
@@ -254,6 +277,10 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                           send(reply);
                         }},
              output.body);
+}
+
+Duration RaftParticipant::get_vote_latency() const {
+  return context_.reply_latencies.get_election_latency(context_.settings.node_id, context_.log.get_latest_members());
 }
 
 bool RaftParticipant::is_voter() const {

@@ -40,8 +40,10 @@ class RaftParticipant {
   void handle_route_probe(RouteProbe probe);
   void apply_commit_notice();
   void handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request);
+  void handle_vote_reply(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply);
   void update_role(TimePoint now);
   void send_output(TimePoint now, RaftCore::Output& output);
+  [[nodiscard]] Duration get_vote_latency() const;
   [[nodiscard]] bool is_voter() const;
   /// Returns how many voters come after predecessor_id and before this node, in cyclic order of id.
   [[nodiscard]] std::size_t get_succession_rank(NodeId predecessor_id) const;
@@ -57,6 +59,8 @@ class RaftParticipant {
   TimePoint search_cooldown_end_ = distant_past;
   ElectionTimer election_timer_;
   Term term_;
+  /// The votes for this node in term_ that arrived before the term was durable.
+  std::map<NodeId, VoteReply> early_votes_;
   NodeId leader_id_ = 0;
   /// The highest committed position that a leader has announced. It may arrive before a relayed entry.
   LogPosition announced_position_;

@@ -97,6 +97,9 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
   if (gate_ && std::holds_alternative<AppendRequest>(message.body)) {
     gate_->handle_contact(sender_id);
   }
+  if (copier_) {
+    copier_->observe_message(now, sender_id, message);
+  }
   if (const auto* reply = std::get_if<CopyReply>(&message.body); reply != nullptr && copier_) {
     copier_->handle_reply(now, message.term, *reply);
   }
@@ -184,8 +187,7 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   context_.covers_record = context_.is_disk_intact() && result.generation == context_.generation;
   context_.generation = result.generation;
   context_.store.set_generation(result.generation);
-  merge_generations(context_.known_generations, {{context_.settings.node_id, result.generation}},
-                    context_.log.get_latest_members());
+  context_.add_generations({{context_.settings.node_id, result.generation}});
   context_.lost_time_detector.accept_lost_time();
   if (!context_.covers_record) {
     context_.erase_record();

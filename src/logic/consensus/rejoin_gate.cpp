@@ -16,6 +16,7 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   reply.generation = context.generation;
   reply.known_generations = context.known_generations;
   reply.commits = context.fork_detector.summarize_commits();
+  reply.write_latency = context.disk_monitor.get_write_latency();
   if (log.get_last_index() == 0) {
     reply.members = context.settings.seed_members;
     return reply;
@@ -221,7 +222,7 @@ void RejoinGate::announce_generation(LogIndex recovery_index) {
   announced_generation_ = is_record_current
                               ? context_.generation
                               : RecordGeneration{std::max(latest.number, recovery_index) + 1, context_.random()};
-  merge_generations(context_.known_generations, {{node_id, announced_generation_}}, context_.log.get_latest_members());
+  context_.add_generations({{node_id, announced_generation_}});
   send_requests();
 }
 

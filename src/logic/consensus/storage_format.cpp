@@ -12,7 +12,6 @@
 namespace twinrender {
 namespace {
 
-constexpr std::string_view segment_prefix = "log-";
 constexpr std::array<std::uint8_t, 4> record_marker{'T', 'W', 'R', 'L'};
 constexpr SegmentNumber whole_file_salt = 0;
 /// A record has the version that introduced its payload.
@@ -123,12 +122,12 @@ void scan_records_after_gap(SegmentNumber number, ByteView input, SegmentContent
 }  // namespace
 
 std::string format_segment_name(SegmentNumber number) {
-  return fmt::format("{}{:012}", segment_prefix, number);
+  return fmt::format("{}{:012}", log_segment_prefix, number);
 }
 
 std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
   SegmentNumber number = 0;
-  std::from_chars(name.data() + std::min(name.size(), segment_prefix.size()), name.data() + name.size(), number);
+  std::from_chars(name.data() + std::min(name.size(), log_segment_prefix.size()), name.data() + name.size(), number);
   return name == format_segment_name(number) ? std::optional(number) : std::nullopt;
 }
 
@@ -172,9 +171,11 @@ Bytes SnapshotFileBuilder::finish_file() {
 
 SegmentContents decode_segment(SegmentNumber number, ByteView file) {
   SegmentContents contents;
+  const std::size_t file_size = file.size();
   while (std::optional<LogRecord> record = decode_record<LogRecord>(number, file)) {
     contents.records.push_back(*record);
   }
+  contents.valid_size = file_size - file.size();
   scan_records_after_gap(number, file, contents);
   contents.has_invalid_record =
       contents.has_gap || std::ranges::any_of(file.first(std::min(file.size(), append_padding_size)), std::identity{});

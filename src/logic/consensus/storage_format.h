@@ -48,6 +48,7 @@ struct IdentityFile {
 struct SegmentContents {
   /// The valid records up to the first invalid one. They point into the file's bytes.
   std::vector<LogRecord> records;
+  std::size_t valid_size = 0;  ///< Of those records.
   bool has_invalid_record = false;
   /// A valid record follows an invalid one, so the damage may be more than a torn tail.
   bool has_gap = false;

@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include "consensus/seed_range.h"
+#include "consensus/test_cluster.h"
+#include "logic/consensus/peer_messages.h"
+
+namespace twinrender {
+namespace {
+
+/// Three voters, of which one has been isolated for so long that it needs a snapshot.
+struct LaggingCluster : TestCluster {
+  LaggingCluster(std::uint64_t seed, std::size_t snapshot_size, bool was_leader = false)
+      : TestCluster({.seed = seed,
+                     .snapshot_interval_entry_count = 10,
+                     .snapshot_size = snapshot_size,
+                     .keeps_records = true}) {
+    run_for(1s);
+    lagging_id = was_leader ? get_leader_id() : get_leader_id() % 3 + 1;
+    isolate_node(lagging_id);
+    if (was_leader) {
+      // Its uncommitted entries reach beyond the snapshot that it will copy.
+      Node& node = get_node(lagging_id);
+      for (int count = 0; count < 300; ++count) {
+        node.consensus->submit_entry(node.read_clock(), Bytes(ClusterSettings{}.entry_size));
+      }
+    }
+    run_for(1500ms);
+    leader_id = get_leader_id();
+    other_id = 6 - leader_id - lagging_id;
+    network = {};
+  }
+
+  NodeId lagging_id = 0;
+  NodeId leader_id = 0;
+  NodeId other_id = 0;
+};
+
+/// Kills the leader after id has measured a congested link to it, and then ends the congestion.
+void kill_source_of_slow_copy(TestCluster& cluster, NodeId id) {
+  TestCluster::Node& node = cluster.get_node(id);
+  node.ingress.time_per_byte = 8us;
+  bool has_received_chunk = false;
+  node.observe_message = [&](const Bytes& message) {
+    const PeerMessage decoded = decode_peer_message(message).value();
+    const auto* request = std::get_if<CopyRequest>(&decoded.body);
+    has_received_chunk = has_received_chunk || (request != nullptr && request->snapshot_offset > 0);
+  };
+  EXPECT_TRUE(cluster.run_until([&] { return has_received_chunk; }, 120s));
+  node.observe_message = nullptr;
+  cluster.stop_node(cluster.get_leader_id());
+  node.ingress = {};
+  node.inbox.clear();
+}
+
+TEST(SnapshotCopy, crash_at_any_step_leaves_the_disk_intact) {
+  for (const bool was_leader : {false, true}) {
+    for (Duration delay{}; delay < 100ms; delay += 500us) {
+      SCOPED_TRACE(testing::Message() << "was_leader=" << was_leader << " delay_us=" << delay / 1us);
+      LaggingCluster cluster(delay / 500us, 16, was_leader);
+      TestCluster::Node& node = cluster.get_node(cluster.lagging_id);
+      node.disk.set_latency(1ms, 40ms);
+      ASSERT_TRUE(cluster.run_until([&] { return node.restored_snapshot_count > 0; }, 1s));
+      cluster.run_for(delay);
+      cluster.stop_node(cluster.other_id);
+      cluster.restart_with_files(cluster.lagging_id, node.disk.get_files());
+      ASSERT_TRUE(cluster.wait_for_progress({cluster.leader_id, cluster.lagging_id}, 2s));
+    }
+  }
+}
+
+TEST(SnapshotCopy, from_a_dead_leader_does_not_delay_the_election) {
+  for (const std::uint64_t seed : get_seed_range(3)) {
+    LaggingCluster cluster(seed, std::size_t{1} << 20U);
+    kill_source_of_slow_copy(cluster, cluster.lagging_id);
+    EXPECT_TRUE(cluster.wait_for_progress({cluster.lagging_id, cluster.other_id}, 1s)) << "seed=" << seed;
+  }
+}
+
+TEST(SnapshotCopy, learner_changes_from_a_dead_leader_to_the_next) {
+  TestCluster cluster({.learner_count = 1, .snapshot_size = std::size_t{1} << 20U});
+  cluster.run_for(1s);
+  cluster.isolate_node(4);
+  cluster.run_for(5s);
+  cluster.network = {};
+  kill_source_of_slow_copy(cluster, 4);
+  EXPECT_TRUE(cluster.wait_for_progress({4}, 1s));
+}
+
+TEST(SnapshotCopy, finishes_on_a_slow_link_while_a_partitioned_voter_campaigns) {
+  TestCluster cluster({.voter_count = 5, .snapshot_size = std::size_t{1} << 20U});
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const NodeId lagging_id = leader_id % 5 + 1;
+  cluster.isolate_node(lagging_id);
+  cluster.run_for(5s);
+  cluster.network.blocked_links = {{leader_id, lagging_id % 5 + 1}};
+  cluster.get_node(lagging_id).ingress.time_per_byte = 8us;
+  EXPECT_TRUE(cluster.wait_for_progress({lagging_id}, 60s));
+}
+
+}  // namespace
+}  // namespace twinrender
