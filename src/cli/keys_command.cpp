@@ -18,14 +18,23 @@ constexpr int default_token_lifetime_s = 3600;
 /// What `keys retire` assumes of the issuer. Too long a value only delays a retirement; too short a one ends sessions.
 constexpr int assumed_token_lifetime_s = 86'400;
 
-/// Makes every edge reload its keys. Throws AdminError unless each then holds key_id exactly if is_expected.
-void reload_edges(const ClusterConfig& config, std::uint32_t key_id, bool is_expected) {
+enum class KeyState : std::uint8_t { accepted, retired, absent };
+
+KeyState get_key_state(const EdgeStatus& status, std::uint32_t key_id) {
+  if (std::ranges::count(status.token_key_ids, key_id) > 0) {
+    return KeyState::accepted;
+  }
+  return std::ranges::count(status.retired_token_key_ids, key_id) > 0 ? KeyState::retired : KeyState::absent;
+}
+
+/// Makes every edge reload its keys. Throws AdminError unless key_id then has expected_state on each.
+void reload_edges(const ClusterConfig& config, std::uint32_t key_id, KeyState expected_state) {
   check_replies(ClusterAdmin(config).query_all_edges([&](const AdminClient& client) {
     client.reload_keys();
     const EdgeStatus status = client.get_edge_status();
-    if ((std::ranges::count(status.token_key_ids, key_id) > 0) != is_expected) {
+    if (const KeyState state = get_key_state(status, key_id); state != expected_state) {
       throw AdminError(fmt::format("{} {} key {}: copy token_keys.toml to its machine", status.site.id,
-                                   is_expected ? "lacks" : "still accepts", key_id));
+                                   state > expected_state ? "lacks" : "still accepts", key_id));
     }
   }));
 }
@@ -35,7 +44,7 @@ void activate_key(const ClusterConfig& config, std::uint32_t key_id, bool is_for
     throw InputError(fmt::format("token_keys.toml has no key with id={}", key_id));
   }
   try {
-    reload_edges(config, key_id, true);
+    reload_edges(config, key_id, KeyState::accepted);
   } catch (const AdminError& error) {
     if (!is_forced) {
       throw AdminError(
@@ -48,32 +57,61 @@ void activate_key(const ClusterConfig& config, std::uint32_t key_id, bool is_for
   fmt::print("key {} issues tokens; edges accept the other keys until `twinrender keys retire`\n", key_id);
 }
 
-void retire_key(const ClusterConfig& config, std::uint32_t key_id, int token_lifetime_s, bool is_forced) {
-  if (!is_forced) {
-    const std::int64_t issuing_end_unix_s = load_issuing_end_unix_s(config.keys_directory, key_id);
-    const std::vector<std::string> uses = list_key_uses(key_id, issuing_end_unix_s, token_lifetime_s,
-                                                        ClusterAdmin(config).query_all_edges(), std::time(nullptr));
-    if (!uses.empty()) {
-      throw InputError(
-          fmt::format("key {} may be in use, so it was not retired:\n  {}\nWithout the key, its players cannot join, "
-                      "hand over or recover. If it is compromised, pass --force.",
-                      key_id, fmt::join(uses, "\n  ")));
+/// Removes the retired keys whose tokens have all expired, and that no stream uses.
+void remove_expired_keys(const ClusterConfig& config, const EdgeReplies& replies, std::int64_t now_unix_s) {
+  for (const TokenKey& key : load_token_keys(config.keys_directory)) {
+    if (key.token_expiry_max_unix_s && *key.token_expiry_max_unix_s <= now_unix_s &&
+        list_key_uses(key.id, 0, 0, replies, now_unix_s).empty()) {
+      retire_token_key(config.keys_directory, key.id);
     }
   }
-  retire_token_key(config.keys_directory, key_id);
+}
+
+/// The issuer may have used the key until now, so the edges keep it for the tokens that expire within
+/// token_lifetime_s. Returns the key's new state.
+KeyState retire_unused_key(const ClusterConfig& config, std::uint32_t key_id, int token_lifetime_s) {
+  const std::int64_t issuing_end_unix_s = load_issuing_end_unix_s(config.keys_directory, key_id);
+  const EdgeReplies replies = ClusterAdmin(config).query_all_edges();
+  const std::int64_t now_unix_s = std::time(nullptr);
+  const std::vector<std::string> uses =
+      list_key_uses(key_id, issuing_end_unix_s, token_lifetime_s, replies, now_unix_s);
+  if (!uses.empty()) {
+    throw InputError(
+        fmt::format("key {} may be in use, so it was not retired:\n  {}\nWithout the key, its players cannot join, "
+                    "hand over or recover. If it is compromised, pass --force.",
+                    key_id, fmt::join(uses, "\n  ")));
+  }
+  limit_token_key(config.keys_directory, key_id, now_unix_s + (issuing_end_unix_s != 0 ? token_lifetime_s : 0));
+  remove_expired_keys(config, replies, now_unix_s);
+  return std::ranges::count(load_token_keys(config.keys_directory), key_id, &TokenKey::id) > 0 ? KeyState::retired
+                                                                                               : KeyState::absent;
+}
+
+void retire_key(const ClusterConfig& config, std::uint32_t key_id, int token_lifetime_s, bool is_forced) {
+  KeyState state = KeyState::absent;
+  if (is_forced) {
+    retire_token_key(config.keys_directory, key_id);
+  } else {
+    state = retire_unused_key(config, key_id, token_lifetime_s);
+  }
   try {
-    reload_edges(config, key_id, false);
+    reload_edges(config, key_id, state);
   } catch (const AdminError& error) {
     throw AdminError(
-        fmt::format("{}\nKey {} is removed from token_keys.toml, but those edges may still accept it. Copy the "
+        fmt::format("{}\nKey {} is {} token_keys.toml, but those edges may still accept it. Copy the "
                     "file to them, and run `twinrender keys reload`.",
-                    error.what(), key_id));
+                    error.what(), key_id, state == KeyState::absent ? "removed from" : "retired in"));
   }
-  fmt::print("no edge accepts key {}\n", key_id);
+  if (state == KeyState::absent) {
+    fmt::print("no edge accepts key {}\n", key_id);
+  } else {
+    fmt::print("key {} is retired: edges accept only tokens that expire within --token-lifetime of its retirement\n",
+               key_id);
+  }
 }
 
 void add_retire_command(CLI::App& keys) {
-  CLI::App* retire = keys.add_subcommand("retire", "Remove a token key whose tokens have expired");
+  CLI::App* retire = keys.add_subcommand("retire", "Retire a token key whose tokens have expired");
   const CLI::Option* id = retire->add_option("id", "The key's id")->required()->transform(make_decimal_transform());
   const CLI::Option* lifetime = retire->add_option("--token-lifetime", "The longest lifetime of the key's tokens")
                                     ->type_name("SECONDS")
@@ -89,7 +127,8 @@ void add_retire_command(CLI::App& keys) {
 void print_keys(const ClusterConfig& config) {
   const std::vector<TokenKey> keys = load_token_keys(config.keys_directory);
   for (const TokenKey& key : keys) {
-    fmt::print("{}\t{}\n", key.id, &key == &keys.front() ? "issuing" : "accepted");
+    const char* state = key.token_expiry_max_unix_s ? "retired" : "accepted";
+    fmt::print("{}\t{}\n", key.id, &key == &keys.front() ? "issuing" : state);
   }
 }
 

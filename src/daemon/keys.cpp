@@ -28,6 +28,7 @@ constexpr std::string_view authority_name = "authority";
 constexpr std::size_t admin_secret_size_min = 32;
 constexpr std::size_t pem_file_size_max = 64U << 10U;
 constexpr std::string_view issuing_end_name = "issuing_end_unix_s";
+constexpr std::string_view token_expiry_max_name = "token_expiry_max_unix_s";
 
 struct StoredTokenKey : TokenKey {
   std::int64_t issuing_end_unix_s = 0;  ///< 0 if the key has never issued tokens. Unused for the first key.
@@ -67,6 +68,9 @@ std::string format_token_keys(const std::vector<StoredTokenKey>& keys) {
     if (&key != &keys.front()) {
       text += fmt::format("{} = {}\n", issuing_end_name, key.issuing_end_unix_s);
     }
+    if (key.token_expiry_max_unix_s) {
+      text += fmt::format("{} = {}\n", token_expiry_max_name, *key.token_expiry_max_unix_s);
+    }
   }
   return text;
 }
@@ -78,6 +82,7 @@ TokenKey read_token_key(TomlReader& reader) {
     reader.throw_error("secret", fmt::format("secret must have {} hexadecimal digits", 2 * key.secret.size()));
   }
   std::ranges::copy(absl::HexStringToBytes(secret), key.secret.begin());
+  key.token_expiry_max_unix_s = reader.find_integer(token_expiry_max_name, 0, INT64_MAX);
   return key;
 }
 
@@ -93,6 +98,9 @@ std::vector<StoredTokenKey> load_stored_keys(const fs::path& keys_directory) {
     });
     if (keys.empty()) {
       root.throw_error("key", "there must be at least one [[key]] table");
+    }
+    if (keys.front().token_expiry_max_unix_s) {
+      root.throw_error("key", fmt::format("the first key issues tokens, so it cannot have {}", token_expiry_max_name));
     }
   });
   return keys;
@@ -210,6 +218,9 @@ std::uint32_t add_token_key(const fs::path& keys_directory) {
 
 void activate_token_key(const fs::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s) {
   update_token_keys(keys_directory, [&](std::vector<StoredTokenKey>& keys) {
+    if (get_token_key(keys, key_id)->token_expiry_max_unix_s) {
+      throw InputError(fmt::format("the key with id={} is retired; `keys rotate` adds a new one", key_id));
+    }
     keys.front().issuing_end_unix_s = now_unix_s;
     std::iter_swap(keys.begin(), get_token_key(keys, key_id));
   });
@@ -218,6 +229,13 @@ void activate_token_key(const fs::path& keys_directory, std::uint32_t key_id, st
 std::int64_t load_issuing_end_unix_s(const fs::path& keys_directory, std::uint32_t key_id) {
   std::vector<StoredTokenKey> keys = load_stored_keys(keys_directory);
   return get_inactive_token_key(keys, key_id)->issuing_end_unix_s;
+}
+
+void limit_token_key(const fs::path& keys_directory, std::uint32_t key_id, std::int64_t token_expiry_max_unix_s) {
+  update_token_keys(keys_directory, [&](std::vector<StoredTokenKey>& keys) {
+    std::optional<std::int64_t>& limit = get_inactive_token_key(keys, key_id)->token_expiry_max_unix_s;
+    limit = limit.value_or(token_expiry_max_unix_s);
+  });
 }
 
 void retire_token_key(const fs::path& keys_directory, std::uint32_t key_id) {

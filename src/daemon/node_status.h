@@ -72,6 +72,7 @@ struct EdgeStatus {
   /// The cluster of each feed node that has another one.
   std::map<NodeId, ClusterId> foreign_feed_nodes;
   std::vector<std::uint32_t> token_key_ids;
+  std::vector<std::uint32_t> retired_token_key_ids;  ///< See TokenKey::token_expiry_max_unix_s.
   /// For each token key, the token that expires last of those that clients have presented. An expired one remains
   /// only while a stream uses its key.
   std::vector<SessionToken> last_expiring_tokens;

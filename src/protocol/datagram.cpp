@@ -114,7 +114,7 @@ std::optional<OpenedHandshake> open_handshake_request(std::span<const TokenKey> 
   }
   SessionCredentials credentials{.mask_key = derive_mask_key(*key)};
   const std::optional<SessionToken> token = decrypt_ticket(*key, unmask_ticket(*envelope, credentials));
-  if (!token) {
+  if (!token || token->expiry_unix_s > key->token_expiry_max_unix_s.value_or(token->expiry_unix_s)) {
     return std::nullopt;
   }
   credentials.token = *token;

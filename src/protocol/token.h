@@ -13,6 +13,8 @@ using SecretKey = std::array<std::uint8_t, 32>;
 struct TokenKey {
   std::uint32_t id = 0;
   SecretKey secret{};
+  /// Set for a retired key, which authenticates no token with a later expiry.
+  std::optional<std::int64_t> token_expiry_max_unix_s;
 };
 
 /// It needs no signature: a changed token derives another session key, which its sender does not have.

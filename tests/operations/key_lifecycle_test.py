@@ -1,12 +1,12 @@
 """The creation, copying and retirement of keys."""
 
+import re
 import shutil
 import subprocess
 import time
 import unittest
 
 from cluster_fixture import PROGRAM, ClusterFixture
-from known_issue import expect_known_failure
 
 
 class KeyLifecycleTest(ClusterFixture):
@@ -37,15 +37,25 @@ class KeyLifecycleTest(ClusterFixture):
         shutil.copytree(self.cluster_directory, copy_directory, ignore=shutil.ignore_patterns("data"))
         self.assertIn("was not started from", self.run_program("cluster", "up", copy_directory, expected_statuses=(1,)))
 
-    def test_known_issue_retirement_ignores_the_delay_of_the_issuer(self) -> None:
+    def test_a_retired_key_accepts_the_tokens_of_a_late_issuer(self) -> None:
         issuer_directory = self.directory / "issuer"
         shutil.copytree(self.cluster_directory, issuer_directory, ignore=shutil.ignore_patterns("data"))
         self.run_command("keys", "rotate")
-        time.sleep(5)
-        self.run_program("token", "issue", "--lifetime", 5, "--config", issuer_directory / "cluster.toml")
-        output = self.run_command("keys", "retire", self.old_key_id, "--token-lifetime", 5, expected_statuses=(0, 2))
-        with expect_known_failure():
-            self.assertIn("may be in use", output)
+        # The activation was two days ago, and the issuer still has the old file.
+        keys_path = self.cluster_directory / "keys/token_keys.toml"
+        keys_path.write_text(re.sub(r"(?<=issuing_end_unix_s = )\d+", str(int(time.time()) - 2 * 86_400),
+                                    keys_path.read_text()))
+        self.run_command("keys", "retire", self.old_key_id)
+        self.assertIn(f"{self.old_key_id}\tretired", self.run_command("keys", "list"))
+        self.assertIn("is retired", self.run_command("keys", "activate", self.old_key_id, "--force",
+                                                     expected_statuses=(2,)))
+        own_config_path, self.config_path = self.config_path, issuer_directory / "cluster.toml"
+        self.start_load()
+        self.config_path = own_config_path
+        self.wait_for_players("a")
+        self.run_command("keys", "retire", self.old_key_id, "--force")
+        self.assertNotIn(self.old_key_id, self.run_command("keys", "list"))
+        self.wait_for_players("a", 0)
 
 
 if __name__ == "__main__":

@@ -39,6 +39,14 @@ TEST_F(Authentication, reflected_reply_and_retired_key_are_rejected) {
   expect_rejection(seal_request(credentials));
 }
 
+TEST_F(Authentication, retired_key_authenticates_only_tokens_up_to_its_expiry_limit) {
+  TokenKey key = ScriptedCluster::token_key;
+  key.token_expiry_max_unix_s = credentials.token.expiry_unix_s;
+  cluster.get_edge(0).set_token_keys({{8, {4}}, key});
+  EXPECT_EQ(exchange_datagram(seal_request(credentials)).size(), 1U);
+  expect_rejection(seal_request(issue_credentials(key, 1, credentials.token.expiry_unix_s + 1)));
+}
+
 TEST_F(Authentication, cookie_is_valid_only_for_its_address_session_edge_and_lifetime) {
   const AttachRequest request = create_attach(credentials, 1);
   const Bytes datagram = seal_request(credentials, request);
