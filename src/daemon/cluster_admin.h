@@ -41,6 +41,8 @@ class ClusterAdmin {
 
   /// Runs command, if there is one, and returns the status afterwards. Throws AdminError.
   EdgeStatus query_edge(const EdgeConfig& edge, const Command& command = nullptr) const;
+  /// Throws AdminError.
+  [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node) const;
   /// Both query the configuration's nodes in parallel.
   [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const;
   [[nodiscard]] LogicReplies query_logic_nodes(const Command& command = nullptr) const;
@@ -61,7 +63,6 @@ class ClusterAdmin {
 
  private:
   void check_cluster_name(const NodeConfig& node, const std::string& cluster_name) const;
-  [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node) const;
 
   const ClusterConfig& config_;
   std::string secret_;

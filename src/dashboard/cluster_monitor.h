@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "dashboard/cluster_view.h"
+#include "dashboard/status_poller.h"
 
 namespace twinrender {
 
@@ -26,11 +27,21 @@ class ClusterMonitor {
   [[nodiscard]] std::shared_ptr<const ClusterSnapshot> get_snapshot() const;
 
  private:
+  /// A running query shares it, since it may outlast a reload.
+  struct LoadedCluster {
+    explicit LoadedCluster(const std::filesystem::path& config_path) : config(load_cluster_config(config_path)) {}
+
+    ClusterConfig config;
+    ClusterAdmin admin{config};
+  };
+
+  [[nodiscard]] std::pair<LogicReplies, EdgeReplies> query_nodes();
   void update_snapshot();
 
   std::filesystem::path config_path_;
-  ClusterConfig config_;
-  ClusterAdmin admin_;
+  std::shared_ptr<const LoadedCluster> cluster_;
+  StatusPoller<LogicStatus> logic_poller_;
+  StatusPoller<EdgeStatus> edge_poller_;
   ClusterView view_;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterSnapshot> snapshot_;
