@@ -6,6 +6,8 @@
 #include <openssl/crypto.h>
 #include <poll.h>
 
+#include <asio/local/connect_pair.hpp>
+#include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <nlohmann/json.hpp>
@@ -30,7 +32,9 @@ constexpr int unsent_size_max = 256 * 1024;
 /// Gives the library the bytes that are already received, and then those of the socket.
 class RequestStream final : public httplib::Stream {
  public:
-  RequestStream(int descriptor, std::string_view received) : descriptor_(descriptor), received_(received) {}
+  /// Every wait fails once stop_descriptor is readable.
+  RequestStream(int descriptor, int stop_descriptor, std::string_view received)
+      : descriptor_(descriptor), stop_descriptor_(stop_descriptor), received_(received) {}
 
   void set_write_timeout(Duration timeout) { write_timeout_ = timeout; }
   [[nodiscard]] bool is_readable() const override {
@@ -55,11 +59,12 @@ class RequestStream final : public httplib::Stream {
 
  private:
   [[nodiscard]] bool wait_for_event(std::int16_t event, Duration timeout) const {
-    pollfd request{.fd = descriptor_, .events = event};
-    return TEMP_FAILURE_RETRY(poll(&request, 1, timeout / 1ms)) == 1;
+    std::array<pollfd, 2> requests{{{.fd = descriptor_, .events = event}, {.fd = stop_descriptor_, .events = POLLIN}}};
+    return TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), timeout / 1ms)) > 0 && requests[1].revents == 0;
   }
 
   int descriptor_;
+  int stop_descriptor_;
   std::string_view received_;
   Duration write_timeout_ = socket_timeout;
 };
@@ -150,6 +155,7 @@ class HttpServer::Implementation : private httplib::Server {
         acceptor_(io_context_, settings.address_name, settings.bind_address,
                   std::bind_front(&HttpHeaderReader::read_header, &header_reader_)),
         request_threads_(settings.thread_count) {
+    asio::local::connect_pair(stop_reader_, stop_writer_);
     set_exception_handler(handle_exception);
     set_pre_routing_handler([settings](const Request& request, Response& response) {
       if (is_authorized(settings, request)) {
@@ -166,6 +172,8 @@ class HttpServer::Implementation : private httplib::Server {
   ~Implementation() override {
     io_context_.stop();
     event_thread_.join();
+    std::error_code ignored;
+    std::ignore = stop_writer_.close(ignored);
     request_threads_.join();
   }
 
@@ -182,7 +190,7 @@ class HttpServer::Implementation : private httplib::Server {
       std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
       setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_size_max, sizeof unsent_size_max);
       received = remove_range_fields(received);
-      RequestStream stream(socket.native_handle(), received);
+      RequestStream stream(socket.native_handle(), stop_reader_.native_handle(), received);
       bool is_closed = false;
       process_request(stream, true, is_closed, [&](Request& request) {
         normalize_request(request);
@@ -194,6 +202,9 @@ class HttpServer::Implementation : private httplib::Server {
 
   std::string secret_;
   asio::io_context io_context_;
+  /// Closing the writer ends the transfers in progress.
+  asio::local::stream_protocol::socket stop_reader_{io_context_};
+  asio::local::stream_protocol::socket stop_writer_{io_context_};
   HttpHeaderReader header_reader_;
   TcpAcceptor acceptor_;
   std::atomic<std::size_t> request_count_ = 0;  ///< Queued or running.

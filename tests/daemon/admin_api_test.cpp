@@ -6,6 +6,7 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <atomic>
+#include <future>
 
 #include "daemon/admin_client.h"
 #include "daemon/admin_paths.h"
@@ -149,6 +150,25 @@ TEST_F(AdminApiTest, a_large_reply_reaches_a_slow_reader) {
     received_size += asio::read(socket, asio::buffer(buffer));
   }
   EXPECT_GT(received_size + read_until_closed(socket).size(), reply_size);
+}
+
+TEST_F(AdminApiTest, a_download_does_not_delay_the_servers_end) {
+  constexpr std::size_t reply_size = 32U << 20U;
+  std::optional<HttpServer> file_server;
+  file_server.emplace(
+      HttpSettings{"address", resolve_address("127.0.0.1:0"), 1, "secret"}, [](httplib::Server& routes) {
+        routes.Get("/", [](const auto&, auto& response) { set_reply(response, 200, std::string(reply_size, 'x')); });
+      });
+  asio::ip::tcp::socket socket(io_context);
+  socket.connect({asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(file_server->get_port())});
+  asio::write(socket, asio::buffer(std::string_view("GET / HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n")));
+  Bytes buffer(10'000);
+  std::size_t received_size = asio::read(socket, asio::buffer(buffer));
+  const std::future<void> destruction = std::async(std::launch::async, [&] { file_server.reset(); });
+  for (std::error_code error; destruction.wait_for(10ms) != std::future_status::ready;) {
+    received_size += asio::read(socket, asio::buffer(buffer), error);
+  }
+  EXPECT_LT(received_size + read_until_closed(socket).size(), reply_size);
 }
 
 TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {
