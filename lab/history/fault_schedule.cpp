@@ -23,6 +23,17 @@ TimeInterval get_fault_interval(const FaultRecord& fault) {
           fault.end_us ? static_cast<double>(*fault.end_us) : std::numeric_limits<double>::infinity()};
 }
 
+/// Returns whether a fault of the serving edge can have caused a gap. A limit may be harmless, so it needs evidence.
+bool can_cause_gap(std::string_view action, FreezeCause observed_cause) {
+  if (action == get_enum_name(fault_action_names, FaultAction::throttle_feed)) {
+    // An edge without a current feed sends old state, and then no frames.
+    return observed_cause == FreezeCause::feed || observed_cause == FreezeCause::edge_failed ||
+           observed_cause == FreezeCause::unknown;
+  }
+  return action != get_enum_name(fault_action_names, FaultAction::limit_cpu) ||
+         (observed_cause != FreezeCause::radio && observed_cause != FreezeCause::client_late);
+}
+
 /// Returns the start and end of each maximal interval in which predicate holds. It changes only at boundaries.
 std::vector<std::pair<double, double>> list_intervals(const std::set<double>& boundaries, const auto& predicate) {
   std::vector<std::pair<double, double>> intervals;
@@ -65,7 +76,7 @@ FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultReco
       if (site != scenario.sites.end()) {
         const TimeInterval interval = get_fault_interval(fault);
         edge_faults_[site - scenario.sites.begin()].push_back(
-            {{interval.start_us, interval.end_us + in_flight_us}, has_action(fault, FaultAction::throttle_feed)});
+            {{interval.start_us, interval.end_us + in_flight_us}, fault.action});
       }
     }
   }
@@ -115,18 +126,18 @@ std::vector<FaultSchedule::Outage> FaultSchedule::list_outages(std::size_t playe
 
 GapExplanation FaultSchedule::explain_gap(std::size_t player_index, std::optional<std::size_t> site_index,
                                           const TimeInterval& gap, FreezeCause observed_cause) const {
-  // An edge without a current feed sends old state, and then no frames.
-  const bool can_be_feed = observed_cause == FreezeCause::feed || observed_cause == FreezeCause::edge_failed ||
-                           observed_cause == FreezeCause::unknown;
   GapExplanation explanation{.resume_deadline_us = gap.start_us + recovery_limit_us};
   if (site_index && std::ranges::any_of(edge_faults_[*site_index], [&](const EdgeFault& fault) {
-        return fault.interval.overlaps(gap) && (can_be_feed || !fault.affects_only_feed);
+        return fault.interval.overlaps(gap) && can_cause_gap(fault.action, observed_cause);
       })) {
     explanation.cause = GapCause::edge_fault;
     explanation.name = "edge_fault";
   }
-  for (const Outage& outage : list_outages(player_index, site_index)) {
-    if (outage.interval.overlaps(gap)) {
+  std::vector<Outage> outages = list_outages(player_index, site_index);
+  std::ranges::sort(outages, {}, [](const Outage& outage) { return outage.interval.start_us; });
+  for (const Outage& outage : outages) {
+    // An outage cannot extend a deadline that has passed.
+    if (outage.interval.overlaps(gap) && outage.interval.start_us <= explanation.resume_deadline_us) {
       explanation = {GapCause::outage, std::max(explanation.resume_deadline_us, outage.resume_deadline_us),
                      outage.name};
     }
@@ -165,11 +176,12 @@ void check_fault_count(const Scenario& scenario, std::size_t fault_count, Violat
 }
 
 void check_node_returns(const Scenario& scenario, std::span<const FaultRecord> faults, Violations& violations) {
+  std::set<const Fault*> used_origins;
   for (const FaultRecord& record : faults) {
     if (record.end_us || record.target.starts_with(edge_target_prefix)) {
       continue;
     }
-    // A fault that can have made the record. Of several, the last to start is taken.
+    // A fault that can have made the record. Of several, the last to start is taken, and then a permanent one.
     const Fault* origin = nullptr;
     for (const Fault& fault : scenario.faults) {
       const bool has_target =
@@ -178,10 +190,13 @@ void check_node_returns(const Scenario& scenario, std::span<const FaultRecord> f
               : std::ranges::count(fault_role_names, std::pair(std::string_view(record.target), fault.target)) > 0;
       if (has_target && has_action(record, fault.action) &&
           fault.at_s * second_us <= static_cast<double>(record.start_us + 1) &&
-          (origin == nullptr || fault.at_s > origin->at_s)) {
+          (fault.target == FaultTarget::logic_all || !used_origins.contains(&fault)) &&
+          (origin == nullptr || fault.at_s > origin->at_s ||
+           (fault.at_s == origin->at_s && !get_fault_duration_s(fault)))) {
         origin = &fault;
       }
     }
+    used_origins.insert(origin);
     const std::optional<double> duration_s = origin != nullptr ? get_fault_duration_s(*origin) : std::nullopt;
     if (duration_s && static_cast<double>(record.start_us) + *duration_s * second_us + logic_restart_limit_us <
                           scenario.duration_s * second_us) {

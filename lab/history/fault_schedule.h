@@ -40,7 +40,7 @@ class FaultSchedule {
   };
   struct EdgeFault {
     TimeInterval interval;
-    bool affects_only_feed = false;
+    std::string action;
   };
 
   void add_quorum_losses(std::span<const FaultRecord> faults);

@@ -212,6 +212,16 @@ std::vector<HistoryCase> get_quorum_cases() {
   const auto create_pause = [](std::string target, std::optional<std::uint32_t> node_id = {}) {
     return FaultRecord{"pause", std::move(target), 10 * second_us, 11 * second_us, node_id};
   };
+  const auto create_role_kill_case = [](std::string name, std::vector<Promise> expected_violations,
+                                        std::optional<std::int64_t> end_us) {
+    return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
+                         test.scenario.logic_voters = 5;
+                         test.scenario.faults = {{10, FaultAction::kill, FaultTarget::logic_follower, 0, 1},
+                                                 {10, FaultAction::kill, FaultTarget::logic_follower}};
+                         test.faults = {{"kill", "logic:follower", 10 * second_us, end_us, 1},
+                                        {"kill", "logic:follower", 10 * second_us, std::nullopt, 2}};
+                       }};
+  };
   return {
       create_case("gap_long_after_a_pause_beside_a_dead_voter", {recovery}, 3,
                   {{"kill", "logic:3", second_us}, {"pause", "logic:2", 2'000'000, 2'010'000}}),
@@ -225,6 +235,11 @@ std::vector<HistoryCase> get_quorum_cases() {
       create_case("two_voters_by_role_and_by_id", {}, 3, {create_pause("logic:leader", 2), create_pause("logic:1")}),
       create_case("two_learners", {recovery}, 3, {create_pause("logic:4"), create_pause("logic:5")}),
       create_case("half_of_the_voters", {}, 4, {create_pause("logic:1"), create_pause("logic:4")}),
+      create_case("outage_begins_before_the_limit_of_a_gap", {}, 3, {{"pause", "logic:all", 12'000'000, 12'010'000}}),
+      create_case("outage_begins_after_the_limit_of_a_gap", {recovery}, 3,
+                  {{"pause", "logic:all", 14'000'000, 14'010'000}}),
+      create_role_kill_case("one_of_two_simultaneous_kills_is_permanent", {}, 11 * second_us),
+      create_role_kill_case("temporary_one_of_two_simultaneous_kills_never_ends", {recovery}, std::nullopt),
       {"restarted_nodes_never_return",
        {recovery},
        [](TestHistory& test) {
@@ -244,9 +259,10 @@ std::vector<HistoryCase> get_excuse_cases() {
                          test.scenario.link_events[0].site_indexes = {site_index};
                        }};
   };
-  const auto create_throttle_case = [](std::string name, std::vector<Promise> expected_violations, FreezeCause cause) {
+  const auto create_throttle_case = [](std::string name, std::vector<Promise> expected_violations, FreezeCause cause,
+                                       const char* action = "throttle_feed") {
     return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
-                         test.faults.push_back({"throttle_feed", "edge:b", 0});
+                         test.faults.push_back({action, "edge:b", 0});
                          test.remove_frames(400, 401);
                          test.get_frame(401).gap_cause = cause;
                        }};
@@ -256,6 +272,8 @@ std::vector<HistoryCase> get_excuse_cases() {
       create_site_outage_case("no_acknowledgement_in_the_serving_sites_outage", {}, 1),
       create_throttle_case("throttled_feed_causes_a_freeze", {}, FreezeCause::feed),
       create_throttle_case("late_edge_with_a_throttled_feed", {freeze}, FreezeCause::edge_late),
+      create_throttle_case("late_edge_with_a_cpu_limit", {}, FreezeCause::edge_late, "limit_cpu"),
+      create_throttle_case("radio_gap_with_a_cpu_limit", {freeze}, FreezeCause::radio, "limit_cpu"),
       {"freeze_in_an_overridden_link_outage",
        {freeze},
        [](TestHistory& test) {
