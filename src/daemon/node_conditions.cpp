@@ -10,7 +10,9 @@ namespace twinrender {
 namespace {
 
 constexpr std::chrono::days certificate_warning_period{60};
-constexpr TickCount restore_notice_tick_count = 600 * ticks_per_second;
+constexpr TickCount notice_tick_count = 600 * ticks_per_second;
+/// Edges leave a feed node long before, and a healthy node is a few ticks behind at most.
+constexpr TickCount lag_tick_count_max = 2 * ticks_per_second;
 
 std::string describe_awaited_voters(const LogicStatus& status) {
   const std::vector<NodeId>& ids = status.diagnostics.awaited_voter_ids;
@@ -89,6 +91,28 @@ std::string describe_dispute(const LogicStatus& status) {
                                     : "";
 }
 
+std::string describe_lag(const LogicStatus& status) {
+  return status.replica.lag_tick_count > lag_tick_count_max && !status.replica.halt
+             ? fmt::format(
+                   "this node is over {} ticks behind another one. If this lasts, check its connection to the leader, "
+                   "its disk and its CPU time",
+                   lag_tick_count_max)
+             : "";
+}
+
+std::string describe_rule_failure(const LogicStatus& status) {
+  const RuleFailures& failures = status.replica.rule_failures;
+  return failures.count == 0 || status.statistics.applied_tick >= failures.last_tick + notice_tick_count
+             ? ""
+             : "a call of the game's rules threw and was undone; see replica.rule_failures in the status, and correct "
+               "the rules. This notice lasts 10 minutes";
+}
+
+std::string describe_incompatible_edge(const LogicStatus& status) {
+  const std::string& cause = status.statistics.edge_incompatibility;
+  return cause.empty() ? "" : fmt::format("an edge gets no feed, since {}. Run one build on all nodes", cause);
+}
+
 std::string describe_replaced_world(const LogicStatus& status) {
   const Tick tick = status.replica.replaced_world_tick;
   return tick == 0 ? ""
@@ -100,7 +124,7 @@ std::string describe_replaced_world(const LogicStatus& status) {
 
 std::string describe_recent_restore(const LogicStatus& status) {
   const Tick tick = status.replica.last_restore_tick;
-  return tick == 0 || status.statistics.applied_tick >= tick + restore_notice_tick_count
+  return tick == 0 || status.statistics.applied_tick >= tick + notice_tick_count
              ? ""
              : fmt::format("a restore at tick={} rolled back all play since its backup. This notice lasts 10 minutes",
                            tick);
@@ -138,6 +162,13 @@ std::string describe_foreign_feed_nodes(const EdgeStatus& status) {
 std::string describe_lost_site(const EdgeStatus& status) {
   return status.statistics.site_registration.ownership == SiteOwnership::lost
              ? describe_site_conflict(status) + ". Stop one of them. This edge takes the site back when the other stops"
+             : "";
+}
+
+std::string describe_removed_site(const EdgeStatus& status) {
+  return status.statistics.site_registration.ownership == SiteOwnership::removed
+             ? "`site remove` has taken this edge out of the directory, so no client finds it. Stop it, or restart it "
+               "to register again"
              : "";
 }
 
@@ -179,6 +210,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"missing_rules", true, describe_missing_rules},
     {"awaiting_voters", true, describe_awaited_voters},
     {"disk_blocked", true, describe_blocked_disk},
+    {"lagging", true, describe_lag},
     {"no_membership", false, describe_missing_membership},
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},
@@ -186,11 +218,14 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"replaced_world_unsaved", false, describe_replaced_world},
     {"world_restored", false, describe_recent_restore},
     {"rules_rollout", false, describe_rules_rollout},
+    {"rules_threw", false, describe_rule_failure},
+    {"incompatible_edge", false, describe_incompatible_edge},
     {"certificate_expiring", false, describe_certificate_expiry<LogicStatus>},
 });
 
 constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"site_lost", true, describe_lost_site},
+    {"site_removed", true, describe_removed_site},
     {"slow_egress", false, describe_slowness<SlowCause::egress>},
     {"slow_receive_drops", false, describe_slowness<SlowCause::receive_drops>},
     {"slow_late_frames", false, describe_slowness<SlowCause::late_frames>},

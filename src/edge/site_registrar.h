@@ -33,7 +33,9 @@ class SiteRegistrar {
   [[nodiscard]] const SiteRegistration& get_registration() const { return registration_; }
   /// Returns true if the directory leads clients to this edge. An edge that restarts at its address need not wait for
   /// its predecessor's lease.
-  [[nodiscard]] bool is_listed() const { return !is_displaced() && registration_.owner == site_; }
+  [[nodiscard]] bool is_listed() const {
+    return !is_displaced() && registration_.ownership != SiteOwnership::removed && registration_.owner == site_;
+  }
   /// Returns true if the id belongs to another edge that runs, or that has another address.
   [[nodiscard]] bool is_displaced() const;
 

@@ -483,7 +483,8 @@ LogicStatistics LogicNode::get_statistics() const {
           .feed_snapshot_count = feed.snapshot_count,
           .peer_byte_count = implementation_->statistics_.peer_byte_count,
           .entry_size_limit = implementation_->get_applied_limits().entry_size,
-          .deferred_share = implementation_->get_applied_limits().deferred_share / deferred_share_scale};
+          .deferred_share = implementation_->get_applied_limits().deferred_share / deferred_share_scale,
+          .edge_incompatibility = feed.edge_incompatibility};
 }
 
 std::vector<Duration> LogicNode::take_commit_latencies() {

@@ -33,6 +33,7 @@ struct LogicStatistics {
   /// The LoadLimits of the last applied entry. The share is from 0 to 1.
   std::size_t entry_size_limit = 0;
   double deferred_share = 0;
+  std::string edge_incompatibility;  ///< See FeedServerStatistics.
 };
 
 /// One logic node, without I/O. As leader it seals one entry per tick. In every role it applies the log, feeds the

@@ -117,6 +117,15 @@ TEST_F(LogicNodeTest, node_that_has_not_rejoined_answers_no_edge) {
   EXPECT_EQ(nodes[0]->downlink.message_count, 0U);
 }
 
+TEST_F(LogicNodeTest, reports_an_edge_with_another_view_range_while_it_is_connected) {
+  LogicNode& leader = *nodes[find_leader()]->logic;
+  leader.handle_edge_message(now, 9, encode_message(FeedRequest{.view_range_cm = 20'000, .boot_id = 5}));
+  EXPECT_EQ(leader.get_statistics().edge_incompatibility,
+            "its game has view_range_cm=20000, and this node's has 15000");
+  leader.handle_edge_disconnect(9);
+  EXPECT_EQ(leader.get_statistics().edge_incompatibility, "");
+}
+
 TEST_F(LogicNodeTest, counts_and_drops_malformed_messages) {
   LogicNode& leader = *nodes[find_leader()]->logic;
   const Bytes commands = encode_commands({make_tap(1, 1, 1), make_tap(1, 1), make_tap(1, 2)});

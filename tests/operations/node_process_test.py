@@ -54,6 +54,14 @@ class NodeProcessTest(ProcessFixture):
             process.terminate()
             self.assertEqual(process.wait(TIMEOUT_S), 0)
 
+    def test_a_removed_edge_is_not_ready(self) -> None:
+        self.site_ids = ["a", "b"]
+        self.start_cluster([1])
+        self.run_command("drain", "b")
+        self.run_command("site", "remove", "b")
+        self.wait_for_condition("b", "site_removed")
+        self.assertFalse(self.is_ready("b"))
+
     def test_idle_connections_leave_descriptors_for_files_and_edges(self) -> None:
         descriptor_count_max = 256
         command = ["prlimit", f"--nofile={descriptor_count_max}", PROGRAM, "logic", "--id", "1", "--bootstrap"]

@@ -1,13 +1,18 @@
 #include "logic/feed/feed_server.h"
 
+#include <fmt/core.h>
+
 namespace twinrender {
 
 FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender)
     : state_(state), clock_(clock), sender_(sender), builder_(state) {}
 
 bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request) {
-  if (request.protocol_version != feed_protocol_version ||
-      request.view_range_cm != state_.get_entities().get_grid().get_view_range_cm()) {
+  if (request.protocol_version != feed_protocol_version) {
+    return false;
+  }
+  if (request.view_range_cm != state_.get_entities().get_grid().get_view_range_cm()) {
+    refused_view_ranges_cm_[connection_id] = request.view_range_cm;
     return false;
   }
   auto entry = connections_.find(connection_id);
@@ -64,6 +69,7 @@ void FeedServer::change_subscription(Connection& connection, SubscriptionId subs
 }
 
 void FeedServer::handle_disconnect(ConnectionId connection_id) {
+  refused_view_ranges_cm_.erase(connection_id);
   if (auto entry = connections_.extract(connection_id)) {
     stop_stream(entry.mapped());
   }
@@ -147,7 +153,11 @@ void FeedServer::send_update(ConnectionId connection_id, Bytes message) {
 }
 
 FeedServerStatistics FeedServer::get_statistics() const {
-  return {builder_.get_edge_count(), statistics_.byte_count, statistics_.snapshot_count};
+  return {builder_.get_edge_count(), statistics_.byte_count, statistics_.snapshot_count,
+          refused_view_ranges_cm_.empty() ? ""
+                                          : fmt::format("its game has view_range_cm={}, and this node's has {}",
+                                                        refused_view_ranges_cm_.begin()->second,
+                                                        state_.get_entities().get_grid().get_view_range_cm())};
 }
 
 }  // namespace twinrender

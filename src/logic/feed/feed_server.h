@@ -19,6 +19,8 @@ struct FeedServerStatistics {
   std::size_t subscribed_edge_count = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t snapshot_count = 0;
+  /// Why a connected edge cannot be served, or empty.
+  std::string edge_incompatibility;
 };
 
 /// A logic node's side of the feed: the edges' connections, their subscriptions and flow control.
@@ -70,6 +72,8 @@ class FeedServer {
   MessageSender& sender_;
   UpdateBuilder builder_;
   std::map<ConnectionId, Connection> connections_;
+  /// The view_range_cm of each connection that is refused for it.
+  std::map<ConnectionId, std::int32_t> refused_view_ranges_cm_;
   ClusterId cluster_id_ = 0;
   std::vector<Member> members_;
   bool is_enabled_ = false;
