@@ -127,9 +127,10 @@ typedef enum twinrender_event_type {
   TWINRENDER_EVENT_HANDOVER_FINISHED = 3,
   TWINRENDER_EVENT_RECOVERY_FINISHED = 4,
   TWINRENDER_EVENT_JOIN_REFUSED = 5,  ///< reason. No site admits the player, and the client keeps trying.
-  /// reason. The handle has ended. After "session_closed", a new one needs new credentials. "session_replaced": another
-  /// handle has resumed the session. "session_rolled_back": a restore has lost applied inputs or this
-  /// handle's join, and a new handle with the same credentials continues from the restored state.
+  /// reason. The handle has ended. "session_closed": the avatar is gone, and a new handle should have new credentials,
+  /// since the old ones open a new session at best. "session_replaced": another handle has resumed the session.
+  /// "session_rolled_back": a restore has lost applied inputs or this handle's join, and a new handle with the same
+  /// credentials continues from the restored state.
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
   /// reason, from the table in docs/integration.md. No new frame has come for 1 s, since the last one or since the
@@ -179,7 +180,8 @@ twinrender_result twinrender_client_connect_with_decoder(const twinrender_settin
 /// The session stays open if the handle has failed or has not yet requested it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 
-/// Queues an input, which is applied exactly once and in order. sequence, which may be null, receives its number.
+/// Queues an input, which is applied exactly once and in order. If the handle ends before the acknowledgement, the
+/// input is applied at most once. sequence, which may be null, receives its number.
 twinrender_result twinrender_client_send_input(twinrender_client* client, const uint8_t* payload, size_t size,
                                                uint64_t* sequence);
 /// Adds a pose that was sampled just now. Each frame is rendered with the pose predicted for its display time. Call it
