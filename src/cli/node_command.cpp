@@ -10,6 +10,7 @@ namespace twinrender {
 
 void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&)) {
   CLI::App* logic = app.add_subcommand("logic", "Run a logic node");
+  logic->preparse_callback([](std::size_t) { defer_reload_signal(); });
   const CLI::Option* id = logic->add_option("--id", "The id of its [[logic]] table")
                               ->required()
                               ->type_name("N")

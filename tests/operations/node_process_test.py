@@ -54,6 +54,31 @@ class NodeProcessTest(ProcessFixture):
             process.terminate()
             self.assertEqual(process.wait(TIMEOUT_S), 0)
 
+    def test_a_reload_signal_during_the_start_ends_no_node(self) -> None:
+        fifo_path = self.cluster_directory / "fifo.toml"
+        os.mkfifo(fifo_path)
+        nodes: dict[NodeName, list[str]] = {1: ["logic", "--id", "1", "--bootstrap"], "a": ["edge", "--site", "a"]}
+        for name, arguments in nodes.items():
+            process = self.start_process(name, *arguments, "--config", fifo_path)
+            # The open returns once the node reads its configuration.
+            with open(fifo_path, "w") as fifo:
+                process.send_signal(signal.SIGHUP)
+                fifo.write(self.config_path.read_text())
+            self.wait_until_ready(name)
+
+    def test_a_second_signal_ends_a_node_with_a_blocked_disk(self) -> None:
+        logic = self.start_node(1, "--bootstrap")
+        self.wait_until_ready(1)
+        self.get_sync_block_path(1).touch()
+        self.wait_for_condition(1, "disk_blocked")
+
+        def try_terminate() -> bool:
+            logic.terminate()
+            return logic.poll() is not None
+
+        wait_until(try_terminate)
+        self.assertEqual(logic.returncode, 0)
+
     def test_a_removed_edge_is_not_ready(self) -> None:
         self.site_ids = ["a", "b"]
         self.start_cluster([1])
