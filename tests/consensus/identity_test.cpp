@@ -98,6 +98,7 @@ TEST_P(ForeignDisk, is_refused_untouched_and_harms_nobody) {
   EXPECT_EQ(cluster.get_node(1).disk.get_files(), files);
   EXPECT_THAT(cluster.get_node(2).consensus->get_diagnostics(cluster.get_time()).foreign_peers,
               ElementsAre(Pair(1, get_cluster_id(foreign, 1))));
+  EXPECT_THAT(cluster.get_node(2).consensus->get_diagnostics(cluster.get_time() + 61s).foreign_peers, ElementsAre());
   cluster.restart_with_files(1, {});
   EXPECT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 1s));
 }

@@ -16,6 +16,16 @@
 namespace twinrender {
 namespace {
 
+/// A silent foreign peer is reported for this long, which spans a scrape of the metrics.
+constexpr Duration foreign_peer_timeout = 60s;
+
+struct ForeignPeer {
+  ClusterId cluster_id = 0;
+  TimePoint message_time;
+
+  [[nodiscard]] bool has_expired(TimePoint now) const { return now - message_time > foreign_peer_timeout; }
+};
+
 /// A node in Raft exchanges generations and clock readings with every voter this often.
 constexpr Duration gossip_interval = 1s;
 /// For one gossip_interval after a change of the membership, so that a lost exchange is soon repeated.
@@ -86,7 +96,7 @@ class Consensus::Implementation {
       context.channel.learn_address(sender_id, message->sender_address);
     }
     if (is_foreign) {
-      handle_foreign_message(sender_id, *message);
+      handle_foreign_message(now, sender_id, *message);
       return;
     }
     foreign_peers.erase(sender_id);
@@ -112,15 +122,16 @@ class Consensus::Implementation {
   }
 
   /// A foreign peer gets only what it needs to notice its mistake.
-  void handle_foreign_message(NodeId sender_id, const PeerMessage& message) {
+  void handle_foreign_message(TimePoint now, NodeId sender_id, const PeerMessage& message) {
+    std::erase_if(foreign_peers, [&](const auto& entry) { return entry.second.has_expired(now); });
     if (foreign_peers.size() < member_count_max || foreign_peers.contains(sender_id)) {
-      foreign_peers[sender_id] = message.cluster_id;
+      foreign_peers[sender_id] = {message.cluster_id, now};
     }
     if (const auto* request = std::get_if<PositionRequest>(&message.body)) {
       context.channel.send_message(sender_id, make_position_reply(context, request->nonce));
     }
     const auto is_in_senders_cluster = [&](NodeId id) {
-      return foreign_peers.contains(id) && foreign_peers.at(id) == message.cluster_id;
+      return foreign_peers.contains(id) && foreign_peers.at(id).cluster_id == message.cluster_id;
     };
     if (recovery.get_gate_passage() == GatePassage::waiting &&
         has_voter_majority(context.settings.seed_members, is_in_senders_cluster)) {
@@ -305,7 +316,7 @@ class Consensus::Implementation {
   std::optional<RaftParticipant> participant;
   EntryApplier applier;
   std::uint64_t malformed_message_count = 0;
-  std::map<NodeId, ClusterId> foreign_peers;
+  std::map<NodeId, ForeignPeer> foreign_peers;
 
  private:
   /// For a node that may lack promises that were made under its id.
@@ -501,10 +512,16 @@ ConsensusStatus Consensus::get_status() const {
 
 ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
   const Implementation& node = *implementation_;
+  std::map<NodeId, ClusterId> foreign_peers;
+  for (const auto& [id, peer] : node.foreign_peers) {
+    if (!peer.has_expired(now)) {
+      foreign_peers[id] = peer.cluster_id;
+    }
+  }
   return {.gate_passage = node.recovery.get_gate_passage(),
           .awaited_voter_ids = get_awaited_voter_ids(),
           .damaged_files = get_damaged_files(),
-          .foreign_peers = node.foreign_peers,
+          .foreign_peers = std::move(foreign_peers),
           .is_disk_blocked = node.context.disk_monitor.is_blocked(now),
           .forked_peer_ids = node.context.fork_detector.list_forked_peers()};
 }
