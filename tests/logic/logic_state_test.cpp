@@ -126,6 +126,21 @@ TEST_F(LogicStateTest, restore_renews_sessions_and_revives_no_tombstone) {
   EXPECT_NE(find_session(session_id), nullptr);
 }
 
+TEST_F(LogicStateTest, cold_copy_renews_sessions_and_revives_no_tombstone) {
+  apply_empty_entries(110 * ticks_per_second);
+  AttachCommand join = make_join(900, 10);
+  apply_commands({join, CloseCommand{900, 1}});
+  apply_commands({AdvanceClockCommand{1, state.get_tick() + 5}});
+
+  apply_commands({join});
+  EXPECT_EQ(find_session(900), nullptr) << "a delayed join must not open the session again";
+  join.request_tick = state.get_tick();
+  apply_commands({join});
+  EXPECT_NE(find_session(900), nullptr);
+  apply_empty_entries(119 * ticks_per_second);
+  EXPECT_NE(find_session(session_id), nullptr);
+}
+
 TEST_F(LogicStateTest, state_shrinks_back_after_sessions_expire) {
   for (SessionId id = 100; id < 1100; ++id) {
     apply_commands({make_join(id, 10, {static_cast<std::int32_t>(id) * 999, 0}), make_tap(id, 1)});

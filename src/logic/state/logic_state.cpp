@@ -32,6 +32,7 @@ void LogicState::activate_rules(RulesVersion version) {
 const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   check_invariant(entry.tick > get_tick(), "entry tick={} must exceed applied_tick={}", entry.tick, get_tick());
   is_version_5_ = entry.version <= 5;
+  is_copy_detected_ = false;
   ++entry_number_;
   previous_tick_ = get_tick();
   clock_epoch_ = entry.clock_epoch;
@@ -75,7 +76,7 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   if (is_version_5_) {
     // Each build skipped a backup whose rules it lacked, and the next checkpoint shows whether the majority did.
     events_.missing_rules_version.reset();
-  } else if (events_.is_world_replaced) {
+  } else if (events_.is_world_replaced || (is_copy_detected_ && entry.version >= 7)) {
     sessions_.reset_lifetimes(entry_number_);
   }
   return events_;
@@ -287,6 +288,7 @@ void LogicState::apply_command(const AdvanceClockCommand& command) {
     entities_.postpone_timers(command.tick - start_tick);
   }
   if (command.tick >= get_tick() || command.clock_epoch > clock_epoch_) {
+    is_copy_detected_ |= command.clock_epoch != 0;
     const std::uint64_t generation = get_clock_generation(std::max(command.clock_epoch, clock_epoch_));
     clock_floor_ = {std::max(clock_floor_.generation_offset, generation + 1),
                     std::max(clock_floor_.tick, command.tick)};

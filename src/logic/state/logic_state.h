@@ -152,6 +152,8 @@ class LogicState {
   RulesVersion rules_version_ = 0;
   const GameLogic* logic_ = nullptr;  ///< Of the current entry.
   bool is_version_5_ = false;         ///< The current entry has version 5 or less.
+  /// An edge has shown in the current entry that the log is an older copy.
+  bool is_copy_detected_ = false;
   std::uint64_t entry_number_ = 0;
   Tick previous_tick_ = 0;
   std::uint64_t clock_epoch_ = 0;
