@@ -55,15 +55,14 @@ class NodeProcessTest(ProcessFixture):
             self.assertEqual(process.wait(TIMEOUT_S), 0)
 
     def test_a_reload_signal_during_the_start_ends_no_node(self) -> None:
-        fifo_path = self.cluster_directory / "fifo.toml"
-        os.mkfifo(fifo_path)
-        nodes: dict[NodeName, list[str]] = {1: ["logic", "--id", "1", "--bootstrap"], "a": ["edge", "--site", "a"]}
-        for name, arguments in nodes.items():
-            process = self.start_process(name, *arguments, "--config", fifo_path)
-            # The open returns once the node reads its configuration.
-            with open(fifo_path, "w") as fifo:
-                process.send_signal(signal.SIGHUP)
-                fifo.write(self.config_path.read_text())
+        nodes: dict[NodeName, list[str]] = {1: ["--bootstrap"], "a": []}
+        for name, options in nodes.items():
+            process = self.start_node(name, *options)
+            # A second thread shows that the dynamic loader has finished.
+            while process.poll() is None and '"started"' not in self.get_log_path(name).read_text():
+                if len(os.listdir(f"/proc/{process.pid}/task")) > 1:
+                    process.send_signal(signal.SIGHUP)
+            self.assertIsNone(process.poll())
             self.wait_until_ready(name)
 
     def test_a_second_signal_ends_a_node_with_a_blocked_disk(self) -> None:
