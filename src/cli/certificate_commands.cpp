@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <set>
+
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
 #include "daemon/cluster_admin.h"
@@ -10,7 +12,29 @@
 namespace twinrender {
 namespace {
 
-/// Throws AdminError unless every node reloads, and then has a certificate that is valid until expiry_min_unix_s.
+/// Returns an error for each edge whose token keys differ from those in config.keys_directory.
+std::vector<std::string> list_token_key_errors(const ClusterConfig& config, const EdgeReplies& replies) {
+  std::set<std::uint32_t> ids;
+  std::set<std::uint32_t> retired_ids;
+  for (const TokenKey& key : load_token_keys(config.keys_directory)) {
+    (key.token_expiry_max_unix_s ? retired_ids : ids).insert(key.id);
+  }
+  std::vector<std::string> errors;
+  for (const auto& [status, error] : replies) {
+    if (status && !(std::ranges::is_permutation(status->token_key_ids, ids) &&
+                    std::ranges::is_permutation(status->retired_token_key_ids, retired_ids))) {
+      errors.push_back(fmt::format(
+          "{:?} has token_key_ids=[{}] and retired_token_key_ids=[{}], expected [{}] and [{}]: copy token_keys.toml to "
+          "its machine",
+          status->site.id, fmt::join(status->token_key_ids, ", "), fmt::join(status->retired_token_key_ids, ", "),
+          fmt::join(ids, ", "), fmt::join(retired_ids, ", ")));
+    }
+  }
+  return errors;
+}
+
+/// Throws AdminError unless every node reloads, and then has a certificate that is valid until expiry_min_unix_s and
+/// the same token keys.
 void reload_nodes(const ClusterConfig& config, std::int64_t expiry_min_unix_s) {
   const ClusterAdmin admin(config);
   std::vector<std::string> errors;
@@ -29,10 +53,15 @@ void reload_nodes(const ClusterConfig& config, std::int64_t expiry_min_unix_s) {
     }
   };
   check_nodes(config.logic_nodes, admin.query_logic_nodes(&AdminClient::reload_keys));
-  check_nodes(config.edges, admin.query_edges(&AdminClient::reload_keys));
+  const EdgeReplies edge_replies = admin.query_edges(&AdminClient::reload_keys);
+  check_nodes(config.edges, edge_replies);
   if (!errors.empty()) {
     errors.push_back(fmt::format("Copy the .pem files of {} to those machines, and run `twinrender keys reload`.",
                                  config.keys_directory.string()));
+  }
+  // A machine that only renews certificates need not have the token keys.
+  if (has_token_keys(config.keys_directory)) {
+    std::ranges::copy(list_token_key_errors(config, edge_replies), std::back_inserter(errors));
   }
   const auto [unlisted_members, unlisted_edges] = admin.query_unlisted_nodes();
   std::ranges::transform(unlisted_members, std::back_inserter(errors), &NodeReply<LogicStatus>::error);

@@ -184,6 +184,10 @@ void renew_certificate_files(const fs::path& keys_directory, const fs::path& aut
   replace_file(get_path(edge_role), renewed.edge.certificate_pem);
 }
 
+bool has_token_keys(const fs::path& keys_directory) {
+  return fs::exists(keys_directory / token_keys_name);
+}
+
 std::vector<TokenKey> load_token_keys(const fs::path& keys_directory) {
   const std::vector<StoredTokenKey> keys = load_stored_keys(keys_directory);
   return {keys.begin(), keys.end()};

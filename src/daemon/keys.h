@@ -16,6 +16,7 @@ void generate_keys(const std::filesystem::path& keys_directory);
 void renew_certificate_files(const std::filesystem::path& keys_directory,
                              const std::filesystem::path& authority_key_path, int validity_day_count);
 
+[[nodiscard]] bool has_token_keys(const std::filesystem::path& keys_directory);
 /// Returns every token key that an edge accepts. The first is the one that issues tokens.
 [[nodiscard]] std::vector<TokenKey> load_token_keys(const std::filesystem::path& keys_directory);
 [[nodiscard]] std::string load_admin_secret(const std::filesystem::path& keys_directory);

@@ -37,6 +37,16 @@ class KeyLifecycleTest(ClusterFixture):
         shutil.copytree(self.cluster_directory, copy_directory, ignore=shutil.ignore_patterns("data"))
         self.assertIn("was not started from", self.run_program("cluster", "up", copy_directory, expected_statuses=(1,)))
 
+    def test_a_reload_fails_for_an_edge_that_keeps_a_deleted_key(self) -> None:
+        self.run_command("keys", "rotate")
+        operator_directory = self.directory / "operator"
+        shutil.copytree(self.cluster_directory, operator_directory, ignore=shutil.ignore_patterns("data"))
+        self.config_path = operator_directory / "cluster.toml"
+        self.run_command("keys", "retire", self.old_key_id, "--force", expected_statuses=(1,))
+        self.assertIn(self.old_key_id, self.run_command("keys", "reload", expected_statuses=(1,)))
+        shutil.copy(operator_directory / "keys/token_keys.toml", self.cluster_directory / "keys")
+        self.run_command("keys", "reload")
+
     def test_a_retired_key_accepts_the_tokens_of_a_late_issuer(self) -> None:
         issuer_directory = self.directory / "issuer"
         shutil.copytree(self.cluster_directory, issuer_directory, ignore=shutil.ignore_patterns("data"))
