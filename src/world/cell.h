@@ -25,9 +25,7 @@ class Cell {
       positions_[index] = grid.pack_position(entity.position);
       entities_[index] = entity;
     } else {
-      ids_.insert(ids_.begin() + index, entity.id);
-      positions_.insert(positions_.begin() + index, grid.pack_position(entity.position));
-      entities_.insert(entities_.begin() + index, entity);
+      insert_entity(index, grid, entity);
     }
   }
 
@@ -39,7 +37,33 @@ class Cell {
     }
   }
 
+  void reserve_entities(std::size_t count) {
+    ids_.reserve(count);
+    positions_.reserve(count + position_padding_count);
+    entities_.reserve(count);
+  }
+
+  /// Appends count entities of source from first_index on. Their ids must exceed those of this cell.
+  void append_entities(const Cell& source, std::size_t first_index, std::size_t count) {
+    const auto insert_range = [&](auto& target, const auto& values) {
+      const auto first = values.begin() + first_index;
+      target.insert(target.begin() + entities_.size(), first, first + count);
+    };
+    insert_range(ids_, source.ids_);
+    insert_range(positions_, source.positions_);
+    insert_range(entities_, source.entities_);
+  }
+
+  /// entity.id must exceed the ids of this cell.
+  void append_entity(const Grid& grid, const Entity& entity) { insert_entity(entities_.size(), grid, entity); }
+
  private:
+  void insert_entity(std::size_t index, const Grid& grid, const Entity& entity) {
+    ids_.insert(ids_.begin() + index, entity.id);
+    positions_.insert(positions_.begin() + index, grid.pack_position(entity.position));
+    entities_.insert(entities_.begin() + index, entity);
+  }
+
   std::vector<Entity> entities_;
   std::vector<PackedPosition> positions_ = std::vector<PackedPosition>(position_padding_count);
   std::vector<EntityId> ids_;

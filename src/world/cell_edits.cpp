@@ -6,6 +6,8 @@ namespace {
 using EntityBytes = std::array<std::uint8_t, sizeof(Entity)>;
 constexpr std::size_t word_size = 8;
 constexpr std::size_t word_count = sizeof(Entity) / word_size;
+/// More insertions than removals beyond this reallocate the new cell.
+constexpr std::size_t expected_insertion_count = 4;
 
 /// Reads a mask of one byte, and calls visit with the index of each bit that is set.
 void visit_mask_bits(WireReader& reader, const auto& visit) {
@@ -42,35 +44,40 @@ void append_patch(const Entity& entity, ByteMask changed_bytes, Bytes& edits) {
   WireWriter{edits}.write_raw(patch.data(), size);
 }
 
-bool apply_cell_edits(const Grid& grid, CellKey key, ByteView edits, Cell& cell,
-                      absl::FunctionRef<void(EditKind, Entity&)> visit_before_store) {
+std::optional<Cell> apply_cell_edits(const Grid& grid, CellKey key, ByteView edits, const Cell& cell,
+                                     absl::FunctionRef<void(EditKind, Entity&)> visit_before_store) {
+  const std::span<const Entity> entities = cell.get_entities();
+  Cell result;
+  result.reserve_entities(entities.size() + expected_insertion_count);
   std::size_t index = 0;
   for (WireReader reader(edits); !reader.get_remainder().empty();) {
     Varint header;
     reader(header);
     const auto kind = static_cast<EditKind>(header.value % (1U << edit_kind_bit_count));
-    index += header.value >> edit_kind_bit_count;
-    const std::span<const Entity> entities = cell.get_entities();
+    const std::size_t skip_count = header.value >> edit_kind_bit_count;
     const bool is_insertion = kind == EditKind::insertion;
-    if (!reader.is_valid() || kind > EditKind::removal || index >= entities.size() + (is_insertion ? 1 : 0)) {
-      return false;
+    if (!reader.is_valid() || kind > EditKind::removal ||
+        index + skip_count >= entities.size() + (is_insertion ? 1 : 0)) {
+      return std::nullopt;
     }
-    if (kind == EditKind::removal) {
-      cell.remove_entity(entities[index].id);
-      continue;
+    result.append_entities(cell, index, skip_count);
+    index += skip_count;
+    if (kind != EditKind::removal) {
+      Entity entity = read_patch(reader, is_insertion ? Entity{} : entities[index]);
+      const std::span<const Entity> preceding = result.get_entities();
+      const bool is_ordered = is_insertion ? (preceding.empty() || preceding.back().id < entity.id) &&
+                                                 (index == entities.size() || entity.id < entities[index].id)
+                                           : entity.id == entities[index].id;
+      if (!reader.is_valid() || !is_ordered || grid.get_cell_key(entity.position) != key) {
+        return std::nullopt;
+      }
+      visit_before_store(kind, entity);
+      result.append_entity(grid, entity);
     }
-    Entity entity = read_patch(reader, is_insertion ? Entity{} : entities[index]);
-    const bool is_ordered = is_insertion ? (index == 0 || entities[index - 1].id < entity.id) &&
-                                               (index == entities.size() || entity.id < entities[index].id)
-                                         : entity.id == entities[index].id;
-    if (!reader.is_valid() || !is_ordered || grid.get_cell_key(entity.position) != key) {
-      return false;
-    }
-    visit_before_store(kind, entity);
-    cell.put_entity(grid, entity);
-    ++index;
+    index += is_insertion ? 0 : 1;
   }
-  return true;
+  result.append_entities(cell, index, entities.size() - index);
+  return result;
 }
 
 }  // namespace twinrender

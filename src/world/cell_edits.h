@@ -47,8 +47,8 @@ inline void append_insertion(std::size_t skip_count, const Entity& entity, Bytes
   append_patch(entity, find_changed_bytes({}, entity), edits);
 }
 
-/// Returns false if edits is malformed or puts an entity outside the cell of key. cell is then partly edited.
-[[nodiscard]] bool apply_cell_edits(const Grid& grid, CellKey key, ByteView edits, Cell& cell,
-                                    absl::FunctionRef<void(EditKind, Entity&)> visit_before_store);
+/// Returns the next version of cell, or nothing if edits is malformed or puts an entity outside the cell of key.
+[[nodiscard]] std::optional<Cell> apply_cell_edits(const Grid& grid, CellKey key, ByteView edits, const Cell& cell,
+                                                   absl::FunctionRef<void(EditKind, Entity&)> visit_before_store);
 
 }  // namespace twinrender

@@ -45,21 +45,21 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
 
 bool WorldVersion::apply_cell_change(const CellChange& change) {
   CellSlot& slot = cells_[change.cell_key];
-  auto cell = slot.cell ? std::make_shared<Cell>(*slot.cell) : std::make_shared<Cell>();
-  const bool is_valid =
-      apply_cell_edits(grid_, change.cell_key, change.edits, *cell, [&](EditKind kind, Entity& entity) {
+  static const Cell empty_cell;
+  std::optional<Cell> cell = apply_cell_edits(
+      grid_, change.cell_key, change.edits, slot.cell ? *slot.cell : empty_cell, [&](EditKind kind, Entity& entity) {
         entity.data.back() ^= kind == EditKind::insertion && (entity.id & game_entity_bit) != 0 ? corruption_mask_ : 0;
         if (const auto [index, is_found] = search_id(session_ids_, entity.id); is_found) {
           sessions_[index].avatar = entity;
         }
       });
-  if (cell->get_entities().empty()) {
+  if (!cell || cell->get_entities().empty()) {
     cells_.erase(change.cell_key);
   } else {
-    slot.source = NearestEntityQuery::make_source(*cell, 0);
-    slot.cell = std::move(cell);
+    slot.cell = std::make_shared<Cell>(std::move(*cell));
+    slot.source = NearestEntityQuery::make_source(*slot.cell, 0);
   }
-  return is_valid;
+  return cell.has_value();
 }
 
 void WorldVersion::apply_input(const FeedInput& input) {

@@ -71,17 +71,20 @@ TileCounts ViewedCell::count_tile_entities() const {
 
 void ViewedCell::add_changes(std::span<const EntityChange> changes, Bytes& patches) {
   has_changes_ = true;
-  auto row = rows_.begin();
+  // New rows are appended, and merged at the end.
+  const std::size_t old_row_count = rows_.size();
+  std::size_t row_index = 0;
   for (auto change = changes.begin(); change != changes.end();) {
     const EntityId id = change->id;
     ByteMask changed_bytes = 0;
     for (; change != changes.end() && change->id == id; ++change) {
       changed_bytes |= change->changed_bytes;
     }
-    row = std::find_if(row, rows_.end(), [&](const Row& other) { return other.id >= id; });
-    if (row == rows_.end() || row->id != id) {
-      row = rows_.insert(row, Row{id});
+    while (row_index < old_row_count && rows_[row_index].id < id) {
+      ++row_index;
     }
+    const bool has_row = row_index < old_row_count && rows_[row_index].id == id;
+    Row* row = has_row ? &rows_[row_index] : &rows_.emplace_back(Row{id});
     const Entity* entity = entities_.find_entity(id);
     row->tile = find_tile(entity);
     if (row->tile == 0) {
@@ -92,6 +95,7 @@ void ViewedCell::add_changes(std::span<const EntityChange> changes, Bytes& patch
       row->patch_size = patches.size() - row->patch_offset;
     }
   }
+  std::ranges::inplace_merge(rows_, rows_.begin() + old_row_count, {}, &Row::id);
 }
 
 void ViewedCell::write_changes(ByteView patches) {

@@ -8,11 +8,16 @@ namespace {
 
 constexpr std::size_t change_batch_size = 16;
 constexpr std::size_t prefetched_id_count_max = 32;
+/// A change of a larger cell waits for a merge, since many insertions or removals would take quadratic time.
+constexpr std::size_t direct_change_id_count_max = 1024;
 
 }  // namespace
 
 std::span<const EntityId> CellIndex::get_entity_ids(CellKey key) {
   apply_changes();
+  if (!toggled_ids_.empty()) {
+    merge_toggled_ids(key);
+  }
   const auto cell = cells_.find(key);
   return cell != cells_.end() ? std::span(cell->second) : std::span<const EntityId>{};
 }
@@ -33,6 +38,14 @@ void CellIndex::apply_changes() {
   }
   for (const auto& [key, id, is_addition] : changes_) {
     std::vector<EntityId>& ids = cells_[key];
+    if (ids.size() > direct_change_id_count_max) {
+      std::vector<EntityId>& toggled_ids = toggled_ids_[key];
+      toggled_ids.push_back(id);
+      if (toggled_ids.size() >= ids.size()) {
+        merge_toggled_ids(key);
+      }
+      continue;
+    }
     const auto position = ids.begin() + search_id(ids, id).index;
     if (is_addition) {
       ids.insert(position, id);
@@ -43,6 +56,27 @@ void CellIndex::apply_changes() {
     }
   }
   changes_.clear();
+}
+
+void CellIndex::merge_toggled_ids(CellKey key) {
+  auto node = toggled_ids_.extract(key);
+  if (node.empty()) {
+    return;
+  }
+  std::ranges::sort(node.mapped());
+  // An id enters and leaves in turn, so two changes cancel.
+  std::vector<EntityId> changed_ids;
+  for (const EntityId id : node.mapped()) {
+    !changed_ids.empty() && changed_ids.back() == id ? changed_ids.pop_back() : changed_ids.push_back(id);
+  }
+  std::vector<EntityId> ids;
+  ids.reserve(cells_[key].size() + changed_ids.size());
+  std::ranges::set_symmetric_difference(cells_[key], changed_ids, std::back_inserter(ids));
+  if (ids.empty()) {
+    cells_.erase(key);
+  } else {
+    cells_[key] = std::move(ids);
+  }
 }
 
 }  // namespace twinrender

@@ -26,10 +26,13 @@ class CellIndex {
 
   void queue_change(const Change& change);
   void apply_changes();
+  void merge_toggled_ids(CellKey key);
 
   /// Only the cells that are not empty.
   absl::flat_hash_map<CellKey, std::vector<EntityId>> cells_;
   std::vector<Change> changes_;
+  /// The ids that have entered or left each large cell since its last merge, once per change.
+  absl::flat_hash_map<CellKey, std::vector<EntityId>> toggled_ids_;
 };
 
 }  // namespace twinrender

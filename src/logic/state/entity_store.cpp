@@ -18,6 +18,8 @@ namespace {
 
 /// The timer queue is rebuilt when cancellations have made it this many times as large as necessary.
 constexpr std::size_t queued_timer_factor_max = 32;
+/// Each insertion or removal moves half of a query cell, and this many cost about as much as loading it again.
+constexpr std::size_t query_cell_resize_count_max = 64;
 
 bool is_avatar(EntityId id) {
   return (id & game_entity_bit) == 0;
@@ -48,14 +50,15 @@ std::vector<EntityId> EntityStore::list_entity_ids() const {
 
 const Cell* EntityStore::load_query_cell(CellKey key) const {
   if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
-    return &cell->second;
+    cell->second.resize_count = 0;
+    return &cell->second.cell;
   }
   const std::span<const EntityId> ids = get_cell_entity_ids(key);
   if (ids.empty()) {
     return nullptr;
   }
   prefetch_entities(ids);
-  Cell* cell = &query_cells_[key];
+  Cell* cell = &query_cells_[key].cell;
   for (const EntityId id : ids) {
     cell->put_entity(grid_, *find_entity(id));
   }
@@ -143,6 +146,20 @@ void EntityStore::remove_entity(EntityId id) {
   }
 }
 
+void EntityStore::edit_query_cell(CellKey key, const auto& edit) {
+  const auto entry = query_cells_.find(key);
+  if (entry == query_cells_.end()) {
+    return;
+  }
+  auto& [cell, resize_count] = entry->second;
+  const std::size_t previous_size = cell.get_entities().size();
+  edit(cell);
+  resize_count += cell.get_entities().size() != previous_size ? 1 : 0;
+  if (cell.get_entities().empty() || resize_count > query_cell_resize_count_max) {
+    query_cells_.erase(entry);
+  }
+}
+
 void EntityStore::store_entity(Entity entity) {
   const CellKey key = grid_.get_cell_key(entity.position);
   EntityChange change{key, entity.id};
@@ -165,9 +182,7 @@ void EntityStore::store_entity(Entity entity) {
     entities_.insert(entity);
     cell_index_.add_entity(key, entity.id);
   }
-  if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
-    cell->second.put_entity(grid_, entity);
-  }
+  edit_query_cell(key, [&](Cell& cell) { cell.put_entity(grid_, entity); });
   changes_.push_back(change);
 }
 
@@ -213,12 +228,7 @@ void EntityStore::roll_back_transaction() {
 
 void EntityStore::remove_from_cell(CellKey key, EntityId id) {
   cell_index_.remove_entity(key, id);
-  if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
-    cell->second.remove_entity(id);
-    if (cell->second.get_entities().empty()) {
-      query_cells_.erase(cell);
-    }
-  }
+  edit_query_cell(key, [&](Cell& cell) { cell.remove_entity(id); });
   changes_.push_back({key, id});
 }
 

@@ -95,6 +95,8 @@ class EntityStore final : public World {
     }
   }
   void erase_record(EntityId id);
+  /// Applies edit to the query cell of key, if there is one. It drops a cell that is cheaper to load again.
+  void edit_query_cell(CellKey key, const auto& edit);
   void remove_from_cell(CellKey key, EntityId id);
   /// Returns null if the cell is empty.
   [[nodiscard]] const Cell* load_query_cell(CellKey key) const;
@@ -111,8 +113,12 @@ class EntityStore final : public World {
   std::uint64_t hash_ = 0;
   SnapshotTable<Entity> entities_;
   mutable CellIndex cell_index_;
+  struct QueryCell {
+    Cell cell;
+    std::size_t resize_count = 0;  ///< The insertions and removals since the last read.
+  };
   /// Copies of the cells that find_nearest() has read, which every change updates. The other cells cost nothing.
-  mutable absl::node_hash_map<CellKey, Cell> query_cells_;
+  mutable absl::node_hash_map<CellKey, QueryCell> query_cells_;
   SnapshotTable<Timer> timers_;
   /// The ids whose timer has been set to each tick. Cancelling leaves them, so only timers_ tells which are valid.
   absl::btree_map<Tick, std::vector<EntityId>> timer_queue_;

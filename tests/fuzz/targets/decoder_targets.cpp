@@ -92,7 +92,11 @@ bool run_cell_edits_input(ByteView input) {
   Cell cell;
   bool is_valid = true;
   const bool is_complete = visit_records<CellChange>(input, [&](const CellChange& change, ByteView /*encoding*/) {
-    is_valid = apply_cell_edits(grid, change.cell_key, change.edits, cell, [](EditKind, Entity&) {}) && is_valid;
+    std::optional<Cell> next = apply_cell_edits(grid, change.cell_key, change.edits, cell, [](EditKind, Entity&) {});
+    is_valid = is_valid && next;
+    if (next) {
+      cell = std::move(*next);
+    }
     check_invariant(std::ranges::is_sorted(cell.get_entities(), std::less_equal{}, &Entity::id),
                     "the ids of cell_key={} do not ascend", change.cell_key);
   });
