@@ -42,7 +42,7 @@ struct Entity {
 };
 
 /// All logical state of the game. The service snapshots, hashes and replicates it.
-/// A returned pointer is valid until the next change.
+/// A returned pointer is valid until the next change. Two pointers to one entity may differ, so compare ids.
 class World {
  public:
   virtual ~World() = default;
@@ -103,16 +103,17 @@ struct Scene {
 };
 
 /// One session's renderer. It may keep temporal state, such as exposure, that converges when two renderers get the
-/// same scenes. Calls come from one thread, and ticks may be skipped.
+/// same scenes. Calls come from one thread. Ticks rise, and may be skipped.
 class Renderer {
  public:
   virtual ~Renderer() = default;
 
-  /// False while assets load. No frame is requested until it is true.
+  /// False while assets load. No other function is called until it is true.
   [[nodiscard]] virtual bool is_ready() const { return true; }
   /// Advances temporal state by one tick without rasterizing. A twin warms up through it: first with the client's
-  /// recent poses and no entities, then with GameProfile::warmup_tick_count live scenes. It also gets up to 5 skipped
-  /// ticks before each frame, so it must cost much less than render().
+  /// recent poses, no entities and the present avatar, whose position_tick is lowered to the scene's state_tick, then
+  /// with GameProfile::warmup_tick_count live scenes. It also gets up to 5 skipped ticks before each frame, so it must
+  /// cost much less than render(). A skipped tick whose state the edge no longer has is like a recent pose.
   virtual void advance(const Scene& scene) = 0;
   /// A hint that render() may follow soon, after at most one frame of another session. It can load memory
   /// into the cache, and must not change any result.
@@ -165,7 +166,8 @@ class Game {
 
   [[nodiscard]] virtual const GameProfile& get_profile() const = 0;
   [[nodiscard]] virtual const GameLogic& get_logic() const = 0;
-  /// Throws std::invalid_argument if settings.defect is unknown.
+  /// Throws std::invalid_argument if settings.defect is unknown. It may block: the thread that creates a renderer also
+  /// calls and destroys it, and an edge gives each renderer its own thread if creations take over 4 ms.
   [[nodiscard]] virtual std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const = 0;
   /// An empty name selects the game's default. Throws std::invalid_argument if name is unknown.
   [[nodiscard]] virtual std::unique_ptr<FrameCodec> create_codec(const std::string& name) const = 0;

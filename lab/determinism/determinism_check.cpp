@@ -51,9 +51,9 @@ class Replica {
     if (avatar == nullptr) {
       return 0;
     }
-    std::vector<const Entity*> entities = state_->get_entities().find_nearest(avatar->position, profile.view_range_cm,
-                                                                              profile.visible_entity_count_max + 1);
-    std::erase(entities, avatar);
+    std::vector<const Entity*> entities = state_->get_entities().find_nearest(
+        avatar->position, profile.view_range_cm, std::size_t{profile.visible_entity_count_max} + 1);
+    std::erase_if(entities, [&](const Entity* entity) { return entity->id == avatar->id; });
     entities.resize(std::min<std::size_t>(entities.size(), profile.visible_entity_count_max));
     if (is_twin_) {
       std::ranges::reverse(entities);

@@ -48,6 +48,7 @@ void SimulatedEdge::set_throwing_call(std::optional<GameCall> call) {
 }
 
 void SimulatedEdge::handle_game_call(GameCall call) {
+  advance_cost_sum_ += call == GameCall::advance ? advance_cost_ : Duration{};
   // node_ is null during the start-up check of the renderer's settings.
   if (call == throwing_call_ && node_) {
     get_context().trace.count_event("renderer exceptions");
@@ -103,7 +104,7 @@ void SimulatedEdge::answer_handshakes(TimePoint now) {
 
 void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   Worker& worker = workers_[worker_index];
-  datagram_cost_sum_ = send_delay_ = {};
+  datagram_cost_sum_ = advance_cost_sum_ = send_delay_ = {};
   Duration probe_time{};
   if (now >= worker.poll_time) {
     worker.poll_time += ((now - worker.poll_time) / settings_.poll_interval + 1) * settings_.poll_interval;
@@ -128,8 +129,8 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   send_delay_ = render_time > batch_duration_max ? render_time : Duration{};
   const std::size_t frame_count = node_->poll_worker(worker_index, now, batch_size);
   // A tick that the frame rate omits sends nothing.
-  const Duration busy_time =
-      render_time * static_cast<std::int64_t>(std::min(frame_count, send_count_)) + get_wall_time(datagram_cost_sum_);
+  const Duration busy_time = render_time * static_cast<std::int64_t>(std::min(frame_count, send_count_)) +
+                             get_wall_time(datagram_cost_sum_ + advance_cost_sum_);
   node_->record_busy_time(worker_index, busy_time);
   if (const Duration throttled_time = host_.use_cpu(get_context().scheduler.get_time(),
                                                     probe_time + std::chrono::round<Duration>(busy_time * cpu_share_));

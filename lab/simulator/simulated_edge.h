@@ -33,6 +33,8 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void throttle_feed(double kbit_per_s);
   [[nodiscard]] bool is_feed_throttled() const { return is_feed_throttled_; }
   void set_frame_cost(Duration frame_cost) { frame_cost_ = frame_cost; }
+  /// Of each Renderer::advance() call, which is otherwise free.
+  void set_advance_cost(Duration advance_cost) { advance_cost_ = advance_cost; }
   /// While it is set, every instance's call of that function throws.
   void set_throwing_call(std::optional<GameCall> call);
   [[nodiscard]] bool has_throwing_call() const { return throwing_call_.has_value(); }
@@ -68,6 +70,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void send_message(ConnectionId connection_id, Bytes message) override;
   [[nodiscard]] HostSample take_sample() const override { return host_.get_sample(get_context().scheduler.get_time()); }
   [[nodiscard]] Duration read_cpu_time() const override { return take_sample().cpu_time; }
+  [[nodiscard]] TimePoint read_work_clock() const override { return TimePoint(advance_cost_sum_); }
   [[nodiscard]] std::uint64_t measure_send_queue(std::size_t /*worker_index*/) override {
     return take_sample().queued_byte_count / workers_.size();
   }
@@ -81,10 +84,12 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   std::optional<GameCall> throwing_call_;
   ThrowingGame game_;
   Duration frame_cost_;
+  Duration advance_cost_{};
   double cpu_share_ = 1;
   SimulatedHost host_;
   /// Of the current run_worker() call.
   Duration datagram_cost_sum_{};
+  Duration advance_cost_sum_{};
   std::size_t send_count_ = 0;
   Duration send_delay_{};
   bool is_feed_throttled_ = false;

@@ -47,6 +47,9 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
   settings.feed_node_count = config.feed_node_ids.size();
   settings.preferred_feed_index = 0;
   settings.feed_node_ids = config.feed_node_ids;
+  for (const LogicConfig& node : cluster.logic_nodes) {
+    settings.logic_nodes.push_back({node.id, node.address});
+  }
   return settings;
 }
 
@@ -85,6 +88,7 @@ class EdgeDaemon {
         node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
+    host_monitor_.get_renderer_factory().measure_creation(game, settings_.get_renderer_settings());
   }
 
   void run() {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "daemon/cluster_config.h"
+#include "daemon/renderer_factory.h"
 #include "daemon/worker_loop.h"
 
 namespace twinrender {
@@ -21,12 +22,18 @@ class HostMonitor final : public EdgeHost {
   [[nodiscard]] std::optional<double> get_link_mbit_per_s() const { return link_mbit_per_s_; }
   [[nodiscard]] HostSample take_sample() const override;
   [[nodiscard]] Duration read_cpu_time() const override;
+  [[nodiscard]] TimePoint read_work_clock() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] std::uint64_t measure_send_queue(std::size_t worker_index) override;
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings) override {
+    return renderer_factory_.create_renderer(game, settings);
+  }
+  [[nodiscard]] RendererFactory& get_renderer_factory() { return renderer_factory_; }
 
  private:
   std::deque<WorkerLoop>* workers_ = nullptr;
   std::atomic<double> core_count_;
   std::optional<double> link_mbit_per_s_;
+  RendererFactory renderer_factory_;
 };
 
 }  // namespace twinrender

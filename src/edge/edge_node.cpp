@@ -21,7 +21,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
     : settings_(std::move(settings)),
       boot_id_(random.draw<std::uint64_t>() | 1U),
       feed_({boot_id_, settings_.feed_node_count, settings_.preferred_feed_index,
-             settings_.defect == hidden_state_defect, settings_.feed_node_ids},
+             settings_.defect == hidden_state_defect, settings_.feed_node_ids, settings_.logic_nodes},
             game.get_profile(), feed_sender),
       registrar_(settings_.site, boot_id_),
       stalls_(settings_.site.position, boot_id_, settings_.poll_interval),
@@ -35,8 +35,8 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
                   "sender_count={} must equal worker_count={} and be at most {}", datagram_senders.size(),
                   settings_.worker_count, worker_count_max);
   for (DatagramSender* sender : datagram_senders) {
-    workers_.add_worker(
-        std::make_unique<RenderWorker>(settings_, game, handshake_server_.get_cookie_secret(), *sender, exchange_));
+    workers_.add_worker(std::make_unique<RenderWorker>(settings_, game, handshake_server_.get_cookie_secret(), *sender,
+                                                       exchange_, *host_));
   }
 }
 

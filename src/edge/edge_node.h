@@ -35,6 +35,7 @@ class EdgeNode {
   /// host outlives this object. Without one, admission knows only the workers' busy time.
   void set_host(EdgeHost& host) {
     host_ = &host;
+    workers_.set_host(host);
     load_sampler_.set_baseline(host.take_sample());
   }
   /// Any worker may call its thread-safe functions.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/feed_messages.h"
 #include "protocol/site.h"
 #include "protocol/time.h"
 #include "protocol/token.h"
@@ -40,6 +41,7 @@ struct EdgeSettings {
   std::size_t preferred_feed_index = 0;
   /// See FeedClientSettings.
   std::vector<std::uint64_t> feed_node_ids;
+  std::vector<FeedNode> logic_nodes;
   std::string codec_name;
   /// The most that a lossy codec sends to one client, without parity.
   std::uint32_t bitrate_kbit_per_s = EncoderControl{}.bitrate_kbit_per_s;
@@ -51,6 +53,10 @@ struct EdgeSettings {
   /// A RendererSettings::defect, or "hidden_state" to corrupt the replica outside the view. For tests of the gate.
   std::string defect;
   LeaseDurations lease_durations;
+
+  [[nodiscard]] RendererSettings get_renderer_settings() const {
+    return {site.id, render_extra_cost, defect == hidden_state_defect ? "" : defect, render_serial_cost};
+  }
 };
 
 }  // namespace twinrender

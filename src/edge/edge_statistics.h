@@ -19,6 +19,7 @@ struct EdgeStatistics {
   std::uint32_t capacity = 0;                ///< The lower of max_sessions and what the measured cost allows.
   std::string capacity_limit;                ///< See CapacityEstimate::limit_name.
   std::uint32_t limited_instance_count = 0;  ///< Instances whose frame rate the edge has lowered.
+  std::uint32_t blocked_worker_count = 0;    ///< See WorkerRegulator::is_blocked().
   std::string slow_cause;                    ///< One of slow_cause_names, or empty while the edge is healthy.
   double slow_score = 0;                     ///< See HealthMonitor::get_score().
   std::uint64_t slow_period_count = 0;

@@ -33,8 +33,9 @@ class FrameSchedule {
   [[nodiscard]] const PoseSample& get_pose() const { return get_request().pose; }
   /// Returns the newest state tick that the pending frame may show. It is at least that of the previous frame.
   [[nodiscard]] Tick get_state_tick_max() const;
-  /// Records that the pending tick has been rendered from state_tick.
+  /// Records that the pending tick has had a scene of state_tick. No later scene has an earlier tick or state.
   void record_frame(Tick state_tick);
+  [[nodiscard]] Tick get_recorded_state_tick() const { return rendered_state_tick_; }
   void finish_tick() { ++next_tick_; }
   /// True if the pending frame would miss its refresh.
   [[nodiscard]] bool is_too_late(TimePoint now) const;

@@ -52,6 +52,13 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
   if (!opened || opened->plaintext.size() < handshake_plaintext_size) {
     return false;
   }
+  const std::uint64_t tag = *decode_message<std::uint64_t>(datagram.last(sizeof(std::uint64_t)));
+  RecentRequest& recent = recent_requests_[tag % recent_requests_.size()];
+  if (recent.tag == tag && recent.source == source && recent.time > now - cookie_lifetime && !recent.reply.empty()) {
+    sender_.send_datagram(source, recent.reply);
+    return false;
+  }
+  recent = {tag, source, now};
   const auto& [credentials, plaintext] = *opened;
   const SessionToken& token = credentials.token;
   HandshakeReply reply{.prefix = *decode_message<HandshakePrefix>(plaintext)};
@@ -59,7 +66,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     // The sender has proved that it holds the token's key, and learns nothing of the site.
     reply.prefix.version = client_protocol_version;
     reply.status.unavailability = AttemptReason::token_expired;
-    send_reply(source, routing_id, credentials, reply);
+    send_reply(recent, routing_id, credentials, reply);
     return false;
   }
   record_token(token);
@@ -70,8 +77,10 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (!request) {
       return false;
     }
+    bool is_overflow_join = false;
     if (request->overflow && is_cookie_valid(now, source, token.session_id, request->overflow->cookie)) {
       handler_.handle_overflow(now, request->overflow->kind);
+      is_overflow_join = request->overflow->kind == AttemptKind::join;
     }
     if (request->renewal_cookie && is_cookie_valid(now, source, token.session_id, *request->renewal_cookie)) {
       add_renewal(now, token.session_id);
@@ -81,25 +90,26 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     }
     if (request->attach && is_cookie_valid(now, source, token.session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
-      reply.attach = {epoch, handler_.decide_attach(now, credentials, source, std::move(*request->attach))};
+      reply.attach = {epoch,
+                      handler_.decide_attach(now, credentials, source, std::move(*request->attach), is_overflow_join)};
     }
-    reply.status = handler_.get_site_status(now);
+    reply.status = handler_.get_site_status(now, is_overflow_join);
     reply.status.history_id = history_id_;
     const Duration issue_time = now.time_since_epoch();
     reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token.session_id, issue_time)};
   }
 
-  send_reply(source, routing_id, credentials, reply);
+  send_reply(recent, routing_id, credentials, reply);
   return true;
 }
 
-void HandshakeServer::send_reply(const Address& destination, RoutingId routing_id,
-                                 const SessionCredentials& credentials, const HandshakeReply& reply) {
+void HandshakeServer::send_reply(RecentRequest& request, RoutingId routing_id, const SessionCredentials& credentials,
+                                 const HandshakeReply& reply) {
   const Bytes encoded = encode_message(reply);
   check_invariant(encoded.size() <= handshake_plaintext_size, "reply_size={} exceeds handshake_plaintext_size={}",
                   encoded.size(), handshake_plaintext_size);
-  sender_.send_datagram(destination,
-                        seal_handshake(DatagramType::handshake_reply, credentials, encoded, random_, routing_id));
+  request.reply = seal_handshake(DatagramType::handshake_reply, credentials, encoded, reply_nonces_, routing_id);
+  sender_.send_datagram(request.source, request.reply);
 }
 
 }  // namespace twinrender

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "edge/reply_nonces.h"
 #include "edge/session_closer.h"
 #include "protocol/datagram.h"
 #include "protocol/handshake_messages.h"
@@ -14,17 +15,18 @@ class AdmissionHandler {
  public:
   virtual ~AdmissionHandler() = default;
 
-  /// The caller sets the cookie.
-  [[nodiscard]] virtual SiteStatus get_site_status(TimePoint now) const = 0;
+  /// The caller sets the cookie. is_overflow_join is true if the request has a valid OverflowClaim of a join.
+  [[nodiscard]] virtual SiteStatus get_site_status(TimePoint now, bool is_overflow_join) const = 0;
   /// See OverflowClaim. The client has proved its address.
   virtual void handle_overflow(TimePoint now, AttemptKind kind) = 0;
   /// The client has proved that it holds credentials and receives at address.
   virtual std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
-                                                         const Address& address, AttachRequest request) = 0;
+                                                         const Address& address, AttachRequest request,
+                                                         bool is_overflow_join) = 0;
 };
 
 /// Authenticates handshake requests, validates their addresses and answers them. It keeps no state for an unproven
-/// address, except one CloseRequest per session.
+/// address, except one CloseRequest per session and an entry of a fixed table of recent requests.
 class HandshakeServer {
  public:
   HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
@@ -40,12 +42,20 @@ class HandshakeServer {
   /// Returns, for each token key, the authenticated token that expires last.
   [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const { return last_expiring_tokens_; }
 
-  /// Returns false, and sends nothing, if datagram is malformed or not authentic. An authentic one whose token has
-  /// expired also yields false, and a reply that says only that.
+  /// Returns false, and sends nothing, if datagram is malformed or not authentic. A recent repetition yields false and
+  /// the same reply again. An authentic one whose token has expired also yields false, and a reply that says only that.
   bool handle_datagram(TimePoint now, const Address& source, RoutingId routing_id, ByteView datagram);
 
  private:
-  void send_reply(const Address& destination, RoutingId routing_id, const SessionCredentials& credentials,
+  struct RecentRequest {
+    std::uint64_t tag = 0;
+    Address source;
+    TimePoint time = distant_past;
+    Bytes reply;
+  };
+
+  /// Stores the sealed reply in request, and sends it.
+  void send_reply(RecentRequest& request, RoutingId routing_id, const SessionCredentials& credentials,
                   const HandshakeReply& reply);
   void add_renewal(TimePoint now, SessionId session_id);
   void record_token(const SessionToken& token);
@@ -59,6 +69,9 @@ class HandshakeServer {
   RandomSource& random_;
   /// Random for each start, so a request from before a restart is not admitted after it.
   SecretKey cookie_secret_;
+  ReplyNonces reply_nonces_{cookie_secret_};
+  /// Indexed by the tag, modulo the size.
+  std::vector<RecentRequest> recent_requests_{1024};
   std::optional<std::int64_t> now_unix_s_;
   HistoryId history_id_;
   SessionCloser session_closer_;

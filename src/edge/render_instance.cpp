@@ -47,7 +47,7 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
       receive_time_(record_->admission_time) {
   run_game_code([&] {
     encoder_.emplace(context);
-    renderer_ = context.game.create_renderer(context.renderer_settings);
+    renderer_ = context.host->create_renderer(context.game, context.renderer_settings);
     if (!renderer_) {
       record_renderer_failure("create_renderer() returned null");
     }
@@ -55,6 +55,7 @@ RenderInstance::RenderInstance(TimePoint now, std::shared_ptr<InstanceRecord> re
 }
 
 void RenderInstance::run_game_code(absl::FunctionRef<void()> action) const {
+  context_.counters.game_call_transitions.add(1);
   try {
     action();
   } catch (const InvariantError&) {
@@ -64,6 +65,7 @@ void RenderInstance::run_game_code(absl::FunctionRef<void()> action) const {
   } catch (...) {
     record_renderer_failure("the exception does not derive from std::exception");
   }
+  context_.counters.game_call_transitions.add(1);
 }
 
 void RenderInstance::record_renderer_failure(std::string_view message) const {
@@ -110,7 +112,9 @@ void RenderInstance::prefetch_frame_state() const {
   }
   if (renderer_) {
     run_game_code([&] {
-      renderer_->prefetch();
+      if (renderer_->is_ready()) {
+        renderer_->prefetch();
+      }
       encoder_->prefetch_reference();
     });
   }
@@ -137,10 +141,10 @@ bool RenderInstance::handle_message(TimePoint now, UplinkMessage& message) {
                  [&](const InputBatch& batch) { is_valid = handle_inputs(now, batch); },
                  [&](const InputRange& range) { is_valid = handle_inputs(now, range.batch, range.skipped_count); },
                  [&](const FinalInputs& inputs) { is_valid = handle_final_inputs(now, inputs); },
-                 [&](PoseHistory& history) {
+                 [&](const PoseHistory& history) {
                    is_valid = history.poses.size() <= pose_history_count_max;
-                   if (is_valid && !std::exchange(has_pose_history_, true) && frame_count_ == 0) {
-                     pose_history_ = std::move(history.poses);
+                   if (is_valid && !std::exchange(has_pose_history_, true) && renderer_tick_ == 0) {
+                     replay_ = std::make_unique<PoseReplay>(history);
                    }
                  },
                  [&](const ResendRequest& resend) { is_valid = handle_resend(now, resend); },
@@ -282,25 +286,36 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick, Duration wait_time) 
   // A cold restart of the logic tier sets the clock back. A tick that the client requested on the previous clock would
   // block all earlier ticks, since none is rendered after a later one.
   const TickClock& clock = context_.view->clock;
+  is_preparing_ = false;
   if (client_clock_epoch_ != static_cast<std::uint8_t>(clock.get_epoch()) &&
       std::cmp_greater(tick.get_value(), count_ticks(clock.read(now).tick_time))) {
     return false;
   }
   const std::optional<StateAtTick> state = context_.view->find_state(tick, schedule_.get_state_tick_max());
   const SessionView* session = state ? find_attached_session(*state->version) : nullptr;
-  if (session == nullptr || !renderer_->is_ready()) {
+  if (session == nullptr) {
     return false;
   }
   const PoseSample& pose = schedule_.get_pose();
+  const Tick previous_state_tick = schedule_.get_recorded_state_tick();
+  schedule_.record_frame(state->state_tick);
+  Scene scene{.tick = tick, .state_tick = state->state_tick, .pose = pose.pose, .avatar = &session->avatar};
+  if (!try_finish_replay(scene)) {
+    is_preparing_ = frame_count_ == 0;
+    return false;
+  }
+  advance_skipped_ticks(scene, previous_state_tick);
   const std::uint64_t state_hash =
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
-  const Scene scene{tick, state->state_tick, pose.pose, &session->avatar, context_.entities};
-  advance_skipped_ticks(scene);
-  if (frame_count_ == 0 && advance_warmup(scene)) {
+  scene.entities = context_.entities;
+  if (frame_count_ == 0 && record_->role == StreamRole::twin &&
+      warmup_tick_count_ < context_.game.get_profile().warmup_tick_count) {
+    renderer_->advance(scene);
+    ++warmup_tick_count_;
+    is_preparing_ = true;
     return false;
   }
   renderer_->render(scene, context_.pixels);
-  schedule_.record_frame(state->state_tick);
   const bool should_grant = ++frame_count_ > ungranted_frame_count || record_->role != StreamRole::twin;
   FrameHeader header{tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose};
   header.is_granted = should_grant && record_->try_grant();
@@ -312,39 +327,53 @@ bool RenderInstance::render_frame(TimePoint now, Tick tick, Duration wait_time) 
   return true;
 }
 
-void RenderInstance::advance_skipped_ticks(const Scene& scene) {
+void RenderInstance::advance_skipped_ticks(const Scene& scene, Tick previous_state_tick) {
   const Tick previous_tick = std::exchange(renderer_tick_, scene.tick);
   if (previous_tick == 0) {
     return;
   }
   const Tick oldest_tick = subtract_saturated(renderer_tick_, advanced_tick_count_max);
-  Scene skipped = scene;
   for (Tick tick = std::max(previous_tick + 1, oldest_tick); tick < renderer_tick_; ++tick) {
-    skipped.tick = tick;
-    skipped.state_tick = std::min(scene.state_tick, skipped.tick);
-    renderer_->advance(skipped);
+    const std::optional<StateAtTick> state = context_.view->find_state(
+        tick, std::max(previous_state_tick, subtract_saturated(tick, scene.tick - scene.state_tick)));
+    if (const SessionView* session = state ? find_attached_session(*state->version) : nullptr) {
+      previous_state_tick = state->state_tick;
+      state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
+      renderer_->advance({tick, state->state_tick, scene.pose, &session->avatar, context_.entities});
+    } else {
+      advance_without_state(*renderer_, {tick, previous_state_tick, scene.pose, scene.avatar});
+    }
     ++warmup_tick_count_;
   }
 }
 
-bool RenderInstance::advance_warmup(const Scene& scene) {
-  Scene past{.tick = scene.tick - std::min(scene.tick, pose_history_.size() * pose_history_stride),
-             .avatar = scene.avatar};
-  for (const ViewPose& pose : std::exchange(pose_history_, {})) {
-    past.pose = pose;
-    for (Tick repeat = 0; repeat < pose_history_stride && past.tick < scene.tick; ++repeat, ++past.tick) {
-      past.state_tick = past.tick;
-      renderer_->advance(past);
-    }
+bool RenderInstance::try_finish_replay(const Scene& scene) {
+  if (replay_) {
+    replay_->follow_scene(scene);
+    replay_poses();
   }
-  const std::uint32_t required_count =
-      std::max(context_.game.get_profile().warmup_tick_count, has_pose_history_ ? 0 : pose_history_wait_tick_count);
-  if (record_->role != StreamRole::twin || warmup_tick_count_ >= required_count) {
+  const bool is_history_pending =
+      replay_ ? !replay_->has_ended()
+              : renderer_tick_ == 0 && history_wait_tick_count_++ < pose_history_wait_tick_count;
+  // A player without a working stream waits for no history.
+  if (!renderer_->is_ready() || (is_history_pending && record_->role == StreamRole::twin)) {
     return false;
   }
-  renderer_->advance(scene);
-  ++warmup_tick_count_;
+  replay_.reset();
   return true;
+}
+
+void RenderInstance::replay_poses() {
+  if (renderer_->is_ready()) {
+    replay_->advance_renderer(*renderer_, context_.replay_budget);
+    context_.has_pending_replay |= !replay_->has_ended() && context_.replay_budget.is_exhausted();
+  }
+}
+
+void RenderInstance::continue_replay() {
+  if (replay_ && !record_->has_ended()) {
+    run_game_code([&] { replay_poses(); });
+  }
 }
 
 void RenderInstance::send_frame(TimePoint now, const FrameHeader& header) {
@@ -367,7 +396,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .frame_rate_max = record_->frame_rate_max,
                       .has_send_backlog = downlink_.has_backlog(),
                       .are_paths_long = context_.are_paths_long,
-                      .lateness_ms = view.lateness_ms};
+                      .lateness_ms = view.lateness_ms,
+                      .is_preparing = is_preparing_};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);
@@ -389,7 +419,8 @@ bool RenderInstance::check_end(TimePoint now) {
   if (!record_->has_ended()) {
     return false;
   }
-  renderer_.reset();
+  replay_.reset();
+  run_game_code([&] { renderer_.reset(); });
   const StreamEnd end = record_->get_stream_end();
   downlink_.send_message(end);
   return end.reason == AttemptReason::twin_ended || is_released_ || ++end_message_count_ == end_message_count_max;

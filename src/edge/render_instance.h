@@ -33,6 +33,8 @@ class RenderInstance {
   void run_tick(TimePoint now, Duration wait_time);
   void send_status(TimePoint now) { downlink_.send_message(get_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
+  /// Replays further past poses within the worker's ReplayBudget.
+  void continue_replay();
   /// Ends the instance if its lease has expired. Once it has ended, sends a StreamEnd, and returns true unless
   /// that has to be repeated.
   bool check_end(TimePoint now);
@@ -60,9 +62,10 @@ class RenderInstance {
   bool render_frame(TimePoint now, Tick tick, Duration wait_time);
   /// Passes the ticks between the renderer's previous scene and scene to Renderer::advance, so that its temporal state
   /// does not depend on the frame rate.
-  void advance_skipped_ticks(const Scene& scene);
-  /// Returns true if scene only advanced the renderer's temporal state.
-  bool advance_warmup(const Scene& scene);
+  void advance_skipped_ticks(const Scene& scene, Tick previous_state_tick);
+  /// Returns false while the renderer loads, or a twin's pose history has yet to arrive or to be replayed.
+  bool try_finish_replay(const Scene& scene);
+  void replay_poses();
   void send_frame(TimePoint now, const FrameHeader& header);
   [[nodiscard]] StreamStatus get_status(TimePoint now) const;
 
@@ -91,7 +94,9 @@ class RenderInstance {
   std::uint8_t frame_rate_ = ticks_per_second;
   std::uint8_t client_clock_epoch_ = 0;
   bool has_pose_history_ = false;
-  std::vector<ViewPose> pose_history_;  ///< Empty again once replayed.
+  bool is_preparing_ = false;           ///< See StreamStatus.
+  std::unique_ptr<PoseReplay> replay_;  ///< Null from the renderer's first live scene on.
+  std::uint32_t history_wait_tick_count_ = 0;
   std::uint32_t warmup_tick_count_ = 0;
   std::uint64_t frame_count_ = 0;
   Tick renderer_tick_ = 0;  ///< Of the renderer's latest live scene, or 0.

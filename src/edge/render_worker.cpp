@@ -24,16 +24,15 @@ void prefetch_instances(std::span<const RenderInstance* const> instances) {
 }  // namespace
 
 RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const SecretKey& cookie_secret,
-                           DatagramSender& sender, WorkerExchange& exchange)
+                           DatagramSender& sender, WorkerExchange& exchange, EdgeHost& host)
     : context_{.game = game,
-               .renderer_settings = {settings.site.id, settings.render_extra_cost,
-                                     settings.defect == hidden_state_defect ? "" : settings.defect,
-                                     settings.render_serial_cost},
+               .renderer_settings = settings.get_renderer_settings(),
                .poll_interval = settings.poll_interval,
                .lease_durations = settings.lease_durations,
                .cookie_secret = cookie_secret,
                .sender = sender,
                .exchange = exchange,
+               .host = &host,
                .codec = create_game_codec(game, settings.codec_name),
                .view = exchange.get_view()},
       // Admission bounds the number of records.
@@ -145,6 +144,7 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
 
 std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits) {
   load_site_updates(now);
+  context_.replay_budget.refill(now, *context_.host);
   if (now >= next_end_check_time_) {
     next_end_check_time_ = now + end_check_interval;
     send_queue_limit_.record_rate(now, context_.counters.sent_bytes.get_value(), context_.poll_interval);
@@ -176,6 +176,9 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
     if (frames.empty() || count < frames.size()) {
       break;
     }
+  }
+  if (!context_.replay_budget.is_exhausted() && std::exchange(context_.has_pending_replay, false)) {
+    std::ranges::for_each(instances_, &RenderInstance::continue_replay);
   }
   queue_.send_keepalives(now, [&](std::size_t index) { instances_[index]->send_status(now); });
   context_.counters.run_ticks.add(frame_count);

@@ -19,8 +19,10 @@ struct RenderLimits {
 class RenderWorker {
  public:
   RenderWorker(const EdgeSettings& settings, const Game& game, const SecretKey& cookie_secret, DatagramSender& sender,
-               WorkerExchange& exchange);
+               WorkerExchange& exchange, EdgeHost& host);
 
+  /// host outlives this object.
+  void set_host(EdgeHost& host) { context_.host = &host; }
   /// May be called from any thread.
   void add_instance(std::shared_ptr<InstanceRecord> record) { new_records_.push(std::move(record)); }
   [[nodiscard]] WorkerCounters& get_counters() { return context_.counters; }

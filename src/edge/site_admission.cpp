@@ -44,20 +44,24 @@ SiteAdmission::SiteAdmission(const Site& site)
 }
 
 void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
+  // A claimant who has room needs nothing from the other players.
+  if (policy_.get_spare_count(now, kind, 0, true) > 0) {
+    return;
+  }
   policy_.claim_headroom(now, kind);
   if (kind == AttemptKind::recovery && estimator_.retest_inferred_limits()) {
     frame_rate_limiter_ = {};
   }
 }
 
-SiteStatus SiteAdmission::get_site_status(TimePoint now) const {
+SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join) const {
   const std::string_view codec_name =
       site_.settings.codec_name.empty() ? site_.profile.default_codec_name : site_.settings.codec_name;
   return {.clock = site_.feed.get_clock().read(now),
           .state_tick = site_.view.get_state_tick(),
           .feed_delay = site_.view.feed_delay,
           .unavailability = get_unavailability(now, AttemptKind::recovery),
-          .join_spare_count = policy_.get_spare_count(now, AttemptKind::join),
+          .join_spare_count = policy_.get_spare_count(now, AttemptKind::join, 0, is_overflow_join),
           .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
           .handover_unavailability = get_unavailability(now, AttemptKind::handover),
           .stalls = site_.view.stalls,
@@ -73,13 +77,14 @@ std::uint16_t SiteAdmission::get_lateness_ms() const {
 }
 
 std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,
-                                                              const Address& address, AttachRequest request) {
+                                                              const Address& address, AttachRequest request,
+                                                              bool is_overflow_join) {
   const SessionId session_id = credentials.token.session_id;
   const InstanceRecord* record = site_.table.find(session_id, request.epoch);
   if (record == nullptr || record->incarnation_id != request.incarnation_id) {
     const std::optional<Refusal> refusal = find_refusal(now, session_id, request);
     std::optional<Reservation> reservation =
-        refusal ? std::nullopt : policy_.try_reserve(now, request.kind, request.source_pressure);
+        refusal ? std::nullopt : policy_.try_reserve(now, request.kind, request.source_pressure, is_overflow_join);
     if (!reservation) {
       ++refused_count_;
       return refusal.value_or(Refusal{AttemptReason::no_capacity, refusal_retry_delay});
@@ -220,6 +225,10 @@ void SiteAdmission::record_worker_samples(TimePoint now, const LoadSample& sampl
 void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
   InstanceTable& table = site_.table;
   record_sample(now, sample);
+  for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
+    worker_regulators_[index].record_game_calls(
+        site_.workers.get_worker(index).get_counters().game_call_transitions.get_value());
+  }
   evacuate_sessions();
   if (find_delivery_failure(sample) == SlowCause::egress) {
     egress_failure_time_ = now;
@@ -264,7 +273,10 @@ std::uint32_t SiteAdmission::update_worker_capacities() {
   const double mean_capacity = std::min<double>(estimator_.get_instances_per_worker(), unlimited_count);
   double placeable_count = 0;
   for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
-    const double capacity = worker_regulators_[index].get_capacity(mean_capacity);
+    const WorkerRegulator& regulator = worker_regulators_[index];
+    // A blocked worker ranks below an overfull one too.
+    const double capacity =
+        regulator.is_blocked() ? -static_cast<double>(unlimited_count) : regulator.get_capacity(mean_capacity);
     pool.set_worker_capacity(index, capacity);
     placeable_count += std::max(std::floor(capacity), static_cast<double>(pool.get_reservation_count(index)));
   }
@@ -301,7 +313,8 @@ void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity
     // More residents than the recurring speed carries disprove it.
     if (const double recurring_count = estimator_.get_recurring_link_instance_count();
         resident_count <= recurring_count) {
-      capacity.optional_instance_count_max = link_arrival_share * recurring_count;
+      capacity.optional_instance_count_max =
+          std::min(capacity.optional_instance_count_max, link_arrival_share * recurring_count);
     }
   }
 }
@@ -335,6 +348,8 @@ void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
   if (const std::optional<SlowCause> cause = health_.get_slow_cause()) {
     statistics.slow_cause = slow_cause_names[static_cast<std::size_t>(*cause)];
   }
+  statistics.blocked_worker_count =
+      static_cast<std::uint32_t>(std::ranges::count_if(worker_regulators_, &WorkerRegulator::is_blocked));
   statistics.slow_score = health_.get_score();
   statistics.slow_period_count = health_.get_slow_period_count();
   statistics.admitted_count = admitted_count_;

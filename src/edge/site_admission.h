@@ -31,10 +31,11 @@ class SiteAdmission final : public AdmissionHandler {
 
   explicit SiteAdmission(const Site& site);
 
-  [[nodiscard]] SiteStatus get_site_status(TimePoint now) const override;
+  [[nodiscard]] SiteStatus get_site_status(TimePoint now, bool is_overflow_join) const override;
   void handle_overflow(TimePoint now, AttemptKind kind) override;
   std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
-                                                 const Address& address, AttachRequest request) override;
+                                                 const Address& address, AttachRequest request,
+                                                 bool is_overflow_join) override;
 
   /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions. If
   /// those cannot leave and frames are late, it lowers frame rates.

@@ -7,6 +7,7 @@
 #include "edge/edge_settings.h"
 #include "edge/edge_statistics.h"
 #include "edge/edge_view.h"
+#include "edge/pose_replay.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
 #include "protocol/freeze_cause.h"
@@ -89,6 +90,8 @@ struct WorkerCounters {
   Counter rejected_datagrams;
   Counter rate_limited_inputs;
   Counter renderer_failures;
+  /// Counts each entry into and each return from the game's code, so it is odd during a call.
+  Counter game_call_transitions;
 };
 
 /// What the instances of one worker share. Only that worker's thread uses it.
@@ -107,6 +110,7 @@ struct WorkerContext {
   const SecretKey& cookie_secret;
   DatagramSender& sender;
   WorkerExchange& exchange;
+  EdgeHost* host = nullptr;
   std::unique_ptr<StreamCodec> codec;
   /// 0 for a lossless codec.
   std::uint32_t bitrate_max_kbit_per_s = 0;
@@ -114,6 +118,9 @@ struct WorkerContext {
   WorkerCounters counters;
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
+  ReplayBudget replay_budget{poll_interval};
+  /// An instance may have poses that replay_budget did not cover.
+  bool has_pending_replay = false;
   TimePoint lateness_end_time = distant_past;
   TimePoint link_wait_end_time = distant_past;
   std::size_t long_path_count = 0;  ///< Of the instances whose last update had StreamUpdate::is_path_long.

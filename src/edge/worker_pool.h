@@ -9,6 +9,11 @@ namespace twinrender {
 class WorkerPool {
  public:
   void add_worker(std::unique_ptr<RenderWorker> worker) { workers_.push_back(std::move(worker)); }
+  void set_host(EdgeHost& host) {
+    for (const auto& worker : workers_) {
+      worker->set_host(host);
+    }
+  }
   [[nodiscard]] RenderWorker& get_worker(std::size_t worker_index) const { return *workers_[worker_index]; }
 
   [[nodiscard]] std::uint64_t sum_counters(Counter WorkerCounters::* counter) const {

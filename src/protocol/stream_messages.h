@@ -229,13 +229,15 @@ struct StreamStatus {
   /// Many of the worker's sessions report StreamUpdate::is_path_long, so its network is likely to cause rare delays.
   bool are_paths_long = false;
   std::uint16_t lateness_ms = 0;  ///< See SiteStatus.
+  /// The instance has the state for its first frame, but its renderer still loads or warms up.
+  bool is_preparing = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.echoed_time, Compact(self.clock.epoch), Compact(self.clock.tick_time), Compact(self.state_tick),
           Compact(self.feed_delay), Compact(self.site_instance_count), self.pressure, self.has_pose_history,
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
-          self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms));
+          self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.is_preparing);
   }
 };
 

@@ -1,1 +1,1 @@
-twinrender_add_test(edge twinrender_edge)
+twinrender_add_test(edge twinrender_edge twinrender_simulator)

@@ -111,6 +111,13 @@ class AvailabilityTest(ProcessFixture):
             wait_until(lambda: len({4, 5, 6} & set(self.get_node_status(site_id)["connected_feed_node_ids"])) == 2)
         self.wait_for_service(players)
 
+    def test_an_edge_that_starts_beside_dead_feed_nodes_uses_another_logic_node(self) -> None:
+        self.start_cluster()
+        self.kill_processes("a", 1)
+        self.config_path.write_text(self.config_path.read_text().replace('"a"\n', '"a"\nfeed_node_ids = [1]\n'))
+        self.start_node("a")
+        self.wait_until_ready("a")
+
 
 if __name__ == "__main__":
     unittest.main()

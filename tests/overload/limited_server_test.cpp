@@ -91,6 +91,17 @@ class LimitedServer : public testing::Test {
     finish_run();
   }
 
+  /// First frames are costly, idle players are cheap, and peak_load is what their taps would then demand.
+  void run_costly_herd() {
+    const double idle_cost_s = 0.4 / (resident_count * ticks_per_second);
+    SimulatedEdge& server = run_until_onset();
+    server.set_frame_cost(from_seconds(1.4 * idle_cost_s));
+    cluster->advance_time(1s);
+    server.set_frame_cost(from_seconds(idle_cost_s));
+    cluster->advance_time(12s);
+    peak_load = 1.35 * idle_cost_s * ticks_per_second * server.get_statistics().instance_count;
+  }
+
   void stall_periodically(Duration stall_time, Duration period, Duration duration) {
     for (auto count = duration / period; count > 0; --count) {
       cluster->get_site("s1").stall(stall_time);
@@ -137,6 +148,7 @@ class LimitedServer : public testing::Test {
   GapRecorder gaps;
   std::optional<SimulatedCluster> cluster;
   EdgeStatistics statistics;
+  double peak_load = 0;
 };
 
 TEST_F(LimitedServer, protects_its_residents_from_a_herd) {
@@ -145,6 +157,22 @@ TEST_F(LimitedServer, protects_its_residents_from_a_herd) {
   run_until_onset();
   check_residents_are_unaffected();
   EXPECT_GE(statistics.instance_count, resident_count * 0.8 / 0.6);
+}
+
+TEST_F(LimitedServer, keeps_slack_from_handovers_after_a_herd_until_it_has_measured_their_play) {
+  create_scenario(2, 0.4, 18);
+  add_arrivals(15, 0);
+  add_players(scenario, 60, 200, 0);
+  run_costly_herd();
+  EXPECT_GT(count_served_players(*cluster, "s1"), resident_count + 15);
+  EXPECT_LE(peak_load, 0.95);
+}
+
+TEST_F(LimitedServer, known_issue_keeps_slack_from_joins_after_a_herd) {
+  create_scenario(1, 0.4, 18);
+  add_arrivals(300, 0);
+  run_costly_herd();
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(peak_load, 0.95));
 }
 
 TEST_F(LimitedServer, admits_only_what_its_cpu_quota_allows) {
@@ -352,6 +380,39 @@ TEST_F(LimitedServer, restores_the_frame_rates_when_its_core_returns) {
   EXPECT_GT(server.get_statistics().limited_instance_count, 0U);
   server.set_cpu_share(1);
   check_residents_are_unaffected();
+}
+
+TEST_F(LimitedServer, known_issue_handovers_from_a_stalling_server_do_not_freeze) {
+  create_scenario(2, 0.2, 10);
+  run_until_onset();
+  stall_periodically(60ms, 100ms, 6s);
+  ASSERT_GT(count_attempts(*cluster, "source_slow"), resident_count / 2);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster->evaluate_run().get_figure("freeze_nothing_excluded_p99_ms"), 0));
+}
+
+TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_congested_path) {
+  create_scenario(1, 0.1);
+  const SimulatedEdge& server = run_until_onset();
+  const auto count_sent_bytes = [&](Duration duration) {
+    const std::uint64_t initial_count = server.get_statistics().sent_byte_count;
+    cluster->advance_time(duration);
+    return static_cast<double>(server.get_statistics().sent_byte_count - initial_count);
+  };
+  const double bytes_per_s = count_sent_bytes(1s);
+  // A policer beyond the server's socket passes 90% of that traffic.
+  Duration busy_end_time{};
+  cluster->set_datagram_filter([&](const RadioDatagram& datagram) {
+    const Duration start_time = std::max(busy_end_time, cluster->get_time());
+    if (datagram.direction == LinkDirection::downlink && start_time < cluster->get_time() + 20ms) {
+      busy_end_time = start_time + from_seconds(static_cast<double>(datagram.data.size()) / (0.9 * bytes_per_s));
+      return true;
+    }
+    return datagram.direction == LinkDirection::uplink;
+  });
+  cluster->advance_time(4s);
+  const double load_ratio = count_sent_bytes(4s) / (4 * bytes_per_s);
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
 }
 
 }  // namespace

@@ -78,5 +78,24 @@ TEST_F(SpareFeedNodesTest, follow_the_membership_past_dead_members) {
   EXPECT_THAT(get_spare_ids(), testing::UnorderedElementsAre(8, 9));
 }
 
+TEST_F(SpareFeedNodesTest, are_configured_logic_nodes_until_a_feed_names_the_members) {
+  spares = {{1, 2, 3}, 77, {{1, "a"}, {2, "b"}, {3, "c"}, {4, "d"}, {5, "e"}, {6, "f"}}};
+  const auto poll_for = [&](Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += 10ms) {
+      std::ignore = spares.update_targets(now, connections, {});
+    }
+  };
+  poll_for(900ms);
+  EXPECT_THAT(get_spare_ids(), Each(0));
+  poll_for(200ms);
+  EXPECT_THAT(get_spare_ids(), Each(testing::Ge(4)));
+}
+
+TEST_F(SpareFeedNodesTest, include_a_configured_node_at_a_new_address) {
+  spares = {{1, 2, 3}, 77, {{1, "address"}, {2, "old address"}, {3, "another name"}}};
+  run_nodes({1, 2, 3}, {3}, 50ms);
+  EXPECT_THAT(get_spare_ids(), ElementsAre(2, 0));
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -92,5 +92,18 @@ TEST(Determinism, a_checksum_file_exposes_another_build) {
   EXPECT_THROW(std::ignore = read_checksums(directory.get_path() / "absent"), InputError);
 }
 
+TEST(Determinism, passes_the_avatar_only_as_the_avatar) {
+  ModifiedGame game;
+  std::size_t entity_count = 0;
+  std::size_t avatar_count = 0;
+  game.frame_hook = [&](const Scene& scene, ByteView /*previous*/, MutableByteView /*frame*/) {
+    entity_count += scene.entities.size();
+    avatar_count += std::ranges::count(scene.entities, scene.avatar->id, &Entity::id);
+  };
+  std::ignore = check_game(game);
+  EXPECT_GT(entity_count, 0U);
+  EXPECT_EQ(avatar_count, 0U);
+}
+
 }  // namespace
 }  // namespace twinrender

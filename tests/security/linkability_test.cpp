@@ -1,5 +1,6 @@
 // What a passive observer of a player's datagrams can link.
 #include "protocol/key_derivation.h"
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -64,6 +65,25 @@ TEST_F(Linkability, another_player_sees_no_ticket_again_once_a_reply_has_replace
     }
   }
   EXPECT_TRUE(first_times.contains(encode_message(cluster.get_player("p1").get_credentials().ticket)));
+}
+
+TEST(LinkabilityKnownIssue, a_stream_changes_its_id_with_its_address) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  RoutingId routing_id = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    if (const DatagramHeader header = parse_datagram_header(datagram.data).value();
+        header.type == DatagramType::uplink) {
+      routing_id = header.routing_id;
+    }
+    return true;
+  });
+  cluster.advance_time(100ms);
+  const RoutingId previous_id = std::exchange(routing_id, 0);
+  cluster.get_player("p1").change_address();
+  cluster.advance_time(1s);
+  ASSERT_NE(routing_id, 0U);
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(routing_id, previous_id));
 }
 
 }  // namespace

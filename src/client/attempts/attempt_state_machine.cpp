@@ -16,6 +16,8 @@ using namespace attempt_state;
 /// lets a fourth site succeed within 2 s.
 constexpr Duration step_timeout = 450ms;
 constexpr Duration matching_timeout = get_tick_duration(180);
+/// What remains of matching_timeout after any load and warm-up of the twin's renderer.
+constexpr Duration comparison_timeout_min = 2s;
 /// Parity and resends repair up to about this share of lost datagrams.
 constexpr float loss_share_excess_max = 0.12F;
 /// Outlasts the effect of one loss burst.
@@ -240,7 +242,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
     fail_attempt(now, AttemptReason::link_congested);
   } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
     fail_attempt(now, AttemptReason::twin_lossy);
-  } else if (now >= state.deadline) {
+  } else if (!try_await_twin(now, comparison_timeout_min, state.deadline)) {
     fail_attempt(now, attempt_->comparison.gate.get_last_scores() ? AttemptReason::similarity_below_threshold
                                                                   : AttemptReason::twin_late);
   }
@@ -251,9 +253,17 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
     fail_attempt(now, *reason);
   } else if (!is_replacing_source() || (is_display_paused(now) && attempt_->twin->get_first_frame())) {
     enter_twin_state(now);
-  } else if (now >= state.deadline) {
+  } else if (!try_await_twin(now, step_timeout + attempt_->destination.round_trip, state.deadline)) {
     fail_attempt(now, AttemptReason::twin_late);
   }
+}
+
+bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
+  if (attempt_->twin->get_status().is_preparing) {
+    deadline = std::max(deadline, now + timeout);
+    return preparation_timer_.try_wait(now);
+  }
+  return now < deadline;
 }
 
 void AttemptStateMachine::start_replacement(TimePoint now) {
@@ -371,6 +381,7 @@ void AttemptStateMachine::enter_resuming(TimePoint resume_time) {
 }
 
 void AttemptStateMachine::enter_twin_state(TimePoint now) {
+  preparation_timer_.start(now, is_replacing_source());
   if (is_replacing_source()) {
     state_ = Replacing{now + step_timeout + attempt_->destination.round_trip};
   } else {
@@ -488,6 +499,7 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   }
   record_completed_attempt(now, context_.selector, source_.get(), is_comparison ? SourceHealth::healthy : health_,
                            *attempt->twin);
+  preparation_timer_.record_switch();
   source_ = std::move(attempt->twin);
   reporter_.report_switch({attempt->start_time, std::move(summary)}, display_time);
   state_ = Idle{};

@@ -6,6 +6,7 @@
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
 #include "client/attempts/handover_planner.h"
+#include "client/attempts/preparation_timer.h"
 #include "client/attempts/replacement_backoff.h"
 #include "client/sites/site_search.h"
 
@@ -100,6 +101,9 @@ class AttemptStateMachine {
   void enter_resuming(TimePoint resume_time);
   /// Enters Matching or Replacing.
   void enter_twin_state(TimePoint now);
+  /// While the twin's renderer loads or warms up, keeps deadline at least timeout ahead, within PreparationTimer.
+  /// Returns false once the attempt has timed out.
+  [[nodiscard]] bool try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline);
   /// Returns why the twin can never be displayed, in either state.
   [[nodiscard]] std::optional<AttemptReason> find_twin_failure(TimePoint now) const;
   /// Returns how long the destination may take to send its next datagram.
@@ -122,6 +126,7 @@ class AttemptStateMachine {
   HandoverPlanner planner_{context_.selector};
   FailureDetector detector_;
   ReplacementBackoff replacement_backoff_;
+  PreparationTimer preparation_timer_;
   SourceHealth health_ = SourceHealth::silent;
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;

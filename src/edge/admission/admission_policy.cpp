@@ -32,14 +32,15 @@ std::uint32_t AdmissionPolicy::get_limit(AdmissionPriority priority) const {
   return std::min({capacity, capacity_.placeable_instance_count_max, limits[static_cast<std::size_t>(priority)]});
 }
 
-AdmissionPriority AdmissionPolicy::get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure) const {
+AdmissionPriority AdmissionPolicy::get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
+                                                bool is_overflow_join) const {
   if (kind == AttemptKind::recovery) {
     return AdmissionPriority::recovery;
   }
   if (now < recovery_claim_end_time_) {
     return AdmissionPriority::ordinary;
   }
-  if (now < join_claim_end_time_) {
+  if (now < join_claim_end_time_ || is_overflow_join) {
     return kind == AttemptKind::join ? AdmissionPriority::overflow_join : AdmissionPriority::ordinary;
   }
   if (kind == AttemptKind::join || source_pressure < std::max<std::uint8_t>(1, get_pressure())) {
@@ -57,18 +58,20 @@ void AdmissionPolicy::claim_headroom(TimePoint now, AttemptKind kind) {
   }
 }
 
-std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure) const {
+std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
+                                               bool is_overflow_join) const {
   if (kind == AttemptKind::handover && source_pressure == 0 &&
       static_cast<double>(pool_.get_reservation_count()) >= capacity_.optional_instance_count_max) {
     return 0;
   }
-  const std::size_t limit =
-      std::min(get_limit(get_priority(now, kind, source_pressure)), capacity_.ramp_instance_count_max);
+  const std::size_t limit = std::min(get_limit(get_priority(now, kind, source_pressure, is_overflow_join)),
+                                     capacity_.ramp_instance_count_max);
   return static_cast<std::uint32_t>(limit - std::min(limit, pool_.get_reservation_count()));
 }
 
-std::optional<Reservation> AdmissionPolicy::try_reserve(TimePoint now, AttemptKind kind, std::uint8_t source_pressure) {
-  if (get_spare_count(now, kind, source_pressure) == 0) {
+std::optional<Reservation> AdmissionPolicy::try_reserve(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
+                                                        bool is_overflow_join) {
+  if (get_spare_count(now, kind, source_pressure, is_overflow_join) == 0) {
     return std::nullopt;
   }
   return pool_.reserve_instance();

@@ -16,7 +16,7 @@ enum class AdmissionPriority : std::uint8_t {
   ordinary,       ///< A join or a handover.
   departure,      ///< A handover from a site that drains or sheds sessions.
   exchange,       ///< A handover from a site with at least this site's pressure. It frees an instance there.
-  overflow_join,  ///< A join while an OverflowClaim of a join is active.
+  overflow_join,  ///< A join while an OverflowClaim of a join is active, or with its own.
   recovery,
 };
 
@@ -30,12 +30,14 @@ class AdmissionPolicy {
   void set_capacity(const CapacityEstimate& capacity) { capacity_ = capacity; }
   /// See OverflowClaim. While a claim is active, requests of a lower priority count as ordinary.
   void claim_headroom(TimePoint now, AttemptKind kind);
-  [[nodiscard]] std::optional<Reservation> try_reserve(TimePoint now, AttemptKind kind, std::uint8_t source_pressure);
+  [[nodiscard]] std::optional<Reservation> try_reserve(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
+                                                       bool is_overflow_join = false);
 
   /// Returns the reservation count at which requests of priority are refused.
   [[nodiscard]] std::uint32_t get_limit(AdmissionPriority priority) const;
   /// Returns how many more requests of kind would get a reservation.
-  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure = 0) const;
+  [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure = 0,
+                                              bool is_overflow_join = false) const;
   [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {
     return now < std::max(recovery_claim_end_time_, join_claim_end_time_);
   }
@@ -48,7 +50,8 @@ class AdmissionPolicy {
   [[nodiscard]] std::size_t get_excess_count() const;
 
  private:
-  [[nodiscard]] AdmissionPriority get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure) const;
+  [[nodiscard]] AdmissionPriority get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
+                                               bool is_overflow_join) const;
   /// Returns the instance count that ordinary requests leave to higher priorities.
   [[nodiscard]] std::uint32_t get_headroom() const;
 

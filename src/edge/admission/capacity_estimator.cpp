@@ -102,6 +102,10 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
         std::min(estimate.peak_cost_instance_count_max, limit_instance_count(peak_count));
     estimate.is_saturated |= resource->is_saturated();
   }
+  if (is_enabled_) {
+    estimate.optional_instance_count_max =
+        std::min(worker_time_.get_burst_cost_instance_count_max(), cpu_time_.get_burst_cost_instance_count_max());
+  }
   return estimate;
 }
 

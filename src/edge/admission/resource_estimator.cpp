@@ -22,7 +22,9 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, 
       load_max_(utilization_max * supply),
       frame_cost_(expected_frame_cost),
       peak_tick_cost_(peak_window),
-      burst_peak_tick_cost_(burst_peak_window) {
+      burst_peak_tick_cost_(burst_peak_window),
+      lasting_burst_peak_tick_cost_(peak_window) {
+  lasting_burst_peak_tick_cost_.add_sample(measured_time_, 0);
   burst_peak_tick_cost_.add_sample(measured_time_, 0);
   peak_tick_cost_.add_sample(measured_time_, 0);
 }
@@ -55,12 +57,18 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
   loaded_tick_cost_.add_sample(loaded_tick_cost);
   burst_peak_tick_cost_.add_sample(measured_time_, loaded_tick_cost_.get_value());
   peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst ? 0 : loaded_tick_cost_.get_value());
+  lasting_burst_peak_tick_cost_.add_sample(measured_time_,
+                                           sample.has_arrival_burst ? loaded_tick_cost_.get_value() : 0);
 }
 
 double ResourceEstimator::get_peak_cost_instance_count_max() const {
   return count_instances(
       std::max(std::min(peak_tick_cost_.get_value(), get_frame_cost() / low_load_share),
                std::min(burst_peak_tick_cost_.get_value(), get_frame_cost() * burst_peak_ratio_max)));
+}
+
+double ResourceEstimator::get_burst_cost_instance_count_max() const {
+  return count_instances(std::min(lasting_burst_peak_tick_cost_.get_value(), get_frame_cost() / low_load_share));
 }
 
 double ResourceEstimator::count_instances(double frame_cost) const {

@@ -29,6 +29,8 @@ class ResourceEstimator {
   [[nodiscard]] double get_instance_count_max() const { return count_instances(get_frame_cost()); }
   [[nodiscard]] double get_least_cost_instance_count_max() const { return count_instances(frame_cost_.get_minimum()); }
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
+  /// At the peak cost of a recent arrival burst, which stands for the peak of those sessions until that is measured.
+  [[nodiscard]] double get_burst_cost_instance_count_max() const;
   /// See CapacityEstimate::overload_instance_count_max.
   [[nodiscard]] double get_overload_instance_count_max() const {
     return get_instance_count_max() * std::midpoint(1.0, 1 / utilization_max_);
@@ -65,6 +67,7 @@ class ResourceEstimator {
   MedianFilter loaded_tick_cost_{0};
   WindowedExtremum<double, std::greater<>> peak_tick_cost_;
   WindowedExtremum<double, std::greater<>> burst_peak_tick_cost_;
+  WindowedExtremum<double, std::greater<>> lasting_burst_peak_tick_cost_;
   TimePoint measured_time_;
 };
 

@@ -1,6 +1,22 @@
 #include "edge/admission/worker_regulator.h"
 
 namespace twinrender {
+namespace {
+
+/// A pause of the whole process lengthens only one sample.
+constexpr std::uint64_t blocked_sample_count_min = 2;
+
+}  // namespace
+
+void WorkerRegulator::record_game_calls(std::uint64_t transition_count) {
+  const bool is_in_same_call =
+      std::exchange(game_call_transition_count_, transition_count) == transition_count && transition_count % 2 == 1;
+  blocked_sample_count_ = is_in_same_call ? blocked_sample_count_ + 1 : 0;
+}
+
+bool WorkerRegulator::is_blocked() const {
+  return blocked_sample_count_ >= blocked_sample_count_min;
+}
 
 void WorkerRegulator::record_sample(TimePoint now, const LoadSample& sample, std::size_t instance_count) {
   busy_time_.record_usage(sample, to_seconds(std::max(sample.work.busy_time - sample.host.handshake_time, Duration{})),

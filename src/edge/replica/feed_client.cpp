@@ -12,7 +12,7 @@ FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& pr
       empty_world_(profile, settings.should_corrupt_hidden_state),
       connections_(settings.feed_node_count + (settings.feed_node_ids.empty() ? 0 : spare_feed_node_count)),
       cluster_choice_(settings.feed_node_count),
-      spare_nodes_(settings.feed_node_ids, settings.boot_id),
+      spare_nodes_(settings.feed_node_ids, settings.boot_id, settings.logic_nodes),
       selector_(connections_, timing_, settings.preferred_feed_index, extend_hash(0, settings.boot_id) >> 1U) {
   check_invariant(settings.preferred_feed_index < settings.feed_node_count,
                   "preferred_feed_index={} must be below feed_node_count={}", settings.preferred_feed_index,

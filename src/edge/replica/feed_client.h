@@ -19,6 +19,8 @@ struct FeedClientSettings {
   bool should_corrupt_hidden_state = false;
   /// The node id of each configured feed node. If it is empty, the edge uses no other members.
   std::vector<std::uint64_t> feed_node_ids;
+  /// Every configured logic node. They stand for the membership until a feed has named it.
+  std::vector<FeedNode> logic_nodes;
 };
 
 struct FeedOutput {

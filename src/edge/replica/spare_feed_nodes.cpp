@@ -16,8 +16,11 @@ bool is_advancing(TimePoint now, const std::optional<FeedConnection>& connection
 
 }  // namespace
 
-SpareFeedNodes::SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId boot_id)
-    : configured_ids_(std::move(configured_ids)), search_index_(extend_hash(1, boot_id)) {}
+SpareFeedNodes::SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId boot_id,
+                               std::vector<FeedNode> logic_nodes)
+    : configured_ids_(std::move(configured_ids)),
+      logic_nodes_(std::move(logic_nodes)),
+      search_index_(extend_hash(1, boot_id)) {}
 
 absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_targets(
     TimePoint now, std::span<const std::optional<FeedConnection>> connections,
@@ -25,6 +28,10 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
   absl::InlinedVector<ConnectionId, spare_feed_node_count> changed_ids;
   if (configured_ids_.empty()) {
     return changed_ids;
+  }
+  start_time_ = std::min(start_time_, now);
+  if (members_.empty() && now - start_time_ >= connect_timeout) {
+    members_ = logic_nodes_;
   }
   std::size_t usable_count = 0;
   for (ConnectionId id = 0; id < configured_ids_.size(); ++id) {
@@ -40,7 +47,7 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
     if (!is_needed && std::ranges::count(subscribed_ids, id) == 0) {
       target.reset();
     } else if (!is_working) {
-      target = take_next_member();
+      target = take_next_member(now, connections);
       target_times_[index] = now;
     }
     if (std::exchange(targets_[index], target) != target) {
@@ -54,11 +61,23 @@ bool SpareFeedNodes::is_member(std::uint64_t node_id) const {
   return std::ranges::count(members_, node_id, &FeedNode::id) > 0;
 }
 
+bool SpareFeedNodes::has_configured_connection(TimePoint now, const FeedNode& member,
+                                               std::span<const std::optional<FeedConnection>> connections) const {
+  const auto configured_id = std::ranges::find(configured_ids_, member.id);
+  if (configured_id == configured_ids_.end()) {
+    return false;
+  }
+  const auto configured_node = std::ranges::find(logic_nodes_, member.id, &FeedNode::id);
+  const bool has_moved = configured_node != logic_nodes_.end() && configured_node->address != member.address;
+  return !has_moved || is_advancing(now, connections[configured_id - configured_ids_.begin()]);
+}
+
 /// Returns the next member to which no connection leads.
-std::optional<FeedNode> SpareFeedNodes::take_next_member() {
+std::optional<FeedNode> SpareFeedNodes::take_next_member(TimePoint now,
+                                                         std::span<const std::optional<FeedConnection>> connections) {
   for (std::size_t step = 0; step < members_.size(); ++step) {
     const FeedNode& member = members_[++search_index_ % members_.size()];
-    if (std::ranges::count(configured_ids_, member.id) == 0 && std::ranges::count(targets_, member) == 0) {
+    if (!has_configured_connection(now, member, connections) && std::ranges::count(targets_, member) == 0) {
       return member;
     }
   }

@@ -13,8 +13,9 @@ using SpareFeedTargets = std::array<std::optional<FeedNode>, spare_feed_node_cou
 /// chooses other members for its spare connections, whose ids follow the configured ones.
 class SpareFeedNodes {
  public:
-  /// The search starts at an index that depends on boot_id, which spreads the edges.
-  SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId boot_id);
+  /// The search starts at an index that depends on boot_id, which spreads the edges. logic_nodes has the configured
+  /// addresses, and stands for the membership if none is known after a connection's timeout.
+  SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId boot_id, std::vector<FeedNode> logic_nodes = {});
 
   void set_members(std::vector<FeedNode> members) { members_ = std::move(members); }
   /// Returns the connections whose target has changed. subscribed_ids keep a target that is merely unnecessary.
@@ -25,10 +26,16 @@ class SpareFeedNodes {
 
  private:
   [[nodiscard]] bool is_member(std::uint64_t node_id) const;
-  [[nodiscard]] std::optional<FeedNode> take_next_member();
+  /// True if a configured connection has member's address, or reaches member under another.
+  [[nodiscard]] bool has_configured_connection(TimePoint now, const FeedNode& member,
+                                               std::span<const std::optional<FeedConnection>> connections) const;
+  [[nodiscard]] std::optional<FeedNode> take_next_member(TimePoint now,
+                                                         std::span<const std::optional<FeedConnection>> connections);
 
   std::vector<std::uint64_t> configured_ids_;
+  std::vector<FeedNode> logic_nodes_;
   std::vector<FeedNode> members_;
+  TimePoint start_time_ = never;
   std::uint64_t search_index_;
   SpareFeedTargets targets_;
   std::array<TimePoint, spare_feed_node_count> target_times_{};

@@ -1,0 +1,14 @@
+# One player's probes held an edge's headroom
+
+**Found by** an independent model, which reviewed the known limits.
+
+**Symptom.** Five probes a second blocked a drain into an edge with room, and cut its residents' leases from 6 s to 1 s.
+
+**Cause.** Every overflow claim with a valid cookie changed the priorities and leases of all players for 600 ms.
+
+**Fix.** A claim raises the priority of the request that carries it. It affects others only if the edge has no room even then. Once there is
+room, the claim is no longer renewed, so a claimant who does not take it holds it for at most 600 ms. No limit per session is needed.
+
+**Tests.** `HandshakeAbuse.one_player_cannot_claim_the_headroom_of_an_empty_edge` and `a_claim_at_an_edge_with_room_shortens_no_lease`.
+
+**Limits.** On a full edge any player can shorten the leases, as one who really waits does.

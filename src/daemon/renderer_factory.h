@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <mutex>
+
+#include "twinrender/game.h"
+
+namespace twinrender {
+
+class RendererThread;
+
+/// Keeps a slow Game::create_renderer() from blocking a worker's other sessions. A renderer may be bound to the thread
+/// that creates it, so a slow one gets its own thread for its whole life, and the worker waits for each call.
+/// Thread-safe. See journal/slow-renderer-creation.md.
+class RendererFactory {
+ public:
+  RendererFactory();
+  /// Waits for the renderers' threads. It requires that every result of create_renderer() has been destroyed.
+  ~RendererFactory();
+
+  /// Measures the creation of game's renderers on the calling thread, before any session exists.
+  void measure_creation(const Game& game, const RendererSettings& settings);
+  /// A renderer with its own thread is not ready until it has been created, and throws a failure of that from
+  /// is_ready(). game outlives this object.
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings);
+
+ private:
+  [[nodiscard]] std::unique_ptr<Renderer> create_timed_renderer(const Game& game, const RendererSettings& settings);
+
+  /// Of the latest consecutive creations, up to the count from which renderers get their own threads.
+  std::atomic<int> slow_creation_count_ = 0;
+  std::mutex mutex_;
+  std::list<RendererThread> threads_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,214 @@
+// What game.h promises a renderer, and what it permits one.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "simulator/forwarding_game.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+using testing::Not;
+
+/// Records each call that game.h rules out.
+class CheckingRenderer final : public Renderer {
+ public:
+  CheckingRenderer(std::unique_ptr<Renderer> renderer, std::function<bool()> is_loaded,
+                   std::set<std::string>& violations)
+      : renderer_(std::move(renderer)), is_loaded_(std::move(is_loaded)), violations_(violations) {}
+
+  [[nodiscard]] bool is_ready() const override { return is_loaded_(); }
+  void prefetch() const override { check_rule(is_ready(), "prefetch_before_ready"); }
+  void advance(const Scene& scene) override {
+    check_scene(scene);
+    renderer_->advance(scene);
+  }
+  void render(const Scene& scene, MutableByteView frame) override {
+    check_scene(scene);
+    renderer_->render(scene, frame);
+  }
+
+ private:
+  void check_rule(bool has_held, const char* name) const {
+    if (!has_held) {
+      violations_.insert(name);
+    }
+  }
+
+  void check_scene(const Scene& scene) {
+    check_rule(is_ready(), "scene_before_ready");
+    check_rule(std::exchange(tick_, scene.tick) < scene.tick, "tick_decreased");
+    check_rule(std::exchange(state_tick_, scene.state_tick) <= scene.state_tick, "state_tick_decreased");
+    check_rule(scene.state_tick <= scene.tick, "state_tick_after_tick");
+    check_rule(scene.avatar->position_tick <= scene.state_tick, "avatar_after_state_tick");
+    for (const Entity* entity : scene.entities) {
+      check_rule(entity->position_tick <= scene.state_tick, "entity_after_state_tick");
+    }
+  }
+
+  std::unique_ptr<Renderer> renderer_;
+  std::function<bool()> is_loaded_;
+  std::set<std::string>& violations_;
+  api::Tick tick_ = 0;
+  api::Tick state_tick_ = 0;
+};
+
+/// The tiny game, in which each input sets the avatar's position_tick.
+class RendererContract : public testing::Test, private ForwardingGame, private GameLogic {
+ protected:
+  RendererContract() : ForwardingGame(get_tiny_game()) {}
+
+  void start_cluster(const Scenario& scenario) { cluster.emplace(scenario, static_cast<const Game&>(*this)); }
+
+  [[nodiscard]] std::vector<AttemptOutcome> list_outcomes(AttemptKind kind) const {
+    std::vector<AttemptOutcome> outcomes;
+    for (const HandoverRecord& attempt : cluster->get_attempts("p1")) {
+      if (attempt.kind == kind) {
+        outcomes.push_back(attempt.outcome);
+      }
+    }
+    return outcomes;
+  }
+
+  GameProfile profile = get_tiny_game().get_profile();
+  Duration load_time{};
+  std::string unready_site_id;
+  mutable std::set<std::string> violations;
+  mutable std::optional<SimulatedCluster> cluster;
+
+ private:
+  [[nodiscard]] const GameProfile& get_profile() const override { return profile; }
+  [[nodiscard]] const GameLogic& get_logic() const override { return *this; }
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
+    const Duration ready_time = (cluster ? cluster->get_time() : Duration{}) + load_time;
+    const bool can_load = settings.site_id != unready_site_id;
+    return std::make_unique<CheckingRenderer>(
+        get_game().create_renderer(settings), [=, this] { return can_load && cluster->get_time() >= ready_time; },
+        violations);
+  }
+
+  Entity open_session(World& world, api::SessionId session_id, ByteView payload) const override {
+    return get_game().get_logic().open_session(world, session_id, payload);
+  }
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+    get_game().get_logic().apply_input(world, session_id, payload);
+    Entity avatar = *world.find_entity(session_id);
+    avatar.position_tick = world.get_tick();
+    world.put_entity(avatar);
+  }
+  void handle_timer(World& world, EntityId id) const override { get_game().get_logic().handle_timer(world, id); }
+  void close_session(World& world, api::SessionId session_id) const override {
+    get_game().get_logic().close_session(world, session_id);
+  }
+};
+
+TEST_F(RendererContract, a_late_pose_history_does_not_follow_live_scenes) {
+  for (const Duration history_delay : {100ms, 700ms}) {
+    start_cluster(create_handover_scenario());
+    ASSERT_TRUE(cluster->run_until_phase("p1", HandoverPhase::requested));
+    const Duration end_time = cluster->get_time() + history_delay;
+    int dropped_count = 0;
+    cluster->set_datagram_filter([&](const RadioDatagram& datagram) {
+      const bool is_dropped =
+          datagram.direction == LinkDirection::uplink && datagram.data.size() > 400 && cluster->get_time() < end_time;
+      dropped_count += is_dropped ? 1 : 0;
+      return !is_dropped;
+    });
+    EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 3s));
+    EXPECT_GT(dropped_count, 0);
+  }
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(RendererContract, skipped_ticks_show_their_own_state) {
+  Scenario scenario = create_street(1, 8);
+  add_players(scenario, 20, 0, 0);
+  start_cluster(scenario);
+  for (int index = 0; index < 5; ++index) {
+    cluster->advance_time(1s);
+    cluster->get_site("s1").stall(100ms);
+  }
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(RendererContract, a_loading_renderer_gets_no_call) {
+  load_time = 200ms;
+  Scenario scenario = create_street(1, 3);
+  add_players(scenario, 20, 0, 0);
+  start_cluster(scenario);
+  cluster->run_to_end();
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(RendererContract, a_renderer_that_loads_for_800_ms_joins_hands_over_and_recovers) {
+  load_time = 800ms;
+  start_cluster(create_handover_scenario());
+  ASSERT_TRUE(cluster->run_until_served_by("p1", "s1", 2s));
+  ASSERT_TRUE(cluster->run_until_served_by("p1", "s2", 10s));
+  cluster->advance_time(1100ms);
+  cluster->get_site("s2").crash();
+  cluster->run_to_end();
+  EXPECT_THAT(list_outcomes(AttemptKind::recovery), Contains(AttemptOutcome::completed));
+  EXPECT_THAT(list_outcomes(AttemptKind::handover), Not(Contains(AttemptOutcome::cancelled)));
+  EXPECT_TRUE(have_promises_held(cluster->evaluate_run()));
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(RendererContract, a_renderer_that_loads_for_seconds_joins_and_then_recovers_at_the_first_attempt) {
+  load_time = 6s;
+  Scenario scenario = create_street(1, 40);
+  add_player(scenario, 0, 0);
+  start_cluster(scenario);
+  ASSERT_TRUE(cluster->run_until_served_by("p1", "s1", 15s));
+  cluster->advance_time(2s);
+  cluster->get_site("s1").set_throwing_call(GameCall::render);
+  cluster->advance_time(30ms);
+  cluster->get_site("s1").set_throwing_call(std::nullopt);
+  EXPECT_TRUE(cluster->run_until_phase("p1", HandoverPhase::switched, load_time + 1s));
+}
+
+TEST_F(RendererContract, a_join_leaves_a_server_whose_renderer_never_loads) {
+  unready_site_id = "s1";
+  Scenario scenario = create_street(2, 5);
+  add_player(scenario, 0, 0);
+  start_cluster(scenario);
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2s));
+}
+
+TEST_F(RendererContract, a_handover_to_a_server_whose_renderer_never_loads_is_cancelled) {
+  unready_site_id = "s2";
+  Scenario scenario = create_street(2, 40);
+  add_player(scenario, 120, 290);
+  start_cluster(scenario);
+  ASSERT_TRUE(cluster->run_until_phase("p1", HandoverPhase::requested));
+  cluster->advance_time(11s);
+  EXPECT_THAT(list_outcomes(AttemptKind::handover), Contains(AttemptOutcome::cancelled));
+}
+
+TEST_F(RendererContract, a_warm_up_that_outlasts_the_gate_timeout_cancels_no_handover) {
+  profile.warmup_tick_count = 300;
+  Scenario scenario = create_street(2, 20);
+  add_player(scenario, 120, 290);
+  start_cluster(scenario);
+  cluster->run_to_end();
+  EXPECT_THAT(list_outcomes(AttemptKind::handover), testing::ElementsAre(AttemptOutcome::completed));
+  EXPECT_TRUE(have_promises_held(cluster->evaluate_run()));
+}
+
+TEST_F(RendererContract, a_costly_warm_up_does_not_freeze_the_residents) {
+  Scenario scenario = create_handover_scenario();
+  add_players(scenario, 3, 300, 300);
+  start_cluster(scenario);
+  cluster->advance_time(2s);
+  cluster->get_site("s2").set_advance_cost(1ms);
+  cluster->run_to_end();
+  EXPECT_THAT(list_outcomes(AttemptKind::handover), testing::ElementsAre(AttemptOutcome::completed));
+  EXPECT_EQ(cluster->evaluate_run().get_figure("missed_refreshes_percent"), 0);
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+}  // namespace
+}  // namespace twinrender
