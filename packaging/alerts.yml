@@ -96,6 +96,17 @@ groups:
           summary: "{{ $value }} players have no picture, because their edges have no feed"
           description: "`twinrender status` shows the logic tier and each edge's feed lag."
 
+      - alert: TwinrenderSessionsStalled
+        expr: >-
+          2 * (twinrender_edge_stalled_sessions - twinrender_edge_frozen_sessions)
+          > twinrender_edge_instances - twinrender_edge_reservations
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Most players of {{ $labels.instance }} reach it, but decode no frames"
+          description: "Check its outgoing traffic: firewall, route and MTU."
+
       - alert: TwinrenderSessionsUnserved
         expr: >-
           max(twinrender_logic_sessions and twinrender_logic_leader == 1)

@@ -207,6 +207,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
        {"edge_slow_periods_total", statistics.slow_period_count, "Changes from healthy to slow."},
        {"edge_instances", statistics.instance_count, "Served sessions, twins and reservations."},
        {"edge_frozen_sessions", status.count_frozen_sessions(), "Sessions without frames for lack of a feed."},
+       {"edge_stalled_sessions", statistics.stalled_session_count, "Sessions whose clients decode no frames."},
        {"edge_reservations", statistics.twin_count, "Admitted instances that no client displays yet."},
        {"edge_incoming_overlaps", statistics.incoming_overlap_count, "Handovers in progress to this site."},
        {"edge_outgoing_overlaps", statistics.outgoing_overlap_count, "Handovers in progress from this site."},

@@ -103,7 +103,9 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
   std::uint64_t served_count = 0;
   for (const auto& [status, error] : replies) {
     if (status) {
-      served_count += status->count_sessions() - status->count_frozen_sessions();
+      served_count += status->count_sessions() -
+                      std::min(std::max(status->statistics.stalled_session_count, status->count_frozen_sessions()),
+                               status->count_sessions());
       sample.frozen_session_count += status->count_frozen_sessions();
     } else {
       sample.has_unreachable_edge = true;

@@ -24,7 +24,7 @@ class ClusterView {
     double unix_s = 0;
     std::uint64_t session_count = 0;
     std::uint64_t frozen_session_count = 0;
-    /// Open sessions that no reachable edge has. Their players may have no picture, or may have vanished.
+    /// Open sessions whose frames no reachable edge delivers. Their players may have no picture, or may have vanished.
     std::uint64_t unserved_session_count = 0;
     bool has_unreachable_edge = false;
     bool has_leader = false;

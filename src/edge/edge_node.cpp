@@ -172,6 +172,7 @@ EdgeStatistics EdgeNode::get_statistics() const {
       .twin_count = counts.twin_count,
       .incoming_overlap_count = counts.incoming_overlap_count,
       .outgoing_overlap_count = counts.outgoing_overlap_count,
+      .stalled_session_count = counts.stalled_session_count,
       .rendered_frame_count = workers_.sum_counters(&WorkerCounters::rendered_frames),
       .predicted_frame_count = workers_.sum_counters(&WorkerCounters::predicted_frames),
       .retransmitted_frame_count = workers_.sum_counters(&WorkerCounters::retransmitted_frames),

@@ -16,6 +16,7 @@ struct EdgeStatistics {
   std::uint32_t twin_count = 0;              ///< Instances that no client displays yet.
   std::uint32_t incoming_overlap_count = 0;  ///< Handovers in progress to this site.
   std::uint32_t outgoing_overlap_count = 0;  ///< Handovers in progress from this site.
+  std::uint32_t stalled_session_count = 0;   ///< Their clients are heard, but have decoded no frame for 1 s.
   std::uint32_t capacity = 0;                ///< The lower of max_sessions and what the measured cost allows.
   std::string capacity_limit;                ///< See CapacityEstimate::limit_name.
   std::uint32_t limited_instance_count = 0;  ///< Instances whose frame rate the edge has lowered.

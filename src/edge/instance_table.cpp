@@ -274,6 +274,7 @@ InstanceCounts InstanceTable::count_by_role() const {
     counts.twin_count += role < StreamRole::displayed ? 1 : 0;
     counts.incoming_overlap_count += role == StreamRole::twin ? 1 : 0;
     counts.outgoing_overlap_count += role == StreamRole::handing_over ? 1 : 0;
+    counts.stalled_session_count += role >= StreamRole::displayed && entry.record->is_stalled ? 1 : 0;
   }
   return counts;
 }

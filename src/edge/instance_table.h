@@ -14,6 +14,7 @@ struct InstanceCounts {
   std::uint32_t twin_count = 0;
   std::uint32_t incoming_overlap_count = 0;
   std::uint32_t outgoing_overlap_count = 0;
+  std::uint32_t stalled_session_count = 0;
 };
 
 /// What the table holds of one session, relative to one incarnation.

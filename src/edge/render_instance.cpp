@@ -8,6 +8,8 @@
 namespace twinrender {
 namespace {
 
+/// As long as the client waits before it tells the application that frames have stopped.
+constexpr Duration stall_timeout = 1s;
 /// A twin is granted before the gate can have seen enough matching frames.
 constexpr std::uint64_t ungranted_frame_count = 4;
 /// Covers the ticks that 10 frames per second omit. Catching up a whole outage would stall the worker's other sessions.
@@ -166,6 +168,11 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   if (update.role != record_->role && (update.role >= StreamRole::displayed || !record_->is_displayed())) {
     record_->role = update.role;
   }
+  if (update.feedback.decoded_tick > decoded_tick_ || decode_time_ == never) {
+    decoded_tick_ = update.feedback.decoded_tick;
+    decode_time_ = now;
+  }
+  record_->is_stalled.store(now - decode_time_ > stall_timeout, std::memory_order_relaxed);
   echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
   client_clock_epoch_ = update.clock_epoch;
   frame_rate_ = std::max<std::uint8_t>(update.frame_rate, 1);

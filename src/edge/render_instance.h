@@ -78,6 +78,8 @@ class RenderInstance {
   InputForwarder input_forwarder_;
 
   TimePoint receive_time_;
+  Tick decoded_tick_ = 0;
+  TimePoint decode_time_ = never;  ///< Of the first update, or of the last that raised decoded_tick_.
   int end_message_count_ = 0;
   bool is_released_ = false;
   /// The client's clock minus the local one, as of the latest update and without the uplink delay.

@@ -117,6 +117,9 @@ TEST(ClusterView, sessions_and_voters_follow_the_log) {
   sample = add_sample(3, {make_reply("a", 1ms, 30, 7), make_reply("b", 1ms, 10)});
   EXPECT_EQ(sample["missed_refresh_counts"], (json{{"unknown", 7}}));
   EXPECT_EQ(sample["has_restore"], true);
+  EdgeReplies replies{make_reply("a", 1ms, 30), make_reply("b", 1ms, 10)};
+  replies[0].status.value().statistics.stalled_session_count = 25;
+  EXPECT_EQ(add_sample(4, replies)["unserved_session_count"], 25);
   leader.consensus.is_ready_leader = false;
   EXPECT_NE(describe_outage(config, {{leader}}, {}).find("only 1 of 2 voters"), std::string::npos);
 }
