@@ -18,10 +18,13 @@ on one thread, the second time in its exit handler.
 That constructor alone still crashed 31 of 60 runs of the test, probably because another library of its program initializes
 OpenSSL first. `SystemRandom` therefore uses `getrandom`.
 
-**Limit.** In a process that initializes OpenSSL before this library, the cleanup still runs. A key derivation after it, as for a
-new stream, uses freed state.
+In such a process the cleanup still runs, so a later key derivation, as for a new stream, used freed state. `expand_key` now computes
+its HMAC with OpenSSL's older SHA-256 functions, which have no global state, and has no `thread_local` object.
 
-**Tests.** `ExitHandler.sends_an_input_after_later_thread_local_objects_are_destroyed` and
-`CApiArgumentsTest.a_handle_sends_handshakes_during_an_exit_handler`.
+**Limit.** A build without Intel's IPsec library, as for aarch64, takes AES-GCM from OpenSSL's EVP interface. It can still crash
+at exit if something has initialized OpenSSL before this library was loaded. The older AES functions are not constant-time there.
+
+**Tests.** `ExitHandler.sends_an_input_after_later_thread_local_objects_are_destroyed`,
+`CApiArgumentsTest.a_handle_sends_handshakes_during_an_exit_handler` and `KeyDerivation.works_after_the_exit_handler_of_openssl`.
 
 **Cost.** Two buffers of about a datagram per stream. OpenSSL's state stays allocated at exit.

@@ -66,7 +66,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     // The sender has proved that it holds the token's key, and learns nothing of the site.
     reply.prefix.version = client_protocol_version;
     reply.status.unavailability = AttemptReason::token_expired;
-    send_reply(recent, routing_id, credentials, reply);
+    send_reply(recent, routing_id, credentials, reply, plaintext.size());
     return false;
   }
   record_token(token);
@@ -92,6 +92,10 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
       const StreamEpoch epoch = request->attach->epoch;
       reply.attach = {epoch,
                       handler_.decide_attach(now, credentials, source, std::move(*request->attach), is_overflow_join)};
+      if (auto* admission = std::get_if<Admission>(&reply.attach->decision);
+          admission != nullptr && plaintext.size() < attach_plaintext_size) {
+        admission->site_id.clear();
+      }
     }
     reply.status = handler_.get_site_status(now, is_overflow_join);
     reply.status.history_id = history_id_;
@@ -99,15 +103,15 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token.session_id, issue_time)};
   }
 
-  send_reply(recent, routing_id, credentials, reply);
+  send_reply(recent, routing_id, credentials, reply, plaintext.size());
   return true;
 }
 
 void HandshakeServer::send_reply(RecentRequest& request, RoutingId routing_id, const SessionCredentials& credentials,
-                                 const HandshakeReply& reply) {
+                                 const HandshakeReply& reply, std::size_t request_size) {
   const Bytes encoded = encode_message(reply);
-  check_invariant(encoded.size() <= handshake_plaintext_size, "reply_size={} exceeds handshake_plaintext_size={}",
-                  encoded.size(), handshake_plaintext_size);
+  check_invariant(encoded.size() <= request_size, "reply_size={} exceeds request_size={}", encoded.size(),
+                  request_size);
   request.reply = seal_handshake(DatagramType::handshake_reply, credentials, encoded, reply_nonces_, routing_id);
   sender_.send_datagram(request.source, request.reply);
 }

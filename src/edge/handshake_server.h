@@ -56,7 +56,7 @@ class HandshakeServer {
 
   /// Stores the sealed reply in request, and sends it.
   void send_reply(RecentRequest& request, RoutingId routing_id, const SessionCredentials& credentials,
-                  const HandshakeReply& reply);
+                  const HandshakeReply& reply, std::size_t request_size);
   void add_renewal(TimePoint now, SessionId session_id);
   void record_token(const SessionToken& token);
   [[nodiscard]] bool is_cookie_valid(TimePoint now, const Address& source, SessionId session_id,

@@ -91,11 +91,13 @@ std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, con
     }
     record = start_instance(now, credentials, address, std::move(request), std::move(*reservation));
   }
-  return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce, record->identity.attempt_id};
+  return Admission{site_.boot_id, record->identity.worker_index, record->identity.nonce, record->identity.attempt_id,
+                   site_.settings.site.id};
 }
 
-std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, AttemptKind kind) const {
-  if (drain_rate_ || !site_.view.is_site_owner) {
+std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, AttemptKind kind,
+                                                               bool is_last_resort) const {
+  if ((drain_rate_ && (!is_last_resort || kind != AttemptKind::recovery)) || !site_.view.is_site_owner) {
     return AttemptReason::draining;
   }
   if (!site_.lag_monitor.can_render(now)) {
@@ -125,7 +127,7 @@ std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId sess
   if (request.epoch <= std::max(request.source_epoch, instances.highest_epoch)) {
     return Refusal{AttemptReason::stale_request, refusal_retry_delay};
   }
-  if (const std::optional<AttemptReason> reason = get_unavailability(now, request.kind)) {
+  if (const std::optional<AttemptReason> reason = get_unavailability(now, request.kind, request.is_last_resort)) {
     return Refusal{*reason, refusal_retry_delay};
   }
   if (const std::optional<ResumeHint> hint = find_resume_hint(session_id, request)) {

@@ -62,7 +62,8 @@ class SiteAdmission final : public AdmissionHandler {
   }
 
  private:
-  [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind) const;
+  [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind,
+                                                                bool is_last_resort = false) const;
   [[nodiscard]] std::uint16_t get_lateness_ms() const;
   /// Checks everything but the capacity.
   [[nodiscard]] std::optional<Refusal> find_refusal(TimePoint now, SessionId session_id,

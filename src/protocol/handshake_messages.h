@@ -12,8 +12,10 @@ namespace twinrender {
 /// Rises only with a change that appending fields cannot express.
 inline constexpr std::uint16_t client_protocol_version = 7;
 
-/// Requests are padded to this size and replies never exceed it, so an unvalidated address gets no more than it sent.
+/// Requests are padded to this size and replies never exceed them, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 192;
+/// An attach request is padded to this size, which has room for Admission::site_id.
+inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 1;
 
 struct AddressCookie {
   Duration issue_time{};
@@ -46,10 +48,12 @@ struct AttachRequest {
   /// See AttachCommand.
   IncarnationId incarnation_id = 0;
   std::optional<IncarnationId> replaced_incarnation_id;
+  /// A recovery has found no other site, so a draining one admits it.
+  bool is_last_resort = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.epoch, self.source_epoch, self.kind, self.compatibility_id, self.source_pressure,
-          self.join_payload, self.attempt_id, self.incarnation_id, self.replaced_incarnation_id);
+          self.join_payload, self.attempt_id, self.incarnation_id, self.replaced_incarnation_id, self.is_last_resort);
   }
 };
 
@@ -134,9 +138,11 @@ struct Admission {
   /// Of the request that started the instance. Only its sender may use the instance's keys: a restarted client that
   /// asks for the same epoch would repeat packet numbers under them.
   std::uint64_t attempt_id = 0;
+  /// The client's list may have this address under another id. Empty for a request below attach_plaintext_size.
+  std::string site_id;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.boot_id, self.worker_index, self.nonce, self.attempt_id);
+    visit(self.boot_id, self.worker_index, self.nonce, self.attempt_id, self.site_id);
   }
 };
 

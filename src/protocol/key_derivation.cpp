@@ -1,42 +1,43 @@
 #include "protocol/key_derivation.h"
 
-#include <openssl/core_names.h>
-#include <openssl/evp.h>
+// OpenSSL's EVP interface uses global state, which its exit handler frees while a client's threads may still run. The
+// older SHA-256 functions have none.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
 
-#include <memory>
-
-#include "protocol/errors.h"
+#include <array>
 
 namespace twinrender {
 namespace {
 
-using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+static_assert(SecretKey{}.size() == SHA256_DIGEST_LENGTH);
 
-MacContext create_hmac_context() {
-  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
-  check_invariant(hmac != nullptr, "OpenSSL does not provide HMAC");
-  MacContext context(EVP_MAC_CTX_new(hmac.get()), EVP_MAC_CTX_free);
-  std::string digest_name = "SHA256";
-  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
-                              OSSL_PARAM_construct_end()};
-  check_invariant(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1,
-                  "OpenSSL does not provide HMAC with digest={}", digest_name);
-  return context;
+/// One of the two passes of HMAC (RFC 2104), over the padded secret and then parts.
+SecretKey compute_keyed_hash(const SecretKey& secret, std::uint8_t padding, std::initializer_list<ByteView> parts) {
+  std::array<std::uint8_t, SHA256_CBLOCK> block{};
+  block.fill(padding);
+  apply_mask(secret, MutableByteView(block).first(secret.size()));
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, block.data(), block.size());
+  for (const ByteView part : parts) {
+    SHA256_Update(&context, part.data(), part.size());
+  }
+  SecretKey hash{};
+  SHA256_Final(hash.data(), &context);
+  OPENSSL_cleanse(block.data(), block.size());
+  OPENSSL_cleanse(&context, sizeof(context));
+  return hash;
 }
 
 }  // namespace
 
 SecretKey expand_key(const SecretKey& secret, ByteView info) {
-  // A new context takes a process-wide lock, so each thread keeps one.
-  thread_local const MacContext context = create_hmac_context();
-  constexpr std::uint8_t block_index = 1;
-  SecretKey key{};
-  check_invariant(EVP_MAC_init(context.get(), secret.data(), secret.size(), nullptr) == 1 &&
-                      EVP_MAC_update(context.get(), info.data(), info.size()) == 1 &&
-                      EVP_MAC_update(context.get(), &block_index, 1) == 1 &&
-                      EVP_MAC_final(context.get(), key.data(), nullptr, key.size()) == 1,
-                  "HMAC failed for info_size={}", info.size());
-  return key;
+  constexpr std::uint8_t inner_padding = 0x36;
+  constexpr std::uint8_t outer_padding = 0x5c;
+  constexpr std::array<std::uint8_t, 1> block_index{1};
+  return compute_keyed_hash(secret, outer_padding, {compute_keyed_hash(secret, inner_padding, {info, block_index})});
 }
 
 }  // namespace twinrender

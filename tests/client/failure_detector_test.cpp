@@ -55,6 +55,11 @@ TEST_F(FailureDetectorTest, silence_fails_one_timeout_and_round_trip_after_a_wit
   EXPECT_EQ(assess_health(), SourceHealth::silent);
 }
 
+TEST_F(FailureDetectorTest, silence_beyond_the_lease_fails_at_the_first_witness) {
+  ASSERT_EQ(run_until_failure(7s, [] {}), std::nullopt);
+  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), 0ms);
+}
+
 TEST_F(FailureDetectorTest, a_stall_of_100_ms_between_two_frames_fails_no_source) {
   EXPECT_EQ(run_until_failure(100ms + tick_period, [&] { record_current_witness(); }), std::nullopt);
   EXPECT_NE(run_until_failure(tick_period, [&] { record_current_witness(); }), std::nullopt);
@@ -126,11 +131,11 @@ TEST_F(FailureDetectorTest, a_shared_lag_fails_the_source_only_after_1150_ms_wit
   EXPECT_EQ(run_with_lag(600ms), 1150ms - 1ms);
 }
 
-TEST_F(FailureDetectorTest, a_logic_restart_excuses_a_feed_that_has_not_resumed) {
+TEST_F(FailureDetectorTest, a_logic_restart_excuses_a_feed_that_has_not_resumed_but_leaves_time_to_recover_within_2_s) {
   source.clock_epoch = 1;
   ASSERT_EQ(assess_health(), SourceHealth::healthy);
   source.clock_epoch = 2;
-  EXPECT_EQ(run_with_stalled_feed(), 2500ms);
+  EXPECT_EQ(run_with_stalled_feed(), 1400ms);
 }
 
 TEST_F(FailureDetectorTest, a_logic_restart_does_not_excuse_a_feed_that_had_already_failed) {
@@ -145,9 +150,9 @@ TEST_F(FailureDetectorTest, a_second_logic_restart_does_not_extend_the_timeout_o
   source.clock_epoch = 1;
   ASSERT_EQ(assess_health(), SourceHealth::healthy);
   source.clock_epoch = 2;
-  ASSERT_EQ(run_with_stalled_feed(2s), std::nullopt);
+  ASSERT_EQ(run_with_stalled_feed(1200ms), std::nullopt);
   source.clock_epoch = 3;
-  EXPECT_EQ(run_with_stalled_feed(), 500ms);
+  EXPECT_EQ(run_with_stalled_feed(), 200ms);
 }
 
 TEST_F(FailureDetectorTest,

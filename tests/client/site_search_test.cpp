@@ -4,6 +4,7 @@
 
 #include "client/sites/lateness_penalty.h"
 #include "protocol/seeded_random.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -27,8 +28,8 @@ class SiteSearchTest : public testing::Test {
     selector.add_position(now, {});
   }
 
-  /// Runs a new search for up to 1 s. Returns the chosen server's id, or an empty one.
-  std::string search_server(AttemptKind kind, const SearchCriteria& criteria = {}) {
+  /// Runs a new search for up to timeout. Returns the chosen server's id, or an empty one.
+  std::string search_server(AttemptKind kind, const SearchCriteria& criteria = {}, Duration timeout = 1s) {
     std::vector<HandshakeReply> replies;
     const auto send_request = [&](TimePoint time, const Candidate& server, const HandshakeRequest& request) {
       ++probe_count;
@@ -39,7 +40,7 @@ class SiteSearchTest : public testing::Test {
     };
     SiteSearch search(now, {selector, random, random(), last_tag, send_request, [](TimePoint) { return current_tick; }},
                       kind, 5ms);
-    for (const TimePoint end_time = now + 1s; now < end_time; now += 5ms) {
+    for (const TimePoint end_time = now + timeout; now < end_time; now += 5ms) {
       for (const HandshakeReply& reply : std::exchange(replies, {})) {
         search.handle_reply(now, reply);
         last_reply_time = now;
@@ -168,6 +169,22 @@ TEST_F(SiteSearchTest, claims_headroom_and_reports_a_refusal_only_if_the_widest_
   EXPECT_EQ(search_server(AttemptKind::join), "");
   EXPECT_TRUE(has_claimed_overflow);
   EXPECT_EQ(refusal, AttemptReason::no_capacity);
+}
+
+TEST_F(SiteSearchTest, finds_the_only_healthy_site_at_any_rank_of_the_widest_scope_in_time) {
+  add_sites(64, 1);
+  for (const SiteDescriptor& server : servers) {
+    statuses = {{server.id, healthy_status}};
+    EXPECT_EQ(search_server(AttemptKind::recovery, {}, 1500ms), server.id);
+  }
+}
+
+class SiteSearchKnownIssue : public SiteSearchTest {};
+
+TEST_F(SiteSearchKnownIssue, finds_a_healthy_site_beyond_64_silent_ones) {
+  add_sites(70, 1);
+  statuses = {{"69-0", healthy_status}};
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(search_server(AttemptKind::recovery, {}, 2s), "69-0"));
 }
 
 }  // namespace

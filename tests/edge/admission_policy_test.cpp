@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace twinrender {
 namespace {
 
@@ -94,6 +96,13 @@ TEST(Reservation, uses_the_worker_with_the_most_spare_capacity) {
   for (const std::size_t expected_index : {1, 1, 0, 1, 0, 1}) {
     EXPECT_EQ(reservations.emplace_back(pool.reserve_instance()).get_worker_index(), expected_index);
   }
+}
+
+TEST(AdmissionKnownIssue, overflow_joins_leave_room_for_a_recovery) {
+  TestSite site(200);
+  site.policy.claim_headroom(site.now, AttemptKind::join);
+  site.fill_site(AttemptKind::join);
+  EXPECT_KNOWN_FAILURE(EXPECT_GT(site.policy.get_spare_count(site.now, AttemptKind::recovery), 0));
 }
 
 }  // namespace

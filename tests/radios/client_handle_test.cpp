@@ -58,6 +58,48 @@ TEST(KnownIssue, close_before_the_first_request_of_a_restarted_application_ends_
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0));
 }
 
+TEST(Recovery, uses_a_draining_edge_only_for_lack_of_another) {
+  Scenario scenario = create_street(3, 20);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_site("s2").get_node().start_drain(100);
+  cluster.get_site("s1").crash();
+  ASSERT_TRUE(cluster.run_until_served_by("p1", "s3", 400ms));
+  cluster.get_site("s3").crash();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 2s));
+  cluster.get_site("s1").start();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s1", 15s));
+}
+
+/// Returns a cluster whose player stands at s1, with a round trip of twice delay_ms.
+std::unique_ptr<SimulatedCluster> start_long_path(double delay_ms, FrameLog& log) {
+  Scenario scenario = create_street(2, 20);
+  scenario.link.base_delay_ms = delay_ms;
+  add_player(scenario, 0, 0);
+  auto cluster = std::make_unique<SimulatedCluster>(scenario, get_tiny_game(), ClusterOptions{.history = &log});
+  cluster->advance_time(4s);
+  return cluster;
+}
+
+TEST(KnownIssue, address_change_at_a_round_trip_of_80_ms_costs_at_most_4_ticks) {
+  FrameLog log;
+  const auto cluster = start_long_path(40, log);
+  const std::int64_t change_us = cluster->get_time() / 1us;
+  cluster->get_player("p1").change_address();
+  cluster->advance_time(2s);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(get_longest_gap(log.get_frames(), change_us), 5 * tick_period + 1ms));
+}
+
+TEST(KnownIssue, long_tunnel_at_a_round_trip_of_200_ms_ends_with_frames_within_500_ms) {
+  FrameLog log;
+  const auto cluster = start_long_path(100, log);
+  cluster->get_player("p1").cut_radio(7s);
+  cluster->advance_time(7s);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(run_until_frame(*cluster, 500ms)));
+  EXPECT_TRUE(run_until_frame(*cluster, 1s));
+}
+
 TEST(Handover, completes_with_any_permitted_display_time) {
   for (const Duration latch_time : {300ms, 990ms}) {
     SimulatedCluster cluster(

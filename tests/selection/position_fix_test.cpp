@@ -116,7 +116,7 @@ TEST_P(PositionFixTest, ignores_wild_fixes_that_disagree_with_each_other) {
 
 TEST_P(PositionFixTest, ignores_a_repeated_wild_fix_and_a_short_impossible_excursion) {
   stand_at({}, 40s);
-  repeat_fix(measure({0, 300}), 10s);
+  repeat_fix(measure({0, 300}), 8s);
   stand_at({}, 5s);
   stand_at(district, 6s);
   stand_at({}, 5s);
@@ -127,7 +127,7 @@ TEST_P(PositionFixTest, follows_an_impossible_or_repeated_fix_that_lasts) {
   stand_at({}, 40s);
   stand_at(district, 9s);
   EXPECT_THAT(site_ids, ElementsAre("east", "district"));
-  repeat_fix(measure({0, 500}), 16s);
+  repeat_fix(measure({0, 500}), 9s);
   EXPECT_THAT(site_ids, ElementsAre("east", "district", "north"));
 }
 

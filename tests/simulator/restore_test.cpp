@@ -135,16 +135,21 @@ TEST(RolledBackSession, is_reported_after_the_restored_log_has_discarded_a_later
 
 TEST(RefusedClient, keeps_its_session_beyond_the_session_timeout) {
   Scenario scenario = create_street(1, 160);
+  scenario.sites[0].max_sessions = 1;
   add_player(scenario, 0, 20).taps.clear();
+  ScenarioPlayer& other_player = add_player(scenario, 0, 20);
+  other_player.taps.clear();
+  other_player.waypoints.front().time_s = 3;
   SimulatedCluster cluster(std::move(scenario), get_tiny_game());
   cluster.advance_time(2s);
   SimulatedEdge& edge = cluster.get_site("s1");
   edge.crash();
   edge.start();
-  edge.get_node().start_drain(1);
+  cluster.get_player("p1").suspend(3s);
   cluster.advance_time(140s);
-  ASSERT_EQ(edge.get_statistics().instance_count, 0U);
-  EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 1U);
+  ASSERT_EQ(cluster.get_player("p2").get_status().serving_site_id, "s1");
+  ASSERT_EQ(edge.get_statistics().admitted_count, 1U);
+  EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 2U);
 }
 
 /// Drops all datagrams of a player around the restore that ends its session. The checkers count that as no outage.

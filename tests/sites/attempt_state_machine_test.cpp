@@ -19,6 +19,8 @@ struct FakeServer {
   std::optional<Refusal> refusal;
   bool is_silent = false;
   int request_count = 0;
+  Duration commit_delay{};
+  TimePoint admission_time;
   StreamEpoch stream_epoch = 0;
   std::unique_ptr<StreamCipher> cipher;
 };
@@ -48,6 +50,7 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
     if (request.attach && server.refusal) {
       reply.attach = {request.attach->epoch, *server.refusal};
     } else if (request.attach) {
+      server.admission_time = now;
       server.stream_epoch = request.attach->epoch;
       server.cipher = std::make_unique<StreamCipher>(credentials.session_key,
                                                      StreamIdentity{credentials.token.session_id, server.stream_epoch},
@@ -67,6 +70,14 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
     attempts.handle_stream_datagram(now, server.stream_epoch, datagram);
   }
 
+  [[nodiscard]] bool has_twin_frame() const {
+    if (attempts.get_twin() == nullptr) {
+      return false;
+    }
+    const FakeServer& server = servers.at(attempts.get_twin()->get_site().id);
+    return now >= server.admission_time + server.commit_delay;
+  }
+
   /// In the presenter's place, it switches to every twin that has sent its status.
   void run_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time && !attempts.is_closed(); now += step_duration) {
@@ -84,7 +95,7 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
       attempts.advance_state(now);
       if (is_display_running) {
         attempts.record_refresh(now);
-        if (attempts.get_twin() != nullptr && (do_frames_match || attempts.is_replacing_source())) {
+        if (has_twin_frame() && (do_frames_match || attempts.is_replacing_source())) {
           attempts.switch_to_twin(now, now, !attempts.is_replacing_source());
         }
       }
@@ -173,6 +184,25 @@ TEST_F(AttemptStateMachineTest, recovers_on_a_sibling_but_not_while_every_server
   servers["a2"].is_silent = servers["b"].is_silent = false;
   run_for(2s);
   EXPECT_THAT(take_results(), ElementsAre("recovery a2 completed source_silent"));
+}
+
+TEST_F(AttemptStateMachineTest, recovers_if_every_attach_commits_late) {
+  for (const SiteDescriptor& site : sites) {
+    servers[site.id].commit_delay = 700ms;
+  }
+  servers["a"].is_silent = true;
+  run_for(2500ms);
+  EXPECT_NE(attempts.get_source()->get_site().id, "a");
+}
+
+TEST_F(AttemptStateMachineTest, recovers_on_a_configured_site_that_the_last_site_update_lacked) {
+  Bytes datagram;
+  servers["a"].cipher->seal(encode_message(DownlinkMessage{SiteUpdate{.radius_m = 1e6, .sites = {sites[0]}}}),
+                            datagram);
+  ASSERT_TRUE(attempts.handle_stream_datagram(now, servers["a"].stream_epoch, datagram));
+  ASSERT_EQ(context.selector.get_server_count(), 1);
+  servers["a"].is_silent = true;
+  EXPECT_LT(run_until_served_by("a2"), 1s);
 }
 
 TEST_F(AttemptStateMachineTest, evacuates_to_a_sibling_and_stays_there) {

@@ -5,6 +5,8 @@
 #include "client/playout/join_delay.h"
 #include "client/session/handshake.h"
 #include "client/session/incarnation_order.h"
+#include "client/sites/site_directory.h"
+#include "client/sites/state_age.h"
 #include "protocol/overloaded.h"
 
 namespace twinrender {
@@ -15,9 +17,12 @@ using namespace attempt_state;
 /// The timeout of a state that waits for one step. It outlasts a leader failover, during which no attach commits, and
 /// lets a fourth site succeed within 2 s.
 constexpr Duration step_timeout = 450ms;
+constexpr int late_replacement_count_max = 3;
 constexpr Duration matching_timeout = get_tick_duration(180);
 /// What remains of matching_timeout after any load and warm-up of the twin's renderer.
 constexpr Duration comparison_timeout_min = 2s;
+/// A slower feed cannot deliver a state from which a frame can be predicted.
+constexpr Duration feed_delay_max = get_tick_duration(prediction_tick_count_max);
 /// Parity and resends repair up to about this share of lost datagrams.
 constexpr float loss_share_excess_max = 0.12F;
 /// Outlasts the effect of one loss burst.
@@ -160,12 +165,19 @@ void AttemptStateMachine::assess_source(TimePoint now) {
 void AttemptStateMachine::update_search(TimePoint now) {
   if (health_ == SourceHealth::healthy || !context_.selector.has_position()) {
     search_.reset();
+    late_replacement_count_ = 0;
+    if (source_) {
+      context_.exclude_unlisted_sites(source_->get_site().id);
+    }
     return;
   }
   if (!search_) {
     search_ = std::make_unique<SiteSearch>(now, create_search_environment(context_),
                                            source_ ? AttemptKind::recovery : AttemptKind::join,
                                            source_ ? std::min(source_->get_round_trip(), long_round_trip) : Duration{});
+  }
+  if (search_->is_prolonged(now)) {
+    context_.include_unlisted_sites();
   }
   search_->send_probes(now);
 }
@@ -254,6 +266,10 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
   } else if (!is_replacing_source() || (is_display_paused(now) && attempt_->twin->get_first_frame())) {
     enter_twin_state(now);
   } else if (!try_await_twin(now, step_timeout + attempt_->destination.round_trip, state.deadline)) {
+    const StreamStatus& status = attempt_->twin->get_status();
+    if (!is_display_paused(now) && !is_state_stale(status.state_tick, get_sealing_tick(status.clock))) {
+      late_replacement_count_ = std::min(late_replacement_count_ + 1, late_replacement_count_max);
+    }
     fail_attempt(now, AttemptReason::twin_late);
   }
 }
@@ -337,8 +353,10 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
                                 admission.boot_id,
                                 admission.nonce,
                                 admission.attempt_id};
-  attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender,
-                                            attempt_->destination.site, identity, attempt_->destination.round_trip);
+  SiteDescriptor site = identify_site(*context_.settings.sites, attempt_->destination.site, admission.site_id);
+  attempt_->summary.destination_site_id = site.id;
+  attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender, std::move(site),
+                                            identity, attempt_->destination.round_trip);
   attempt_->summary.admitted_after = now - attempt_->start_time;
   if (attempt_->summary.kind == AttemptKind::handover &&
       context_.settings.tuning.strategy == HandoverStrategy::reconnect) {
@@ -383,10 +401,20 @@ void AttemptStateMachine::enter_resuming(TimePoint resume_time) {
 void AttemptStateMachine::enter_twin_state(TimePoint now) {
   preparation_timer_.start(now, is_replacing_source());
   if (is_replacing_source()) {
-    state_ = Replacing{now + step_timeout + attempt_->destination.round_trip};
+    state_ = Replacing{now + get_replacement_timeout(now)};
   } else {
     state_ = Matching{attempt_->start_time + matching_timeout};
   }
+}
+
+Duration AttemptStateMachine::get_replacement_timeout(TimePoint now) const {
+  const Candidate& destination = attempt_->destination;
+  // The attach travels to the logic tier, and returns in the feed.
+  const Duration commit_time = 2 * std::clamp(destination.status->feed_delay, Duration{}, feed_delay_max);
+  // No status shows a slow path to the leader. Once other sites have had their turn, only a longer wait can succeed.
+  const bool should_back_off = late_replacement_count_ == late_replacement_count_max ||
+                               context_.selector.get_penalty_end_time(destination.site.id) > now;
+  return step_timeout * (should_back_off ? 1 + late_replacement_count_ : 1) + destination.round_trip + commit_time;
 }
 
 bool AttemptStateMachine::is_replacing_source() const {
@@ -577,7 +605,7 @@ HandoverPhase AttemptStateMachine::get_phase() const {
 }
 
 std::string_view AttemptStateMachine::get_destination_site_id() const {
-  return attempt_ ? std::string_view(attempt_->destination.site.id) : std::string_view{};
+  return attempt_ ? std::string_view(attempt_->summary.destination_site_id) : std::string_view{};
 }
 
 }  // namespace twinrender

@@ -104,6 +104,7 @@ class AttemptStateMachine {
   /// While the twin's renderer loads or warms up, keeps deadline at least timeout ahead, within PreparationTimer.
   /// Returns false once the attempt has timed out.
   [[nodiscard]] bool try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline);
+  [[nodiscard]] Duration get_replacement_timeout(TimePoint now) const;
   /// Returns why the twin can never be displayed, in either state.
   [[nodiscard]] std::optional<AttemptReason> find_twin_failure(TimePoint now) const;
   /// Returns how long the destination may take to send its next datagram.
@@ -131,6 +132,8 @@ class AttemptStateMachine {
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;
   std::optional<SessionCredentials> pending_credentials_;
+  /// The twins of this search that had a current feed, but no frame in time.
+  int late_replacement_count_ = 0;
   TimePoint next_join_refusal_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;
 };

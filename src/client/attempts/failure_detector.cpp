@@ -9,9 +9,11 @@ namespace {
 
 /// Bounds the spread of the times at which edges reconnect after a logic outage.
 constexpr Duration reconnect_spread_max = 1s;
-/// How long the evidence of a shared lag holds. After a restart of the logic tier, it leaves as much again for the
-/// election and a recovery within the limit of 5 s.
+/// How long the evidence of a shared lag holds.
 constexpr Duration shared_lag_duration = 2500ms;
+/// Edges resume at different times after a restart of the logic tier. This is the limit of 2 s, less one recovery and
+/// the probe interval after which the client learns of the restart.
+constexpr Duration restart_tolerance = 1400ms;
 /// After a restart, logic nodes replay their logs and drain the inputs of the outage for up to this long. Any of them
 /// may stop its feeds meanwhile.
 constexpr Duration backlog_duration_max = 8s;
@@ -19,6 +21,8 @@ constexpr Duration backlog_duration_max = 8s;
 constexpr Duration shared_lag_gap_max = 1150ms;
 /// Bounds what a queue on the downlink adds to the timeout, which leaves time for two recoveries within 2 s.
 constexpr Duration timeout_extension_max = 600ms;
+/// The default lease of an instance whose client is silent.
+constexpr Duration instance_lease = 6s;
 /// Outlasts the interval of the lowest frame rate.
 constexpr Duration frame_timeout = 300ms;
 
@@ -52,7 +56,7 @@ SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& s
       previous != 0 && previous != clock_epoch_) {
     // A restart does not explain a lag whose timeout had already expired.
     if (!lead_ || now < lead_->deadline) {
-      restart_end_time_ = now + shared_lag_duration;
+      restart_end_time_ = now + restart_tolerance;
     }
     backlog_end_time_ = now + backlog_duration_max;
   }
@@ -86,6 +90,10 @@ SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& 
   if (now < silence_suspicion_time_) {
     deadline_ = silence_suspicion_time_;
     return SourceHealth::healthy;
+  }
+  if (witness_time_ && *witness_time_ - source.activity_time > instance_lease) {
+    deadline_ = *witness_time_;
+    return SourceHealth::silent;
   }
   // After a radio outage or an address change, the source resumes one round trip later than a probe's reply.
   // The source's delays were measured before its silence, and the witness shows how much of them can remain.

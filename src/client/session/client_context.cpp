@@ -27,6 +27,21 @@ RoutingId ClientContext::draw_routing_id() const {
   return settings.routing_tag ? (id << 32U) | *settings.routing_tag : id;
 }
 
+void ClientContext::include_unlisted_sites() {
+  if (!std::exchange(has_unlisted_sites_, true) && settings.sites != configured_sites_) {
+    if (std::shared_ptr<const SiteList> sites = add_unlisted_sites(*settings.sites, *configured_sites_)) {
+      selector.set_sites(std::move(sites));
+    }
+  }
+}
+
+void ClientContext::exclude_unlisted_sites(const std::string& serving_site_id) {
+  if (has_unlisted_sites_ && std::ranges::count(*settings.sites, serving_site_id, &SiteDescriptor::id) > 0) {
+    has_unlisted_sites_ = false;
+    selector.set_sites(settings.sites);
+  }
+}
+
 void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservations& observations) {
   const StreamStatus& status = observations.status.value();
   std::optional<ReceivedFrame>& frame = observations.frame;
@@ -80,6 +95,7 @@ void ClientContext::handle_site_update(const std::string& site_id, const SiteUpd
   stalls.set_hotspots(update.hotspots);
   if (std::shared_ptr<const SiteList> sites = merge_site_update(*settings.sites, update)) {
     settings.sites = sites;
+    has_unlisted_sites_ = false;
     selector.set_sites(std::move(sites));
     events.push(SitesChanged{settings.sites});
   }

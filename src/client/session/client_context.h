@@ -36,6 +36,10 @@ struct ClientContext {
   /// clock has arrived at time, and answers a request after round_trip.
   void add_clock_reading(TimePoint time, const TickClockReading& clock, Duration round_trip);
   [[nodiscard]] RoutingId draw_routing_id() const;
+  /// Lets selector use the application's sites that an edge's directory lacks. They may have registered since.
+  void include_unlisted_sites();
+  /// Undoes that, once the directory has serving_site_id.
+  void exclude_unlisted_sites(const std::string& serving_site_id);
 
   ClientSettings settings;
   StreamCodec& codec;
@@ -65,6 +69,9 @@ struct ClientContext {
   void handle_status(TimePoint now, Stream& stream, StreamObservations& observations);
   void handle_round_trip(const RoundTripSample& sample, const TickClockReading& clock);
   void handle_site_update(const std::string& site_id, const SiteUpdate& update);
+
+  std::shared_ptr<const SiteList> configured_sites_ = settings.sites;
+  bool has_unlisted_sites_ = false;
 };
 
 }  // namespace twinrender

@@ -29,7 +29,7 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
     request.renewal_cookie = destination.status->cookie;
   }
   Bytes plaintext = encode_message(request);
-  plaintext.resize(std::max(plaintext.size(), handshake_plaintext_size));
+  plaintext.resize(std::max(plaintext.size(), request.attach ? attach_plaintext_size : handshake_plaintext_size));
   context.sender.send_datagram(destination.site.address,
                                seal_handshake(DatagramType::handshake_request, context.settings.credentials, plaintext,
                                               context.random, context.draw_routing_id()));

@@ -9,7 +9,7 @@ namespace {
 /// track has, up to this.
 constexpr Duration implausible_jump_time_max = 8s;
 /// A receiver repeats a cached fix, but also that of a player who stands still.
-constexpr Duration repeated_jump_time = 15s;
+constexpr Duration repeated_jump_time = implausible_jump_time_max;
 
 bool is_reachable(const PositionSample& start, const PositionSample& end, double tolerance_m) {
   return get_distance_m(start.position, end.position) <=

@@ -14,6 +14,8 @@ namespace {
 
 /// Enough for the players of a large site whose small neighbours are full.
 constexpr std::size_t scope_size_max = 64;
+/// A sweep of the widest scope leaves time for the recovery within 2 s.
+constexpr Duration sweep_interval = 10ms;
 
 }  // namespace
 
@@ -62,9 +64,14 @@ void SiteSearch::send_probes(TimePoint now) {
   if (has_current_site(now)) {
     should_repeat_distant_probe_ = distant_probe_count_ > 0;
     distant_probe_time_ = now + selection_interval;
-  } else if (now >= distant_probe_time_) {
-    distant_probe_time_ = now + selection_interval;
-    send_distant_probe(now);
+  } else {
+    if (now >= distant_probe_time_) {
+      distant_probe_time_ = now + selection_interval;
+      send_distant_probe(now);
+    }
+    if (is_prolonged(now)) {
+      sweep_distant_sites(now);
+    }
   }
   // When a district fails, the wider scope is probed while the source is still only suspect.
   const auto is_silent = [&](const SiteSample& sample) { return is_site_silent(now, sample); };
@@ -89,6 +96,14 @@ void SiteSearch::send_distant_probe(TimePoint now) {
   }
 }
 
+void SiteSearch::sweep_distant_sites(TimePoint now) {
+  sweep_rank_ = std::max(sweep_rank_, get_scope().size());
+  sweep_time_ = std::max(sweep_time_, now - 2 * tick_period);
+  for (; sweep_time_ <= now && sweep_rank_ < scheduler_.get_site_count(); sweep_time_ += sweep_interval) {
+    send_probe(now, scheduler_.get_candidate(sweep_rank_++));
+  }
+}
+
 void SiteSearch::send_probe(TimePoint now, const Candidate& candidate) const {
   environment_.send_request(now, candidate, {.overflow = get_overflow_claim(candidate)});
 }
@@ -107,15 +122,18 @@ void SiteSearch::record_refusal(TimePoint now, const std::string& site_id, const
   exclusions_[site_id] = {now + delay, refusal.reason};
 }
 
+bool SiteSearch::is_eligible(TimePoint now, const Candidate& candidate, const SearchCriteria& criteria) const {
+  const auto exclusion = exclusions_.find(candidate.site.id);
+  return candidate.has_fresh_status(now) && candidate.status->state_tick >= criteria.state_tick_min &&
+         candidate.site.id != criteria.excluded_site_id &&
+         (exclusion == exclusions_.end() || now >= exclusion->second.end_time);
+}
+
 std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candidate,
                                           const SearchCriteria& criteria) const {
-  const auto exclusion = exclusions_.find(candidate.site.id);
-  if (!candidate.has_fresh_status(now) || candidate.status->unavailability ||
-      candidate.status->state_tick < criteria.state_tick_min || candidate.site.id == criteria.excluded_site_id ||
-      (exclusion != exclusions_.end() && now < exclusion->second.end_time)) {
-    return 0;
-  }
-  return get_reported_spare_count(*candidate.status, kind_);
+  return is_eligible(now, candidate, criteria) && !candidate.status->unavailability
+             ? get_reported_spare_count(*candidate.status, kind_)
+             : 0;
 }
 
 bool SiteSearch::is_reply_pending(TimePoint now, std::size_t rank) const {
@@ -200,6 +218,18 @@ const Candidate* SiteSearch::find_least_penalized(TimePoint now, const SearchCri
   return least_penalized;
 }
 
+const Candidate* SiteSearch::find_draining_server(TimePoint now, const SearchCriteria& criteria) const {
+  for (const std::size_t rank : get_scope()) {
+    const Candidate& server = scheduler_.get_candidate(rank);
+    if (is_eligible(now, server, criteria) && server.status->unavailability == AttemptReason::draining &&
+        server.status->recovery_spare_count > 0 && !has_stale_state(server) &&
+        environment_.selector.get_penalty_end_time(server.site.id) <= now) {
+      return &server;
+    }
+  }
+  return nullptr;
+}
+
 const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& criteria) {
   const std::uint32_t demand_count = std::max(criteria.demand_count, demand_count_min_);
   std::uint64_t silent_server_count = 0;
@@ -238,11 +268,11 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
     return nullptr;
   }
   if (spare_count == 0) {
-    const Candidate* least_penalized = find_least_penalized(now, criteria);
-    if (least_penalized == nullptr) {
-      claim_overflow(now);
+    if (const Candidate* least_penalized = find_least_penalized(now, criteria)) {
+      return least_penalized;
     }
-    return least_penalized;
+    claim_overflow(now);
+    return kind_ == AttemptKind::recovery && is_prolonged(now) ? find_draining_server(now, criteria) : nullptr;
   }
   std::uint64_t offset = environment_.random.draw<std::uint64_t>() % spare_count;
   auto offer = offers.begin();

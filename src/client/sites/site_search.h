@@ -56,6 +56,8 @@ class SiteSearch {
   [[nodiscard]] std::optional<OverflowClaim> get_overflow_claim(const Candidate& candidate) const;
   /// See ProbeScheduler.
   [[nodiscard]] TimePoint get_queue_end_time() const { return scheduler_.get_queue_end_time(); }
+  /// True once the search has outlasted an ordinary recovery and a leader failover.
+  [[nodiscard]] bool is_prolonged(TimePoint now) const { return now - start_time_ >= status_lifetime; }
   [[nodiscard]] AttemptKind get_kind() const { return kind_; }
 
  private:
@@ -82,6 +84,10 @@ class SiteSearch {
   /// True if a site in the scope offers a server that get_lateness_penalty_m() ranks ahead of server.
   [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const;
   [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, const SearchCriteria& criteria) const;
+  /// Returns the nearest draining server with room, which is better than no frames.
+  [[nodiscard]] const Candidate* find_draining_server(TimePoint now, const SearchCriteria& criteria) const;
+  /// Probes each site beyond the scope once per search, since send_distant_probe() takes seconds to reach them all.
+  void sweep_distant_sites(TimePoint now);
   /// Probes one site beyond the scope, to tell a district's failure from an outage of the radio or the logic tier.
   void send_distant_probe(TimePoint now);
   void send_probe(TimePoint now, const Candidate& candidate) const;
@@ -94,6 +100,8 @@ class SiteSearch {
   /// Returns 0 for a site that cannot be asked now.
   [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, const Candidate& candidate,
                                               const SearchCriteria& criteria) const;
+  /// True if the site's status is fresh, and neither criteria nor a refusal excludes it.
+  [[nodiscard]] bool is_eligible(TimePoint now, const Candidate& candidate, const SearchCriteria& criteria) const;
   [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank) const;
   [[nodiscard]] bool is_any_reply_pending(TimePoint now, std::size_t end_rank) const;
   /// True if all probed servers of the site have timed out.
@@ -114,6 +122,8 @@ class SiteSearch {
   TimePoint distant_probe_time_;
   std::size_t distant_probe_count_ = 0;
   bool should_repeat_distant_probe_ = false;  ///< The last one may have found the only current site.
+  std::size_t sweep_rank_ = 0;
+  TimePoint sweep_time_ = distant_past;  ///< Of the next probe of sweep_distant_sites().
   std::map<std::string, Exclusion> exclusions_;
   /// Doubles with each lost race for a site's capacity, which shows that others search too.
   std::uint32_t demand_count_min_ = 1;
