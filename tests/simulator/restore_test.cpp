@@ -152,6 +152,20 @@ TEST(RefusedClient, keeps_its_session_beyond_the_session_timeout) {
   EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 2U);
 }
 
+TEST(RefusedClient, keeps_the_session_that_it_waits_to_resume) {
+  Scenario scenario = create_street(1, 160);
+  add_player(scenario, 0, 20).taps.clear();
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game(), {.player_restart_count_max = 1});
+  cluster.advance_time(2s);
+  SimulatedEdge& edge = cluster.get_site("s1");
+  edge.get_node().start_drain(1);
+  cluster.get_player("p1").suspend(150s);
+  cluster.restart_player(cluster.get_player("p1"));
+  cluster.advance_time(140s);
+  ASSERT_EQ(edge.get_statistics().instance_count, 0U);
+  EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 1U);
+}
+
 /// Drops all datagrams of a player around the restore that ends its session. The checkers count that as no outage.
 bool has_input_violation(Duration loss_before_restore, Duration loss_after_restore) {
   Scenario scenario = create_street(1, 20);

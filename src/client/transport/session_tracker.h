@@ -38,7 +38,7 @@ class SessionTracker {
 
   /// Call it for each handshake that could renew the session. Returns true at intervals while no stream does that.
   [[nodiscard]] bool try_start_renewal(TimePoint now) {
-    const bool is_due = live_tick_ && now >= renewal_time_;
+    const bool is_due = now >= renewal_time_;
     if (is_due || renewal_time_ == never) {
       renewal_time_ = now + session_renewal_interval;
     }
