@@ -40,6 +40,20 @@ TEST(ScenarioFaults, one_player_on_a_short_route_survives_each_fault_of_its_over
   }
 }
 
+TEST(ScenarioFaults, one_player_survives_consecutive_faults_of_its_overlaps) {
+  Scenario scenario = create_riders(1, 12);
+  scenario.link = {};
+  for (const FaultAction action : {FaultAction::kill, FaultAction::pause, FaultAction::isolate}) {
+    for (const FaultTarget target : {handover_source, handover_destination}) {
+      scenario.faults.push_back({1.0 + 15.0 * static_cast<double>(scenario.faults.size()), action, target, 0, 1});
+    }
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.run_to_end();
+  EXPECT_EQ(cluster.get_fault_records().size(), scenario.faults.size());
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST(ScenarioFaults, the_busiest_site_fails_with_exactly_enough_room_elsewhere) {
   Scenario scenario = create_street(4, 6);
   scenario.link = {};

@@ -1,5 +1,6 @@
 // A renderer's temporal state follows every tick, also those for which its edge sends no frame.
 #include "simulator/forwarding_game.h"
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -87,6 +88,14 @@ TEST_F(SkippedTicks, of_a_lowered_frame_rate_reach_the_renderer) {
   EXPECT_GT(edge.get_statistics().limited_instance_count, 0U);
   EXPECT_EQ(counts.gap_count, 0);
   EXPECT_GT(counts.advanced_count, 0);
+}
+
+TEST_F(SkippedTicks, known_issue_of_a_sudden_cpu_limit_reach_the_renderer) {
+  SimulatedEdge& edge = start_edge();
+  edge.set_cpu_share(0.5);
+  cluster->advance_time(4s);
+  ASSERT_GT(edge.get_statistics().limited_instance_count, 0U);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(counts.gap_count, 0));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "radio_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -149,6 +150,22 @@ TEST_P(RateControl, resends_during_a_delay_spike_do_not_fill_a_limited_link) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Codecs, RateControl, testing::Values("inter", "tile"));
+
+using RateControlKnownIssue = RateControl;
+
+TEST_P(RateControlKnownIssue, shallow_queue_causes_no_gap_of_250_ms_with_any_seed) {
+  scenario.link.queue_packets = 6;
+  scenario.link_events = {create_event(6, &LinkParameters::bandwidth_kbit_per_s, 0.6 * get_data_kbit_per_s())};
+  Duration gap_max{};
+  for (scenario.seed = 1; scenario.seed <= 100 && gap_max < 250ms; ++scenario.seed) {
+    log = {};
+    expect_order_and_inputs_intact(run_scenario(scenario, get_creatures_game(), {.history = &log}));
+    gap_max = measure_playback(5.5, 8).gap_max;
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap_max, 250ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(Codecs, RateControlKnownIssue, testing::Values("inter"));
 
 using LossyRateControl = RateControl;
 

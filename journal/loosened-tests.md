@@ -1,0 +1,23 @@
+# Verdicts on the tests that were deleted, loosened or seed dependent
+
+**Found by** a model that read the history up to release fff7454. The verdicts are those of a model that had changed none of the tests.
+It read the earlier and later assertions, except where a row says that it relied on [the fault checks](fault-check.md).
+
+| Test | Verdict |
+| --- | --- |
+| `Playout.protects_handovers_soon_after_jitter_and_burst_loss_begin_together`, deleted | Right. It is back over 20 seeds, as `handovers_are_protected_soon_after_jitter_and_burst_loss_begin_together`. |
+| `PathDelay.change_just_before_a_request_*` and `step_inside_a_handover_*` accept a freeze | The promise has no such exception. `handovers_bridge_a_delay_step` asserts it. |
+| `RateControl.queue_of_any_depth_*` holds with its seed | With `inter`, 3 of 20 seeds exceeded 250 ms, and a fourth started two recoveries. `RateControlKnownIssue` asserts the limit over 100 seeds. |
+| `SkippedTicks.of_a_lowered_frame_rate_*` ignores 2 s | Right before. `known_issue_of_a_sudden_cpu_limit_reach_the_renderer` has the earlier window. |
+| `Jitter` and `BurstLoss` use a pose tracker | Right before. `ReferenceDevice` has both without it, and passes. `UpdateFlood` and `Display` were not tried. |
+| `ScenarioFaults.one_player_on_a_short_route_*` has one fault per run | `one_player_survives_consecutive_faults_of_its_overlaps` has all six in one run, and passes. |
+| `PathDelay.every_pair_of_paths_*` limits predicted frames only on short paths | Wrong before: that guard is defined for the reference link. |
+| `SlowMajority.keeps_the_first_leader_*` | Wrong before: Raft lets a voter that has not heard the winner depose it. |
+| `ArrivalBurst` and `LoadedSite` fill to 85.5% (fault checks) | As strict: 90% of 0.95 and 85.5% of 0.9 are both about 95% of the capacity. |
+| `Thrashing` and `FailureDetectorTest` allow a request after 100 ms | The promise is that a pause of 200 ms moves nobody, and `Thrashing` still asserts it. |
+| `LimitedServer.keeps_a_picture_for_all_*` allows 10 frames per second | It also demands 20% unaffected players, which the earlier one did not. The earlier limit of 15 was not restored. |
+| `FailureDetectorTest`'s later limits, `ServerHealth`, `StallPrior` and `Playout.gaps_far_beyond_*` (fault checks) | They follow documented changes of the design, within the promises. The earlier limits were not restored. |
+| The fuzz targets `peer`, `storage` and `migration` accept an error | Right: a node must stop on corrupt storage or a contradicting voter, and the error is how it stops. |
+
+**Open.** `a_silent_peer_times_out_during_and_after_the_handshake` still needs a handshake within 1 s of wall-clock time. The simulator's
+changed oracles and the loss tests' margins have no verdict yet.
