@@ -11,3 +11,6 @@ exits with 2. A command that draws a new cluster id was rejected, since it prote
 releases have no tag, and are compared by number alone.
 
 **Test.** `Fork.*` in `tests/consensus/rollback_test.cpp`. Not yet run without the fix.
+
+Forked peers that are voters only in their own log count towards the majority, since a former single voter knows no others. So removed voters
+on old disks can stop a smaller healthy cluster. Neither side can prove that it is the current one, and the stopped side keeps its log.

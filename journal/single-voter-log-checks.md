@@ -6,10 +6,14 @@ and with a wholly corrupt last segment. It refused every start after a power cut
 **Cause.** It erased the record that proved a loss, compared only segment numbers, and took any valid record after an invalid one for corruption.
 
 **Fix.** The identity file's segment must have a valid record. A gap is a loss only if a later record depends on it or holds a higher commit index.
-The voter exits with 2 if its record is ahead, its directory is an unconfirmed copy, an edge has later ticks, or it is empty beside its
-learner. **Cost:** its cold copy needs `--accept-data-loss`.
+The voter exits with 2 if its record is ahead, its directory is an unconfirmed copy, or it is empty beside its learner. It refuses each edge
+whose newest log position is not in its log, and reports `lost_commits`. A first version exited on that evidence too; the fuzzer's seeds
+showed that one edge could then stop the node, and the edge had already taken the old voter's clock epoch.
+
+**Cost.** Its cold copy needs `--accept-data-loss`, and so does a directory that was moved to another file system across a reboot: it
+has the same bytes as a stale copy.
 
 **Remainder.** Without a record or a witness, a restored disk image has the bytes of a power cut at the image's time. Refusing it would end
-unattended reboots. The checks for a copy and for an edge's ticks have no automated test yet.
+unattended reboots.
 
-**Test.** `SoleVoterDisk.*` and `SoleVoter.*` in `tests/consensus/rollback_test.cpp`. Not yet run without the fix.
+**Tests.** `SoleVoterDisk.*` and `SoleVoter.*` in `tests/consensus/rollback_test.cpp`, and `tests/operations/rollback_test.py`.

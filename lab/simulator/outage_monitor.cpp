@@ -71,7 +71,8 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
       }
     }
     if (!node.can_write() || node.is_isolated() || node.is_diverged() || is_excluded_from_dispute(node) ||
-        (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
+        (!reaches_all_voters &&
+         (node.get_disk_contents() != DiskContents::intact || (node.was_inactive() && !reaches_lease_holders(node))))) {
       partners[index] = 0;
     }
   }
@@ -94,6 +95,16 @@ bool OutageMonitor::is_excluded_from_dispute(const SimulatedLogicNode& node) con
   };
   return node.is_disputed() || (std::ranges::any_of(logic_nodes_, &SimulatedLogicNode::is_disputed) &&
                                 std::ranges::any_of(logic_nodes_, is_unreachable_leader));
+}
+
+bool OutageMonitor::reaches_lease_holders(SimulatedLogicNode& node) const {
+  const auto is_reachable = [&](BootId boot_id) {
+    return std::ranges::any_of(edges_, [&](const auto& edge) {
+      return edge->is_responsive() && edge->get_node().get_boot_id() == boot_id &&
+             context_.network.can_exchange(node.get_endpoint(), edge->get_endpoint());
+    });
+  };
+  return node.is_running() && std::ranges::all_of(node.get_node().list_lease_holders(), is_reachable);
 }
 
 bool OutageMonitor::has_failed(const SimulatedEdge& edge) const {

@@ -59,6 +59,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
                     &RandomFaults::diverge_replica_without_majority,
                     &RandomFaults::abandon_command,
                     &RandomFaults::replace_voters,
+                    &RandomFaults::resume_replaced_voter,
                     &RandomFaults::restore_cold_copy,
                     &RandomFaults::restore_live_backup,
                     &RandomFaults::upgrade_rules};
@@ -291,6 +292,9 @@ Procedure RandomFaults::draw_voter_replacement() {
   Procedure procedure;
   for (const Member& voter : voters) {
     append_steps(procedure, replace_voter(cluster_, *cluster_.get_logic_nodes()[voter.id - 1]));
+    if (random_.draw_bernoulli(0.5)) {
+      append_steps(procedure, draw_removed_voter_return(*cluster_.get_logic_nodes()[voter.id - 1]));
+    }
   }
   return cluster_.get_logic_nodes().size() + voters.size() <= logic_node_count_max ? procedure : Procedure{};
 }
@@ -309,6 +313,7 @@ void RandomFaults::restore_cold_copy() {
     restore_disks(cluster_, *copy, draw_time(50ms, 1s));
     // One disk of the abandoned history would fork the restored one.
     disk_copies_.clear();
+    restart_edges();
   };
   try_start_procedure({has_all_data, create_action_step([this, copy] { *copy = take_cold_copy(cluster_); }),
                        create_delay_step(cluster_, draw_duration()), create_action_step(restore_copy)});
@@ -320,9 +325,22 @@ void RandomFaults::restore_live_backup() {
 
 Procedure RandomFaults::draw_backup_restore() {
   const auto backup = std::make_shared<Backup>();
-  Procedure procedure{create_backup_step(cluster_, backup), create_delay_step(cluster_, draw_duration())};
+  Procedure procedure{create_backup_step(cluster_, backup), create_delay_step(cluster_, draw_duration()),
+                      create_action_step([this] { restart_edges(); })};
   append_steps(procedure, restore_backup(cluster_, backup));
   return procedure;
+}
+
+void RandomFaults::restart_edges() {
+  if (cluster_.get_time() >= last_start_time || random_.draw_bernoulli(0.5)) {
+    return;
+  }
+  for (const auto& edge : cluster_.get_sites()) {
+    if (const Duration duration = draw_time(0s, 1s); try_reserve_site(*edge, duration)) {
+      cluster_.get_context().trace.count_event("edges restarted in restores");
+      schedule_end(duration, start_edge_fault(cluster_, *edge, {.action = FaultAction::kill}));
+    }
+  }
 }
 
 void RandomFaults::upgrade_rules() {

@@ -38,6 +38,7 @@ class RandomFaults {
   void step_wall_clock();
   void disturb_logic_clock();
   void roll_back_voter_beside_lagging_minority();
+  void resume_replaced_voter();
   void disturb_player();
   void replay_datagrams();
   void restart_player();
@@ -64,6 +65,10 @@ class RandomFaults {
   [[nodiscard]] Duration start_operator_absence();
   [[nodiscard]] Procedure draw_voter_replacement();
   [[nodiscard]] Procedure draw_backup_restore();
+  /// Starts the retired node again for some time, with its disk and its old configuration.
+  [[nodiscard]] Procedure draw_removed_voter_return(SimulatedLogicNode& node);
+  /// Half of the time, restarts as many edges as the limit allows.
+  void restart_edges();
   /// Does nothing while another procedure runs.
   void try_start_procedure(Procedure procedure);
   /// Returns false if the limit forbids that node loses its data. Otherwise it counts as lost until it has caught up.

@@ -1,5 +1,6 @@
 #include "simulator/simulated_cluster.h"
 
+#include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
 #include "simulator/run_evaluation.h"
@@ -18,7 +19,7 @@ constexpr std::int64_t token_lifetime_s = 86'400;
 /// An edge's preferred feed node and its standbys.
 constexpr std::size_t feed_node_count_max = 5;
 
-/// For added voters and duplicate edges.
+/// For added voters and duplicates.
 constexpr std::size_t spare_endpoint_count = 32;
 
 enum class AddressKind : std::uint8_t { site = 1, player, duplicate_site };
@@ -120,34 +121,46 @@ void SimulatedCluster::create_logic_nodes() {
     members_.push_back(create_member(id, id <= scenario_.logic_voters));
   }
   for (const Member& member : members_) {
-    add_logic_node(member.id, true);
+    logic_nodes_.push_back(create_logic_node(member.id, true, draw_clock()));
   }
   std::ranges::for_each(logic_nodes_, &SimulatedLogicNode::start);
 }
 
-void SimulatedCluster::add_logic_node(NodeId id, bool should_bootstrap) {
+std::unique_ptr<SimulatedLogicNode> SimulatedCluster::create_logic_node(NodeId id, bool should_bootstrap,
+                                                                        const NodeClock& clock) {
   LogicSettings settings{.consensus = {.node_id = id,
                                        .seed_members = members_,
                                        .should_bootstrap = should_bootstrap,
                                        .snapshot_interval_entry_count = options_.snapshot_interval_entry_count},
                          .first_tick = options_.first_tick,
                          .entry_size_limit_min = options_.entry_size_limit_min};
-  const NodeClock clock = draw_clock();
   const auto handle_crash = [this] {
     if (outage_monitor_) {
       outage_monitor_->handle_logic_crash(get_time());
     }
   };
-  logic_nodes_.push_back(
-      std::make_unique<SimulatedLogicNode>(context_, clock, allocate_endpoint(), settings, logic_nodes_,
-                                           std::bind_front(&SimulatedCluster::check_logic_state, this), handle_crash));
+  return std::make_unique<SimulatedLogicNode>(context_, clock, allocate_endpoint(), settings, logic_nodes_,
+                                              std::bind_front(&SimulatedCluster::check_logic_state, this),
+                                              handle_crash);
+}
+
+SimulatedLogicNode& SimulatedCluster::start_duplicate_voter(SimulatedLogicNode& node, const MachineImage& image) {
+  context_.trace.log("{} gets a duplicate", node.get_name());
+  context_.trace.count_event("duplicate voters");
+  SimulatedLogicNode& duplicate = *duplicate_voters_.emplace_back(create_logic_node(node.get_id(), false, image.clock));
+  duplicate.install_game(node.get_installed_game());
+  duplicate.replace_disk(image.files);
+  duplicate.restore_record(image.record);
+  node.set_duplicate(&duplicate);
+  schedule_at(get_time(), [&duplicate] { duplicate.start(); });
+  return duplicate;
 }
 
 Member SimulatedCluster::add_voter_node() {
   const OutageMonitor::VoterSet old_voters = get_voter_set(members_);
   members_.push_back(create_member(logic_nodes_.size() + 1, true));
   outage_monitor_->set_voter_sets({old_voters, get_voter_set(members_)});
-  add_logic_node(members_.back().id, false);
+  logic_nodes_.push_back(create_logic_node(members_.back().id, false, draw_clock()));
   logic_nodes_.back()->install_game(logic_nodes_[members_.front().id - 1]->get_installed_game());
   distribute_members();
   logic_nodes_.back()->start();
@@ -173,7 +186,9 @@ void SimulatedCluster::retire_logic_node(NodeId id) {
 
 void SimulatedCluster::distribute_members() {
   for (const auto& node : logic_nodes_) {
-    node->set_seed_members(members_);
+    if (find_member(members_, node->get_id()) != nullptr) {
+      node->set_seed_members(members_);
+    }
   }
 }
 

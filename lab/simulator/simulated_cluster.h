@@ -74,6 +74,9 @@ class SimulatedCluster {
   /// address is a violation.
   SimulatedEdge& start_duplicate_edge(const SimulatedEdge& edge);
 
+  /// Starts a second process with the id of node, on a machine that continues from image. No edge connects to it.
+  SimulatedLogicNode& start_duplicate_voter(SimulatedLogicNode& node, const MachineImage& image);
+
   /// Returns the members in the operator's configuration file.
   [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
   /// The operator's side of a change of voters. replace_voter() calls them in this order.
@@ -106,7 +109,8 @@ class SimulatedCluster {
  private:
   [[nodiscard]] NodeClock draw_clock();
   void create_logic_nodes();
-  void add_logic_node(NodeId id, bool should_bootstrap);
+  [[nodiscard]] std::unique_ptr<SimulatedLogicNode> create_logic_node(NodeId id, bool should_bootstrap,
+                                                                      const NodeClock& clock);
   void distribute_members();
   void create_edges();
   [[nodiscard]] std::unique_ptr<SimulatedEdge> start_edge(std::size_t site_index, const Address& address);
@@ -142,6 +146,7 @@ class SimulatedCluster {
   EndpointIndex last_endpoint_ = ServerNetwork::radio_endpoint;
   std::vector<Member> members_;
   LogicNodeList logic_nodes_;
+  LogicNodeList duplicate_voters_;
   EdgeList edges_;
   EdgeList duplicate_edges_;
   std::vector<std::unique_ptr<SimulatedDevice>> devices_;

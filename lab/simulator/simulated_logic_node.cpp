@@ -48,9 +48,8 @@ ConsensusStatus SimulatedLogicNode::get_status() {
   return node_ ? node_->get_consensus().get_status() : ConsensusStatus{};
 }
 
-DiskContents SimulatedLogicNode::get_disk_contents() const {
-  const bool is_expired = read_clock() - activity_time_ > LostTimeDetector::inactivity_max;
-  return disk_contents_ == DiskContents::intact && is_expired ? DiskContents::unproven : disk_contents_;
+bool SimulatedLogicNode::was_inactive() const {
+  return was_inactive_ || read_clock() - activity_time_ > LostTimeDetector::inactivity_max;
 }
 
 void SimulatedLogicNode::set_disk_stalled(bool is_stalled) {
@@ -182,10 +181,11 @@ void SimulatedLogicNode::finish_event() {
     return;
   }
   ++event_count_;
-  disk_contents_ = get_disk_contents();
-  activity_time_ = read_clock();
   set_timer(std::min(node_->get_deadline(), disk_.get_deadline()));
   const ConsensusStatus status = get_status();
+  // An event for the feed alone does not make the node notice its inactivity.
+  was_inactive_ = was_inactive() && (!status.is_caught_up || observed_status_.is_caught_up);
+  activity_time_ = read_clock();
   const ConsensusStatus previous = std::exchange(observed_status_, status);
   if (status.is_ready_leader != previous.is_ready_leader || status.is_caught_up != previous.is_caught_up) {
     get_context().trace.log("{}: term={} is_ready_leader={} is_caught_up={} applied_index={}", get_name(), status.term,
@@ -224,6 +224,9 @@ void SimulatedLogicNode::check_divergence(const ConsensusStatus& status, const C
 void SimulatedLogicNode::send_to_peer(const Member& peer, Bytes message) {
   // A foreign disk may name nodes that do not exist.
   if (peer.id <= peers_.size()) {
+    if (SimulatedLogicNode* duplicate = peers_[peer.id - 1]->duplicate_) {
+      peer_links_.send_message(*duplicate, message);
+    }
     peer_links_.send_message(*peers_[peer.id - 1], std::move(message));
   }
 }

@@ -18,8 +18,7 @@ using LogicNodeList = std::vector<std::unique_ptr<SimulatedLogicNode>>;
 
 /// What a node's data directory holds, as far as the injected faults tell.
 enum class DiskContents : std::uint8_t {
-  unproven,  ///< The node's own data, but the node has not caught up since a power loss, a replacement or a long
-             ///< inactivity.
+  unproven,  ///< The node's own data, but the node has not caught up since a power loss or a replacement.
   intact,    ///< The node has caught up, and only its process has stopped since.
   corrupt,
   foreign,  ///< The data of another cluster.
@@ -61,6 +60,9 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   [[nodiscard]] const Game& get_installed_game() const { return *installed_game_; }
   [[nodiscard]] bool runs_installed_game() const { return game_ && &game_->get_game() == installed_game_; }
 
+  /// Messages to this node also go to duplicate, which may be null.
+  void set_duplicate(SimulatedLogicNode* duplicate) { duplicate_ = duplicate; }
+
   /// Crashes the machine, which loses the IntactDiskRecord.
   void cut_power();
   /// These crash the process first, and leave the IntactDiskRecord as it is.
@@ -74,7 +76,9 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   void rewind_monotonic_clock(TimePoint time);
   void step_wall_clock(Duration step) override;
   [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
-  [[nodiscard]] DiskContents get_disk_contents() const;
+  [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
+  /// Returns whether the node has not caught up since a pause or stop of more than LostTimeDetector::inactivity_max.
+  [[nodiscard]] bool was_inactive() const;
   /// Returns whether the node found a log at its last start.
   [[nodiscard]] bool has_stored_log() const { return has_stored_log_; }
   /// Makes every write take longer than an election timeout.
@@ -120,12 +124,14 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
 
   LogicSettings settings_;
   const LogicNodeList& peers_;
+  SimulatedLogicNode* duplicate_ = nullptr;
   TickObserver observer_;
   CrashObserver crash_observer_;
   SimulatedDisk disk_;
   SimulatedIntactDiskRecord disk_record_;
   DiskContents disk_contents_ = DiskContents::unproven;
   TimePoint activity_time_;  ///< When the node last ran, as far as it can tell.
+  bool was_inactive_ = false;
   bool has_stored_log_ = false;
   /// These two describe the time since the process started.
   bool has_wall_clock_stepped_ = false;

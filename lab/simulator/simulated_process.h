@@ -26,6 +26,11 @@ class SimulatedProcess {
   void stall(Duration duration);
   /// Crashes the process for good: start() no longer has an effect.
   void retire();
+  /// Undoes retire(), and starts the process.
+  void revive() {
+    is_retired_ = false;
+    start();
+  }
 
   [[nodiscard]] bool is_running() const { return is_running_; }
   [[nodiscard]] bool is_retired() const { return is_retired_; }

@@ -137,7 +137,7 @@ class LogicDaemon {
 
   void run_maintenance(TimePoint now) {
     Consensus& consensus = node_.get_consensus();
-    network_->update_peers(now, consensus.get_members());
+    network_->update_peers(now, consensus.resolve_members());
     for (const Duration latency : node_.take_commit_latencies()) {
       metrics_.record_commit_latency(latency);
       commit_latencies_.push_back(latency);

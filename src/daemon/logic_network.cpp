@@ -1,5 +1,7 @@
 #include "daemon/logic_network.h"
 
+#include <fmt/core.h>
+
 namespace twinrender {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr Duration rejection_log_interval = 1s;
 
 void LogicNetwork::update_peers(TimePoint now, const std::vector<Member>& members) {
   for (const Member& member : members) {
-    if (member.id != local_node_.node_id) {
+    if (member.id != local_node_.node_id && !member.address.empty()) {
       connect_to_peer(now, member);
     }
   }
@@ -69,6 +71,7 @@ void LogicNetwork::send_to_peer(const Member& peer, Bytes message) {
 void LogicNetwork::handle_open(Connection& connection) {
   if (const NodeId peer_id = connection.get_peer_node_id(); peer_id != 0) {
     peer_connections_[peer_id].push_back(&connection);
+    close_duplicate_connections(peer_id);
   } else {
     edges_.adopt_connection(connection);
   }
@@ -80,12 +83,38 @@ void LogicNetwork::handle_message(Connection& connection, ByteView message) {
 
 void LogicNetwork::handle_close(Connection& connection, const std::string& reason) {
   if (!connection.has_opened()) {
-    if (const TimePoint now = Clock::now(); now - rejection_log_time_ > rejection_log_interval) {
-      rejection_log_time_ = now;
-      log_.log_event("connection_rejected", {{"address", connection.get_peer_address()}, {"cause", reason}});
-    }
+    log_rejection(connection, reason);
   } else {
     remove_peer_connection(connection);
+  }
+}
+
+void LogicNetwork::close_duplicate_connections(NodeId peer_id) {
+  const auto outgoing = outgoing_connections_.find(peer_id);
+  const Connection* dialed =
+      outgoing != outgoing_connections_.end() ? outgoing->second.dialer->find_connection() : nullptr;
+  if (dialed == nullptr) {
+    return;
+  }
+  const auto is_original = [&](const Connection* connection) {
+    return connection->get_peer_process_id() == dialed->get_peer_process_id();
+  };
+  std::vector<Connection*>& connections = peer_connections_[peer_id];
+  for (Connection* connection : connections) {
+    if (!is_original(connection)) {
+      const std::string reason =
+          fmt::format("another process runs as node {} at address {}", peer_id, outgoing->second.address);
+      log_rejection(*connection, reason);
+      connection->close(reason);
+    }
+  }
+  std::erase_if(connections, std::not_fn(is_original));
+}
+
+void LogicNetwork::log_rejection(const Connection& connection, const std::string& reason) {
+  if (const TimePoint now = Clock::now(); now - rejection_log_time_ > rejection_log_interval) {
+    rejection_log_time_ = now;
+    log_.log_event("connection_rejected", {{"address", connection.get_peer_address()}, {"cause", reason}});
   }
 }
 

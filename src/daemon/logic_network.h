@@ -33,6 +33,9 @@ class LogicNetwork final : public PeerSender, public ConnectionHandler {
   void handle_open(Connection& connection) override;
   void handle_message(Connection& connection, ByteView message) override;
   void handle_close(Connection& connection, const std::string& reason) override;
+  /// Closes the connections of each process that claims peer_id while another one answers at the peer's address.
+  void close_duplicate_connections(NodeId peer_id);
+  void log_rejection(const Connection& connection, const std::string& reason);
   void remove_peer_connection(Connection& connection);
 
   LocalNode& local_node_;
@@ -40,8 +43,7 @@ class LogicNetwork final : public PeerSender, public ConnectionHandler {
   EdgeConnections& edges_;
   LogicNode* receiver_ = nullptr;
   std::map<NodeId, OutgoingConnection> outgoing_connections_;
-  /// The open connections to each peer, whichever side dialed. Messages use the last, which is the newest: after a
-  /// peer's restart, that works at once while an older one still awaits its timeout.
+  /// The open connections to each peer, whichever side dialed. Messages use the last, which is the newest.
   std::map<NodeId, std::vector<Connection*>> peer_connections_;
   TimePoint rejection_log_time_ = distant_past;
 };

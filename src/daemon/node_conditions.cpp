@@ -72,6 +72,17 @@ std::string describe_forked_peers(const LogicStatus& status) {
                            fmt::join(ids, ", "));
 }
 
+std::string describe_lost_commits(const LogicStatus& status) {
+  const std::size_t edge_count = status.replica.refused_edge_count;
+  return edge_count == 0
+             ? ""
+             : fmt::format(
+                   "this node is the only voter, and refuses edge_count={} edges that have received commits that "
+                   "its log lacks. Put the current data directory and configuration back, or restart once with "
+                   "--accept-data-loss to continue from this log",
+                   edge_count);
+}
+
 std::string describe_divergence(const LogicStatus& status) {
   const std::optional<ReplicaHalt>& halt = status.replica.halt;
   if (!halt || halt->cause != HaltCause::diverged) {
@@ -211,6 +222,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"awaiting_voters", true, describe_awaited_voters},
     {"disk_blocked", true, describe_blocked_disk},
     {"lagging", true, describe_lag},
+    {"lost_commits", true, describe_lost_commits},
     {"no_membership", false, describe_missing_membership},
     {"damaged_files", false, describe_damaged_files},
     {"foreign_peers", false, describe_foreign_peers},

@@ -67,6 +67,7 @@ class EdgeNode {
   [[nodiscard]] std::vector<Freeze> take_reported_freezes() { return exchange_.reported_freezes.take_all(); }
   /// Returns the first few failures since the last call.
   [[nodiscard]] std::vector<RendererFailure> take_renderer_failures() { return exchange_.renderer_failures.take_all(); }
+  [[nodiscard]] BootId get_boot_id() const { return boot_id_; }
 
  private:
   /// Returns true if output has a new version of the world.

@@ -2,6 +2,7 @@
 
 #include "logic/catch_up_pacer.h"
 #include "logic/consensus/membership.h"
+#include "logic/feed/edge_positions.h"
 #include "logic/feed/feed_server.h"
 #include "logic/load_controller.h"
 #include "logic/logic_clock.h"
@@ -27,6 +28,8 @@ constexpr std::uint32_t initial_size_limit_factor = 4;
 constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
 /// After a cold restart, edges reconnect within this time and report whether the log is an older copy.
 constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
+/// A refused edge counts as stopped after this long without a request.
+constexpr Duration refused_edge_timeout = 10s;
 constexpr std::size_t commit_latency_count_max = 4096;
 
 }  // namespace
@@ -55,6 +58,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       return;
     }
     feed_.set_corrected_tick(replica_.get_corrected_tick());
+    // There is no cluster id while consensus_ is constructed.
+    feed_.set_position(cluster_id_ != 0 ? consensus_.get_applied_position() : LogPosition{});
     feed_.send_tick(now, *events);
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
@@ -80,6 +85,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const LogicState& state = replica.get_state();
     return extend_hash(extend_hash(state.get_hash(), state.get_tick().get_value()),
                        hash_bytes(encode_message(state.get_sites())));
+  }
+
+  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint start_time) const override {
+    return edge_positions_.find_latest_position(start_time, state_.list_lease_holders());
   }
 
   [[nodiscard]] LoadLimits get_applied_limits() const {
@@ -143,7 +152,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   /// A halted node does not reply to Raft's messages, but its peers must learn that edges may have had its state.
   void report_divergence(NodeId peer_id, const ReplicaReport& peer_report) {
     if (replica_.get_halt() && peer_report.disputed_tick < replica_.get_report().disputed_tick) {
-      if (const Member* peer = find_member(consensus_.get_members(), peer_id)) {
+      if (const Member* peer = find_member(get_resolved_members(), peer_id)) {
         send(*peer, EnvelopeKind::commands, {});
       }
     }
@@ -159,11 +168,28 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
+  /// An edge that has received lost commits must acknowledge no input on top of the loss. It stays refused, since the
+  /// log may grow past its position.
+  bool is_edge_refused(const FeedRequest& request) {
+    std::erase_if(refused_edges_, [this](const auto& edge) { return now_ - edge.second > refused_edge_timeout; });
+    const bool is_refused = refused_edges_.contains(request.boot_id) ||
+                            (request.cluster_id == cluster_id_ && consensus_.is_commit_lost(request.seen_position));
+    if (is_refused) {
+      refused_edges_[request.boot_id] = now_;
+    }
+    return is_refused;
+  }
+
   void handle_edge_message(ConnectionId connection_id, ByteView encoding) {
     const std::optional<FeedRequest> request = decode_message<FeedRequest>(encoding);
-    if (!request || !feed_.handle_request(now_, connection_id, *request)) {
+    if (request && is_edge_refused(*request)) {
+      feed_.handle_disconnect(connection_id);
+    } else if (!request || !feed_.handle_request(now_, connection_id, *request)) {
       ++statistics_.malformed_message_count;
     } else if (feed_.is_edge_accepted(*request)) {
+      if (!consensus_.get_status().is_caught_up) {
+        edge_positions_.record_request(now_, *request);
+      }
       report_edge_lead(*request);
       accept_commands(request->commands, request->boot_id);
     }
@@ -229,7 +255,11 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     feed_.set_cluster_id(cluster_id_);
     if (std::exchange(fed_members_index_, status.applied_index) != status.applied_index) {
-      feed_.set_members(consensus_.get_members());
+      feed_.set_members(get_resolved_members());
+      feed_.set_position(consensus_.get_applied_position());
+    }
+    if (status.is_caught_up) {
+      edge_positions_.clear_reports();
     }
     feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());
     if (const ClockFloor& floor = state_.get_clock_floor(); sequencer_) {
@@ -243,7 +273,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       seal_entry();
     }
     if (const Member* leader = now_ >= forwarding_time_ ? find_forwarding_target() : nullptr) {
-      send(*leader, EnvelopeKind::commands, queued_commands_);
+      send(*find_member(get_resolved_members(), leader->id), EnvelopeKind::commands, queued_commands_);
       queued_commands_.clear();
     }
   }
@@ -316,6 +346,14 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                : never;
   }
 
+  [[nodiscard]] const std::vector<Member>& get_resolved_members() {
+    if (members_ != consensus_.get_members()) {
+      members_ = consensus_.get_members();
+      resolved_members_ = consensus_.resolve_members();
+    }
+    return resolved_members_;
+  }
+
   /// Returns the leader, if it is another node and there are commands for it.
   [[nodiscard]] const Member* find_forwarding_target() const {
     if (queued_commands_.empty()) {
@@ -340,9 +378,14 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;
   std::uint64_t fed_members_index_ = 0;  ///< The applied index at which feed_ last got the membership.
+  /// Caches Consensus::resolve_members() for members_.
+  std::vector<Member> members_;
+  std::vector<Member> resolved_members_;
   ReplicaReports reports_;
   LogicClock clock_;
   FeedServer feed_;
+  EdgePositions edge_positions_;               ///< Only until the node has caught up.
+  std::map<BootId, TimePoint> refused_edges_;  ///< With the time of the last request.
   CatchUpPacer pacer_;
   LogicStatistics statistics_;
 
@@ -442,6 +485,7 @@ ReplicaStatus LogicNode::get_replica_status() const {
                        .last_restore_id = node.state_.get_restore_buffer().last_restore_id,
                        .last_restore_tick = node.state_.get_restore_buffer().last_restore_tick,
                        .rule_failures = node.state_.get_rule_failures()};
+  status.refused_edge_count = node.refused_edges_.size();
   if (const std::optional<ReplacedWorld>& world = node.state_.get_replaced_world()) {
     status.replaced_world_tick = world->backup.tick;
   }
@@ -461,6 +505,10 @@ Consensus& LogicNode::get_consensus() {
 
 const SiteList& LogicNode::get_sites() const {
   return implementation_->state_.get_sites();
+}
+
+std::vector<BootId> LogicNode::list_lease_holders() const {
+  return implementation_->state_.list_lease_holders();
 }
 
 const SessionTable& LogicNode::get_sessions() const {

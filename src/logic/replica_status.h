@@ -44,6 +44,8 @@ struct ReplicaStatus {
   /// By how many ticks another node is at least ahead of this one.
   TickCount lag_tick_count = 0;
   RuleFailures rule_failures;
+  /// The edges that have received commits that this sole voter's log lacks.
+  std::size_t refused_edge_count = 0;
 };
 
 }  // namespace twinrender

@@ -10,12 +10,13 @@
 #include "protocol/history_id.h"
 #include "protocol/input_deferral.h"
 #include "protocol/input_digest.h"
+#include "protocol/log_position.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
 
-inline constexpr std::uint8_t feed_protocol_version = 5;
+inline constexpr std::uint8_t feed_protocol_version = 6;
 
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;
@@ -38,11 +39,13 @@ struct FeedRequest {
   std::uint64_t seen_clock_epoch = 0;
   /// That of the edge's GameProfile, which may differ from the node's. It selects the tiles of crowded cells.
   std::uint32_t visible_entity_count_max = 0;
+  /// That of the FeedUpdate with the highest tick that the edge has received from any node.
+  LogPosition seen_position;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
           self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch),
-          Compact(self.visible_entity_count_max));
+          Compact(self.visible_entity_count_max), Compact(self.seen_position.term), Compact(self.seen_position.index));
   }
 };
 
@@ -177,11 +180,13 @@ struct FeedUpdate {
   Tick corrected_tick = 0;
   /// Present in a snapshot, with which every change of the history starts.
   std::optional<HistoryId> history_id;
+  LogPosition position;  ///< Of the entry.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
-          self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id);
+          self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id,
+          Compact(self.position.term), Compact(self.position.index));
   }
 };
 

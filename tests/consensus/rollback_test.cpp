@@ -108,8 +108,42 @@ TEST(RevertedVoter, with_running_clocks_awaits_the_other_holders_of_its_commits)
   }
 }
 
-TEST(RevertedVoter, long_pause_takes_the_full_gate) {
+TEST(InactiveVoter, resumes_beside_a_dead_voter_if_the_edges_have_no_later_entry) {
+  for (const NodeId voter_count : {3, 5}) {
+    for (const bool is_paused : {false, true}) {
+      TestCluster cluster({.voter_count = voter_count, .keeps_records = true});
+      cluster.run_for(2s);
+      std::vector<NodeId> ids = cluster.get_node_ids();
+      for (; ids.size() > voter_count / 2 + 1; ids.pop_back()) {
+        cluster.stop_node(ids.back());
+      }
+      // First one voter is inactive, and finally all.
+      for (NodeId count = 1; count <= ids.size(); ++count) {
+        for (NodeId id = 1; id <= count; ++id) {
+          is_paused ? cluster.pause_node(id, 10s) : cluster.stop_node(id);
+        }
+        cluster.run_for(10s);
+        for (NodeId id = 1; id <= count && !is_paused; ++id) {
+          cluster.start_node(id);
+        }
+        EXPECT_TRUE(cluster.wait_for_progress(ids, 1s)) << cluster.describe_nodes();
+      }
+    }
+  }
+}
+
+TEST(RevertedVoter, remains_unconfirmed_after_a_restart) {
   TestCluster cluster({.keeps_records = true});
+  revert_minority(cluster, snapshot_age);
+  cluster.run_for(1s);
+  cluster.start_node(1);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_leader_id(), 0);
+}
+
+TEST(InactiveVoter, takes_the_full_gate_while_an_edge_is_silent) {
+  TestCluster cluster({.keeps_records = true});
+  cluster.are_edges_reachable = false;
   cluster.run_for(2s);
   cluster.pause_node(1, snapshot_age);
   cluster.stop_node(2);

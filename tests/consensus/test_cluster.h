@@ -66,6 +66,9 @@ class TestCluster {
     void restore_snapshot(ByteView snapshot) override;
     [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot,
                                                     std::span<const ByteView> entries) const override;
+    [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint /*start_time*/) const override {
+      return cluster.are_edges_reachable ? std::optional(cluster.acknowledged_position_) : std::nullopt;
+    }
     [[nodiscard]] TimePoint read_clock() const { return cluster.now_ - lost_time; }
 
     TestCluster& cluster;
@@ -135,6 +138,8 @@ class TestCluster {
   [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
 
   NetworkConditions network;
+  /// Whether each node can learn the latest position that any node has applied.
+  bool are_edges_reachable = true;
   std::mt19937_64 random;
 
  private:
@@ -154,6 +159,7 @@ class TestCluster {
   TimePoint next_tick_time_ = now_;
   std::map<NodeId, Node> nodes_;
   std::vector<HistoryItem> history_;
+  LogPosition acknowledged_position_;
   std::uint64_t submitted_count_ = 0;
   std::uint64_t sent_byte_count_ = 0;
 };

@@ -50,6 +50,7 @@ TEST(RandomSimulation, reaches_every_rare_event) {
       "commands abandoned", "undecided disputes",    "states corrected",     "stale records",
       "clocks lost time"};
   missing_events.insert({"elections on slow disks", "crashes in snapshot copies"});
+  missing_events.insert({"duplicate voters", "removed voters returned", "edges restarted in restores"});
   for (std::uint64_t seed = 1; seed <= 100 && !missing_events.empty(); ++seed) {
     for (const auto& [name, count] : run_random_simulation({.seed = seed}).event_counts) {
       missing_events.erase(name);

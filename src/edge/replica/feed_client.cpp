@@ -77,6 +77,7 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     selector_.handle_failure(connection_id, FeedChangeReason::malformed_update);
     return;
   }
+  newest_update_ = std::max(newest_update_, {update.tick, update.position});
   timing_.update_clock(now, connections_, published_tick_);
   if (update.is_snapshot) {
     ++statistics_.snapshot_count;
@@ -166,6 +167,7 @@ void FeedClient::send_requests(TimePoint now) {
       request->commands = commands;
       request->cluster_id = cluster_choice_.get_cluster_id().value_or(0);
       request->seen_tick = published_tick_;
+      request->seen_position = newest_update_.second;
       request->seen_clock_epoch = get_clock().get_epoch();
       sender_.send_message(id, encode_message(*request));
     }

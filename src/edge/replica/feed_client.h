@@ -97,6 +97,8 @@ class FeedClient {
   CommandBatcher commands_;
 
   Tick published_tick_ = 0;
+  /// The highest tick of any update, and its position.
+  std::pair<Tick, LogPosition> newest_update_;
   std::shared_ptr<const SiteList> published_sites_;
   FeedOutput output_;
   FeedStatistics statistics_;

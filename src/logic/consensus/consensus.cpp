@@ -62,15 +62,15 @@ class Consensus::Implementation {
       : context(now, validate_settings(std::move(settings)), disk, peers),
         recovery(now, context, state_machine),
         applier(context, state_machine),
+        state_machine_(state_machine),
         start_time_(now) {}
 
   /// Begins every call that can change state.
   void start_call(TimePoint now) {
     context.channel.set_time(now);
     if (context.lost_time_detector.update_activity_time(now) && context.store.get_identity().cluster_id != 0) {
-      if (std::exchange(context.covers_record, false)) {
-        context.erase_record();
-      }
+      // The node has appended nothing since, so it has no entries to discard.
+      participant.reset();
       return_to_gate(now);
     }
     if (context.lost_time_detector.update_wall_clock(context.settings.read_wall_clock_offset()) &&
@@ -192,7 +192,7 @@ class Consensus::Implementation {
     reply.last_position = {};
     reply.commit_index = 0;
     reply.commits = {};
-    reply.is_disk_intact = false;
+    reply.is_disk_intact = reply.has_valid_record = false;
     context.channel.send_message(sender_id, 0, std::move(reply));
   }
 
@@ -265,6 +265,7 @@ class Consensus::Implementation {
       }
       participant.reset();
     }
+    context.acknowledged_position = find_acknowledged_position(now);
     if (!participant && recovery.advance_phase(now)) {
       context.update_record();
       context.has_participated = true;
@@ -281,6 +282,9 @@ class Consensus::Implementation {
         std::exchange(membership_index_, index) != index) {
       gossip_time_ = now;
       membership_time_ = now;
+      if (context.has_participated) {
+        context.channel.forget_addresses_of_non_members();
+      }
     }
     if (now >= gossip_time_ && (participant || context.lost_time_detector.is_suspect())) {
       send_gossip(now);
@@ -328,6 +332,16 @@ class Consensus::Implementation {
     if (!applier.is_halted()) {
       recovery.restart_gate(now);
     }
+  }
+
+  /// The delay lets edges connect that the state does not list, and outlasts the reports that a memory snapshot held.
+  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint now) const {
+    const std::optional<TimePoint> end_time = context.lost_time_detector.get_inactivity_end_time();
+    if (!end_time || now < *end_time + RejoinGate::contact_timeout ||
+        applier.get_applied_position().index < context.log.get_commit_index()) {
+      return std::nullopt;
+    }
+    return state_machine_.find_acknowledged_position(*end_time + RejoinGate::contact_timeout);
   }
 
   void stop_if_forked(TimePoint now) {
@@ -409,6 +423,7 @@ class Consensus::Implementation {
     }
   }
 
+  const ReplicatedStateMachine& state_machine_;
   TimePoint start_time_;
   TimePoint activity_deadline_ = distant_past;
   TimePoint fork_exit_time_ = never;
@@ -485,12 +500,15 @@ void Consensus::halt(TimePoint /*now*/) {
   implementation_->participant.reset();
 }
 
-void Consensus::report_missing_commits(std::string_view evidence) {
+bool Consensus::is_commit_lost(LogPosition position) const {
   const ConsensusContext& context = implementation_->context;
-  if (is_sole_voter(context.log.get_latest_members(), context.settings.node_id) &&
-      !context.settings.accepts_data_loss) {
-    implementation_->recovery.refuse_old_log(evidence);
+  if (!implementation_->participant || context.settings.accepts_data_loss ||
+      !is_sole_voter(context.log.get_latest_members(), context.settings.node_id)) {
+    return false;
   }
+  const std::span<const TermStart> term_starts = context.log.get_term_starts(position.index);
+  return position.index > context.log.get_last_index() ||
+         (!term_starts.empty() && term_starts.back().term != position.term);
 }
 
 ConsensusStatus Consensus::get_status() const {
@@ -526,9 +544,17 @@ ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
           .forked_peer_ids = node.context.fork_detector.list_forked_peers()};
 }
 
+LogPosition Consensus::get_applied_position() const {
+  return implementation_->applier.get_applied_position();
+}
+
 const std::vector<Member>& Consensus::get_members() const {
   const MemoryLog& log = implementation_->context.log;
   return log.get_membership_at(log.get_commit_index()).members;
+}
+
+std::vector<Member> Consensus::resolve_members() const {
+  return implementation_->context.channel.resolve_addresses(get_members());
 }
 
 std::vector<NodeId> Consensus::get_awaited_voter_ids() const {

@@ -8,6 +8,7 @@
 
 #include "logic/consensus/disk.h"
 #include "logic/consensus/intact_disk_record.h"
+#include "protocol/log_position.h"
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -45,6 +46,9 @@ class ReplicatedStateMachine {
   /// Returns the hash of a separate state that starts from snapshot, which may be empty, and applies entries.
   [[nodiscard]] virtual std::uint64_t compute_replay_hash(ByteView snapshot,
                                                           std::span<const ByteView> entries) const = 0;
+  /// Returns a position after which no entry has been acknowledged to a client, if all who may have acknowledged one
+  /// have reported to this node at or after start_time.
+  [[nodiscard]] virtual std::optional<LogPosition> find_acknowledged_position(TimePoint start_time) const = 0;
 };
 
 struct ConsensusSettings {
@@ -135,15 +139,17 @@ class Consensus {
   /// Leaves Raft for good, and calls the state machine no more. The node still serves its log to recovering peers.
   /// The state machine may call it.
   void halt(TimePoint now);
-  /// Reports that an edge has received committed entries that this leader's log lacks. Several voters get there only by
-  /// the restore of a cold copy. A sole voter's disk may just be old, so it throws InputError with evidence, unless
-  /// settings.accepts_data_loss is set.
-  void report_missing_commits(std::string_view evidence);
 
+  /// Returns true if this node is the sole voter, and its log lacks the committed entry at position, so its disk is
+  /// old. Several voters get there only by the restore of a cold copy. It is false with settings.accepts_data_loss.
+  [[nodiscard]] bool is_commit_lost(LogPosition position) const;
   [[nodiscard]] ConsensusStatus get_status() const;
   [[nodiscard]] ConsensusDiagnostics get_diagnostics(TimePoint now) const;
+  [[nodiscard]] LogPosition get_applied_position() const;
   /// Returns the committed membership.
   [[nodiscard]] const std::vector<Member>& get_members() const;
+  /// Returns get_members() with the addresses at which to dial them. Those that must not be dialed are empty.
+  [[nodiscard]] std::vector<Member> resolve_members() const;
   /// Returns the voters whose reply the rejoin gate still needs.
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   /// Returns the files that failed their checksum at this start. A torn last write counts.

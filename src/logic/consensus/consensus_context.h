@@ -25,12 +25,16 @@ struct ConsensusContext {
         fork_detector(settings.node_id, log) {}
 
   /// Returns whether the store holds every promise that this node has made, as far as the node alone can tell.
-  [[nodiscard]] bool is_disk_intact() const { return covers_record && !lost_time_detector.is_suspect(); }
+  [[nodiscard]] bool is_disk_intact() const {
+    return has_valid_record() && !lost_time_detector.get_inactivity_end_time();
+  }
+  /// Returns whether the disk is intact, unless a long inactivity hides a return to a memory snapshot.
+  [[nodiscard]] bool has_valid_record() const { return covers_record && !lost_time_detector.is_suspect(); }
 
   /// Must precede every message that depends on the store's progress or on known_generations.
   void update_record() const {
     IntactDiskRecord* record = settings.intact_disk_record;
-    if (record != nullptr && is_disk_intact()) {
+    if (record != nullptr && has_valid_record()) {
       record->store_contents(
           {store.get_durable_state(), {generation, known_generations, lost_time_detector.get_offsets()}});
     }
@@ -75,6 +79,8 @@ struct ConsensusContext {
   GenerationTable known_generations;
   /// Those of the last reply from a peer with a more up-to-date log.
   Membership reported_voters;
+  /// After a long inactivity, the result of ReplicatedStateMachine::find_acknowledged_position().
+  std::optional<LogPosition> acknowledged_position;
 };
 
 }  // namespace twinrender

@@ -17,17 +17,28 @@ Duration get_drift_max(TimePoint now, const PeerClockOffset& offset) {
 
 }  // namespace
 
-bool LostTimeDetector::try_resume(const ClockOffsets& recorded) {
-  if (offsets_.activity_time - recorded.activity_time > inactivity_max) {
-    return false;
+void LostTimeDetector::resume_from_record(const ClockOffsets& recorded) {
+  if (activity_time_ - TimePoint(recorded.activity_time) > inactivity_max) {
+    inactivity_end_time_ = activity_time_;
+    offsets_.activity_time = recorded.activity_time;
   }
   offsets_.wall_clock_offset = recorded.wall_clock_offset;
   offsets_.peers = recorded.peers;
-  return true;
 }
 
 bool LostTimeDetector::update_activity_time(TimePoint now) {
-  return now.time_since_epoch() - std::exchange(offsets_.activity_time, now.time_since_epoch()) > inactivity_max;
+  const bool was_inactive = now - std::exchange(activity_time_, now) > inactivity_max;
+  if (was_inactive) {
+    inactivity_end_time_ = now;
+  } else if (!inactivity_end_time_) {
+    offsets_.activity_time = now.time_since_epoch();
+  }
+  return was_inactive;
+}
+
+void LostTimeDetector::accept_inactivity() {
+  inactivity_end_time_.reset();
+  offsets_.activity_time = activity_time_.time_since_epoch();
 }
 
 bool LostTimeDetector::update_wall_clock(Duration wall_clock_offset) {

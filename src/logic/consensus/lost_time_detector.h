@@ -17,17 +17,19 @@ class LostTimeDetector {
   static constexpr Duration tolerance = 250ms;
 
   /// A return to a memory snapshot whose clocks are advanced equals a pause or a stop as long as the snapshot's age,
-  /// and no peer can refute it. This bound leaves time for a service manager to restart a crashed process.
+  /// and no peer's clock can refute it. This bound leaves time for a service manager to restart a crashed process.
   static constexpr Duration inactivity_max = 2500ms;
 
   LostTimeDetector(TimePoint now, Duration wall_clock_offset)
-      : offsets_{.wall_clock_offset = wall_clock_offset, .activity_time = now.time_since_epoch()} {}
+      : offsets_{.wall_clock_offset = wall_clock_offset, .activity_time = now.time_since_epoch()},
+        activity_time_(now) {}
 
-  /// Continues from the offsets of an earlier process. Returns false if that process last ran more than
-  /// inactivity_max ago. The next update_wall_clock() reports a step since then.
-  [[nodiscard]] bool try_resume(const ClockOffsets& recorded);
+  /// Continues from the offsets of an earlier process. The next update_wall_clock() reports a step since then.
+  void resume_from_record(const ClockOffsets& recorded);
   /// Returns true if the previous call was more than inactivity_max ago.
   [[nodiscard]] bool update_activity_time(TimePoint now);
+  /// Call it once the log holds whatever the node may have promised while it seemed inactive.
+  void accept_inactivity();
   /// These two return true if the reading is a reason for start_suspicion().
   [[nodiscard]] bool update_wall_clock(Duration wall_clock_offset);
   [[nodiscard]] bool has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const;
@@ -48,6 +50,8 @@ class LostTimeDetector {
   [[nodiscard]] TimePoint get_suspicion_time() const { return suspicion_.value().start_time; }
   [[nodiscard]] Nonce get_nonce() const { return suspicion_.value().nonce; }
   [[nodiscard]] bool has_offset(NodeId id) const;
+  /// Returns when an inactivity of more than inactivity_max ended, until accept_inactivity().
+  [[nodiscard]] std::optional<TimePoint> get_inactivity_end_time() const { return inactivity_end_time_; }
   [[nodiscard]] const ClockOffsets& get_offsets() const { return offsets_; }
 
  private:
@@ -58,7 +62,10 @@ class LostTimeDetector {
     std::set<NodeId> refuting_ids;
   };
 
+  /// Its activity_time does not advance while inactivity_end_time_ is set, so that a restart finds the same gap.
   ClockOffsets offsets_;
+  TimePoint activity_time_;
+  std::optional<TimePoint> inactivity_end_time_;
   std::optional<Suspicion> suspicion_;
 };
 

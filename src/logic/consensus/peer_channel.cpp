@@ -11,6 +11,7 @@ PeerChannel::PeerChannel(const ConsensusSettings& settings, const LogStore& stor
                          PeerSender& sender)
     : node_id_(settings.node_id),
       seed_members_(settings.seed_members),
+      configured_members_(settings.seed_members),
       store_(store),
       generation_(generation),
       sender_(sender) {
@@ -25,9 +26,34 @@ void PeerChannel::learn_address(NodeId id, const std::string& address) {
   }
 }
 
+Membership PeerChannel::resolve_addresses(const Membership& members) const {
+  Membership resolved;
+  for (const Member& member : members) {
+    resolved.push_back(resolve_address(members, member));
+  }
+  return resolved;
+}
+
+Member PeerChannel::resolve_address(const Membership& members, Member member) const {
+  const Member* listed_self = find_member(members, node_id_);
+  const Member* configured_self = find_member(configured_members_, node_id_);
+  if (const Member* configured = find_member(configured_members_, member.id)) {
+    member.address = configured->address;
+  } else if (listed_self != nullptr && configured_self != nullptr && listed_self->address != configured_self->address) {
+    member.address.clear();
+  }
+  return member;
+}
+
+void PeerChannel::forget_addresses_of_non_members() {
+  std::erase_if(configured_members_, [this](const Member& member) {
+    return find_member(store_.get_log().get_latest_members(), member.id) == nullptr;
+  });
+}
+
 void PeerChannel::send_to_seeds_and_members(const Membership& members, const PeerMessageBody& body) {
   Membership receivers = seed_members_;
-  for (const Member& member : members) {
+  for (const Member& member : resolve_addresses(members)) {
     put_member(receivers, member);
   }
   std::erase_if(receivers, [this](const Member& member) { return member.id == node_id_; });
@@ -65,8 +91,9 @@ void PeerChannel::release_held_messages() {
 }
 
 std::optional<Member> PeerChannel::find_peer(NodeId id) const {
-  if (const Member* member = find_member(store_.get_log().get_latest_members(), id)) {
-    return *member;
+  const Membership& members = store_.get_log().get_latest_members();
+  if (const Member* member = find_member(members, id)) {
+    return resolve_address(members, *member);
   }
   const auto learned = learned_addresses_.find(id);
   return learned == learned_addresses_.end() ? std::nullopt : std::optional(Member{id, learned->second, false});

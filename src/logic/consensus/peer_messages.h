@@ -117,13 +117,15 @@ struct PositionReply {
   /// The sender's committed entries contradict those of the request.
   bool is_forked = false;
   Duration write_latency{};  ///< Of the sender's log.
+  /// See ConsensusContext::has_valid_record().
+  bool has_valid_record = false;
 
   /// The most up-to-date log has the highest rank.
   [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
           self.start_id, self.is_disk_intact, self.generation, self.known_generations, self.request_time, self.commits,
-          self.is_forked, self.write_latency);
+          self.is_forked, self.write_latency, self.has_valid_record);
   }
 };
 

@@ -60,8 +60,8 @@ void Recovery::start_first_gate(TimePoint now) {
     recorded_position_ = {recorded->disk_state.last_entry_term, recorded->disk_state.last_entry_index};
   }
   if (recorded && recorded->freshness.generation == store.get_generation() &&
-      holds_recorded_state(store, recorded->disk_state) &&
-      context_.lost_time_detector.try_resume(recorded->freshness.clock_offsets)) {
+      holds_recorded_state(store, recorded->disk_state)) {
+    context_.lost_time_detector.resume_from_record(recorded->freshness.clock_offsets);
     context_.covers_record = true;
     context_.generation = recorded->freshness.generation;
     // A record cannot confirm itself.
@@ -162,6 +162,7 @@ bool Recovery::advance_phase(TimePoint now) {
   }
   has_advanced_term_ = false;
   context_.covers_record = context_.covers_record || can_vote_;
+  context_.lost_time_detector.accept_inactivity();
   return true;
 }
 
@@ -184,7 +185,7 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   if (result.is_sole_voter && !context_.has_participated && !context_.settings.accepts_data_loss) {
     check_sole_voter_log(result.recovery_position);
   }
-  context_.covers_record = context_.is_disk_intact() && result.generation == context_.generation;
+  context_.covers_record = context_.has_valid_record() && result.generation == context_.generation;
   context_.generation = result.generation;
   context_.store.set_generation(result.generation);
   context_.add_generations({{context_.settings.node_id, result.generation}});

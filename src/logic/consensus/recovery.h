@@ -25,9 +25,6 @@ class Recovery {
   /// Takes the next steps. Returns true if the node must now take part in Raft.
   bool advance_phase(TimePoint now);
 
-  /// Throws the InputError that tells a sole voter's operator what to do.
-  [[noreturn]] void refuse_old_log(std::string_view evidence) const;
-
   [[nodiscard]] bool can_vote() const { return can_vote_; }
   [[nodiscard]] GatePassage get_gate_passage() const { return resolver_ || gate_ ? GatePassage::waiting : passage_; }
   /// The node answers no edge before it has applied this position, or an entry of a later term.
@@ -41,6 +38,7 @@ class Recovery {
   void bootstrap_log();
   /// Throws InputError if a sole voter has a reason to think that it once held more than best_position.
   void check_sole_voter_log(LogPosition best_position) const;
+  [[noreturn]] void refuse_old_log(std::string_view evidence) const;
 
   ConsensusContext& context_;
   std::optional<IdentityResolver> resolver_;

@@ -13,6 +13,7 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   PositionReply reply{nonce, log.get_last_position(), log.get_commit_index()};
   reply.start_id = context.settings.random_seed;
   reply.is_disk_intact = context.is_disk_intact();
+  reply.has_valid_record = context.has_valid_record();
   reply.generation = context.generation;
   reply.known_generations = context.known_generations;
   reply.commits = context.fork_detector.summarize_commits();
@@ -124,6 +125,10 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   }
   if (has_intact_majority()) {
     result.generation = context_.generation;
+    if (result.passage == GatePassage::intact_disk && !context_.is_disk_intact()) {
+      // A silent voter may have led a term of which no edge has received an entry.
+      result.term = std::max(result.term, best.last_position.term + cold_start_term_step);
+    }
   } else if (result.permits_voting()) {
     announce_generation(best.last_position.index);
     if (!is_generation_established()) {
@@ -141,7 +146,7 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
 bool RejoinGate::is_cold_start() const {
   return get_best_reply().second.last_position.term > bootstrap_term &&
          std::ranges::none_of(get_required_voters(seed_members_, get_best_reply().second),
-                              std::bind_front(&RejoinGate::has_intact_disk, this), &Member::id);
+                              std::bind_front(&RejoinGate::has_current_record, this), &Member::id);
 }
 
 /// A leader that returned to a memory snapshot may have appended other data at positions that it had used.
@@ -160,7 +165,7 @@ std::vector<NodeId> RejoinGate::list_awaited_seeds() const {
   const bool awaits_all = is_sole_voter(get_best_reply().second.members, context_.settings.node_id);
   const bool awaits_voters = !has_new_commit_ && !context_.has_participated &&
                              !has_voter_majority(seed_members_, [this](NodeId id) { return replies_.contains(id); });
-  if (has_found_log() && !context_.is_disk_intact() && (awaits_all || awaits_voters)) {
+  if (has_found_log() && !is_own_disk_confirmed() && (awaits_all || awaits_voters)) {
     for (const Member& seed : seed_members_) {
       if (!replies_.contains(seed.id) && (awaits_all || seed.is_voter)) {
         ids.push_back(seed.id);
@@ -197,12 +202,26 @@ void RejoinGate::check_committed_position() const {
   }
 }
 
-bool RejoinGate::has_intact_disk(NodeId id) const {
+bool RejoinGate::has_current_record(NodeId id) const {
   const RecordGeneration latest = find_generation(context_.known_generations, id);
   if (id == context_.settings.node_id) {
-    return context_.is_disk_intact() && context_.generation == latest;
+    return context_.has_valid_record() && context_.generation == latest;
   }
-  return replies_.contains(id) && replies_.at(id).is_disk_intact && replies_.at(id).generation == latest;
+  return replies_.contains(id) && replies_.at(id).has_valid_record && replies_.at(id).generation == latest;
+}
+
+bool RejoinGate::is_confirmed_by_edges() const {
+  const std::optional<LogPosition> acknowledged = context_.acknowledged_position;
+  return acknowledged && context_.has_valid_record() && std::ranges::any_of(replies_, [&](const auto& reply) {
+           return (reply.first == context_.settings.node_id || has_current_record(reply.first)) &&
+                  reply.second.last_position >= *acknowledged;
+         });
+}
+
+bool RejoinGate::has_intact_disk(NodeId id) const {
+  return has_current_record(id) &&
+         ((id == context_.settings.node_id ? context_.is_disk_intact() : replies_.at(id).is_disk_intact) ||
+          is_confirmed_by_edges());
 }
 
 bool RejoinGate::has_intact_majority() const {
@@ -217,7 +236,7 @@ void RejoinGate::announce_generation(LogIndex recovery_index) {
   if (latest.number != 0 && latest == announced_generation_) {
     return;
   }
-  const bool is_record_current = context_.is_disk_intact() && (latest.number == 0 || latest == context_.generation);
+  const bool is_record_current = context_.has_valid_record() && (latest.number == 0 || latest == context_.generation);
   // recovery_index keeps the numbers rising after all voters have rebooted and forgotten them.
   announced_generation_ = is_record_current
                               ? context_.generation

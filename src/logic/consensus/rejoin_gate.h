@@ -18,6 +18,9 @@ namespace twinrender {
 /// A node whose disk is intact has forgotten nothing, so Raft alone would be safe. It still needs the replies of a
 /// majority of intact voters, one of which holds every committed entry, to know when it has caught up.
 ///
+/// After a long inactivity, a node may have returned to a memory snapshot. Its disk counts as intact again once the
+/// edges have reported that they acknowledged nothing beyond the logs that it has found.
+///
 /// A disk counts as intact only if its record has the latest generation that the voters know. Every other passage
 /// therefore ends by telling a majority of the other voters a generation, so that any later majority includes one.
 class RejoinGate {
@@ -45,7 +48,8 @@ class RejoinGate {
   /// A running leader reconnects to each member and sends it a message within this time.
   static constexpr Duration contact_timeout = 500ms;
   /// A start of all voters on unconfirmed disks may restore a cold copy. Skipping this many terms ranks its log above
-  /// the abandoned one. A multiple of 256, since clients compare the low byte of a clock epoch.
+  /// the abandoned one. A node that may have forgotten votes skips as many. A multiple of 256, since clients compare
+  /// the low byte of a clock epoch.
   static constexpr Term cold_start_term_step = 1024;
 
   RejoinGate(TimePoint now, ConsensusContext& context);
@@ -77,6 +81,9 @@ class RejoinGate {
   /// Returns whether the log of id contradicts another voter's. Neither counts as a reply until one has given way.
   [[nodiscard]] bool is_contradicted(NodeId id) const;
   void choose_comparison(Result& result) const;
+  [[nodiscard]] bool has_current_record(NodeId id) const;
+  [[nodiscard]] bool is_confirmed_by_edges() const;
+  [[nodiscard]] bool is_own_disk_confirmed() const { return context_.is_disk_intact() || is_confirmed_by_edges(); }
   [[nodiscard]] bool has_intact_disk(NodeId id) const;
   [[nodiscard]] bool has_intact_majority() const;
   [[nodiscard]] bool lacks_committed_entries(const PositionReply& reply) const;

@@ -49,7 +49,9 @@ void FeedServer::set_members(std::span<const Member> members) {
   members_.assign(members.begin(), members.end());
   std::vector<FeedNode> nodes;
   for (const Member& member : members) {
-    nodes.push_back({member.id, member.address});
+    if (!member.address.empty()) {
+      nodes.push_back({member.id, member.address});
+    }
   }
   builder_.set_members(std::move(nodes));
 }

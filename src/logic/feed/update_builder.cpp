@@ -282,6 +282,7 @@ Bytes UpdateBuilder::take_update(BootId boot_id, SubscriptionId subscription_id,
   update.cell_changes = edge.cell_changes;
   update.inputs = edge.inputs;
   update.corrected_tick = corrected_tick_;
+  update.position = position_;
 
   Bytes message;
   message.reserve(edge.cell_changes.size() + edge.inputs.size() + update_overhead_size);

@@ -48,6 +48,16 @@ const SiteLease* SiteRegistry::find_lease(const std::string& site_id) const {
   return entry == records_.end() ? nullptr : &entry->second.lease;
 }
 
+std::vector<BootId> SiteRegistry::list_lease_holders() const {
+  std::vector<BootId> boot_ids;
+  for (const auto& [site_id, record] : records_) {
+    if (!has_expired(record)) {
+      boot_ids.push_back(record.lease.owner.boot_id);
+    }
+  }
+  return boot_ids;
+}
+
 void SiteRegistry::save(WireWriter& writer) const {
   writer(sites_, entry_number_, Varint{records_.size()});
   for (const auto& [site_id, record] : records_) {

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "protocol/wire.h"
+#include "runtime/system_random.h"
 #include "runtime/timer_grid.h"
 #include "runtime/tls/certificates.h"
 
@@ -28,8 +29,11 @@ struct Hello {
   std::uint32_t protocol_version = 0;
   std::uint64_t node_id = 0;
   std::string cluster_name;
+  std::uint64_t process_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.protocol_version, self.node_id, self.cluster_name); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.protocol_version, self.node_id, self.cluster_name, self.process_id);
+  }
 };
 
 std::string describe_node(std::uint64_t node_id) {
@@ -39,9 +43,12 @@ std::string describe_node(std::uint64_t node_id) {
 }  // namespace
 
 LocalNode::LocalNode(const TlsFiles& files, std::uint64_t id, std::string name)
-    : tls(files), node_id(id), cluster_name(std::move(name)), create_connection([this](auto... arguments) {
-        return std::make_shared<Connection>(*this, std::move(arguments)...);
-      }) {}
+    : tls(files),
+      node_id(id),
+      process_id(SystemRandom().draw<std::uint64_t>()),
+      cluster_name(std::move(name)),
+      create_connection(
+          [this](auto... arguments) { return std::make_shared<Connection>(*this, std::move(arguments)...); }) {}
 
 Connection::Connection(LocalNode& node, asio::ip::tcp::socket socket, std::uint64_t expected_node_id,
                        std::shared_ptr<ConnectionHandler> handler)
@@ -112,6 +119,7 @@ void Connection::start_successor() {
   successor_->tls_ = std::move(tls_);
   successor_->received_plaintext_ = std::move(received_plaintext_);
   successor_->peer_node_id_ = peer_node_id_;
+  successor_->peer_process_id_ = peer_process_id_;
   successor_->has_sent_hello_ = successor_->has_opened_ = true;
   const asio::any_io_executor executor = successor_->get_executor();
   asio::post(executor, [successor = std::move(successor_)] {
@@ -141,7 +149,8 @@ void Connection::handle_read(std::error_code read_error, std::size_t size) {
   try {
     tls_.decrypt(ByteView(read_buffer_).first(size), received_plaintext_);
     if (tls_.is_established() && !std::exchange(has_sent_hello_, true)) {
-      queue_frame(FrameType::hello, encode_message(Hello{node_.protocol_version, node_.node_id, node_.cluster_name}));
+      queue_frame(FrameType::hello,
+                  encode_message(Hello{node_.protocol_version, node_.node_id, node_.cluster_name, node_.process_id}));
     }
     if (!has_opened_) {
       flush();
@@ -212,6 +221,7 @@ void Connection::handle_hello(const ConnectionFrame& frame) {
     throw ConnectionError(fmt::format("the peer has node_id={}, expected {}", hello->node_id, peer_node_id_));
   }
   peer_node_id_ = hello->node_id;
+  peer_process_id_ = hello->process_id;
   has_opened_ = true;
   handler_->handle_open(*this);
 }

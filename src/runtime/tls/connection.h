@@ -29,6 +29,8 @@ struct LocalNode {
 
   TlsContext tls;
   std::uint64_t node_id;  ///< 0 for an edge.
+  /// Random. It distinguishes two processes with one node_id.
+  std::uint64_t process_id;
   /// A connection opens only if the peer's is equal.
   std::string cluster_name;
   std::uint32_t protocol_version = connection_protocol_version;
@@ -73,6 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool has_opened() const { return has_opened_; }
   /// 0 for an edge.
   [[nodiscard]] std::uint64_t get_peer_node_id() const { return peer_node_id_; }
+  [[nodiscard]] std::uint64_t get_peer_process_id() const { return peer_process_id_; }
   [[nodiscard]] std::string get_peer_address() const;
 
  protected:
@@ -102,6 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::ip::tcp::endpoint peer_endpoint_;
   TlsSession tls_;
   std::uint64_t peer_node_id_;
+  std::uint64_t peer_process_id_ = 0;
   bool has_sent_hello_ = false;
   bool has_opened_ = false;
   /// From transfer_to() until the current read has been handled.

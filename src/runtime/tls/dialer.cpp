@@ -85,7 +85,7 @@ void Dialer::schedule_retry(const std::string& reason) {
 }
 
 void Dialer::handle_open(Connection& connection) {
-  failure_count_ = 0;
+  open_time_ = std::chrono::steady_clock::now();
   failure_reason_.clear();
   callbacks_.handle_open(connection);
 }
@@ -97,6 +97,10 @@ void Dialer::handle_message(Connection& /*connection*/, ByteView message) {
 void Dialer::handle_close(Connection& connection, const std::string& reason) {
   connection_.reset();
   if (connection.has_opened()) {
+    // A peer that closes each connection at once must not get a handshake every retry_delay_min.
+    if (std::chrono::steady_clock::now() - open_time_ >= retry_delay_max) {
+      failure_count_ = 0;
+    }
     callbacks_.handle_close(connection);
   }
   schedule_retry(reason);

@@ -41,6 +41,7 @@ class Dialer final : public ConnectionHandler, public std::enable_shared_from_th
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
   std::weak_ptr<Connection> connection_;
+  TimePoint open_time_;
   std::size_t failure_count_ = 0;
   std::string failure_reason_;
   bool is_stopped_ = false;

@@ -115,7 +115,8 @@ std::vector<Bytes> create_connection_seeds() {
   const Bytes heartbeat = encode_frame(FrameType::heartbeat, true);
   std::vector<Bytes> seeds;
   for (const std::uint64_t node_id : {std::uint64_t{0}, dialed_node_id}) {
-    const Bytes hello = encode_frame(FrameType::hello, connection_protocol_version, node_id, std::string());
+    const Bytes hello =
+        encode_frame(FrameType::hello, connection_protocol_version, node_id, std::string(), std::uint64_t{1});
     for (const LinkEmulation& conditions : std::initializer_list<LinkEmulation>{
              {0s, 1000}, {1ns, Limits::denorm_min()}, {Duration::max(), Limits::max()}, {Duration::min(), -1}}) {
       const Bytes emulation = encode_frame(FrameType::extension, conditions);

@@ -32,6 +32,9 @@ class ParsingStateMachine final : public ReplicatedStateMachine, public PeerSend
   [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot, std::span<const ByteView> entries) const override {
     return snapshot.size() + entries.size();
   }
+  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint /*start_time*/) const override {
+    return std::nullopt;
+  }
   void send_to_peer(const Member& /*peer*/, Bytes /*message*/) override {}
 
  private:

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/feed_messages.h"
+
+namespace twinrender {
+
+/// How far each edge has received the log. Only an edge acknowledges inputs, so this bounds what was acknowledged.
+class EdgePositions {
+ public:
+  void record_request(TimePoint now, const FeedRequest& request) {
+    reports_[request.boot_id] = {now, request.seen_position};
+  }
+  void clear_reports() { reports_.clear(); }
+
+  /// Returns the latest position of any edge, if each of required_ids has reported its own at or after start_time.
+  [[nodiscard]] std::optional<LogPosition> find_latest_position(TimePoint start_time,
+                                                                std::span<const BootId> required_ids) const {
+    const auto has_reported = [&](BootId id) { return reports_.contains(id) && reports_.at(id).time >= start_time; };
+    if (!std::ranges::all_of(required_ids, has_reported)) {
+      return std::nullopt;
+    }
+    LogPosition position;
+    for (const auto& [id, report] : reports_) {
+      position = std::max(position, report.position);
+    }
+    return position;
+  }
+
+ private:
+  struct Report {
+    TimePoint time;
+    LogPosition position;
+  };
+
+  std::map<BootId, Report> reports_;
+};
+
+}  // namespace twinrender
