@@ -15,6 +15,8 @@ and some log with a valid record reaches the latest reported position. Reports c
 socket buffers may hold older ones. The node then skips 1,024 terms, since it may have forgotten a vote. Ticks would have needed no
 protocol change, but a deposed leader's uncommitted entries have the same ticks as its successor's committed ones.
 
+A reviewing model found that the first fix also made a single voter await a dead learner. It now does so only without a valid record.
+
 **Cost.** Beside a dead voter, such a node resumes 0.5 s later, and not at all if an edge has died or restarted too. About 5 bytes per
 feed message.
 

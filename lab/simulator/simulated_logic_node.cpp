@@ -1,6 +1,5 @@
 #include "simulator/simulated_logic_node.h"
 
-#include "logic/consensus/lost_time_detector.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -8,6 +7,8 @@ namespace {
 
 /// Within this many entries, a diverged node must halt or the dispute must stop the log.
 constexpr std::uint64_t diverged_entry_count_max = 2 * ticks_per_second;
+/// The documented 2.5 s, counted from a record that is up to 200 ms old.
+constexpr Duration confirmed_inactivity_max = 2300ms;
 
 }  // namespace
 
@@ -49,7 +50,7 @@ ConsensusStatus SimulatedLogicNode::get_status() {
 }
 
 bool SimulatedLogicNode::was_inactive() const {
-  return was_inactive_ || read_clock() - activity_time_ > LostTimeDetector::inactivity_max;
+  return was_inactive_ || read_clock() - activity_time_ > confirmed_inactivity_max;
 }
 
 void SimulatedLogicNode::set_disk_stalled(bool is_stalled) {
@@ -158,9 +159,6 @@ void SimulatedLogicNode::handle_crash() {
   observed_status_ = {};
   has_unnoticed_lost_time_ = false;
   check_recorded_wall_clock();
-  if (const std::optional<RecordContents> record = disk_record_.load_contents({})) {
-    activity_time_ = TimePoint(record->freshness.clock_offsets.activity_time);
-  }
   crash_observer_();
 }
 

@@ -6,6 +6,7 @@
 #include "logic/consensus/lost_time_detector.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -306,6 +307,42 @@ TEST(SoleVoter, empty_disk_continues_from_its_learner_only_if_the_operator_accep
   cluster.get_node(1).settings.accepts_data_loss = true;
   cluster.start_node(1);
   EXPECT_TRUE(cluster.wait_for_progress({1, 2}, 1s));
+}
+
+TEST(SoleVoter, resumes_after_a_long_inactivity_beside_a_dead_learner_and_silent_edges) {
+  TestCluster cluster({.voter_count = 1, .learner_count = 1, .keeps_records = true});
+  cluster.are_edges_reachable = false;
+  cluster.run_for(2s);
+  cluster.stop_node(2);
+  cluster.pause_node(1, 10s);
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
+  cluster.stop_node(1);
+  cluster.run_for(10s);
+  cluster.start_node(1);
+  EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
+}
+
+TEST(RollbackKnownIssue, young_memory_snapshot_with_running_clocks_awaits_the_other_holders) {
+  TestCluster cluster({.keeps_records = true});
+  revert_minority(cluster, 1s);
+  for (const NodeId id : {1, 2, 3}) {
+    cluster.get_node(id).has_foreign_data = true;
+    cluster.get_node(id).history_size_at_start = 0;
+  }
+  cluster.run_for(1s);
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(cluster.is_caught_up(1)));
+}
+
+TEST(RollbackKnownIssue, sole_voter_refuses_an_old_image_without_a_record_or_a_witness) {
+  TestCluster cluster({.voter_count = 1});
+  cluster.run_for(2s);
+  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
+  cluster.run_for(5s);
+  cluster.restart_with_foreign_files(1, old_files);
+  cluster.get_node(1).history_size_at_start = 0;
+  cluster.run_for(1s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_leader_id(), 0));
 }
 
 TEST(Election, completes_if_the_voter_with_the_shorter_log_is_several_terms_ahead) {

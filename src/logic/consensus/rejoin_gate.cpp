@@ -162,7 +162,9 @@ void RejoinGate::choose_comparison(Result& result) const {
 
 std::vector<NodeId> RejoinGate::list_awaited_seeds() const {
   std::vector<NodeId> ids;
-  const bool awaits_all = is_sole_voter(get_best_reply().second.members, context_.settings.node_id);
+  // Inactivity alone is no reason to await a learner: a sole voter refuses the edges that have received more.
+  const bool awaits_all =
+      !context_.has_valid_record() && is_sole_voter(get_best_reply().second.members, context_.settings.node_id);
   const bool awaits_voters = !has_new_commit_ && !context_.has_participated &&
                              !has_voter_majority(seed_members_, [this](NodeId id) { return replies_.contains(id); });
   if (has_found_log() && !is_own_disk_confirmed() && (awaits_all || awaits_voters)) {
