@@ -21,12 +21,13 @@ class FeedCluster : private MessageSender {
   /// One direction of a connection between the edge and a node. Like TCP, it holds messages while it is blocked.
   struct Link {
     bool is_blocked = false;
+    Duration delay = edge_delay;
     Duration time_per_byte{};
     std::uint64_t message_count = 0;
     std::deque<std::pair<TimePoint, Bytes>> messages;
 
     void push_message(TimePoint time, Bytes message) {
-      const TimePoint start_time = std::max(time + edge_delay, messages.empty() ? time : messages.back().first);
+      const TimePoint start_time = std::max(time + delay, messages.empty() ? time : messages.back().first);
       ++message_count;
       messages.emplace_back(start_time + time_per_byte * std::ssize(message), std::move(message));
     }
@@ -44,7 +45,8 @@ class FeedCluster : private MessageSender {
     void send_to_peer(const Member& peer, Bytes message) override {
       if (Node& target = *cluster.nodes[peer.id - 1]; !is_isolated && !target.is_isolated && target.logic) {
         egress_idle_time = std::max(egress_idle_time, cluster.now) + cluster.peer_time_per_byte * std::ssize(message);
-        target.inbox.emplace(egress_idle_time + peer_delay, std::pair(id, std::move(message)));
+        target.inbox.emplace(egress_idle_time + peer_delay + egress_delay + target.ingress_delay,
+                             std::pair(id, std::move(message)));
       }
     }
     void send_message(ConnectionId, Bytes message) override { downlink.push_message(cluster.now, std::move(message)); }
@@ -56,6 +58,8 @@ class FeedCluster : private MessageSender {
     const Game* game = &cluster.game;  ///< The build of the next start.
     bool is_isolated = false;          ///< From its peers.
     bool is_paused = false;
+    Duration ingress_delay{};  ///< Of the messages from its peers, beyond peer_delay.
+    Duration egress_delay{};   ///< Of those to its peers.
     TimePoint egress_idle_time;
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
     Link uplink;
@@ -164,6 +168,7 @@ class FeedCluster : private MessageSender {
   WorldVersionPointer version;
   std::shared_ptr<const SiteList> sites;
   std::vector<AttachRejection> rejections;
+  std::optional<SiteLease> site_lease;
   Tick corrected_tick = 0;
   /// The versions whose previous tick was not the tick of the version before them.
   std::size_t skip_count = 0;
@@ -207,6 +212,7 @@ class FeedCluster : private MessageSender {
       version_time_ = now;
     }
     corrected_tick = std::max(corrected_tick, output.corrected_tick);
+    site_lease = output.site_lease ? output.site_lease : site_lease;
     sites = output.sites ? output.sites : sites;
     rejections.insert(rejections.end(), output.rejections.begin(), output.rejections.end());
   }

@@ -98,6 +98,8 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     if (update.site_lease) {
       output_.site_lease = update.site_lease;
       output_.site_lease_tick = update.tick;
+      const RegisterSiteCommand& owner = update.site_lease->owner;
+      router_.handle_lease(owner.boot_id == settings_.boot_id ? std::optional(owner.request_tick) : std::nullopt);
     }
   }
   output_.corrected_tick = std::max(output_.corrected_tick, update.corrected_tick);
@@ -135,6 +137,15 @@ void FeedClient::publish_state(FeedState state) {
 }
 
 void FeedClient::submit_command(const Command& command) {
+  const auto* registration = std::get_if<RegisterSiteCommand>(&command);
+  if (registration != nullptr && registration->boot_id == settings_.boot_id) {
+    registration_ = *registration;
+  } else {
+    add_to_batch(command);
+  }
+}
+
+void FeedClient::add_to_batch(const Command& command) {
   statistics_.dropped_command_count += commands_.try_add_command(command) ? 0 : 1;
 }
 
@@ -154,11 +165,26 @@ void FeedClient::poll(TimePoint now) {
 }
 
 void FeedClient::send_requests(TimePoint now) {
-  const std::optional<ConnectionId> command_target_id = selector_.choose_command_target(now);
+  std::optional<ConnectionId> command_target_id;
+  std::optional<ConnectionId> probe_target_id;
+  Bytes probe;
+  const std::optional<RegisterSiteCommand> registration = std::exchange(registration_, std::nullopt);
+  if (const std::optional<ConnectionId> default_id = selector_.choose_command_target(now)) {
+    command_target_id = router_.choose_target(now, *default_id);
+    if (registration) {
+      probe_target_id = router_.route_registration(now, *default_id, registration->request_tick);
+      if (probe_target_id == command_target_id) {
+        add_to_batch(*registration);
+      } else {
+        probe = encode_message(Command(*registration));
+      }
+    }
+  }
   const Bytes batch = commands_.take_batch(now);
   const Duration ping_interval = selector_.get_ping_interval(now);
   for (ConnectionId id = 0; id < connections_.size(); ++id) {
-    const ByteView commands = command_target_id == id ? ByteView(batch) : ByteView{};
+    const ByteView probe_commands = probe_target_id == id ? ByteView(probe) : ByteView{};
+    const ByteView commands = command_target_id == id ? ByteView(batch) : probe_commands;
     if (auto request =
             connections_[id] ? connections_[id]->take_request(now, ping_interval, !commands.empty()) : std::nullopt) {
       request->view_range_cm = view_range_cm_;

@@ -4,6 +4,7 @@
 
 #include "edge/replica/cluster_choice.h"
 #include "edge/replica/command_batcher.h"
+#include "edge/replica/command_router.h"
 #include "edge/replica/feed_node_selector.h"
 #include "edge/replica/spare_feed_nodes.h"
 #include "protocol/environment.h"
@@ -79,6 +80,7 @@ class FeedClient {
   void handle_update(TimePoint now, ConnectionId connection_id, const FeedUpdate& update);
   void publish_states(TimePoint now);
   void publish_state(FeedState state);
+  void add_to_batch(const Command& command);
   void send_requests(TimePoint now);
 
   FeedClientSettings settings_;
@@ -94,6 +96,9 @@ class FeedClient {
   /// The membership that each node has sent, until its updates reach published_tick_.
   std::map<ConnectionId, std::vector<FeedNode>> pending_members_;
   FeedNodeSelector selector_;
+  CommandRouter router_{connections_};
+  /// This edge's registration, until the next poll routes it.
+  std::optional<RegisterSiteCommand> registration_;
   CommandBatcher commands_;
 
   Tick published_tick_ = 0;

@@ -9,7 +9,7 @@ namespace twinrender {
 /// An edge's estimates of the tick clock and of the time at which a tick should arrive.
 class FeedTiming {
  public:
-  /// Follows the live connection with the highest clock epoch and, among those, the shortest path.
+  /// Follows the most advanced clock of the live connections with the highest clock epoch.
   void update_clock(TimePoint now, std::span<const std::optional<FeedConnection>> connections, Tick published_tick);
   void record_arrival(TimePoint now, Tick tick);
 
