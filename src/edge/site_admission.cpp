@@ -312,11 +312,13 @@ void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity
     const bool is_link_tested = now - rate_limit_time_ >= link_test_time;
     capacity.ramp_instance_count_max = static_cast<std::uint32_t>(
         resident_count + (is_link_tested ? std::max(resident_count, ramp_arrival_count_min) : 0));
+    capacity.are_recoveries_ramped = link_speed.is_limit_recent();
     // More residents than the recurring speed carries disprove it.
     if (const double recurring_count = estimator_.get_recurring_link_instance_count();
         resident_count <= recurring_count) {
       capacity.optional_instance_count_max =
           std::min(capacity.optional_instance_count_max, link_arrival_share * recurring_count);
+      capacity.are_recoveries_ramped |= std::isfinite(recurring_count);
     }
   }
 }

@@ -36,6 +36,21 @@ TEST(AdmissionPolicy, reserves_headroom_for_departures_exchanges_and_recoveries)
   EXPECT_EQ(site.fill_site(AttemptKind::recovery), 200U);
 }
 
+TEST(AdmissionPolicy, reserves_headroom_below_what_the_workers_can_place) {
+  for (const bool is_measured : {false, true}) {
+    TestSite site(15);
+    site.policy.set_capacity({.instance_count_max = 15,
+                              .peak_cost_instance_count_max = 15,
+                              .is_measured = is_measured,
+                              .placeable_instance_count_max = 12});
+    site.policy.claim_headroom(site.now, AttemptKind::join);
+    EXPECT_EQ(site.fill_site(AttemptKind::join), 11U);
+    EXPECT_EQ(site.fill_site(AttemptKind::handover), 11U);
+    EXPECT_EQ(site.fill_site(AttemptKind::recovery), 12U);
+    EXPECT_EQ(site.policy.get_excess_count(), 0U);
+  }
+}
+
 TEST(AdmissionPolicy, gives_overflow_joins_the_headroom_of_max_sessions_but_not_of_a_measured_capacity) {
   for (const bool is_measured : {false, true}) {
     TestSite site(200, is_measured);

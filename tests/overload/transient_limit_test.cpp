@@ -83,6 +83,29 @@ TEST_P(TransientLimit, recoveries_are_admitted_after_a_link_dip) {
   expect_recoveries();
 }
 
+TEST(PastLinkDip, refuses_no_recovery_of_a_crowd) {
+  constexpr std::size_t crowd_size = 400;
+  Scenario scenario = create_street(2, 120);
+  add_players(scenario, player_count, 100, 100);
+  add_players(scenario, crowd_size, 250, 250);
+  SimulatedCluster cluster(scenario, get_tiny_game(), ClusterOptions{.state_check_interval = 60});
+  cluster.advance_time(3s);
+  SimulatedEdge& server = cluster.get_site("s1");
+  ASSERT_EQ(count_served_players(cluster, "s1"), player_count);
+  const std::uint64_t byte_count = server.get_statistics().sent_byte_count;
+  cluster.advance_time(1s);
+  server.get_host().set_link_speed(static_cast<double>(server.get_statistics().sent_byte_count - byte_count) / 4,
+                                   false);
+  cluster.advance_time(2s);
+  server.get_host().set_link_speed(SimulatedHost::unlimited, false);
+  cluster.advance_time(7s);
+  const std::uint64_t refused_count = server.get_statistics().refused_count;
+  cluster.get_site("s2").crash();
+  cluster.advance_time(600ms);
+  EXPECT_EQ(count_served_players(cluster, "s1"), player_count + crowd_size);
+  EXPECT_EQ(server.get_statistics().refused_count, refused_count);
+}
+
 TEST_P(TransientLimit, service_returns_after_stalls) {
   start_cluster(1, get_tiny_game(), 0.7);
   stall_periodically();

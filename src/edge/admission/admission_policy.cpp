@@ -9,27 +9,36 @@ constexpr double headroom_share = 0.04;
 /// Exceeds the longest probe interval of a waiting client.
 constexpr Duration claim_lifetime = 600ms;
 
+std::uint32_t compute_headroom(std::uint32_t capacity) {
+  return std::max(1U, static_cast<std::uint32_t>(std::lround(capacity * headroom_share)));
+}
+
 }  // namespace
 
+std::uint32_t AdmissionPolicy::get_usable_capacity() const {
+  return std::min(capacity_.instance_count_max, capacity_.placeable_instance_count_max);
+}
+
 std::uint32_t AdmissionPolicy::get_headroom() const {
-  return std::max(1U, static_cast<std::uint32_t>(std::lround(capacity_.instance_count_max * headroom_share)));
+  return compute_headroom(get_usable_capacity());
 }
 
 std::uint32_t AdmissionPolicy::get_limit(AdmissionPriority priority) const {
-  const std::uint32_t capacity = capacity_.instance_count_max;
+  const std::uint32_t capacity = get_usable_capacity();
   const std::uint32_t peak_limit = capacity_.peak_cost_instance_count_max;
   const std::uint32_t headroom = get_headroom();
   const std::uint32_t ordinary_limit = capacity <= 1 ? capacity : std::min(capacity - headroom, peak_limit);
+  const bool is_measured = capacity_.is_measured || is_limited_by_placement();
   // Indexed by priority. Each priority of handovers takes half of the remaining headroom. The headroom of a measured
   // capacity also absorbs measurement errors, so joins, which stay, do not use it.
   const std::array limits{
-      ordinary_limit,                                       // ordinary
-      ordinary_limit + headroom - headroom / 2,             // departure
-      ordinary_limit + headroom - headroom / 4,             // exchange
-      capacity_.is_measured ? ordinary_limit : peak_limit,  // overflow_join
-      capacity,                                             // recovery
+      ordinary_limit,                             // ordinary
+      ordinary_limit + headroom - headroom / 2,   // departure
+      ordinary_limit + headroom - headroom / 4,   // exchange
+      is_measured ? ordinary_limit : peak_limit,  // overflow_join
+      capacity,                                   // recovery
   };
-  return std::min({capacity, capacity_.placeable_instance_count_max, limits[static_cast<std::size_t>(priority)]});
+  return std::min(capacity, limits[static_cast<std::size_t>(priority)]);
 }
 
 AdmissionPriority AdmissionPolicy::get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
@@ -64,8 +73,10 @@ std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, 
       static_cast<double>(pool_.get_reservation_count()) >= capacity_.optional_instance_count_max) {
     return 0;
   }
-  const std::size_t limit = std::min(get_limit(get_priority(now, kind, source_pressure, is_overflow_join)),
-                                     capacity_.ramp_instance_count_max);
+  std::size_t limit = get_limit(get_priority(now, kind, source_pressure, is_overflow_join));
+  if (kind != AttemptKind::recovery || capacity_.are_recoveries_ramped) {
+    limit = std::min<std::size_t>(limit, capacity_.ramp_instance_count_max);
+  }
   return static_cast<std::uint32_t>(limit - std::min(limit, pool_.get_reservation_count()));
 }
 
@@ -91,8 +102,9 @@ std::uint8_t AdmissionPolicy::get_pressure() const {
 
 std::size_t AdmissionPolicy::get_excess_count() const {
   const std::size_t count = pool_.get_reservation_count();
-  const bool has_excess = count > capacity_.peak_cost_instance_count_max + get_headroom() ||
-                          (count > capacity_.instance_count_max && capacity_.is_saturated);
+  const bool has_excess =
+      count > capacity_.peak_cost_instance_count_max + compute_headroom(capacity_.instance_count_max) ||
+      (count > capacity_.instance_count_max && capacity_.is_saturated);
   // Shedding down to the ordinary limit would admit the same sessions again after each peak.
   return has_excess ? count - std::min(capacity_.instance_count_max, capacity_.peak_cost_instance_count_max) : 0;
 }

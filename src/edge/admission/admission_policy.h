@@ -52,6 +52,8 @@ class AdmissionPolicy {
  private:
   [[nodiscard]] AdmissionPriority get_priority(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
                                                bool is_overflow_join) const;
+  /// Returns the instance count that both the site's resources and its single workers carry.
+  [[nodiscard]] std::uint32_t get_usable_capacity() const;
   /// Returns the instance count that ordinary requests leave to higher priorities.
   [[nodiscard]] std::uint32_t get_headroom() const;
 

@@ -30,6 +30,8 @@ struct CapacityEstimate {
   std::uint32_t ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
   /// The same for handovers from a site without pressure, whose players can wait.
   double optional_instance_count_max = std::numeric_limits<double>::infinity();
+  /// True if ramp_instance_count_max applies to recoveries too, because the limit is recent or has recurred.
+  bool are_recoveries_ramped = false;
 };
 
 /// Returns the time of one frame before any has been measured.

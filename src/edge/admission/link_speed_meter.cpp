@@ -25,7 +25,7 @@ constexpr double unlimited = std::numeric_limits<double>::infinity();
 void LinkSpeedMeter::record_sample(const LoadSample& sample) {
   age_ += sample.interval;
   time_since_expiry_ += sample.interval;
-  if (!has_expired_ && age_ >= hold_time_ + growth_time_max) {
+  if (!has_expired_ && !is_limit_recent()) {
     expire_measurement();
   }
   expired_bytes_per_s_ = is_limit_suspected() ? expired_bytes_per_s_ : 0;
@@ -58,6 +58,10 @@ bool LinkSpeedMeter::try_discard_measurement() {
   }
   expire_measurement();
   return true;
+}
+
+bool LinkSpeedMeter::is_limit_recent() const {
+  return age_ < hold_time_ + growth_time_max;
 }
 
 double LinkSpeedMeter::get_recurring_bytes_per_s() const {

@@ -16,6 +16,8 @@ class LinkSpeedMeter {
   [[nodiscard]] double get_bytes_per_s() const;
   /// True if a speed was measured in the last minutes, so the limit may still exist.
   [[nodiscard]] bool is_limit_suspected() const { return age_ < limit_memory; }
+  /// True for the lifetime of the last measurement, even if it has been discarded.
+  [[nodiscard]] bool is_limit_recent() const;
   /// Returns the last speed for some minutes if it has returned after an expiry, as a shaper's does. Otherwise
   /// infinite.
   [[nodiscard]] double get_recurring_bytes_per_s() const;
