@@ -223,7 +223,7 @@ TEST_F(LimitedServer, admits_only_what_fits_single_workers) {
   add_players(scenario, 5, 0, 0);
   run_until_onset();
   finish_run();
-  EXPECT_EQ(statistics.instance_count, 3U);
+  EXPECT_EQ(statistics.instance_count, 2U) << "joins must leave the headroom";
   EXPECT_EQ(statistics.capacity, 3U);
 }
 
