@@ -40,9 +40,7 @@ void reload_edges(const ClusterConfig& config, std::uint32_t key_id, KeyState ex
 }
 
 void activate_key(const ClusterConfig& config, std::uint32_t key_id, bool is_forced) {
-  if (std::ranges::count(load_token_keys(config.keys_directory), key_id, &TokenKey::id) == 0) {
-    throw InputError(fmt::format("token_keys.toml has no key with id={}", key_id));
-  }
+  check_key_can_issue(config.keys_directory, key_id);
   try {
     reload_edges(config, key_id, KeyState::accepted);
   } catch (const AdminError& error) {

@@ -13,7 +13,6 @@
 namespace twinrender {
 namespace {
 
-constexpr std::size_t parallel_query_count_max = 128;
 constexpr Duration repeat_interval = 50ms;
 /// Outlasts an election, also one after the reconnections of a certificate renewal.
 constexpr Duration directory_timeout = 10s;

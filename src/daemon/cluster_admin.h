@@ -7,6 +7,8 @@
 
 namespace twinrender {
 
+inline constexpr std::size_t parallel_query_count_max = 128;
+
 template <typename Status>
 struct NodeReply {
   std::optional<Status> status;

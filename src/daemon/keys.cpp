@@ -124,6 +124,14 @@ std::vector<StoredTokenKey>::iterator get_token_key(std::vector<StoredTokenKey>&
   return key;
 }
 
+std::vector<StoredTokenKey>::iterator get_unretired_token_key(std::vector<StoredTokenKey>& keys, std::uint32_t key_id) {
+  const auto key = get_token_key(keys, key_id);
+  if (key->token_expiry_max_unix_s) {
+    throw InputError(fmt::format("the key with id={} is retired; `keys rotate` adds a new one", key_id));
+  }
+  return key;
+}
+
 std::vector<StoredTokenKey>::iterator get_inactive_token_key(std::vector<StoredTokenKey>& keys, std::uint32_t key_id) {
   const auto key = get_token_key(keys, key_id);
   if (key == keys.begin()) {
@@ -220,13 +228,15 @@ std::uint32_t add_token_key(const fs::path& keys_directory) {
   return key.id;
 }
 
+void check_key_can_issue(const fs::path& keys_directory, std::uint32_t key_id) {
+  std::vector<StoredTokenKey> keys = load_stored_keys(keys_directory);
+  get_unretired_token_key(keys, key_id);
+}
+
 void activate_token_key(const fs::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s) {
   update_token_keys(keys_directory, [&](std::vector<StoredTokenKey>& keys) {
-    if (get_token_key(keys, key_id)->token_expiry_max_unix_s) {
-      throw InputError(fmt::format("the key with id={} is retired; `keys rotate` adds a new one", key_id));
-    }
     keys.front().issuing_end_unix_s = now_unix_s;
-    std::iter_swap(keys.begin(), get_token_key(keys, key_id));
+    std::iter_swap(keys.begin(), get_unretired_token_key(keys, key_id));
   });
 }
 

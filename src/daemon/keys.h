@@ -28,6 +28,8 @@ void renew_certificate_files(const std::filesystem::path& keys_directory,
 
 /// Adds a key that edges accept once they reload, and that issues no token yet. Returns its id.
 std::uint32_t add_token_key(const std::filesystem::path& keys_directory);
+/// Throws InputError if key_id is unknown or retired.
+void check_key_can_issue(const std::filesystem::path& keys_directory, std::uint32_t key_id);
 /// Makes key_id the issuing key. Call it once every edge has loaded that key.
 void activate_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s);
 /// Returns when a key other than the issuing one stopped issuing tokens, at the latest, or 0 if it never issued any.

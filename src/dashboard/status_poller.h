@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <future>
 #include <map>
+#include <semaphore>
 
 #include "daemon/cluster_admin.h"
 
@@ -13,8 +16,19 @@ class StatusPoller {
  public:
   /// Starts query, unless the previous one of node_key is still running. query may throw std::runtime_error.
   void start_query(const std::string& node_key, std::function<Status()> query) {
-    if (Node& node = nodes_[node_key]; !node.pending_status.valid()) {
-      node.pending_status = std::async(std::launch::async, std::move(query));
+    Node& node = nodes_[node_key];
+    if (node.pending_status.valid()) {
+      return;
+    }
+    std::counting_semaphore<>& slots = node.reply && !node.reply->status ? failed_node_slots_ : other_node_slots_;
+    try {
+      node.pending_status = std::async(std::launch::async, [&slots, query = std::move(query)] {
+        slots.acquire();
+        const absl::Cleanup release_slot = [&] { slots.release(); };
+        return query();
+      });
+    } catch (const std::system_error& error) {
+      node.reply = {.error = std::string("the dashboard cannot start a thread: ") + error.what()};
     }
   }
 
@@ -38,6 +52,9 @@ class StatusPoller {
     std::optional<NodeReply<Status>> reply;
   };
 
+  /// They limit the descriptors. Nodes whose last query failed have their own, since they hold one until the timeout.
+  std::counting_semaphore<> failed_node_slots_{parallel_query_count_max};
+  std::counting_semaphore<> other_node_slots_{parallel_query_count_max};
   std::map<std::string, Node> nodes_;
 };
 

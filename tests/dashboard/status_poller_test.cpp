@@ -25,5 +25,28 @@ TEST(StatusPoller, pending_query_delays_no_reply_and_is_not_repeated) {
   EXPECT_EQ(poller.get_reply("silent", distant_deadline).error, "timeout");
 }
 
+TEST(StatusPoller, failed_nodes_have_a_limit_of_parallel_queries_that_spares_the_others) {
+  std::atomic<std::size_t> running_count = 0;
+  StatusPoller<int> poller;
+  std::promise<void> timeout;
+  const std::shared_future<void> future = timeout.get_future().share();
+  for (std::size_t index = 0; index < 2 * parallel_query_count_max; ++index) {
+    const std::string key = std::to_string(index);
+    poller.start_query(key, []() -> int { throw AdminError("timeout"); });
+    ASSERT_EQ(poller.get_reply(key, TimePoint{}).error, "timeout");
+  }
+  for (std::size_t index = 0; index < 2 * parallel_query_count_max; ++index) {
+    poller.start_query(std::to_string(index), [&running_count, future] {
+      ++running_count;
+      future.wait();
+      return 0;
+    });
+  }
+  poller.start_query("healthy", [] { return 1; });
+  EXPECT_EQ(poller.get_reply("healthy", TimePoint{}).status, 1);
+  EXPECT_LE(running_count, parallel_query_count_max);
+  timeout.set_value();
+}
+
 }  // namespace
 }  // namespace twinrender

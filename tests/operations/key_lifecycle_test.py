@@ -57,8 +57,7 @@ class KeyLifecycleTest(ClusterFixture):
                                     keys_path.read_text()))
         self.run_command("keys", "retire", self.old_key_id)
         self.assertIn(f"{self.old_key_id}\tretired", self.run_command("keys", "list"))
-        self.assertIn("is retired", self.run_command("keys", "activate", self.old_key_id, "--force",
-                                                     expected_statuses=(2,)))
+        self.assertIn("is retired", self.run_command("keys", "activate", self.old_key_id, expected_statuses=(2,)))
         own_config_path, self.config_path = self.config_path, issuer_directory / "cluster.toml"
         self.start_load()
         self.config_path = own_config_path
