@@ -197,6 +197,15 @@ std::string describe_slowness(const EdgeStatus& status) {
              : "";
 }
 
+std::string describe_blocked_workers(const EdgeStatus& status) {
+  return status.statistics.blocked_worker_count > 0
+             ? fmt::format(
+                   "blocked_worker_count={}: a call of the game's renderer or codec does not return, so those workers "
+                   "serve nobody. If it lasts, drain and restart the edge",
+                   status.statistics.blocked_worker_count)
+             : "";
+}
+
 std::string describe_limited_frame_rates(const EdgeStatus& status) {
   return status.statistics.limited_instance_count > 0
              ? "sessions above the capacity cannot leave, so the newest ones have a lower frame rate. See "
@@ -242,6 +251,7 @@ constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"slow_receive_drops", false, describe_slowness<SlowCause::receive_drops>},
     {"slow_late_frames", false, describe_slowness<SlowCause::late_frames>},
     {"slow_stalls", false, describe_slowness<SlowCause::stalls>},
+    {"workers_blocked", false, describe_blocked_workers},
     {"frame_rates_limited", false, describe_limited_frame_rates},
     {"foreign_feed_nodes", false, describe_foreign_feed_nodes},
     {"certificate_expiring", false, describe_certificate_expiry<EdgeStatus>},

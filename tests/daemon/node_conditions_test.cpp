@@ -30,5 +30,12 @@ TEST(NodeConditions, rule_failure_is_reported_for_ten_minutes) {
   EXPECT_EQ(list_codes(status), std::vector<std::string>{});
 }
 
+TEST(NodeConditions, blocked_worker_is_reported) {
+  EdgeStatus status;
+  EXPECT_EQ(std::ranges::count(list_codes(status), "workers_blocked"), 0);
+  status.statistics.blocked_worker_count = 1;
+  EXPECT_EQ(std::ranges::count(list_codes(status), "workers_blocked"), 1);
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -96,7 +96,7 @@ class LimitedServer : public testing::Test {
     const double idle_cost_s = 0.4 / (resident_count * ticks_per_second);
     SimulatedEdge& server = run_until_onset();
     server.set_frame_cost(from_seconds(1.4 * idle_cost_s));
-    cluster->advance_time(1s);
+    cluster->advance_time(500ms);
     server.set_frame_cost(from_seconds(idle_cost_s));
     cluster->advance_time(12s);
     peak_load = 1.35 * idle_cost_s * ticks_per_second * server.get_statistics().instance_count;
@@ -413,6 +413,35 @@ TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_congeste
   const double load_ratio = count_sent_bytes(4s) / (4 * bytes_per_s);
   RecordProperty("load_ratio", std::to_string(load_ratio));
   EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+}
+
+TEST_F(LimitedServer, known_issue_one_slow_call_of_a_renderer_does_not_freeze_the_other_sessions) {
+  create_scenario(1, 0.1, 6);
+  scenario.sites[0].worker_count = 2;
+  add_arrivals(1, 0);
+  SimulatedEdge& server = run_until_onset();
+  server.set_advance_cost(200ms);
+  ASSERT_TRUE(cluster->run_until_served_by("p41", "s1", 2s));
+  server.set_advance_cost({});
+  cluster->advance_time(1s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster->get_player_counters().missed_refresh_count, 0U));
+}
+
+TEST_F(LimitedServer, known_issue_a_drain_continues_after_three_failed_handovers) {
+  scenario = create_street(4, 30);
+  add_player(scenario, 0, 0);
+  SimulatedEdge& server = run_until_onset();
+  const auto set_throwing_call = [&](std::optional<GameCall> call) {
+    for (const char* site_id : {"s2", "s3", "s4"}) {
+      cluster->get_site(site_id).set_throwing_call(call);
+    }
+  };
+  set_throwing_call(GameCall::render);
+  server.get_node().start_drain(100);
+  ASSERT_TRUE(cluster->run_until([&] { return count_attempts(*cluster, "renderer_failed") == 3; }, 10s));
+  set_throwing_call(std::nullopt);
+  cluster->advance_time(15s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(count_served_players(*cluster, "s1"), 0U));
 }
 
 }  // namespace

@@ -54,7 +54,8 @@ TEST(DenseCell, a_logic_node_inserts_entities_in_linear_time) {
     constexpr EntityId insertion_count = 20'000;
     EntityStore store(view_range_cm);
     for (EntityId index = 0; index < entity_count; ++index) {
-      store.put_entity({.id = game_entity_bit | (insertion_count + index)});
+      store.put_entity({.id = game_entity_bit | (insertion_count + index),
+                        .position = {static_cast<std::int32_t>(1 + index % 5000), 0}});
     }
     const CellKey key = store.get_grid().get_cell_key({});
     ViewedCell viewed_cell(store, key);
@@ -67,7 +68,8 @@ TEST(DenseCell, a_logic_node_inserts_entities_in_linear_time) {
     Bytes patches;
     viewed_cell.add_changes(changes, patches);
     EXPECT_EQ(viewed_cell.get_entity_count(), entity_count + insertion_count);
-    EXPECT_EQ(store.find_nearest({}, 100, 1).at(0)->id, game_entity_bit | (is_at_front ? 0 : insertion_count));
+    EXPECT_EQ(store.find_nearest({1, 0}, 0, 1).at(0)->id, game_entity_bit | insertion_count);
+    EXPECT_EQ(store.get_cell_entity_ids(key).size(), entity_count + insertion_count);
   }));
 }
 
