@@ -6,4 +6,4 @@
 
 **Fix.** A refusal carries the voter's own term if that is higher.
 
-**Test.** `Election.*` in `tests/consensus/rollback_test.cpp`. Not yet run without the fix.
+**Test.** `Election.*` in `tests/consensus/rollback_test.cpp`.

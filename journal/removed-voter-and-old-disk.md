@@ -7,4 +7,4 @@
 **Fix.** At its first gate, an unconfirmed disk also needs a majority of the configured voters, or a new commit. Later gates of a process use
 the log's membership, since its configuration may be outdated by then.
 
-**Test.** `RemovedVoter.*` in `tests/consensus/rollback_test.cpp`. Not yet run without the fix.
+**Test.** `RemovedVoter.*` in `tests/consensus/rollback_test.cpp`.

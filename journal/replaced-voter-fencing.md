@@ -8,4 +8,4 @@
 of itself takes the gate again. It does not exit, since a failed earlier start can leave such a generation behind. With more than three
 voters a candidate may not know the generation, so each voter sends its table before its vote.
 
-**Test.** `ReplacedVoter.*` in `tests/consensus/rollback_test.cpp`. Not yet run without the fix.
+**Test.** `ReplacedVoter.*` in `tests/consensus/rollback_test.cpp`.

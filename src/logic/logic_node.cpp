@@ -126,7 +126,11 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       return;
     }
     const NodeId leader_id = consensus_.get_status().leader_id;
-    const bool is_same_cluster = message->cluster_id == cluster_id_;
+    // A forked peer's ticks, hashes and clock belong to another history.
+    const bool is_same_cluster =
+        message->cluster_id == cluster_id_ &&
+        !consensus_.is_from_forked_peer(now_, sender_id,
+                                        message->kind == EnvelopeKind::consensus ? message->body : ByteView{});
     if (is_same_cluster) {
       reports_.add_report(now_, sender_id, message->report);
       replica_.compare_with_peer(message->report);

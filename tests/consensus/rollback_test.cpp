@@ -67,6 +67,26 @@ TEST(Fork, abandoned_directory_is_refused_and_kept_whatever_its_length_and_term)
   }
 }
 
+TEST(Fork, running_node_of_the_abandoned_history_deposes_no_leader) {
+  ForkedClusters clusters(1s, 9s);
+  reboot_all_nodes(clusters.abandoned);
+  clusters.abandoned.run_for(1s);
+  TestCluster& cluster = clusters.restored;
+  const NodeId leader_id = cluster.get_leader_id();
+  const NodeId sender_id = leader_id % 3 + 1;
+  Bytes encoding;
+  clusters.abandoned.get_node(sender_id).observe_message = [&](const Bytes& sent) { encoding = sent; };
+  clusters.abandoned.run_for(100ms);
+  PeerMessage message = decode_peer_message(encoding).value();
+  message.body = AppendReply{};
+  message.generation = {};
+  Consensus& leader = *cluster.get_node(leader_id).consensus;
+  const Term term = leader.get_status().term;
+  ASSERT_GT(message.term, term);
+  leader.handle_message(cluster.get_time(), sender_id, encode_message(message));
+  EXPECT_EQ(leader.get_status().term, term);
+}
+
 TEST(Fork, empty_voter_does_not_choose_between_two_histories) {
   ForkedClusters clusters(9s, 1s);
   TestCluster& cluster = clusters.restored;

@@ -146,7 +146,7 @@ class Consensus::Implementation {
     if (context.lost_time_detector.has_peer_clock_jumped(now, sender_id, message)) {
       suspect_lost_time(now, sender_id);
     }
-    ForkDetector& forks = context.fork_detector;
+    compare_commits(now, sender_id, message);
     if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
       context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
       record_reply_latency(now, sender_id, *reply);
@@ -155,15 +155,10 @@ class Consensus::Implementation {
         context.reported_voters = reply->members;
       }
       learn_generations(now, reply->known_generations);
-      if (reply->is_forked && context.log.get_commit_index() != 0 && TimePoint(reply->request_time) >= start_time_) {
-        forks.add_forked_peer(now, sender_id, reply->commits.is_voter);
-      } else {
-        forks.compare_commits(now, sender_id, reply->commits);
-      }
     }
     if (const auto* position_request = std::get_if<PositionRequest>(&message.body)) {
       answer_position_request(now, sender_id, message.send_time, *position_request);
-    } else if (forks.is_forked(sender_id) || fork_exit_time_ != never) {
+    } else if (context.fork_detector.is_forked(sender_id) || fork_exit_time_ != never) {
       return;
     } else if (const auto* copy_request = std::get_if<CopyRequest>(&message.body)) {
       if (!participant || is_in_raft()) {
@@ -174,6 +169,33 @@ class Consensus::Implementation {
     } else if (!participant && !applier.is_halted()) {
       recovery.handle_message(now, sender_id, message);
     }
+  }
+
+  void compare_commits(TimePoint now, NodeId sender_id, const PeerMessage& message) {
+    ForkDetector& forks = context.fork_detector;
+    const auto* reply = std::get_if<PositionReply>(&message.body);
+    if (reply == nullptr) {
+      const auto* request = std::get_if<PositionRequest>(&message.body);
+      forks.check_commits(now, sender_id, request != nullptr ? request->commits : message.commits);
+    } else if (reply->is_forked && context.log.get_commit_index() != 0 &&
+               TimePoint(reply->request_time) >= start_time_) {
+      forks.add_forked_peer(now, sender_id, reply->commits.is_voter);
+    } else {
+      forks.compare_commits(now, sender_id, reply->commits);
+    }
+  }
+
+  /// The header of a node that replies as an empty one before it stops still shows its fork.
+  bool is_from_forked_peer(TimePoint now, NodeId sender_id, ByteView bytes) {
+    const std::optional<PeerMessage> message = decode_peer_message(bytes);
+    if (message && message->cluster_id == context.store.get_identity().cluster_id && message->cluster_id != 0) {
+      compare_commits(now, sender_id, *message);
+      const auto* reply = std::get_if<PositionReply>(&message->body);
+      if (reply != nullptr && reply->commit_index < message->commits.commit_index) {
+        return true;
+      }
+    }
+    return context.fork_detector.is_forked(sender_id);
   }
 
   void answer_position_request(TimePoint now, NodeId sender_id, Duration send_time, const PositionRequest& request) {
@@ -447,6 +469,10 @@ void Consensus::handle_message(TimePoint now, NodeId sender_id, ByteView message
   implementation_->start_call(now);
   implementation_->handle_message(now, sender_id, message);
   implementation_->finish_call(now);
+}
+
+bool Consensus::is_from_forked_peer(TimePoint now, NodeId sender_id, ByteView message) {
+  return implementation_->is_from_forked_peer(now, sender_id, message);
 }
 
 void Consensus::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {

@@ -124,6 +124,8 @@ class Consensus {
   ~Consensus();
 
   void handle_message(TimePoint now, NodeId sender_id, ByteView message);
+  /// Returns whether message, which may be empty, or an earlier one shows that its sender has committed other entries.
+  [[nodiscard]] bool is_from_forked_peer(TimePoint now, NodeId sender_id, ByteView message);
   void handle_disk_completion(TimePoint now, const DiskCompletion& completion);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;

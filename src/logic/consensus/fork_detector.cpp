@@ -47,18 +47,30 @@ bool contradicts_commits(const MemoryLog& log, const EntryBatch& batch) {
   return term != term_starts.back().term;
 }
 
+CommitSummary summarize_log(const MemoryLog& log, NodeId node_id, std::size_t term_count_max) {
+  std::span<const TermStart> term_starts = log.get_term_starts(log.get_commit_index());
+  term_starts = term_starts.last(std::min(term_starts.size(), term_count_max));
+  return {
+      log.get_commit_index(), {term_starts.begin(), term_starts.end()}, has_voter(log.get_latest_members(), node_id)};
+}
+
 CommitSummary ForkDetector::summarize_commits() const {
-  std::span<const TermStart> term_starts = log_.get_term_starts(log_.get_commit_index());
-  term_starts = term_starts.last(std::min(term_starts.size(), summarized_term_count_max));
-  return {log_.get_commit_index(),
-          {term_starts.begin(), term_starts.end()},
-          has_voter(log_.get_latest_members(), node_id_)};
+  return summarize_log(log_, node_id_, summarized_term_count_max);
+}
+
+std::optional<bool> ForkDetector::detect_fork_with(const CommitSummary& commits) const {
+  return detect_fork(log_.get_commit_index(), log_.get_term_starts(log_.get_commit_index()), commits.commit_index,
+                     commits.term_starts);
+}
+
+void ForkDetector::check_commits(TimePoint now, NodeId peer_id, const CommitSummary& commits) {
+  if (detect_fork_with(commits).value_or(false)) {
+    add_forked_peer(now, peer_id, commits.is_voter);
+  }
 }
 
 bool ForkDetector::compare_commits(TimePoint now, NodeId peer_id, const CommitSummary& commits) {
-  const std::optional<bool> has_forked =
-      detect_fork(log_.get_commit_index(), log_.get_term_starts(log_.get_commit_index()), commits.commit_index,
-                  commits.term_starts);
+  const std::optional<bool> has_forked = detect_fork_with(commits);
   if (has_forked.value_or(false)) {
     add_forked_peer(now, peer_id, commits.is_voter);
   } else if (has_forked.has_value()) {

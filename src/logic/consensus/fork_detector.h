@@ -13,6 +13,8 @@ namespace twinrender {
                                               LogIndex second_commit_index, std::span<const TermStart> second_starts);
 /// Returns whether log has committed another term at an index of batch, including its previous position.
 [[nodiscard]] bool contradicts_commits(const MemoryLog& log, const EntryBatch& batch);
+/// Includes the latest term_count_max term starts.
+[[nodiscard]] CommitSummary summarize_log(const MemoryLog& log, NodeId node_id, std::size_t term_count_max);
 
 /// Tracks the peers whose committed entries contradict this node's, as after the restore of a cold copy or a rollback
 /// that no node could detect. Each side may hold the only copy of acknowledged inputs, so neither follows, elects or
@@ -24,6 +26,8 @@ class ForkDetector {
   [[nodiscard]] CommitSummary summarize_commits() const;
   /// Adds or removes peer_id, if commits decides the comparison. Returns whether it shows a fork.
   bool compare_commits(TimePoint now, NodeId peer_id, const CommitSummary& commits);
+  /// Adds peer_id if commits shows a fork. It removes none, since a message may be delayed.
+  void check_commits(TimePoint now, NodeId peer_id, const CommitSummary& commits);
   void add_forked_peer(TimePoint now, NodeId peer_id, bool is_voter);
   /// Removes the peers that have been silent for long.
   void expire_peers(TimePoint now);
@@ -38,6 +42,8 @@ class ForkDetector {
     TimePoint detection_time;
     bool is_voter = false;
   };
+
+  [[nodiscard]] std::optional<bool> detect_fork_with(const CommitSummary& commits) const;
 
   NodeId node_id_;
   const MemoryLog& log_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "logic/consensus/fork_detector.h"
 #include "logic/consensus/membership.h"
 #include "protocol/wire.h"
 
@@ -74,7 +75,8 @@ void PeerChannel::send_message(NodeId peer_id, Term term, PeerMessageBody body, 
       std::holds_alternative<CopyRequest>(body) || std::holds_alternative<CopyReply>(body) ||
       (std::holds_alternative<IdentityReply>(body) && store_.is_identity_durable());
   Bytes message = encode_message(PeerMessage{find_peer(node_id_).value_or(Member{}).address, term, std::move(body),
-                                             store_.get_identity().cluster_id, now_.time_since_epoch(), generation_});
+                                             store_.get_identity().cluster_id, now_.time_since_epoch(), generation_,
+                                             summarize_log(store_.get_log(), node_id_, 1)});
   if (is_recovery_message || can_precede_term || store_.is_term_durable()) {
     sender_.send_to_peer(*peer, std::move(message));
   } else if (held_messages_.size() < held_message_count_max) {

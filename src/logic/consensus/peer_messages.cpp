@@ -22,7 +22,7 @@ bool is_valid_reply(const PositionReply& reply) {
 }
 
 bool is_valid_message(const PeerMessage& message) {
-  return is_valid_time(message.send_time) &&
+  return is_valid_time(message.send_time) && message.commits.term_starts.size() <= 1 &&
          std::visit(
              Overloaded{
                  [&](const AppendRequest& request) { return is_valid_batch(request.batch, message.term); },

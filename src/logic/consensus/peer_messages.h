@@ -218,9 +218,11 @@ struct PeerMessage {
   Duration send_time{};  ///< On the sender's monotonic clock.
   /// The sender's. Raft ignores a process whose node has since started a later one.
   RecordGeneration generation;
+  /// With only the last term start. It reveals a fork before the next PositionRequest does.
+  CommitSummary commits;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.sender_address, self.term, self.body, self.cluster_id, self.send_time, self.generation);
+    visit(self.sender_address, self.term, self.body, self.cluster_id, self.send_time, self.generation, self.commits);
   }
 };
 
