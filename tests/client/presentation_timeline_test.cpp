@@ -27,6 +27,15 @@ TEST_F(PresentationTimelineTest, the_join_chooses_a_delay_for_the_slowest_site_w
   EXPECT_EQ(timeline.get_correction_count(), 0U);
 }
 
+TEST_F(PresentationTimelineTest, a_latch_time_above_200_ms_needs_a_second_refresh) {
+  run_refreshes(10, tick_period);
+  latch_time = 900ms;
+  run_refreshes(1, tick_period);
+  EXPECT_EQ(timeline.get_latch_time(), 200ms);
+  run_refreshes(1, tick_period);
+  EXPECT_EQ(timeline.get_latch_time(), 900ms);
+}
+
 TEST_F(PresentationTimelineTest, drift_is_corrected_only_after_a_deferral) {
   run_refreshes(3000, tick_period - 17us, true);
   EXPECT_EQ(timeline.get_correction_count(), 0U);

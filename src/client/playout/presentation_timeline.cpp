@@ -68,7 +68,9 @@ void PresentationTimeline::follow_clock_step(TimePoint now, const TickClockReadi
 void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction) {
   const Duration elapsed_time = display_time - refreshes_.get_display_time().value_or(distant_past);
   refreshes_.record_refresh(display_time);
-  latch_times_.add_sample(now, std::clamp(display_time - now, Duration{}, latch_time_max));
+  // A rise of the latch time freezes the picture for as long, so one above delay_max needs two refreshes in a row.
+  const Duration latch_time = std::clamp(display_time - now, Duration{}, latch_time_max);
+  latch_times_.add_sample(now, std::min(latch_time, std::max(std::exchange(last_latch_time_, latch_time), delay_max)));
   latch_time_ = latch_times_.get_value();
   if (!is_started()) {
     return;

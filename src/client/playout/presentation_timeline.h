@@ -73,6 +73,7 @@ class PresentationTimeline {
   bool is_target_pending_ = false;  ///< The next refresh raises the delay to at least target_delay_.
   WindowedExtremum<Duration, std::greater<>> latch_times_{1s};
   Duration latch_time_{};
+  Duration last_latch_time_{};  ///< Of the last refresh alone.
   Tick anchor_tick_ = 0;
   TimePoint anchor_due_time_;
   std::uint8_t id_ = 0;
