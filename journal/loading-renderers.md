@@ -6,9 +6,11 @@
 
 **Cause.** The client's 450 ms for a first frame and 3 s for the gate included both, and each retry created a new renderer.
 
-**Fix.** `StreamStatus::is_preparing` says that an instance has its state and still loads or warms up. The deadlines move while it is set.
-`PreparationTimer` bounds that, since one server's renderer may never load: 1 s, or 10 s in a handover, or twice the last preparation, and
-four times as long after each timeout. Poses requested during a load extend the history, so that it is current.
+**Fix.** `StreamStatus::is_preparing` says that an instance has its state and still loads or warms up. The deadlines move while it
+is set. `PreparationTimer` bounds that, since one server's renderer may never load: 1 s for a join, 0.4 s for a recovery and 10 s
+for a handover, or twice the longest successful preparation. Each timeout doubles it, but after a success only from the fourth on.
+A first version shared one timeout between handovers and recoveries, and an independent model showed that a timed-out handover
+then delayed a recovery by 40 s. Poses requested during a load extend the history, so that it is current.
 
 **Tests.** `RendererContract`, for loads of 0.8 s, 6 s and without end, and a warm-up of 300 ticks.
 

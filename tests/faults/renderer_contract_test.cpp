@@ -188,6 +188,19 @@ TEST_F(RendererContract, a_handover_to_a_server_whose_renderer_never_loads_is_ca
   EXPECT_THAT(list_outcomes(AttemptKind::handover), Contains(AttemptOutcome::cancelled));
 }
 
+TEST_F(RendererContract, a_timed_out_handover_does_not_lengthen_a_recovery) {
+  unready_site_id = "s2";
+  Scenario scenario = create_street(3, 60);
+  add_player(scenario, 140, 290);
+  start_cluster(scenario);
+  ASSERT_TRUE(cluster->run_until([&] { return !list_outcomes(AttemptKind::handover).empty(); }, 30s));
+  ASSERT_TRUE(cluster->run_until_phase("p1", HandoverPhase::warming, 20s));
+  ASSERT_EQ(cluster->get_player("p1").get_status().serving_site_id, "s1");
+  cluster->advance_time(500ms);
+  cluster->get_site("s1").crash();
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 2s));
+}
+
 TEST_F(RendererContract, a_warm_up_that_outlasts_the_gate_timeout_cancels_no_handover) {
   profile.warmup_tick_count = 300;
   Scenario scenario = create_street(2, 20);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "protocol/time.h"
 
@@ -13,32 +14,57 @@ class PreparationTimer {
   /// Call it when an attempt starts to wait for its twin's frames. is_replacing is true if no source serves meanwhile.
   void start(TimePoint now, bool is_replacing) {
     start_time_ = preparing_time_ = now;
-    timeout_ = std::max(learned_timeout_, is_replacing ? replacement_timeout_min : handover_timeout_min);
+    is_replacing_ = is_replacing;
   }
 
-  /// Call it while the twin prepares. Returns false after the timeout, and lengthens the next one.
+  /// Call it while the twin prepares. Returns false after the timeout, which ends the attempt.
   [[nodiscard]] bool try_wait(TimePoint now) {
     preparing_time_ = now;
-    if (now - start_time_ < timeout_) {
+    if (now - start_time_ < get_timeout()) {
       return true;
     }
-    learned_timeout_ = std::min(timeout_factor * timeout_, timeout_max);
+    ++get_history().timeout_count;
     return false;
   }
 
-  void record_switch() { learned_timeout_ = std::min(2 * (preparing_time_ - start_time_), timeout_max); }
+  void record_switch() {
+    History& history = get_history();
+    history = {std::max(history.longest_time.value_or(Duration{}), preparing_time_ - start_time_)};
+  }
 
  private:
-  /// Leaves time for another server within 2 s.
-  static constexpr Duration replacement_timeout_min = 1s;
+  /// Of one kind of attempt. Only a handover includes a warm-up, and only a replacement keeps the player waiting.
+  struct History {
+    std::optional<Duration> longest_time;  ///< Of the preparations that have led to a switch.
+    int timeout_count = 0;                 ///< Since the last of those.
+  };
+
+  static constexpr Duration join_timeout = 1s;
+  /// Leaves time for a fourth server within 2 s.
+  static constexpr Duration recovery_timeout_min = 400ms;
   static constexpr Duration handover_timeout_min = 10s;
-  static constexpr int timeout_factor = 4;
-  static constexpr Duration timeout_max = 10min;
+  /// Once a preparation has succeeded, this many timeouts are taken for faults of their servers.
+  static constexpr int tolerated_timeout_count = 3;
+  static constexpr int doubling_count_max = 10;
+
+  [[nodiscard]] History& get_history() { return is_replacing_ ? replacements_ : handovers_; }
+
+  [[nodiscard]] Duration get_timeout() {
+    const auto& [longest_time, timeout_count] = get_history();
+    const Duration replacement_timeout =
+        replacements_.longest_time ? std::max(recovery_timeout_min, 2 * *replacements_.longest_time) : join_timeout;
+    const Duration timeout =
+        is_replacing_ ? replacement_timeout
+                      : std::max({handover_timeout_min, replacement_timeout, 2 * longest_time.value_or(Duration{})});
+    return timeout *
+           (1U << std::clamp(timeout_count - (longest_time ? tolerated_timeout_count : 0), 0, doubling_count_max));
+  }
 
   TimePoint start_time_;
   TimePoint preparing_time_;  ///< Of the last try_wait().
-  Duration timeout_{};
-  Duration learned_timeout_{};
+  bool is_replacing_ = false;
+  History replacements_;
+  History handovers_;
 };
 
 }  // namespace twinrender
