@@ -9,7 +9,7 @@ per second with gaps of up to 5 s, beside a healthy edge.
 
 **Fix.** A source is suspect after 300 ms without a decodable frame that is under 295 ms late. It is `starved` once other edges
 with a current state have answered within 250 ms in two consecutive rounds of probes. One answer would not do: the radio may fail
-just after it. A queue on the radio delays the probes too, and a logic outage makes the state stale, so neither moves anybody. A
+just after it. A queue on the radio [delays the probes too](recoveries-on-a-slow-radio.md), and a logic outage makes the state stale, so neither moves anybody. A
 paused display and a failing decoder are excused as well. The search omits the source's server, which still answers probes.
 
 The first version did not ask whether a frame had been requested, and failed the 12 tests whose servers send only statuses.

@@ -97,6 +97,16 @@ TEST_F(SourceFailure, a_source_with_a_growing_queue_is_replaced) {
   EXPECT_TRUE(run_until_replaced(2s));
 }
 
+TEST_F(SourceFailure, a_source_with_a_growing_queue_is_replaced_beside_a_site_with_its_own_queue) {
+  const Duration start_time = cluster.get_time();
+  delay_datagrams([&](const RadioDatagram& datagram) {
+    const Duration elapsed = cluster.get_time() - start_time;
+    const bool is_from_neighbor = datagram.direction == LinkDirection::downlink && datagram.site_index == 2;
+    return is_from_source(datagram) ? elapsed : (is_from_neighbor ? elapsed % 230ms : Duration{});
+  });
+  EXPECT_TRUE(run_until_replaced(2s));
+}
+
 TEST_F(SourceFailure, a_growing_queue_of_the_radio_moves_nobody) {
   const Duration start_time = cluster.get_time();
   delay_datagrams([&](const RadioDatagram& datagram) {

@@ -55,6 +55,26 @@ TEST(InterStream, hands_over_without_a_freeze_in_two_thirds_of_the_bytes_of_tile
   EXPECT_LT(1.5 * inter.get_figure("bytes_per_frame").value(), tile.get_figure("bytes_per_frame").value());
 }
 
+TEST(InterStream, tries_at_most_one_recovery_per_player_while_its_frames_overflow_the_queue_of_the_radio) {
+  Scenario scenario = create_street(4, 16);
+  scenario.codec_name = "inter";
+  scenario.frame_scale = 3;
+  constexpr std::size_t player_count = 3;
+  add_players(scenario, player_count, 0, 0);
+  scenario.link_events.push_back(
+      {.start_s = 3,
+       .end_s = 15,
+       .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 500}, {&LinkParameters::queue_packets, 10}},
+       .direction = LinkDirection::downlink});
+  SimulatedCluster cluster(scenario, get_creatures_game(), {});
+  cluster.advance_time(16s);
+  std::uint64_t admitted_count = 0;
+  for (const char* site_id : {"s2", "s3", "s4"}) {
+    admitted_count += cluster.get_site(site_id).get_statistics().admitted_count;
+  }
+  EXPECT_LE(admitted_count, player_count);
+}
+
 TEST(InterStream, takes_at_most_1000_bytes_per_frame_on_a_round_trip_of_9_ms) {
   Scenario scenario = create_street(1, 6);
   scenario.link = {.base_delay_ms = 4.5};

@@ -70,9 +70,11 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
 void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& server, Duration round_trip) {
   const SiteStatus& status = *server.status;
   if (source_) {
+    const bool is_queue_free =
+        witness_queues_.record_reply(now, server.site.id, round_trip, context_.link.get_estimate().excess_delay);
     // The source's own server shows that the link works, but its state is not that of another feed.
     detector_.record_witness(now, server.site.id != source_->get_site().id ? status.state_tick : Tick{},
-                             context_.timeline.get_current_tick(now), round_trip);
+                             context_.timeline.get_current_tick(now), round_trip, is_queue_free);
   }
   context_.add_clock_reading(now, status.clock, server.round_trip);
   context_.timeline.record_state_tick(status.clock, status.state_tick);
@@ -499,8 +501,14 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   if (!attempt->twin || !is_display_paused(now)) {
     record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
   }
-  if (health_ > SourceHealth::silent && reason == AttemptReason::twin_late) {
+  const bool is_starvation_doubtful = health_ == SourceHealth::starved && !refusal_delay;
+  if (is_starvation_doubtful || (health_ > SourceHealth::silent && reason == AttemptReason::twin_late)) {
     replacement_backoff_.record_failure(now);
+  }
+  if (is_starvation_doubtful) {
+    // Whatever starves the source may also have dropped the replacement's datagrams.
+    detector_.discard_starvation_evidence();
+    health_ = SourceHealth::suspect;
   }
   if (search_ && refusal_delay && summary.kind != AttemptKind::handover) {
     search_->record_refusal(now, summary.destination_site_id, {reason, *refusal_delay});

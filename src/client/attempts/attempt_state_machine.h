@@ -8,6 +8,7 @@
 #include "client/attempts/handover_planner.h"
 #include "client/attempts/preparation_timer.h"
 #include "client/attempts/replacement_backoff.h"
+#include "client/attempts/witness_queue_monitor.h"
 #include "client/sites/site_search.h"
 
 namespace twinrender {
@@ -126,6 +127,7 @@ class AttemptStateMachine {
   std::unique_ptr<SiteSearch> search_;
   HandoverPlanner planner_{context_.selector};
   FailureDetector detector_;
+  WitnessQueueMonitor witness_queues_;
   ReplacementBackoff replacement_backoff_;
   PreparationTimer preparation_timer_;
   SourceHealth health_ = SourceHealth::silent;

@@ -28,12 +28,13 @@ constexpr Duration frame_timeout = 300ms;
 
 }  // namespace
 
-void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip) {
+void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip,
+                                     bool is_queue_free) {
   if (!witness_time_ && now >= silence_suspicion_time_) {
     witness_time_ = now;
     witness_round_trip_ = round_trip;
   }
-  if (now >= starvation_suspicion_time_ && round_trip <= long_round_trip && state_tick != 0 &&
+  if (now >= starvation_suspicion_time_ && is_queue_free && round_trip <= long_round_trip && state_tick != 0 &&
       !is_state_stale(state_tick, current_tick)) {
     // Only consecutive rounds of probes confirm, since the radio may have been out between any others.
     if (now - starvation_witness_time_.value_or(distant_past) > 2 * status_lifetime) {
@@ -46,6 +47,11 @@ void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick curren
   if (is_source_behind_ && state_tick != 0 && 2 * get_age(state_tick) >= get_age(source_state_tick_)) {
     shared_lag_end_time_ = now + shared_lag_duration;
   }
+}
+
+void FailureDetector::discard_starvation_evidence() {
+  starvation_witness_time_.reset();
+  is_starvation_confirmed_ = false;
 }
 
 SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& source, Tick current_tick) {
@@ -73,8 +79,7 @@ SourceHealth FailureDetector::assess_frames(TimePoint now, const SourceSample& s
   if (has_new_frame || !source.is_frame_expected || is_state_stale(source.state_tick, current_tick) ||
       starvation_suspicion_time_ == never) {
     starvation_suspicion_time_ = now + frame_timeout;
-    starvation_witness_time_.reset();
-    is_starvation_confirmed_ = false;
+    discard_starvation_evidence();
   }
   if (is_starvation_confirmed_) {
     return SourceHealth::starved;

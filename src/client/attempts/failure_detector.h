@@ -39,7 +39,11 @@ struct SourceSample {
 class FailureDetector {
  public:
   /// state_tick is 0 if unknown. current_tick is the tick that the leader is sealing. round_trip includes queues.
-  void record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip = {});
+  /// Only a witness with is_queue_free, which rules out a queue on the radio, shows that the source is starved.
+  void record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip = {},
+                      bool is_queue_free = false);
+  /// The source is starved again only after new rounds of probes.
+  void discard_starvation_evidence();
   /// current_tick is the tick that the leader was sealing when the source sent source.state_tick, so a slow path does
   /// not make a state look stale.
   SourceHealth assess_health(TimePoint now, const SourceSample& source, Tick current_tick);
