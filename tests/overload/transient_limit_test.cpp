@@ -1,6 +1,7 @@
 // Servers whose link or CPU is limited for a while.
 #include "overload_support.h"
 #include "support/creatures_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -83,27 +84,45 @@ TEST_P(TransientLimit, recoveries_are_admitted_after_a_link_dip) {
   expect_recoveries();
 }
 
-TEST(PastLinkDip, refuses_no_recovery_of_a_crowd) {
-  constexpr std::size_t crowd_size = 400;
+constexpr std::size_t crowd_size = 400;
+
+struct CrowdRecovery {
+  std::size_t served_count = 0;
+  std::uint64_t refused_count = 0;
+};
+
+/// The crowd's server dies at crash_delay after a dip of s1's link. Returns the counts of s1 at recovery_time after
+/// that.
+CrowdRecovery recover_crowd_after_link_dip(Duration crash_delay, Duration recovery_time) {
   Scenario scenario = create_street(2, 120);
   add_players(scenario, player_count, 100, 100);
   add_players(scenario, crowd_size, 250, 250);
   SimulatedCluster cluster(scenario, get_tiny_game(), ClusterOptions{.state_check_interval = 60});
   cluster.advance_time(3s);
   SimulatedEdge& server = cluster.get_site("s1");
-  ASSERT_EQ(count_served_players(cluster, "s1"), player_count);
+  EXPECT_EQ(count_served_players(cluster, "s1"), player_count);
   const std::uint64_t byte_count = server.get_statistics().sent_byte_count;
   cluster.advance_time(1s);
   server.get_host().set_link_speed(static_cast<double>(server.get_statistics().sent_byte_count - byte_count) / 4,
                                    false);
   cluster.advance_time(2s);
   server.get_host().set_link_speed(SimulatedHost::unlimited, false);
-  cluster.advance_time(7s);
+  cluster.advance_time(crash_delay);
   const std::uint64_t refused_count = server.get_statistics().refused_count;
   cluster.get_site("s2").crash();
-  cluster.advance_time(600ms);
-  EXPECT_EQ(count_served_players(cluster, "s1"), player_count + crowd_size);
-  EXPECT_EQ(server.get_statistics().refused_count, refused_count);
+  cluster.advance_time(recovery_time);
+  return {count_served_players(cluster, "s1"), server.get_statistics().refused_count - refused_count};
+}
+
+TEST(PastLinkDip, refuses_no_recovery_of_a_crowd) {
+  const CrowdRecovery recovery = recover_crowd_after_link_dip(7s, 600ms);
+  EXPECT_EQ(recovery.served_count, player_count + crowd_size);
+  EXPECT_EQ(recovery.refused_count, 0U);
+}
+
+TEST(PastLinkDip, known_issue_a_crowd_recovers_within_2_s_right_after_the_dip) {
+  const CrowdRecovery recovery = recover_crowd_after_link_dip(1s, 2s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(recovery.served_count, player_count + crowd_size));
 }
 
 TEST_P(TransientLimit, service_returns_after_stalls) {

@@ -3,6 +3,7 @@
 
 #include "edge/site_registrar.h"
 #include "support/feed_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -116,6 +117,13 @@ TEST_P(SlowLinkTest, commands_bypass_a_slow_uplink_of_the_preferred_node) {
   // The edge returns to the node once it takes the round trip for the path's least.
   run_edge(40s);
   EXPECT_LE(measure_tap_latency(20s), 50ms);
+}
+
+TEST_F(SlowNodeTest, known_issue_commands_bypass_a_path_that_is_slower_by_80_ms) {
+  raise_delay(nodes[0]->egress_delay, 80ms);
+  run_edge(5s);
+  const Duration latency = measure_tap_latency(5s);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(latency, 50ms));
 }
 
 TEST_F(SlowNodeTest, commands_leave_a_detour_that_becomes_slow) {
