@@ -354,6 +354,19 @@ TEST(RollbackKnownIssue, young_memory_snapshot_with_running_clocks_awaits_the_ot
   EXPECT_KNOWN_FAILURE(EXPECT_FALSE(cluster.is_caught_up(1)));
 }
 
+TEST(RollbackKnownIssue, holder_of_commits_that_no_edge_received_rejoins) {
+  TestCluster cluster({.keeps_records = true});
+  for (const NodeId id : {1, 2, 3}) {
+    // The entries that such a node applies count as not acknowledged.
+    cluster.get_node(id).has_foreign_data = true;
+  }
+  revert_minority(cluster, snapshot_age);
+  cluster.run_for(2s);
+  cluster.network = {};
+  cluster.run_for(3s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_node(2).refusal, ""));
+}
+
 TEST(RollbackKnownIssue, sole_voter_refuses_an_old_image_without_a_record_or_a_witness) {
   TestCluster cluster({.voter_count = 1});
   cluster.run_for(2s);
