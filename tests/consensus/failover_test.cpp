@@ -178,6 +178,72 @@ TEST(SlowLeader, stays_if_every_majority_needs_it) {
   EXPECT_EQ(cluster.get_node(leader_id).consensus->get_status().term, term);
 }
 
+/// Raises the delay of links to delay in steps that start no election.
+void add_delay(TestCluster& cluster, Duration delay, const std::function<bool(NodeId, NodeId)>& is_slow_link) {
+  constexpr int step_count = 50;
+  for (int step = 1; step <= step_count; ++step) {
+    for (const NodeId sender_id : cluster.get_node_ids()) {
+      for (const NodeId receiver_id : cluster.get_node_ids()) {
+        if (is_slow_link(sender_id, receiver_id)) {
+          cluster.network.added_delays[{sender_id, receiver_id}] = delay * step / step_count;
+        }
+      }
+    }
+    cluster.run_for(30ms);
+  }
+}
+
+TEST_P(Failover, moves_leadership_once_from_behind_a_slow_link) {
+  for (const Duration delay : {110ms, 250ms, 500ms, 900ms}) {
+    for (const auto& [is_outbound, is_inbound] : {std::pair(true, true), {true, false}, {false, true}}) {
+      SCOPED_TRACE(fmt::format("delay_ms={} is_outbound={} is_inbound={}", delay / 1ms, is_outbound, is_inbound));
+      TestCluster cluster({.voter_count = GetParam()});
+      cluster.run_for(1s);
+      const NodeId slow_id = cluster.get_leader_id();
+      const auto term = cluster.get_node(slow_id).consensus->get_status().term;
+      add_delay(cluster, is_outbound && is_inbound ? delay : 2 * delay,
+                [slow_id, is_outbound = is_outbound, is_inbound = is_inbound](NodeId sender_id, NodeId receiver_id) {
+                  return (is_outbound && sender_id == slow_id) || (is_inbound && receiver_id == slow_id);
+                });
+      cluster.run_for(1s + 8 * delay);
+      std::vector<NodeId> ids = cluster.get_node_ids();
+      std::erase(ids, slow_id);
+      EXPECT_TRUE(cluster.wait_for_progress(ids, 50ms));
+      cluster.run_for(40s);
+      EXPECT_EQ(cluster.get_node(ids.front()).consensus->get_status().term, term + 1);
+    }
+  }
+}
+
+TEST_P(Failover, does_not_happen_if_all_links_or_all_disks_are_slow) {
+  for (const bool are_links_slow : {true, false}) {
+    TestCluster cluster({.voter_count = GetParam()});
+    cluster.network.delay_max = 40ms;
+    cluster.run_for(3s);
+    const NodeId leader_id = cluster.get_leader_id();
+    const auto term = cluster.get_node(leader_id).consensus->get_status().term;
+    add_delay(cluster, 150ms, [&](NodeId, NodeId) { return are_links_slow; });
+    for (const NodeId id : cluster.get_node_ids()) {
+      cluster.get_node(id).disk.set_latency(are_links_slow ? 1ms : 170ms, are_links_slow ? 2ms : 180ms);
+    }
+    cluster.run_for(60s);
+    EXPECT_EQ(cluster.get_node(leader_id).consensus->get_status().term, term) << "are_links_slow=" << are_links_slow;
+  }
+}
+
+TEST(SlowLeader, stays_behind_a_slow_link_if_the_followers_are_no_majority) {
+  TestCluster cluster({});
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const auto term = cluster.get_node(leader_id).consensus->get_status().term;
+  cluster.stop_node(leader_id % 3 + 1);
+  add_delay(cluster, 250ms,
+            [&](NodeId sender_id, NodeId receiver_id) { return sender_id == leader_id || receiver_id == leader_id; });
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_leader_id(), leader_id);
+  EXPECT_EQ(cluster.get_node(leader_id).consensus->get_status().term, term);
+}
+
 /// Slows the disks of three of five voters. Returns the ids of the leader, the other fast voter and the slow ones.
 std::vector<NodeId> slow_down_majority(TestCluster& cluster) {
   cluster.run_for(1s);

@@ -58,6 +58,10 @@ void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
        --count) {
     TimePoint time = egress_idle_time + conditions.delay_min +
                      Duration(cluster.random() % ((conditions.delay_max - conditions.delay_min).count() + 1));
+    if (const auto added = conditions.added_delays.find({settings.node_id, peer.id});
+        added != conditions.added_delays.end()) {
+      time += added->second;
+    }
     if (!conditions.can_reorder) {
       time = last_arrival_times[peer.id] = std::max(time, last_arrival_times[peer.id]);
     }

@@ -42,6 +42,7 @@ struct NetworkConditions {
   Duration time_per_byte{};
   /// Pairs of sender and receiver.
   std::set<std::pair<NodeId, NodeId>> blocked_links;
+  std::map<std::pair<NodeId, NodeId>, Duration> added_delays;
 };
 
 /// One node's own link, which every message to it crosses after the network.

@@ -199,9 +199,16 @@ struct CopyReply {
 struct RouteProbe {
   std::array<NodeId, 4> route{};
   std::uint8_t receiver_index = 0;  ///< In route.
-  LogIndex timed_index = 0;
+  LogIndex timed_index = 0;         ///< 0 in a probe of RoundTripComparison.
+  /// Each on its sender's monotonic clock.
+  Duration leader_send_time{};
+  Duration follower_send_time{};
+  Duration follower_round_trip{};  ///< To the other voter.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.route, self.receiver_index, self.timed_index); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.route, self.receiver_index, self.timed_index, self.leader_send_time, self.follower_send_time,
+          self.follower_round_trip);
+  }
 };
 
 using PeerMessageBody = std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest,

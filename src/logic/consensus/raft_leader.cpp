@@ -36,6 +36,7 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
       heartbeat_time_(now + heartbeat_interval),
       relay_selector_(context.settings.node_id, context.log, core),
       successor_search_(context, core),
+      round_trip_comparison_(context, core),
       announced_commit_index_(context.log.get_commit_index()) {
   if (context.log.get_last_position().term != context.store.get_term()) {
     core.submit_barrier(now);
@@ -259,16 +260,32 @@ bool RaftLeader::search_successor(TimePoint now) {
     return false;
   }
   const NodeId successor_id = successor_search_.poll(now, [&](NodeId id) { return is_responsive(now, id); });
-  start_transfer(now, successor_id);
-  return successor_id != 0;
+  if (successor_id != 0) {
+    start_transfer(now, successor_id);
+    return true;
+  }
+  const auto successor = round_trip_comparison_.find_successor(now, successor_search_.is_commit_slow(now));
+  if (successor) {
+    start_transfer(now, successor->id, successor->round_trip);
+  }
+  return successor.has_value();
 }
 
-void RaftLeader::start_transfer(TimePoint now, NodeId transferee_id) {
+void RaftLeader::record_route(TimePoint now, const RouteProbe& probe) {
+  if (probe.timed_index == 0) {
+    round_trip_comparison_.record_route(now, probe);
+  } else {
+    successor_search_.record_route(probe);
+  }
+}
+
+void RaftLeader::start_transfer(TimePoint now, NodeId transferee_id, Duration round_trip) {
   if (transferee_id != 0 && now >= transfer_deadline_) {
     transferee_id_ = transferee_id;
     // The transferee stores the last entry, and its vote request must arrive before this node appends another.
-    transfer_deadline_ = now + std::clamp(2 * context_.reply_latencies.get_latency(transferee_id), transfer_timeout_min,
-                                          transfer_timeout_max);
+    transfer_deadline_ =
+        now + 2 * round_trip +
+        std::clamp(2 * context_.reply_latencies.get_latency(transferee_id), transfer_timeout_min, transfer_timeout_max);
     send_transfer_request(now);
   }
 }

@@ -3,6 +3,7 @@
 #include "logic/consensus/consensus_context.h"
 #include "logic/consensus/raft_core.h"
 #include "logic/consensus/relay_selector.h"
+#include "logic/consensus/round_trip_comparison.h"
 #include "logic/consensus/successor_search.h"
 
 namespace twinrender {
@@ -26,7 +27,7 @@ class RaftLeader {
   bool search_successor(TimePoint now);
   /// Transfers leadership if this node's disk is blocked and the others commit without it.
   void yield_if_disk_blocked(TimePoint now);
-  void record_route(const RouteProbe& probe) { successor_search_.record_route(probe); }
+  void record_route(TimePoint now, const RouteProbe& probe);
 
   /// Returns the index of this term's barrier.
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
@@ -42,7 +43,8 @@ class RaftLeader {
   [[nodiscard]] bool has_pending_membership() const;
   std::optional<std::string> promote_member(TimePoint now, const Member& member);
   std::optional<std::string> submit_membership(TimePoint now, const Membership& members);
-  void start_transfer(TimePoint now, NodeId transferee_id);
+  /// round_trip is that to the transferee, if the link is known to be slow.
+  void start_transfer(TimePoint now, NodeId transferee_id, Duration round_trip = {});
   void send_transfer_request(TimePoint now);
 
   ConsensusContext& context_;
@@ -55,6 +57,7 @@ class RaftLeader {
   std::map<NodeId, LogIndex> sent_indexes_;
   RelaySelector relay_selector_;
   SuccessorSearch successor_search_;
+  RoundTripComparison round_trip_comparison_;
   std::vector<std::pair<NodeId, RelayRequest>> relay_requests_;
   LogIndex first_index_ = 0;
   LogIndex announced_commit_index_;

@@ -58,7 +58,7 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
                      handle_append_request(now, relayed.leader_id, term, relayed.request);
                    }
                  },
-                 [&](RouteProbe& probe) { handle_route_probe(probe); },
+                 [&](RouteProbe& probe) { handle_route_probe(now, probe); },
                  [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
                  [&](VoteReply& reply) { handle_vote_reply(now, sender_id, term, reply); },
                  [&](TransferRequest& request) { core_.receive_message(now, sender_id, term, request); }, [](auto&) {}},
@@ -119,12 +119,17 @@ void RaftParticipant::relay_entries(NodeId leader_id, Term term, const RelayRequ
   } while (previous_index < request.last_position.index);
 }
 
-void RaftParticipant::handle_route_probe(RouteProbe probe) {
+void RaftParticipant::handle_route_probe(TimePoint now, RouteProbe probe) {
+  if (probe.receiver_index == 0) {
+    probe.follower_send_time = now.time_since_epoch();
+  } else if (probe.receiver_index == 2) {
+    probe.follower_round_trip = now.time_since_epoch() - std::max(probe.follower_send_time, Duration{});
+  }
   if (probe.receiver_index + 1U < probe.route.size()) {
     const NodeId receiver_id = probe.route[++probe.receiver_index];
     context_.channel.send_message(receiver_id, probe);
   } else if (leader_) {
-    leader_->record_route(probe);
+    leader_->record_route(now, probe);
   }
 }
 

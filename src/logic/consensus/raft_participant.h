@@ -37,7 +37,7 @@ class RaftParticipant {
  private:
   void handle_append_request(TimePoint now, NodeId sender_id, Term term, AppendRequest& request);
   void relay_entries(NodeId leader_id, Term term, const RelayRequest& request);
-  void handle_route_probe(RouteProbe probe);
+  void handle_route_probe(TimePoint now, RouteProbe probe);
   void apply_commit_notice();
   void handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request);
   void handle_vote_reply(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply);

@@ -10,6 +10,8 @@ namespace {
 /// Several times the delay at which the load controller reacts.
 constexpr Duration commit_delay_max = 150ms;
 constexpr Duration probe_interval = 50ms;
+/// Spans the start of the next timed entry, and a few that commit just in time.
+constexpr Duration slow_commit_lifetime = 1s;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ NodeId SuccessorSearch::poll(TimePoint now, absl::FunctionRef<bool(NodeId)> is_r
   if (now < next_probe_time_ && reached_ids_.empty()) {
     return 0;
   }
+  slow_commit_end_ = now + slow_commit_lifetime;
   Membership voters = get_voters(log.get_latest_members());
   const std::size_t majority_count = voters.size() / 2 + 1;
   std::erase_if(voters, [&](const Member& voter) { return is_responsive(voter.id) && !has_stored_entry(voter.id); });

@@ -21,6 +21,8 @@ class SuccessorSearch {
   [[nodiscard]] NodeId poll(TimePoint now, absl::FunctionRef<bool(NodeId)> is_responsive);
   /// Takes a probe that has completed its route.
   void record_route(const RouteProbe& probe);
+  /// Returns true if poll() has found a commit slow within the last second.
+  [[nodiscard]] bool is_commit_slow(TimePoint now) const { return now < slow_commit_end_; }
 
  private:
   [[nodiscard]] bool has_stored_entry(NodeId id) const;
@@ -30,6 +32,7 @@ class SuccessorSearch {
   /// The entry whose commit is being timed.
   LogIndex timed_index_ = 0;
   TimePoint next_probe_time_;
+  TimePoint slow_commit_end_ = distant_past;
   /// The voters that each follower has reached since timed_index_ was set.
   std::map<NodeId, std::set<NodeId>> reached_ids_;
 };
