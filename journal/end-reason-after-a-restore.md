@@ -9,7 +9,7 @@ cluster, or only an upper bound once tombstones have been discarded.
 
 **Fix.** `HistoryId` names the restore's tick and the backup's cluster and tick. A client that has not been live since the restore, and
 whose join is not in the backup, reports `session_rolled_back`. Reporting that for every end before a restore was rejected: a handle
-that was really replaced would reconnect and end its successor. Only the last restore is known.
+that was really replaced would reconnect and end its successor. See also [the second fix](end-reason-after-a-cold-copy.md).
 
 **Tests.** `SessionTracker.end_is_a_rollback_only_if_the_backup_lacks_the_join` and
 `RolledBackSession.is_reported_after_the_restored_log_has_discarded_a_later_tombstone`.

@@ -2,6 +2,7 @@
 
 #include "daemon/event_loop_call.h"
 #include "daemon/node_conditions.h"
+#include "logic/backup/backup_migration.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -10,18 +11,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration backup_poll_interval = 50ms;
-
-/// Converts the snapshot to the current format, so that the log gets nothing that a migration drops.
-Backup migrate_backup(Backup backup, const Game& game) {
-  LogicState state(game.get_profile(), game.get_logic());
-  try {
-    state.restore_snapshot(backup.snapshot);
-  } catch (const InvariantError& error) {
-    throw InputError(fmt::format("the backup is unreadable: {}", error.what()));
-  }
-  backup.snapshot = state.save_snapshot();
-  return backup;
-}
 
 }  // namespace
 
@@ -56,7 +45,10 @@ Bytes BackupService::wait_for_backup(const std::function<std::optional<Backup>()
 }
 
 void BackupService::start_restore(const RestoreOptions& options, ByteView file) {
-  Backup decoded = migrate_backup(decode_backup(file), game_);
+  const auto [rules_version, tick] = call_on_event_loop(local_node_, [this] {
+    return std::pair(node_.get_replica_status().rules_version, node_.get_statistics().applied_tick);
+  });
+  Backup decoded = migrate_backup(decode_backup(file), game_, rules_version, tick);
   const Tick backup_tick = decoded.tick;
   RestoreRequest request{options.restore_id, options.is_staged, encode_backup(decoded)};
   submit_operator_request(

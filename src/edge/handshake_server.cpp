@@ -109,7 +109,15 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
 
 void HandshakeServer::send_reply(RecentRequest& request, RoutingId routing_id, const SessionCredentials& credentials,
                                  const HandshakeReply& reply, std::size_t request_size) {
-  const Bytes encoded = encode_message(reply);
+  Bytes encoded = encode_message(reply);
+  if (encoded.size() > request_size) {
+    HandshakeReply shortened = reply;
+    std::vector<RestoreRecord>& restores = shortened.status.history_id.earlier_restores;
+    while (encoded.size() > request_size && !restores.empty()) {
+      restores.pop_back();
+      encoded = encode_message(shortened);
+    }
+  }
   check_invariant(encoded.size() <= request_size, "reply_size={} exceeds request_size={}", encoded.size(),
                   request_size);
   request.reply = seal_handshake(DatagramType::handshake_reply, credentials, encoded, reply_nonces_, routing_id);

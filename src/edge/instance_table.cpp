@@ -98,10 +98,16 @@ bool InstanceTable::reconcile_instance(TimePoint now, const EdgeView& view, Entr
   const SessionView* session = view.find_session(attach.session_id);
   if (session != nullptr && session->has_instance(attach.incarnation_id, attach.epoch)) {
     entry.live_tick = view.get_state_tick();
+    entry.live_restore_tick = view.versions.back()->get_history_id().restore_tick;
   } else if (entry.live_tick) {
     if (session != nullptr && session->incarnation_id != attach.incarnation_id) {
       const StreamEnd end{AttemptReason::session_replaced, std::nullopt, session->incarnation_start.get_tick()};
-      record.mark_rejected({end.get_reason(*entry.live_tick)});
+      const AttemptReason reason = end.get_reason(*entry.live_tick);
+      // Only the client knows whether a restore has lost its join. Its next handshake tells it of that restore.
+      if (reason == AttemptReason::session_rolled_back ||
+          view.versions.back()->get_history_id().restore_tick == entry.live_restore_tick) {
+        record.mark_rejected({reason});
+      }
     }
     return false;
   }

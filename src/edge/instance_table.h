@@ -80,6 +80,7 @@ class InstanceTable {
     TimePoint next_submit_time;
     int source_detach_count = 0;
     int close_repeat_count = 0;
+    Tick live_restore_tick = 0;  ///< HistoryId::restore_tick at live_tick.
   };
   using Entries = absl::btree_map<Key, Entry>;
 

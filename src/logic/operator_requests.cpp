@@ -27,8 +27,13 @@ std::optional<std::string> OperatorRequests::stage_restore(TimePoint now, Restor
     return fmt::format("the world that was replaced at tick={} is not saved yet", world->backup.tick);
   }
   std::optional<std::string> refusal = state_.find_restore_refusal(backup);
+  if (!refusal && !is_valid_command(AdvanceClockCommand{.tick = backup.tick})) {
+    return fmt::format("the backup has tick={}, which is too close to the last tick {}", backup.tick, tick_max);
+  }
   if (!refusal && !state_.has_rules(backup.rules_version)) {
-    return fmt::format("the backup has rules_version={}, which this build no longer contains", backup.rules_version);
+    return fmt::format(
+        "the backup has rules_version={}, which this build {}", backup.rules_version,
+        backup.rules_version > state_.get_rules_version_max() ? "does not contain yet" : "no longer contains");
   }
   if (!refusal && backup.rules_version < get_rules_version_min_()) {
     return fmt::format("the backup has rules_version={}, which another member's build no longer contains",

@@ -16,11 +16,17 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (const auto* input = std::get_if<InputCommand>(&command)) {
     return add_input(*input, encoding);
   }
-  if (const auto* advance = std::get_if<AdvanceClockCommand>(&command)) {
+  const bool is_full =
+      other_records_.size() >= limits_.entry_size || get_queued_size() + encoding.size() > entry_size_max;
+  // A restore's own command has no epoch, and no client of this cluster has seen its tick.
+  if (const auto* advance = std::get_if<AdvanceClockCommand>(&command);
+      advance != nullptr && advance->clock_epoch != 0 && advance->tick > held_tick_) {
     // A restored log repeats these ticks, which clients have displayed without the queued inputs.
     hold_inputs_through(advance->tick);
+    holding_report_ = *advance;
+    is_holding_report_lost_ = is_full;
   }
-  if (other_records_.size() >= limits_.entry_size || get_queued_size() + encoding.size() > entry_size_max) {
+  if (is_full) {
     return false;
   }
   const auto* attach = std::get_if<AttachCommand>(&command);
@@ -87,6 +93,9 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   encode_inputs(inputs, entry, commands, indexed_inputs);
   commands.insert(commands.end(), other_records_.begin(), other_records_.end());
   other_records_.clear();
+  if (std::exchange(is_holding_report_lost_, false) && header.tick <= holding_report_.tick) {
+    WireWriter{commands}(Command(holding_report_));
+  }
   session_changes_.seal_entry();
   header.commands = commands;
   header.indexed_inputs = indexed_inputs;
@@ -144,6 +153,7 @@ void Sequencer::discard_last_entry() {
   // A queued input may follow a discarded one of its session.
   std::ignore = dequeue_inputs(input_records_.size(), sealed_entries_.back());
   input_records_.clear();
+  is_holding_report_lost_ = true;
   session_changes_.discard_last_entry();
   // Repeats of the inputs that remain in flight are accepted again, and only a whole sequence identifies them.
   session_changes_.invalidate_all_sessions();

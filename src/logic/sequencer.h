@@ -83,6 +83,9 @@ class Sequencer {
   LoadLimits limits_;
   std::size_t offered_size_ = 0;
   Tick held_tick_ = 0;
+  /// The last report that raised held_tick_. Only its entry makes the clock jump there, and its edge may not repeat it.
+  AdvanceClockCommand holding_report_;
+  bool is_holding_report_lost_ = false;
   /// Parallel to the Command records in input_records_.
   std::deque<QueuedInput> queued_inputs_;
   Bytes input_records_;

@@ -178,7 +178,7 @@ struct FeedUpdate {
   std::optional<StallDigest> stall_digest;
   /// A diverged node may have sent wrong states up to this tick, and a majority has outvoted it. Otherwise 0.
   Tick corrected_tick = 0;
-  /// Present in a snapshot, with which every change of the history starts.
+  /// Present in a snapshot, and when it changes.
   std::optional<HistoryId> history_id;
   LogPosition position;  ///< Of the entry.
 

@@ -1,26 +1,46 @@
 #pragma once
 
+#include <vector>
+
 #include "protocol/wire.h"
 
 namespace twinrender {
 
-/// Identifies the history of a world. It changes when a cluster is created and when a backup is restored. A cold copy
-/// holds its earlier value, and only the clock epoch of the next start distinguishes it.
-struct HistoryId {
-  std::uint64_t cluster_id = 0;
-  Tick restore_tick = 0;  ///< Of the last restore, or 0.
-  /// The origin of that restore's backup.
-  std::uint64_t backup_cluster_id = 0;
+/// The world continued at restore_tick from the state that backup_cluster_id had at backup_tick.
+struct RestoreRecord {
+  Tick restore_tick = 0;
+  std::uint64_t backup_cluster_id = 0;  ///< 0 for a cold copy, which is of the cluster that continued from it.
   Tick backup_tick = 0;
 
-  /// Returns whether the restored backup contains what the cluster origin_id committed at tick.
-  [[nodiscard]] bool is_in_backup(std::uint64_t origin_id, Tick tick) const {
-    return origin_id == backup_cluster_id && tick <= backup_tick;
-  }
-
-  bool operator==(const HistoryId&) const = default;
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.cluster_id, Compact(self.restore_tick), self.backup_cluster_id, Compact(self.backup_tick));
+    visit(Compact(self.restore_tick), self.backup_cluster_id, Compact(self.backup_tick));
+  }
+};
+
+/// Identifies the history of a world. It changes when a cluster is created, when a backup is restored, and when a
+/// running edge reveals a cold copy. Otherwise only the clock epoch of the next start distinguishes a cold copy.
+struct HistoryId {
+  std::uint64_t cluster_id = 0;
+  /// The RestoreRecord of the last restore, or zeros.
+  Tick restore_tick = 0;
+  std::uint64_t backup_cluster_id = 0;
+  Tick backup_tick = 0;
+  /// The restores from which that backup descends, newest first. The oldest may be omitted.
+  std::vector<RestoreRecord> earlier_restores;
+
+  /// Returns whether the restored backup contains what the cluster origin_id committed at tick.
+  [[nodiscard]] bool is_in_backup(std::uint64_t origin_id, Tick tick) const;
+  /// Makes restore the last one. backup_history is that of the state from which it continues.
+  void add_restore(const RestoreRecord& restore, const HistoryId& backup_history);
+
+  /// The last restore determines the earlier ones.
+  bool operator==(const HistoryId& other) const {
+    return cluster_id == other.cluster_id && restore_tick == other.restore_tick &&
+           backup_cluster_id == other.backup_cluster_id && backup_tick == other.backup_tick;
+  }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.cluster_id, Compact(self.restore_tick), self.backup_cluster_id, Compact(self.backup_tick),
+          self.earlier_restores);
   }
 };
 

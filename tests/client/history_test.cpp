@@ -94,5 +94,14 @@ TEST(SessionTracker, end_is_a_rollback_only_if_the_backup_lacks_the_join) {
   EXPECT_EQ(get_end_reason({1, 250, 1, 50}), AttemptReason::session_rolled_back);
 }
 
+TEST(SessionTracker, end_after_several_restores_depends_on_each_backup) {
+  EXPECT_EQ(get_end_reason({1, 1000, 1, 500, {{250, 1, 50}}}), AttemptReason::session_rolled_back);
+  EXPECT_EQ(get_end_reason({1, 1000, 1, 500, {{250, 1, 150}}}), AttemptReason::session_replaced);
+  EXPECT_EQ(get_end_reason({2, 1000, 2, 500, {{250, 1, 150}}}), AttemptReason::session_replaced);
+  EXPECT_EQ(get_end_reason({2, 1000, 0, 500, {{250, 1, 150}}}), AttemptReason::session_replaced);
+  EXPECT_EQ(get_end_reason({1, 1000, 0, 50}), AttemptReason::session_rolled_back);
+  EXPECT_EQ(get_end_reason({1, 1000, 0, 150}), AttemptReason::session_replaced);
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "edge/instance_table.h"
+#include "logic/backup/backup_migration.h"
 #include "logic/scoring_cluster.h"
 
 namespace twinrender {
@@ -18,6 +20,14 @@ Backup take_backup(FeedCluster& cluster) {
     backup = node.take_backup();
   }
   return decode_backup(encode_backup(backup.value()));
+}
+
+Backup create_empty_backup(TickCount tick_count) {
+  LogicScript script;
+  script.apply_commands({}, tick_count);
+  Backup backup = script.state.create_backup_header();
+  backup.snapshot = script.state.save_snapshot();
+  return backup;
 }
 
 class RestoreTest : public ScoringCluster {
@@ -86,18 +96,43 @@ TEST_F(RestoreTest, jump_to_a_later_backup_postpones_the_timers_of_the_replaced_
     run_for(2s);
   }
   commit_tap();
-  LogicScript script;
-  script.apply_commands({}, 5'000'000);
-  Backup backup = script.state.create_backup_header();
-  backup.snapshot = script.state.save_snapshot();
-  ASSERT_EQ(start_restore(backup), std::nullopt);
+  ASSERT_EQ(start_restore(create_empty_backup(5'000'000)), std::nullopt);
   run_for(2s);
 
+  LogicScript script;
   script.state.restore_snapshot(nodes[0]->logic->get_replaced_world().value().snapshot);
   script.apply_commands({}, 3400);
   EXPECT_NE(script.state.get_entities().find_entity(game_entity_bit | 1U), nullptr);
   script.apply_commands({}, 200);
   EXPECT_EQ(script.state.get_entities().find_entity(game_entity_bit | 1U), nullptr);
+}
+
+TEST_F(RestoreTest, continues_beyond_the_highest_first_tick) {
+  const Backup backup = create_empty_backup(61'000'000'000);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_for(2s);
+  EXPECT_GT(get_status(0).last_restore_tick, backup.tick);
+  EXPECT_GT(version->get_tick(), backup.tick);
+}
+
+TEST_F(RestoreTest, refuses_a_backup_near_the_last_tick) {
+  EXPECT_THAT(start_restore(create_empty_backup(tick_max - 100)).value_or(""), HasSubstr("too close to the last tick"));
+}
+
+TEST(NewCluster, restores_a_backup_that_arrives_before_its_first_tick) {
+  FeedCluster cluster(0s);
+  const auto is_ready_leader = [](const auto& node) { return node->logic->find_operator_requests() != nullptr; };
+  for (int step = 0; step < 20'000 && std::ranges::none_of(cluster.nodes, is_ready_leader); ++step) {
+    cluster.run_for(250us);
+  }
+  const LogicNode& leader = *cluster.nodes[cluster.find_leader()]->logic;
+  ASSERT_EQ(leader.get_replica_status().rules_version, 0U);
+  const Backup backup = create_empty_backup(1000);
+  OperatorRequests& requests = cluster.get_operator_requests();
+  ASSERT_EQ(requests.stage_restore(cluster.now, {1, true, encode_backup(backup)}, backup), std::nullopt);
+  ASSERT_TRUE(requests.continue_restore(1, cluster.now + operator_request_lifetime));
+  cluster.run_for(1s);
+  EXPECT_GT(leader.get_replica_status().last_restore_tick, backup.tick);
 }
 
 /// The backup has rules version 1, and the cluster runs version 2.
@@ -134,6 +169,15 @@ TEST_F(OldBackupTest, halts_a_node_that_replays_the_restore_without_its_rules) {
   EXPECT_EQ(get_score(), 10U);
   ASSERT_THAT(list_halted_nodes(), testing::ElementsAre(follower_index));
   EXPECT_EQ(get_status(follower_index).halt.value().cause, HaltCause::missing_rules);
+}
+
+TEST_F(OldBackupTest, needs_its_rules_on_no_other_node_once_the_leader_has_migrated_it) {
+  const std::size_t follower_index = (find_leader() + 1) % node_count;
+  kill_node(follower_index);
+  ASSERT_EQ(start_restore(migrate_backup(backup, revised_game, 2, version->get_tick())), std::nullopt);
+  run_for(100ms);
+  restart_node(follower_index, revised_only_game);
+  expect_restored(10);
 }
 
 TEST_F(RestoreTest, survives_a_failover_and_a_restart_between_its_parts) {
@@ -281,6 +325,37 @@ TEST_F(RestoreTest, inputs_wait_after_a_cold_restart_until_edges_can_have_report
   EXPECT_GT(version->find_session(1)->unconfirmed_ticks.back(), last_tick + 2 * prediction_tick_count_max);
 }
 
+TEST_F(RestoreTest, report_of_an_edge_of_the_backups_cluster_is_no_cold_copy) {
+  Backup backup = create_empty_backup(100'000);
+  backup.cluster_id = 5;
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_for(1s);
+  const HistoryId history = version->get_history_id();
+  ASSERT_EQ(history.backup_cluster_id, 5U);
+  client.submit_command(AdvanceClockCommand{1, 200'000});
+  run_for(1s);
+  EXPECT_GT(version->get_tick(), 200'000U);
+  EXPECT_EQ(version->get_history_id(), history);
+}
+
+TEST_F(RestoreTest, edge_that_missed_the_restore_does_not_report_a_lost_join_as_replaced) {
+  InstanceTable table(client, 1);
+  const auto record = std::make_shared<InstanceRecord>();
+  table.insert_instance(now, record, table.get_reservation_pool().reserve_instance(), make_join(1, boot_id));
+  table.reconcile_instances(now, {.versions = {version}});
+  ASSERT_EQ(start_restore(create_empty_backup(10)), std::nullopt);
+  run_for(1s);
+  AttachCommand join = make_join(1, boot_id);
+  join.incarnation_id = 9;
+  client.submit_command(join);
+  run_for(200ms);
+  ASSERT_NE(version->find_session(1), nullptr);
+
+  table.reconcile_instances(now, {.versions = {version}});
+  EXPECT_TRUE(record->has_ended());
+  EXPECT_EQ(record->get_stream_end().reason, AttemptReason::twin_ended);
+}
+
 class ColdRestoreTest : public ScoringCluster, public testing::WithParamInterface<int> {};
 
 /// The parameter is the number of cold restarts after the copy, each of which raises the clock epoch.
@@ -295,6 +370,7 @@ TEST_P(ColdRestoreTest, running_edge_resynchronizes_and_its_ticks_keep_increasin
     }
   };
   std::array<SimulatedDisk::Files, node_count> copies;
+  const Tick copied_tick = version->get_tick();
   restart_all([&](std::size_t index, const SimulatedDisk& disk) { copies[index] = disk.get_files(); });
   for (int restart = 0; restart < GetParam(); ++restart) {
     run_for(1s);
@@ -303,6 +379,7 @@ TEST_P(ColdRestoreTest, running_edge_resynchronizes_and_its_ticks_keep_increasin
   run_for(20s);
   commit_tap();
   const std::uint64_t old_epoch = client.get_clock().get_epoch();
+  const Tick lost_tick = version->get_tick();
 
   is_rollback_expected = true;
   std::ignore = take_longest_gap();
@@ -311,6 +388,11 @@ TEST_P(ColdRestoreTest, running_edge_resynchronizes_and_its_ticks_keep_increasin
   EXPECT_LT(take_longest_gap(), 2s);
   EXPECT_EQ(get_score(), 1U);
   EXPECT_GT(client.get_clock().get_epoch(), old_epoch);
+  const HistoryId& history = version->get_history_id();
+  EXPECT_TRUE(history.is_in_backup(history.cluster_id, copied_tick));
+  EXPECT_FALSE(history.is_in_backup(history.cluster_id, copied_tick + prediction_tick_count_max));
+  EXPECT_GT(history.restore_tick, lost_tick);
+  EXPECT_LE(history.restore_tick, version->get_tick());
   EXPECT_LT(std::chrono::abs(now - client.get_clock().get_seal_time(version->get_tick())), 100ms);
   commit_tap();
 }

@@ -48,10 +48,24 @@ class SequencerTest : public testing::Test, public LogicScript {
 };
 
 TEST_F(SequencerTest, holds_inputs_during_the_ticks_that_a_restored_log_repeats) {
-  const AdvanceClockCommand report{.tick = sealed_tick + 2};
+  const AdvanceClockCommand report{1, sealed_tick + 2};
   EXPECT_EQ(seal_commands({make_tap(1, 2), report}), encode_commands({report}));
   EXPECT_EQ(seal_commands({}), Bytes{});
   EXPECT_EQ(seal_commands({}), encode_commands({make_tap(1, 2)}));
+}
+
+TEST_F(SequencerTest, repeats_a_lost_report_for_which_it_holds_inputs) {
+  const AdvanceClockCommand report{1, sealed_tick + 1000};
+  std::ignore = seal_commands({report});
+  sequencer.discard_last_entry();
+  EXPECT_EQ(seal_commands({make_tap(1, 2)}), encode_commands({report}));
+  EXPECT_EQ(seal_commands({}), Bytes{});
+}
+
+TEST_F(SequencerTest, holds_no_input_for_the_lost_clock_command_of_a_restore) {
+  std::ignore = seal_commands({AdvanceClockCommand{.tick = sealed_tick + 1000}});
+  sequencer.discard_last_entry();
+  EXPECT_EQ(seal_commands({make_tap(1, 2)}), encode_commands({make_tap(1, 2)}));
 }
 
 TEST_F(SequencerTest, drops_repeats_that_are_applied_or_in_flight) {

@@ -133,6 +133,48 @@ TEST(RolledBackSession, is_reported_after_the_restored_log_has_discarded_a_later
   EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p2")), AttemptReason::session_rolled_back);
 }
 
+/// p2 joins after the copy, and is suspended until the restored log has discarded p1's later tombstone.
+TEST(RolledBackSession, is_reported_after_a_cold_copy_has_discarded_a_later_tombstone) {
+  Scenario scenario = create_street(1, 100);
+  add_players(scenario, 2, 0, 20);
+  scenario.players[1].waypoints.front().time_s = 7;
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_player("p1").suspend(10s);
+  cluster.advance_time(500ms);
+  const TierCopy copy = take_cold_copy(cluster);
+  cluster.advance_time(8s - cluster.get_time());
+  cluster.get_player("p2").suspend(70s);
+  restore_disks(cluster, copy, 500ms);
+  cluster.advance_time(5s);
+  cluster.get_player("p1").leave();
+  cluster.advance_time(70s);
+  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p2")), AttemptReason::session_rolled_back);
+}
+
+/// Only the first restore loses p2's join, and each later backup is of a later tick.
+TEST(RolledBackSession, is_reported_after_three_missed_restores) {
+  Scenario scenario = create_street(1, 130);
+  add_players(scenario, 2, 0, 20);
+  scenario.players[1].waypoints.front().time_s = 7;
+  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_player("p1").suspend(30s);
+  cluster.advance_time(500ms);
+  const auto backup = std::make_shared<Backup>();
+  ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}, 5s));
+  cluster.advance_time(8s - cluster.get_time());
+  cluster.get_player("p2").suspend(100s);
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(run_procedure(cluster, restore_backup(cluster, backup), 2s));
+    ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}, 5s));
+  }
+  cluster.advance_time(34s - cluster.get_time());
+  cluster.get_player("p1").leave();
+  cluster.advance_time(80s);
+  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p2")), AttemptReason::session_rolled_back);
+}
+
 TEST(RefusedClient, keeps_its_session_beyond_the_session_timeout) {
   Scenario scenario = create_street(1, 160);
   scenario.sites[0].max_sessions = 1;

@@ -24,6 +24,8 @@ class SessionTracker {
     live_tick_ = std::max(live_tick_.value_or(0), state_tick);
     if (state_tick >= history_id_.restore_tick) {
       live_cluster_id_ = history_id_.cluster_id;
+      first_cluster_id_ = first_cluster_id_ != 0 ? first_cluster_id_ : live_cluster_id_;
+      live_restore_tick_ = history_id_.restore_tick;
     }
     renewal_time_ = never;
   }
@@ -31,7 +33,10 @@ class SessionTracker {
   /// An edge had history_id at state_tick.
   void record_history(const HistoryId& history_id, Tick state_tick) {
     if (state_tick > history_tick_) {
-      history_id_ = history_id;
+      // A reply omits the earlier restores that do not fit.
+      if (history_id != history_id_ || history_id.earlier_restores.size() > history_id_.earlier_restores.size()) {
+        history_id_ = history_id;
+      }
       history_tick_ = state_tick;
     }
   }
@@ -65,12 +70,15 @@ class SessionTracker {
   /// Returns true if the history has changed since live_tick_, to one in which this incarnation never began.
   [[nodiscard]] bool is_join_lost() const {
     return live_tick_ && (*live_tick_ < history_id_.restore_tick || live_cluster_id_ != history_id_.cluster_id) &&
-           !history_id_.is_in_backup(live_cluster_id_, first_live_tick_);
+           !history_id_.is_in_backup(first_cluster_id_, first_live_tick_) &&
+           !history_id_.is_in_backup(live_cluster_id_, std::max(first_live_tick_, live_restore_tick_));
   }
 
   std::optional<Tick> live_tick_;
   Tick first_live_tick_ = 0;
-  std::uint64_t live_cluster_id_ = 0;  ///< Of live_tick_.
+  std::uint64_t first_cluster_id_ = 0;  ///< Of first_live_tick_.
+  std::uint64_t live_cluster_id_ = 0;   ///< Of live_tick_.
+  Tick live_restore_tick_ = 0;          ///< Of the last restore before live_tick_.
   HistoryId history_id_;
   Tick history_tick_ = 0;
   TimePoint renewal_time_ = never;

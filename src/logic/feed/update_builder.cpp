@@ -100,6 +100,9 @@ void UpdateBuilder::add_tick(const TickEvents& events, absl::FunctionRef<void()>
   for (auto& [boot_id, edge] : edges_) {
     edge.update.site_changes = events.site_changes;
     edge.update.deferred_share = events.deferred_share;
+    if (events.is_history_changed) {
+      edge.update.history_id = state_.get_history_id();
+    }
     for (const CellKey center : edge.vacated_cells) {
       release_neighborhood(edge, center);
     }

@@ -3,6 +3,7 @@
 #include "logic/clock_epoch.h"
 #include "logic/indexed_inputs.h"
 #include "protocol/overloaded.h"
+#include "protocol/tick_clock.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
@@ -32,10 +33,13 @@ void LogicState::activate_rules(RulesVersion version) {
 const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   check_invariant(entry.tick > get_tick(), "entry tick={} must exceed applied_tick={}", entry.tick, get_tick());
   is_version_5_ = entry.version <= 5;
+  has_version_7_ = entry.version >= 7;
   is_copy_detected_ = false;
   ++entry_number_;
   previous_tick_ = get_tick();
-  clock_epoch_ = entry.clock_epoch;
+  if (std::exchange(clock_epoch_, entry.clock_epoch) != entry.clock_epoch && has_version_7_) {
+    previous_epoch_end_tick_ = previous_tick_;
+  }
   entities_.begin_tick(entry.tick);
   events_.inputs.clear();
   events_.changed_sessions.clear();
@@ -45,6 +49,7 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   events_.stall_reporters.clear();
   events_.deferred_share = entry.limits.deferred_share;
   events_.is_world_replaced = false;
+  events_.is_history_changed = false;
   sites_.begin_entry();
   stalls_.begin_entry();
   restore_buffer_.begin_entry();
@@ -76,7 +81,7 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   if (is_version_5_) {
     // Each build skipped a backup whose rules it lacked, and the next checkpoint shows whether the majority did.
     events_.missing_rules_version.reset();
-  } else if (events_.is_world_replaced || (is_copy_detected_ && entry.version >= 7)) {
+  } else if (events_.is_world_replaced || (is_copy_detected_ && has_version_7_)) {
     sessions_.reset_lifetimes(entry_number_);
   }
   return events_;
@@ -292,6 +297,23 @@ void LogicState::apply_command(const AdvanceClockCommand& command) {
     const std::uint64_t generation = get_clock_generation(std::max(command.clock_epoch, clock_epoch_));
     clock_floor_ = {std::max(clock_floor_.generation_offset, generation + 1),
                     std::max(clock_floor_.tick, command.tick)};
+  }
+  // A higher epoch alone may be that of a leader that committed nothing.
+  if (command.clock_epoch != 0 && command.tick >= get_tick() && has_version_7_) {
+    record_cold_copy();
+  }
+}
+
+/// A tier starts on a copy with a new clock epoch. Without one since the last restore, the report is about that
+/// restore: it is a repeat, or comes from an edge of the backup's cluster.
+void LogicState::record_cold_copy() {
+  // The leader's clock jumps to this tick or beyond.
+  const Tick restore_tick = clock_floor_.tick + prediction_tick_count_max + 1;
+  if (previous_epoch_end_tick_ != 0 && previous_epoch_end_tick_ >= history_id_.restore_tick) {
+    history_id_.add_restore({restore_tick, 0, previous_epoch_end_tick_}, history_id_);
+    events_.is_history_changed = true;
+  } else if (history_id_.restore_tick != 0 && history_id_.backup_cluster_id == 0) {
+    events_.is_history_changed |= std::exchange(history_id_.restore_tick, restore_tick) != restore_tick;
   }
 }
 

@@ -32,6 +32,8 @@ struct TickEvents {
   DeferredShare deferred_share = 0;
   /// A backup has replaced the entities and sessions, so no other event describes the change.
   bool is_world_replaced = false;
+  /// The HistoryId has changed, because an edge has revealed a cold copy.
+  bool is_history_changed = false;
   /// The entry restores a backup whose rules this build lacks, so the state is no longer that of the log.
   std::optional<RulesVersion> missing_rules_version;
 };
@@ -74,6 +76,9 @@ class LogicState {
   [[nodiscard]] Backup create_backup_header() const;
   /// Returns why backup cannot replace this world, apart from its tick. The result is the same in every build.
   [[nodiscard]] std::optional<std::string> find_restore_refusal(const Backup& backup) const;
+  /// Converts a backup's state to the rules of version, for which World::get_tick() returns tick. Returns false if they
+  /// throw.
+  [[nodiscard]] bool try_migrate_rules(RulesVersion version, Tick tick);
 
   /// Covers the entities, the timers, the replaced world and the numbers of sessions, instances and inputs. It takes
   /// constant time.
@@ -140,6 +145,10 @@ class LogicState {
   void apply_command(const RestorePartCommand& command);
   void apply_command(const ReportStallsCommand& command);
   void activate_rules(RulesVersion version);
+  [[nodiscard]] bool try_migrate_entities(EntityStore& entities, RulesVersion source_version,
+                                          RulesVersion target_version);
+  /// Call it once an edge's report of a discarded tick has raised clock_floor_.
+  void record_cold_copy();
   void replace_world(ByteView backup_file, bool should_retain_world);
   [[nodiscard]] std::optional<AttachRejection> find_rejection(const AttachCommand& command,
                                                               const Session* session) const;
@@ -153,11 +162,13 @@ class LogicState {
   RulesVersion rules_version_ = 0;
   const GameLogic* logic_ = nullptr;  ///< Of the current entry.
   bool is_version_5_ = false;         ///< The current entry has version 5 or less.
+  bool has_version_7_ = false;        ///< The current entry has version 7 or more.
   /// An edge has shown in the current entry that the log is an older copy.
   bool is_copy_detected_ = false;
   std::uint64_t entry_number_ = 0;
   Tick previous_tick_ = 0;
   std::uint64_t clock_epoch_ = 0;
+  Tick previous_epoch_end_tick_ = 0;  ///< The last tick before clock_epoch_, or 0 if it is unknown.
   std::uint64_t applied_input_count_ = 0;
   EntityStore entities_;
   SessionTable sessions_;

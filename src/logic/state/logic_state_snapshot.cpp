@@ -4,7 +4,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t snapshot_version = 5;
+constexpr std::uint32_t snapshot_version = 6;
 /// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
 constexpr std::size_t snapshot_bytes_per_session = 384;
 constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
@@ -21,6 +21,7 @@ void LogicState::write_snapshot_header(Bytes& output, bool is_backup) const {
   const std::optional<ReplacedWorld> no_world;
   writer(is_backup ? no_world : replaced_world_);
   writer(history_id_.restore_tick, history_id_.backup_cluster_id, history_id_.backup_tick);
+  writer(history_id_.earlier_restores, previous_epoch_end_tick_);
   output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
                  entities_.get_entity_count() * snapshot_bytes_per_entity);
 }
@@ -71,6 +72,10 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   if (version >= 5) {
     reader(history_id_.restore_tick, history_id_.backup_cluster_id, history_id_.backup_tick);
   }
+  previous_epoch_end_tick_ = 0;
+  if (version >= 6) {
+    reader(history_id_.earlier_restores, previous_epoch_end_tick_);
+  }
   sessions_ = {};
   is_snapshot_started_ = false;
   snapshot_remainder_.reset();
@@ -95,11 +100,26 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
   if (backup.game_name != profile_.name) {
     return fmt::format("the backup is of game \"{}\", and this cluster runs \"{}\"", backup.game_name, profile_.name);
   }
-  if (backup.rules_version > rules_version_) {
+  // Before the first entry the rules are undecided, and the entry that completes the restore checks them.
+  if (rules_version_ != 0 && backup.rules_version > rules_version_) {
     return fmt::format("the backup has rules_version={}, and this cluster runs {}; roll out those rules first",
                        backup.rules_version, rules_version_);
   }
   return std::nullopt;
+}
+
+bool LogicState::try_migrate_entities(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) {
+  return try_call_rules(entities, "migrate_state", 0,
+                        [&] { rules_.migrate_state(entities, source_version, target_version); });
+}
+
+bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {
+  const Tick own_tick = get_tick();
+  entities_.begin_tick(tick);
+  const bool is_migrated = try_migrate_entities(entities_, rules_version_, version);
+  entities_.begin_tick(own_tick);
+  rules_version_ = is_migrated ? version : rules_version_;
+  return is_migrated;
 }
 
 /// The tick, the clock, the rules, the sites and their stalls stay.
@@ -123,8 +143,7 @@ void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
     return;
   }
   restored.entities_.begin_tick(get_tick());
-  if (!try_call_rules(restored.entities_, "migrate_state", 0,
-                      [&] { rules_.migrate_state(restored.entities_, restored.rules_version_, rules_version_); })) {
+  if (!try_migrate_entities(restored.entities_, restored.rules_version_, rules_version_)) {
     return;
   }
   if (is_snapshot_started_) {
@@ -147,7 +166,8 @@ void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
   std::ranges::copy_if(restored.ancestor_ids_, std::back_inserter(ancestor_ids_),
                        [&](ClusterId id) { return std::ranges::count(ancestor_ids_, id) == 0; });
   restore_buffer_.last_restore_tick = get_tick();
-  history_id_ = {history_id_.cluster_id, get_tick(), backup.cluster_id, restored_tick};
+  history_id_.add_restore({get_tick(), backup.cluster_id, restored_tick},
+                          has_version_7_ ? restored.history_id_ : HistoryId{});
   events_.is_world_replaced = true;
 }
 
