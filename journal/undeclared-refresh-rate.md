@@ -10,9 +10,12 @@ them by milliseconds at every refresh. The correction of that error waits during
 
 **Fix.** `RefreshMeter` sums the display times' errors against the assumed interval, less a tolerance of 0.5%. Once a sum
 exceeds one interval, the mean interval of those refreshes replaces the assumed one. Jitter cancels in the sums, and an omitted
-refresh adds nothing. A median of the intervals was rejected unbuilt, since 1 ms of jitter exceeds the tolerance. A refresh that
-comes a quarter of an interval early moves no due time.
+refresh adds nothing. A median of the intervals was rejected unbuilt, since 1 ms of jitter exceeds the tolerance. From the second
+refresh in a row that comes a quarter of an interval early, the due times do not move. After 60 refreshes that fit the declared interval, it applies again.
+
+A reviewing model broke the first version, which had neither rule. One early refresh stopped the lock, so jitter of 4 ms lost 11% of the frames.
+After 1 s at 120 Hz the meter never returned to 60 Hz, which halved `freeze_ns`, and an imprecise measurement left the phase unlocked for seconds.
 
 **Tests.** `UndeclaredRate.displays_every_tick_that_the_display_can_show` (9 of its 12 pairs failed before) and `RefreshMeterTest`.
 
-**Cost.** None known.
+**Cost.** For 1 s after a return to the declared rate, `freeze_ns` can be too low.

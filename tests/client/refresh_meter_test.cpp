@@ -38,6 +38,24 @@ TEST_F(RefreshMeterTest, follows_undeclared_changes_of_the_rate) {
   }
 }
 
+TEST_F(RefreshMeterTest, returns_to_the_declared_interval) {
+  for (const double rate_hz : {120, 240, 45, 72, 90}) {
+    run_refreshes(120, from_seconds(1 / rate_hz), 2ms);
+    run_refreshes(130, tick_period, 2ms);
+    EXPECT_EQ(meter.get_interval(), tick_period) << "rate_hz=" << rate_hz;
+  }
+}
+
+TEST_F(RefreshMeterTest, jitter_is_no_rising_rate) {
+  for (int index = 0; index < 1000; ++index) {
+    run_refreshes(1, tick_period, 8ms);
+    ASSERT_FALSE(meter.is_rate_rising()) << "index=" << index;
+  }
+  run_refreshes(1, tick_period);
+  run_refreshes(2, 11ms);
+  EXPECT_TRUE(meter.is_rate_rising());
+}
+
 TEST_F(RefreshMeterTest, only_a_new_declaration_replaces_the_measured_interval) {
   run_refreshes(10, 10ms);
   meter.declare_interval(tick_period);

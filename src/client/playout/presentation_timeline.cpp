@@ -66,7 +66,6 @@ void PresentationTimeline::follow_clock_step(TimePoint now, const TickClockReadi
 }
 
 void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time, bool should_defer_correction) {
-  const Duration elapsed_time = display_time - refreshes_.get_display_time().value_or(distant_past);
   refreshes_.record_refresh(display_time);
   // A rise of the latch time freezes the picture for as long, so one above delay_max needs two refreshes in a row.
   const Duration latch_time = std::clamp(display_time - now, Duration{}, latch_time_max);
@@ -78,8 +77,7 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
   const Tick tick = get_due_tick(display_time);
   anchor_due_time_ = get_due_time(tick);
   anchor_tick_ = tick;
-  // A refresh that comes this early belongs to a higher rate, which has yet to be measured.
-  if (is_phase_locked() && elapsed_time > get_refresh_interval() * 3 / 4) {
+  if (is_phase_locked() && !refreshes_.is_rate_rising()) {
     lock_phase(display_time);
   }
   if (!should_defer_correction || std::chrono::abs(get_delay() - target_delay_) > delay_max) {

@@ -8,6 +8,8 @@ namespace {
 /// The range that an application may declare.
 constexpr Duration interval_min = 1ms;
 constexpr Duration interval_max = 100ms;
+/// So many refreshes stay within half an interval of a grid only if the rates differ by under 1%.
+constexpr int confirming_refresh_count = 60;
 
 }  // namespace
 
@@ -29,9 +31,26 @@ void RefreshMeter::adopt_interval(Duration interval) {
   phase_drift_ = early_drift_ = {};
 }
 
+bool RefreshMeter::try_confirm_declaration(Duration interval) {
+  declared_grid_offset_ += interval - declared_interval_;
+  const bool fits_grid = std::chrono::abs(declared_grid_offset_) < declared_interval_ / 2;
+  const bool is_confirmed = fits_grid && ++declared_refresh_count_ == confirming_refresh_count;
+  if (!fits_grid || is_confirmed) {
+    declared_refresh_count_ = 0;
+    declared_grid_offset_ = {};
+  }
+  return is_confirmed;
+}
+
 void RefreshMeter::record_refresh(TimePoint display_time) {
   const Duration interval = display_time - std::exchange(display_time_, display_time).value_or(display_time);
   if (interval <= Duration{}) {
+    return;
+  }
+  early_refresh_count_ = interval <= interval_ * 3 / 4 ? std::min(early_refresh_count_ + 1, 2) : 0;
+  // A measured interval is imprecise, and its multiples do not contradict it.
+  if (interval_ != declared_interval_ && try_confirm_declaration(interval)) {
+    adopt_interval(declared_interval_);
     return;
   }
   phase_drift_.add_refresh(interval, (interval + interval_ / 2) % interval_ - interval_ / 2);

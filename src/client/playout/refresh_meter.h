@@ -22,6 +22,8 @@ class RefreshMeter {
 
   /// Returns whether the interval has changed since the previous call.
   [[nodiscard]] bool take_change() { return std::exchange(has_changed_, false); }
+  /// True if the last two refreshes came a quarter of an interval early, which jitter of that size cannot cause.
+  [[nodiscard]] bool is_rate_rising() const { return early_refresh_count_ >= 2; }
   [[nodiscard]] Duration get_interval() const { return interval_; }
   [[nodiscard]] const std::optional<TimePoint>& get_display_time() const { return display_time_; }
 
@@ -36,6 +38,8 @@ class RefreshMeter {
   };
 
   void adopt_interval(Duration interval);
+  /// Returns true once enough consecutive refreshes fit declared_interval_.
+  bool try_confirm_declaration(Duration interval);
 
   Duration declared_interval_;
   Duration interval_ = declared_interval_;
@@ -45,6 +49,10 @@ class RefreshMeter {
   Drift phase_drift_;
   /// Of refreshes that come too early. At a multiple of the rate, they cause no phase drift.
   Drift early_drift_;
+  int early_refresh_count_ = 0;  ///< Consecutive ones.
+  /// The consecutive refreshes that fit a grid of declared_interval_, and the last one's offset from it.
+  int declared_refresh_count_ = 0;
+  Duration declared_grid_offset_{};
 };
 
 }  // namespace twinrender
