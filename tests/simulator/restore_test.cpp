@@ -1,5 +1,6 @@
 #include "protocol/errors.h"
 #include "simulator/procedures.h"
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -134,7 +135,7 @@ TEST(RolledBackSession, is_reported_after_the_restored_log_has_discarded_a_later
 }
 
 /// p2 joins after the copy, and is suspended until the restored log has discarded p1's later tombstone.
-TEST(RolledBackSession, is_reported_after_a_cold_copy_has_discarded_a_later_tombstone) {
+std::optional<AttemptReason> get_end_reason_after_cold_copy(bool should_restart_edge) {
   Scenario scenario = create_street(1, 100);
   add_players(scenario, 2, 0, 20);
   scenario.players[1].waypoints.front().time_s = 7;
@@ -144,12 +145,31 @@ TEST(RolledBackSession, is_reported_after_a_cold_copy_has_discarded_a_later_tomb
   cluster.advance_time(500ms);
   const TierCopy copy = take_cold_copy(cluster);
   cluster.advance_time(8s - cluster.get_time());
-  cluster.get_player("p2").suspend(70s);
+  cluster.get_player("p2").suspend(should_restart_edge ? 80s : 70s);
   restore_disks(cluster, copy, 500ms);
+  if (should_restart_edge) {
+    cluster.get_site("s1").crash();
+    cluster.get_site("s1").start();
+    // The second start raises the clock epoch above p2's, and p1 leaves after the ticks that p2 has seen.
+    cluster.advance_time(1s);
+    std::ignore = take_cold_copy(cluster);
+    cluster.advance_time(8s);
+  }
   cluster.advance_time(5s);
   cluster.get_player("p1").leave();
   cluster.advance_time(70s);
-  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p2")), AttemptReason::session_rolled_back);
+  return cluster.get_end_reason(cluster.get_player("p2"));
+}
+
+TEST(RolledBackSession, is_reported_after_a_cold_copy_has_discarded_a_later_tombstone) {
+  EXPECT_EQ(get_end_reason_after_cold_copy(false), AttemptReason::session_rolled_back);
+}
+
+TEST(RolledBackSession, is_reported_after_a_cold_copy_that_no_edge_reveals) {
+  const std::optional<AttemptReason> reason = get_end_reason_after_cold_copy(true);
+  ASSERT_TRUE(reason == AttemptReason::session_closed || reason == AttemptReason::session_rolled_back);
+  // Known issue: see journal/end-reason-after-a-cold-copy.md.
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(reason, AttemptReason::session_rolled_back));
 }
 
 /// Only the first restore loses p2's join, and each later backup is of a later tick.
