@@ -17,8 +17,11 @@ protocol change, but a deposed leader's uncommitted entries have the same ticks 
 
 A reviewing model found that the first fix also made a single voter await a dead learner. It now does so only without a valid record.
 
-**Cost.** Beside a dead voter, such a node resumes 0.5 s later, and not at all if an edge has died or restarted too. About 5 bytes per
-feed message.
+A testing model found that it took 6 to 8 s with 16 learners, since an edge tried the members in turn. While its nodes answer and none
+advances, three of four tries now go to voters (`StalledTier.*` in `tests/replica/feed_membership_test.cpp`).
+
+**Cost.** Beside a dead voter, such a node resumes 0.5 to 3 s later, and not at all if an edge has died or restarted too. About 5 bytes per
+feed update, and 13 per request.
 
 **Remainder.** A snapshot younger than 2.5 s, which keeps a unit's restart after 1 s independent of the edges; only a bound of 0 is exact,
 and every scheduling delay exceeds it. And commits that only unreachable edges received, which joined after the snapshot. The surviving

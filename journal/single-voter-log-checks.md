@@ -10,6 +10,9 @@ The voter exits with 2 if its record is ahead, its directory is an unconfirmed c
 whose newest log position is not in its log, and reports `lost_commits`. A first version exited on that evidence too; the fuzzer's seeds
 showed that one edge could then stop the node, and the edge had already taken the old voter's clock epoch.
 
+A testing model found that edges that had outlived a restore into a new cluster were no witnesses, since they keep their first cluster id.
+A request now names the cluster of its position.
+
 **Cost.** Its cold copy needs `--accept-data-loss`, and so does a directory that was moved to another file system across a reboot: it
 has the same bytes as a stale copy.
 

@@ -176,8 +176,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   /// log may grow past its position.
   bool is_edge_refused(const FeedRequest& request) {
     std::erase_if(refused_edges_, [this](const auto& edge) { return now_ - edge.second > refused_edge_timeout; });
-    const bool is_refused = refused_edges_.contains(request.boot_id) ||
-                            (request.cluster_id == cluster_id_ && consensus_.is_commit_lost(request.seen_position));
+    const bool is_refused =
+        refused_edges_.contains(request.boot_id) ||
+        (request.seen_cluster_id == cluster_id_ && consensus_.is_commit_lost(request.seen_position));
     if (is_refused) {
       refused_edges_[request.boot_id] = now_;
     }
@@ -192,7 +193,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       ++statistics_.malformed_message_count;
     } else if (feed_.is_edge_accepted(*request)) {
       if (!consensus_.get_status().is_caught_up) {
-        edge_positions_.record_request(now_, *request);
+        edge_positions_.record_request(now_, *request, cluster_id_);
       }
       report_edge_lead(*request);
       accept_commands(request->commands, request->boot_id);
@@ -259,7 +260,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     feed_.set_cluster_id(cluster_id_);
     if (std::exchange(fed_members_index_, status.applied_index) != status.applied_index) {
-      feed_.set_members(get_resolved_members());
+      feed_.set_members(consensus_.list_announced_members());
       feed_.set_position(consensus_.get_applied_position());
     }
     if (status.is_caught_up) {

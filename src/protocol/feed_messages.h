@@ -41,11 +41,14 @@ struct FeedRequest {
   std::uint32_t visible_entity_count_max = 0;
   /// That of the FeedUpdate with the highest tick that the edge has received from any node.
   LogPosition seen_position;
+  /// The cluster that sent that update. After a restore into a new cluster, it differs from cluster_id.
+  std::uint64_t seen_cluster_id = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
           self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch),
-          Compact(self.visible_entity_count_max), Compact(self.seen_position.term), Compact(self.seen_position.index));
+          Compact(self.visible_entity_count_max), Compact(self.seen_position.term), Compact(self.seen_position.index),
+          self.seen_cluster_id);
   }
 };
 
@@ -65,9 +68,10 @@ struct FeedPong {
 struct FeedNode {
   std::uint64_t id = 0;
   std::string address;
+  bool is_voter = false;
 
   bool operator==(const FeedNode&) const = default;
-  static void visit_fields(auto& self, auto& visit) { visit(self.id, self.address); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.id, self.address, self.is_voter); }
 };
 
 /// The effect of a session's inputs so far. The logic tier and the edges compute it alike.

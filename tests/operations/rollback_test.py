@@ -78,10 +78,7 @@ class RollbackTest(ProcessFixture):
             self.kill_processes(node_id)
             self.start_node(node_id)
             self.wait_until_ready(1, 2, 3)
-        for site_id in self.site_ids:
-            self.kill_processes(site_id)
-            self.start_node(site_id)
-            self.wait_until_ready(site_id)
+            self.wait_for_service(players)
         self.assert_service_continues(players)
 
     def test_a_voter_resumes_after_a_long_inactivity_beside_a_dead_one(self) -> None:
@@ -115,6 +112,20 @@ class RollbackTest(ProcessFixture):
 
     def test_a_single_voter_on_an_old_image_refuses_the_edges_that_saw_more(self) -> None:
         self.start_cluster([1])
+        self.assert_old_image_is_refused()
+
+    def test_edges_remain_witnesses_after_a_restore_into_a_new_cluster(self) -> None:
+        self.start_cluster([1])
+        self.run_command("backup", self.directory / "world.backup")
+        self.kill_and_reboot_single_voter()
+        shutil.rmtree(self.get_data_directory(1))
+        self.start_node(1, "--bootstrap")
+        self.wait_until_ready(1)
+        self.run_on_leader("restore", self.directory / "world.backup")
+        self.wait_until_ready(*self.site_ids)
+        self.assert_old_image_is_refused()
+
+    def assert_old_image_is_refused(self) -> None:
         self.take_cold_copy(1)
         self.wait_for_service(self.start_players())
         self.kill_and_reboot_single_voter()

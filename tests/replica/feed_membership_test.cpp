@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "edge/replica/cluster_choice.h"
 #include "edge/replica/spare_feed_nodes.h"
 
@@ -95,6 +97,32 @@ TEST_F(SpareFeedNodesTest, include_a_configured_node_at_a_new_address) {
   spares = {{1, 2, 3}, 77, {{1, "address"}, {2, "old address"}, {3, "another name"}}};
   run_nodes({1, 2, 3}, {3}, 50ms);
   EXPECT_THAT(get_spare_ids(), ElementsAre(2, 0));
+}
+
+TEST(StalledTier, makes_an_edge_contact_every_voter_within_3_s) {
+  constexpr std::uint64_t voter_count = 5;
+  std::vector<FeedNode> members;
+  for (std::uint64_t id = 1; id <= 64; ++id) {
+    members.push_back({id, "address", id <= voter_count});
+  }
+  for (BootId boot_id = 1; boot_id <= 20; ++boot_id) {
+    SpareFeedNodes spares({10, 11}, boot_id);
+    spares.set_members(members);
+    std::array<std::optional<FeedConnection>, 2 + spare_feed_node_count> connections;
+    std::set<std::uint64_t> voter_ids;
+    for (TimePoint now = start_time; now < start_time + 3s; now += 10ms) {
+      // The learner answers without progress.
+      FeedConnection& connection = connections[0].emplace(now);
+      ASSERT_TRUE(connection.handle_pong(now, {connection.take_request(now, 1s, false)->ping_time.value(), {}, 0}));
+      std::ignore = spares.update_targets(now, connections, {});
+      for (const std::optional<FeedNode>& target : spares.get_targets()) {
+        if (target && target->is_voter) {
+          voter_ids.insert(target->id);
+        }
+      }
+    }
+    EXPECT_EQ(voter_ids.size(), voter_count);
+  }
 }
 
 }  // namespace

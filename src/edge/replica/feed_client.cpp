@@ -77,7 +77,10 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     selector_.handle_failure(connection_id, FeedChangeReason::malformed_update);
     return;
   }
-  newest_update_ = std::max(newest_update_, {update.tick, update.position});
+  if (update.history_id) {
+    snapshot_cluster_ids_[connection_id] = update.history_id->cluster_id;
+  }
+  newest_update_ = std::max(newest_update_, {update.tick, update.position, snapshot_cluster_ids_[connection_id]});
   timing_.update_clock(now, connections_, published_tick_);
   if (update.is_snapshot) {
     ++statistics_.snapshot_count;
@@ -193,7 +196,7 @@ void FeedClient::send_requests(TimePoint now) {
       request->commands = commands;
       request->cluster_id = cluster_choice_.get_cluster_id().value_or(0);
       request->seen_tick = published_tick_;
-      request->seen_position = newest_update_.second;
+      std::tie(std::ignore, request->seen_position, request->seen_cluster_id) = newest_update_;
       request->seen_clock_epoch = get_clock().get_epoch();
       sender_.send_message(id, encode_message(*request));
     }

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration connect_timeout = 1s;
 /// Two ping intervals of a standby.
 constexpr Duration stall_duration_max = 500ms;
+/// While the tier is stalled, one of this many searches includes the learners, since the voters may be out of reach.
+constexpr std::uint64_t unrestricted_search_interval = 4;
 
 bool is_advancing(TimePoint now, const std::optional<FeedConnection>& connection) {
   return connection && now - connection->get_progress_time() <= stall_duration_max;
@@ -20,7 +22,8 @@ SpareFeedNodes::SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId
                                std::vector<FeedNode> logic_nodes)
     : configured_ids_(std::move(configured_ids)),
       logic_nodes_(std::move(logic_nodes)),
-      search_index_(extend_hash(1, boot_id)) {}
+      search_index_(extend_hash(1, boot_id)),
+      voter_search_index_(search_index_) {}
 
 absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_targets(
     TimePoint now, std::span<const std::optional<FeedConnection>> connections,
@@ -75,13 +78,27 @@ bool SpareFeedNodes::has_configured_connection(TimePoint now, const FeedNode& me
 /// Returns the next member to which no connection leads.
 std::optional<FeedNode> SpareFeedNodes::take_next_member(TimePoint now,
                                                          std::span<const std::optional<FeedConnection>> connections) {
-  for (std::size_t step = 0; step < members_.size(); ++step) {
-    const FeedNode& member = members_[++search_index_ % members_.size()];
-    if (!has_configured_connection(now, member, connections) && std::ranges::count(targets_, member) == 0) {
-      return member;
+  const auto search_members = [&](std::uint64_t& index, bool requires_voter) -> std::optional<FeedNode> {
+    for (std::size_t step = 0; step < members_.size(); ++step) {
+      const FeedNode& member = members_[++index % members_.size()];
+      if ((member.is_voter || !requires_voter) && !has_configured_connection(now, member, connections) &&
+          std::ranges::count(targets_, member) == 0) {
+        return member;
+      }
+    }
+    return std::nullopt;
+  };
+  // If nodes answer and none advances, a voter's rejoin gate may wait for this edge's position.
+  const bool is_tier_stalled =
+      std::ranges::any_of(connections,
+                          [&](const auto& connection) { return connection && connection->is_responsive(now); }) &&
+      std::ranges::none_of(connections, std::bind_front(is_advancing, now));
+  if (is_tier_stalled && ++stalled_search_count_ % unrestricted_search_interval != 0) {
+    if (std::optional<FeedNode> voter = search_members(voter_search_index_, true)) {
+      return voter;
     }
   }
-  return std::nullopt;
+  return search_members(search_index_, false);
 }
 
 }  // namespace twinrender

@@ -37,6 +37,8 @@ class SpareFeedNodes {
   std::vector<FeedNode> members_;
   TimePoint start_time_ = never;
   std::uint64_t search_index_;
+  std::uint64_t voter_search_index_;
+  std::uint64_t stalled_search_count_ = 0;
   SpareFeedTargets targets_;
   std::array<TimePoint, spare_feed_node_count> target_times_{};
 };

@@ -147,6 +147,9 @@ class Consensus::Implementation {
       suspect_lost_time(now, sender_id);
     }
     compare_commits(now, sender_id, message);
+    if (std::holds_alternative<PositionRequest>(message.body) && !context.fork_detector.is_forked(sender_id)) {
+      context.channel.record_announced_address(sender_id, message.sender_address);
+    }
     if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
       context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
       record_reply_latency(now, sender_id, *reply);
@@ -581,6 +584,10 @@ const std::vector<Member>& Consensus::get_members() const {
 
 std::vector<Member> Consensus::resolve_members() const {
   return implementation_->context.channel.resolve_addresses(get_members());
+}
+
+std::vector<Member> Consensus::list_announced_members() const {
+  return implementation_->context.channel.resolve_announced_addresses(get_members());
 }
 
 std::vector<NodeId> Consensus::get_awaited_voter_ids() const {

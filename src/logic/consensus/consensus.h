@@ -152,6 +152,8 @@ class Consensus {
   [[nodiscard]] const std::vector<Member>& get_members() const;
   /// Returns get_members() with the addresses at which to dial them. Those that must not be dialed are empty.
   [[nodiscard]] std::vector<Member> resolve_members() const;
+  /// Like resolve_members(), but with the address that each running member has announced.
+  [[nodiscard]] std::vector<Member> list_announced_members() const;
   /// Returns the voters whose reply the rejoin gate still needs.
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   /// Returns the files that failed their checksum at this start. A torn last write counts.

@@ -46,7 +46,26 @@ Member PeerChannel::resolve_address(const Membership& members, Member member) co
   return member;
 }
 
+void PeerChannel::record_announced_address(NodeId id, const std::string& address) {
+  if (!address.empty() && find_member(store_.get_log().get_latest_members(), id) != nullptr) {
+    announced_addresses_[id] = address;
+  }
+}
+
+Membership PeerChannel::resolve_announced_addresses(const Membership& members) const {
+  Membership resolved = resolve_addresses(members);
+  for (Member& member : resolved) {
+    if (const auto announced = announced_addresses_.find(member.id); announced != announced_addresses_.end()) {
+      member.address = announced->second;
+    }
+  }
+  return resolved;
+}
+
 void PeerChannel::forget_addresses_of_non_members() {
+  std::erase_if(announced_addresses_, [this](const auto& announced) {
+    return find_member(store_.get_log().get_latest_members(), announced.first) == nullptr;
+  });
   std::erase_if(configured_members_, [this](const Member& member) {
     return find_member(store_.get_log().get_latest_members(), member.id) == nullptr;
   });

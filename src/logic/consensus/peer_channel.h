@@ -21,6 +21,10 @@ class PeerChannel {
   /// the configuration take precedence. If this node's own differs, it may run on a copy of a live cluster's data, and
   /// a member that the configuration omits gets an empty address.
   [[nodiscard]] Membership resolve_addresses(const Membership& members) const;
+  /// Remembers the address under which a member's process runs, if the latest membership contains id.
+  void record_announced_address(NodeId id, const std::string& address);
+  /// Like resolve_addresses(), but a member that has moved since this node's start has its new address.
+  [[nodiscard]] Membership resolve_announced_addresses(const Membership& members) const;
   /// Call it while the log is current. A node that joins later does so with a newer address than the configured one.
   void forget_addresses_of_non_members();
   [[nodiscard]] bool has_address(NodeId id) const { return find_peer(id).has_value(); }
@@ -45,6 +49,7 @@ class PeerChannel {
   PeerSender& sender_;
   TimePoint now_;
   std::map<NodeId, std::string> learned_addresses_;
+  std::map<NodeId, std::string> announced_addresses_;
   std::vector<std::pair<Member, Bytes>> held_messages_;
 };
 

@@ -9,8 +9,8 @@ namespace twinrender {
 /// How far each edge has received the log. Only an edge acknowledges inputs, so this bounds what was acknowledged.
 class EdgePositions {
  public:
-  void record_request(TimePoint now, const FeedRequest& request) {
-    reports_[request.boot_id] = {now, request.seen_position};
+  void record_request(TimePoint now, const FeedRequest& request, std::uint64_t cluster_id) {
+    reports_[request.boot_id] = {now, request.seen_cluster_id == cluster_id ? request.seen_position : LogPosition{}};
   }
   void clear_reports() { reports_.clear(); }
 

@@ -50,7 +50,7 @@ void FeedServer::set_members(std::span<const Member> members) {
   std::vector<FeedNode> nodes;
   for (const Member& member : members) {
     if (!member.address.empty()) {
-      nodes.push_back({member.id, member.address});
+      nodes.push_back({member.id, member.address, member.is_voter});
     }
   }
   builder_.set_members(std::move(nodes));
