@@ -9,7 +9,7 @@ and name, made the live cluster lose acknowledged inputs. Changing the voters' a
 Each hello carries a random process id. While the connection that a node has dialed is open, it closes those of any other process with
 that node id.
 
-A testing model found that running edges then lost each moved voter. Feeds now carry the address that a member announces.
+A testing model found that running edges then lost each moved voter, and never learned of its successors. Feeds now carry the address that a member announces.
 
 An exit with an offline command to change addresses was rejected: comparing addresses misses a copy with the live configuration and another
 `bind_address`, and the operator would have a further step.

@@ -20,6 +20,9 @@ A reviewing model found that the first fix also made a single voter await a dead
 A testing model found that it took 6 to 8 s with 16 learners, since an edge tried the members in turn. While its nodes answer and none
 advances, three of four tries now go to voters (`StalledTier.*` in `tests/replica/feed_membership_test.cpp`).
 
+It also forked the log with a snapshot from before the first edge started, which reached the voter after the 0.5 s. Without a lease holder,
+the voter now waits 3 s longer (`InactiveVoter.*` in `tests/logic/forked_peer_test.cpp`).
+
 **Cost.** Beside a dead voter, such a node resumes 0.5 to 3 s later, and not at all if an edge has died or restarted too. About 5 bytes per
 feed update, and 13 per request.
 

@@ -7,8 +7,9 @@ namespace {
 
 /// Within this many entries, a diverged node must halt or the dispute must stop the log.
 constexpr std::uint64_t diverged_entry_count_max = 2 * ticks_per_second;
-/// The documented 2.5 s, counted from a record that is up to 200 ms old.
-constexpr Duration confirmed_inactivity_max = 2300ms;
+/// The documented limits. A stop counts from the last update of the record.
+constexpr Duration confirmed_inactivity_max = 2500ms;
+constexpr Duration record_age_max = 200ms;
 
 }  // namespace
 
@@ -159,6 +160,7 @@ void SimulatedLogicNode::handle_crash() {
   observed_status_ = {};
   has_unnoticed_lost_time_ = false;
   check_recorded_wall_clock();
+  activity_time_ -= record_age_max;
   crash_observer_();
 }
 

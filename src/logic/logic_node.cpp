@@ -28,6 +28,8 @@ constexpr std::uint32_t initial_size_limit_factor = 4;
 constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
 /// After a cold restart, edges reconnect within this time and report whether the log is an older copy.
 constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
+/// While the tier is stalled, a running edge contacts every voter within this time.
+constexpr Duration edge_search_duration = 3s;
 /// A refused edge counts as stopped after this long without a request.
 constexpr Duration refused_edge_timeout = 10s;
 constexpr std::size_t commit_latency_count_max = 4096;
@@ -88,7 +90,11 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint start_time) const override {
-    return edge_positions_.find_latest_position(start_time, state_.list_lease_holders());
+    const std::vector<BootId> lease_holders = state_.list_lease_holders();
+    if (lease_holders.empty() && now_ < start_time + edge_search_duration) {
+      return std::nullopt;
+    }
+    return edge_positions_.find_latest_position(start_time, lease_holders);
   }
 
   [[nodiscard]] LoadLimits get_applied_limits() const {

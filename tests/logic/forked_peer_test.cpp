@@ -39,5 +39,19 @@ TEST(ForkedPeer, makes_no_healthy_node_lag) {
   }
 }
 
+TEST(InactiveVoter, without_a_lease_holder_waits_until_any_edge_could_have_reached_it) {
+  FeedCluster cluster;
+  cluster.kill_node(2);
+  cluster.run_for(1s);
+  FeedCluster::Node& node = *cluster.nodes[0];
+  node.uplink.is_blocked = node.is_paused = true;
+  cluster.run_for(3s);
+  node.is_paused = false;
+  cluster.run_for(3s);
+  EXPECT_FALSE(node.logic->get_consensus().get_status().is_caught_up);
+  cluster.run_for(1s);
+  EXPECT_TRUE(node.logic->get_consensus().get_status().is_caught_up);
+}
+
 }  // namespace
 }  // namespace twinrender

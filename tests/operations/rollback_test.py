@@ -16,6 +16,8 @@ ORIGIN_STAMP_SIZE = 12
 
 class RollbackTest(ProcessFixture):
     def take_cold_copy(self, *node_ids: int) -> None:
+        # A new node writes this file in the background.
+        wait_until(lambda: all((self.get_data_directory(node_id) / "node-identity").exists() for node_id in node_ids))
         self.kill_processes(*node_ids)
         shutil.copytree(self.cluster_directory / "data", self.cluster_directory / "copy")
         for node_id in node_ids:
@@ -80,6 +82,25 @@ class RollbackTest(ProcessFixture):
             self.wait_until_ready(1, 2, 3)
             self.wait_for_service(players)
         self.assert_service_continues(players)
+
+    def test_edges_follow_the_successors_of_moved_voters(self) -> None:
+        self.start_cluster([1])
+        self.kill_processes(1, *self.site_ids)
+        self.config_path.write_text(self.config_path.read_text().replace(":12001", ":14001"))
+        self.start_node(1)
+        for site_id in self.site_ids:
+            self.start_node(site_id)
+        self.wait_until_ready(1, *self.site_ids)
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.write_config([1, 2])
+        self.config_path.write_text(self.config_path.read_text().replace(":12001", ":14001"))
+        self.start_node(2)
+        self.run_on_leader("member", "add", 2)
+        self.wait_for_service(players)
+        self.run_on_leader("member", "remove", 1)
+        self.kill_processes(1)
+        self.wait_for_service(players)
 
     def test_a_voter_resumes_after_a_long_inactivity_beside_a_dead_one(self) -> None:
         self.start_cluster()
