@@ -402,7 +402,7 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .should_evacuate = record_->should_evacuate || (record_->should_leave && view.is_slow),
                       .frame_rate_max = record_->frame_rate_max,
                       .has_send_backlog = downlink_.has_backlog(),
-                      .are_paths_long = context_.are_paths_long,
+                      .are_paths_long = context_.are_paths_long || !view.stalls.suspected_boundary_gaps.is_empty(),
                       .lateness_ms = view.lateness_ms,
                       .is_preparing = is_preparing_};
   const SessionView* session = find_attached_session();

@@ -77,6 +77,11 @@ void GapStatistics::finish_second() {
   std::erase_if(thresholds_, [](const Threshold& threshold) { return threshold.gap_count == 0; });
 }
 
+std::uint64_t GapStatistics::count_explained_gaps(const GapStatistics& baseline, std::uint64_t baseline_count) const {
+  const std::uint64_t baseline_rate = baseline_count / std::max<std::uint64_t>(1, round_count(baseline.exposure_));
+  return baseline_factor * baseline_rate * (round_count(exposure_) + exposure_error_s);
+}
+
 /// The result is in fixed point. It leaves out the peak, so a one-off event adds nothing, however many players saw it.
 std::uint64_t GapStatistics::count_recurring_gaps(std::size_t index, const GapStatistics* baseline) const {
   const Threshold& threshold = thresholds_[index];
@@ -85,18 +90,32 @@ std::uint64_t GapStatistics::count_recurring_gaps(std::size_t index, const GapSt
   }
   std::uint64_t explained_count = threshold.peak_count;
   if (baseline != nullptr && index < baseline->thresholds_.size()) {
-    const std::uint64_t baseline_rate =
-        baseline->thresholds_[index].gap_count / std::max<std::uint64_t>(1, round_count(baseline->exposure_));
-    explained_count += baseline_factor * baseline_rate * (round_count(exposure_) + exposure_error_s);
+    explained_count += count_explained_gaps(*baseline, baseline->thresholds_[index].gap_count);
   }
   return threshold.gap_count - std::min(threshold.gap_count, explained_count);
 }
 
 GapProfile GapStatistics::get_profile(const GapStatistics* baseline) const {
-  std::array<std::uint64_t, threshold_count> counts{};
+  GapCounts counts{};
   for (std::size_t index = 0; index < std::min(threshold_count, thresholds_.size()); ++index) {
     counts[index] = count_recurring_gaps(index, baseline);
   }
+  return create_profile(counts);
+}
+
+GapProfile GapStatistics::get_suspected_profile(const GapStatistics& baseline) const {
+  const auto count_gaps = [](const std::vector<Threshold>& thresholds, std::size_t index) {
+    return index < thresholds.size() ? thresholds[index].gap_count + thresholds[index].recent_counts.front() * unit : 0;
+  };
+  GapCounts counts{};
+  for (std::size_t index = 0; index < threshold_count; ++index) {
+    const std::uint64_t count = count_gaps(thresholds_, index);
+    counts[index] = count - std::min(count, count_explained_gaps(baseline, count_gaps(baseline.thresholds_, index)));
+  }
+  return create_profile(counts);
+}
+
+GapProfile GapStatistics::create_profile(const GapCounts& counts) const {
   const std::uint64_t total_count = std::ranges::max(counts);
   GapProfile profile;
   if (round_count(total_count) < recurring_gap_count_min || total_count * test_.exposure_per_gap_max_s < exposure_) {

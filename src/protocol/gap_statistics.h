@@ -29,6 +29,8 @@ class GapStatistics {
 
   /// Returns the gaps that recur, without those that the rate of baseline explains.
   [[nodiscard]] GapProfile get_profile(const GapStatistics* baseline = nullptr) const;
+  /// The same for gaps that need not have recurred in several episodes. It includes those of the current second.
+  [[nodiscard]] GapProfile get_suspected_profile(const GapStatistics& baseline) const;
   /// Returns the decayed number of gaps, including those of the current second, rounded to the nearest integer.
   [[nodiscard]] std::uint64_t get_gap_count() const;
 
@@ -53,6 +55,13 @@ class GapStatistics {
     }
   };
 
+  /// By threshold, in fixed point.
+  using GapCounts = std::array<std::uint64_t, threshold_count>;
+
+  /// Returns the most gaps that baseline explains, if it has had baseline_count. Both are in fixed point.
+  [[nodiscard]] std::uint64_t count_explained_gaps(const GapStatistics& baseline, std::uint64_t baseline_count) const;
+  /// Returns an empty profile for a single gap, or for too low a rate.
+  [[nodiscard]] GapProfile create_profile(const GapCounts& counts) const;
   [[nodiscard]] std::uint64_t count_recurring_gaps(std::size_t index, const GapStatistics* baseline) const;
 
   RecurrenceTest test_;

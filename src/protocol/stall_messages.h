@@ -97,8 +97,10 @@ struct GapSample {
 /// From the log to one edge.
 struct StallDigest {
   GapProfile boundary_gaps;
+  /// While boundary_gaps is empty, the gaps at boundaries that stand out but have yet to recur.
+  GapProfile suspected_boundary_gaps;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.boundary_gaps); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.boundary_gaps, self.suspected_boundary_gaps); }
 };
 
 /// What a site tells every client, also in the reply to a probe.
@@ -107,6 +109,8 @@ struct SiteStalls {
   GapProfile boundary_gaps;  ///< At the cell boundaries of the whole city.
   /// What most sessions of the edge meet anywhere. It is a start value for a session without its own history there.
   std::uint8_t radio_gap_ms = 0;
+  /// See StallDigest. It is not sent: the edge sets StreamStatus::are_paths_long, which gives handovers slack.
+  GapProfile suspected_boundary_gaps;
 
   bool operator==(const SiteStalls&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.site_gaps, self.boundary_gaps, self.radio_gap_ms); }

@@ -129,7 +129,7 @@ struct StreamUpdate {
   /// The rate at which shards leave, or 0 on an unlimited link.
   std::uint32_t pacing_kbit_per_s = 0;
   std::uint8_t signature_percent = 0;  ///< See has_signature.
-  bool is_path_long = false;           ///< The round trip exceeds that of a direct radio link.
+  bool is_path_long = false;           ///< The path is noisy, or longer than a direct radio link.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,

@@ -61,7 +61,9 @@ class LayoutWriter {
 template <typename... Messages>
 [[nodiscard]] std::string describe_layout() {
   LayoutWriter writer;
-  writer(std::variant<Messages...>{});
+  // GCC 12 falsely reports an uninitialized read in the destructor of a temporary.
+  static const std::variant<Messages...> message;
+  writer(message);
   return writer.get_text();
 }
 

@@ -17,32 +17,13 @@ TEST(KnownIssue, handovers_bridge_radio_gaps_that_are_not_yet_learned) {
   expect_known_handover_freeze(scenario);
 }
 
-TEST(KnownIssue, handovers_onto_a_lossy_path_do_not_freeze) {
-  Scenario scenario = create_riders(60);
-  scenario.link_events = {
-      {.start_s = 0,
-       .end_s = 10,
-       .site_indexes = std::vector<std::size_t>{1},
-       .overrides = {{&LinkParameters::loss_percent, 10}, {&LinkParameters::loss_burst_packets, 5}}}};
+TEST(KnownIssue, handovers_onto_a_path_with_long_loss_bursts_do_not_freeze) {
+  Scenario scenario = create_riders(90);
+  scenario.link_events = {{.start_s = 0,
+                           .end_s = 10,
+                           .site_indexes = std::vector<std::size_t>{1},
+                           .overrides = {{&LinkParameters::loss_percent, 10}, {&LinkParameters::loss_burst_ms, 30}}}};
   expect_known_handover_freeze(scenario);
-}
-
-TEST(KnownIssue, handovers_are_protected_soon_after_jitter_and_burst_loss_begin_together) {
-  double freeze_p99_max_ms = 0;
-  for (std::uint64_t seed = 1; seed <= 20 && freeze_p99_max_ms == 0; ++seed) {
-    Scenario scenario = create_riders(60, 2);
-    scenario.seed = seed;
-    // The windows of the second handovers start at 13 s.
-    scenario.link_events = {{.start_s = 10,
-                             .end_s = 20,
-                             .overrides = {{&LinkParameters::jitter_ms, 4},
-                                           {&LinkParameters::loss_percent, 2},
-                                           {&LinkParameters::loss_burst_packets, 4}}}};
-    const Evaluation evaluation = run_scenario(scenario);
-    ASSERT_EQ(evaluation.get_figure("handover_count"), 120);
-    freeze_p99_max_ms = evaluation.get_figure("freeze_p99_ms").value();
-  }
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(freeze_p99_max_ms, 0));
 }
 
 TEST(KnownIssue, handovers_bridge_a_delay_step) {

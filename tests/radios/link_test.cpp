@@ -60,6 +60,51 @@ TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {
   EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_lossy");
 }
 
+/// Returns the share of frozen handovers to a site that loses 10% in bursts of 5, over seed_count runs.
+double measure_frozen_share_on_bursty_path(std::size_t rider_count, std::uint64_t seed_count) {
+  double handover_count = 0;
+  double frozen_count = 0;
+  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
+    Scenario scenario = create_riders(rider_count);
+    scenario.seed = seed;
+    scenario.link_events = {
+        {.start_s = 0,
+         .end_s = 10,
+         .site_indexes = std::vector<std::size_t>{1},
+         .overrides = {{&LinkParameters::loss_percent, 10}, {&LinkParameters::loss_burst_packets, 5}}}};
+    const Evaluation evaluation = run_scenario(scenario);
+    handover_count += evaluation.get_figure("handover_count").value();
+    frozen_count += evaluation.get_figure("frozen_handover_count").value();
+  }
+  EXPECT_GT(handover_count, 0.8 * static_cast<double>(rider_count * seed_count));
+  return frozen_count / handover_count;
+}
+
+TEST(LossyDestination, with_bursts_freezes_no_handover_of_a_crowd) {
+  EXPECT_EQ(measure_frozen_share_on_bursty_path(60, 1), 0);
+  EXPECT_LT(measure_frozen_share_on_bursty_path(60, 8), 0.01);
+}
+
+TEST(LossyDestination, with_bursts_rarely_freezes_a_single_rider) {
+  EXPECT_LT(measure_frozen_share_on_bursty_path(1, 400), 0.03);
+}
+
+TEST(BurstLoss, freezes_no_handover_soon_after_it_begins_together_with_jitter) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario scenario = create_riders(60, 2);
+    scenario.seed = seed;
+    // The windows of the second handovers start at 13 s.
+    scenario.link_events = {{.start_s = 10,
+                             .end_s = 20,
+                             .overrides = {{&LinkParameters::jitter_ms, 4},
+                                           {&LinkParameters::loss_percent, 2},
+                                           {&LinkParameters::loss_burst_packets, 4}}}};
+    const Evaluation evaluation = run_scenario(scenario);
+    EXPECT_EQ(evaluation.get_figure("handover_count"), 120) << "seed=" << seed;
+    EXPECT_EQ(evaluation.get_figure("freeze_p99_ms"), 0) << "seed=" << seed;
+  }
+}
+
 /// Returns whether s1 drains within timeout, if its lossy_site_count nearest sites lose 40% and the next one nothing.
 bool drain_past_lossy_sites(std::size_t lossy_site_count, Duration timeout) {
   Scenario scenario = create_street(lossy_site_count + 2, to_seconds(timeout) + 2);
@@ -99,6 +144,16 @@ TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   scenario.client.is_adaptive_parity_enabled = false;
   scenario.client.is_retransmission_enabled = false;
   EXPECT_GT(run_scenario(scenario).get_figure("freeze_p99_ms"), 0);
+}
+
+TEST(RadioBlackout, is_learned_even_if_a_resend_almost_bridges_it) {
+  for (const double blackout_ms : {15, 20, 25}) {
+    Scenario scenario = create_street(1, 50);
+    scenario.warmup_s = 20;
+    scenario.link = {.blackout_ms = blackout_ms, .blackout_period_s = 2.007};
+    add_players(scenario, 8, 0, 0);
+    EXPECT_LE(run_scenario(scenario, get_creatures_game()).get_figure("missed_refreshes_percent"), 0.05) << blackout_ms;
+  }
 }
 
 TEST(RadioBlackout, is_bridged_by_the_extra_lead) {

@@ -56,6 +56,21 @@ TEST(CityLearning, a_new_city_learns_from_its_first_three_episodes) {
   EXPECT_LE(to_seconds(cluster.get_time()), 11.5);
 }
 
+TEST(CityLearning, handovers_are_protected_before_the_boundaries_are_learned) {
+  Scenario scenario = create_street(2, 12);
+  scenario.link.handover_blackout_ms = 40;
+  // Two pedestrians cross at 1 s, and then the riders from 5 s on.
+  add_players(scenario, 2, 149, 161);
+  for (int index = 0; index < 20; ++index) {
+    add_player(scenario, -3.0 * index, 360 - 3.0 * index);
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_GE(evaluation.get_figure("handover_count"), 20);
+  EXPECT_EQ(evaluation.get_figure("frozen_handover_count"), 0);
+}
+
 TEST(CityLearning, bridges_a_blackout_zone_for_players_from_another_site) {
   Scenario scenario = create_procession(street_site_spacing_m / 2 + 70);
   scenario.blackout_zones = {{.center = {street_site_spacing_m / 2 + 120, 0}, .radius_m = 50, .blackout_ms = 60}};

@@ -3,10 +3,9 @@
 namespace twinrender {
 namespace {
 
-/// The loss shares that are assumed at the least, and above which a link is lossy. Loss can start at any time, so
-/// a handover is protected as on a lossy link.
+/// The loss share that is assumed at the least. Loss can start at any time, so a handover is protected as on a lossy
+/// link.
 constexpr double clean_loss_share = 0.001;
-constexpr double lossy_loss_share = 0.005;
 /// The shares of the frames that parity may fail to repair.
 constexpr double residual_share = 1e-4;
 constexpr double handover_residual_share = 1e-6;
@@ -14,6 +13,9 @@ constexpr double handover_residual_share = 1e-6;
 constexpr double resend_gain = 10;
 /// A busy edge protects against losses only for this long after the last one.
 constexpr Duration busy_edge_loss_memory = 2s;
+/// A session that has had a loss burst or a long path this recently follows its own measurements. Those of other
+/// sessions may come from the same overload, to which parity would add.
+constexpr Duration disturbance_memory = 5min;
 
 /// Returns the least parity count, from 1, with which at most lost_frame_share_max of the frames are lost.
 int get_parity_count(double data_shard_count, double loss_share, double lost_frame_share_max) {
@@ -35,8 +37,12 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
   const LinkEstimate& link = conditions.link;
   const ByteBudget& budget = conditions.budget;
   const bool should_ignore_losses = conditions.is_edge_busy && link.time_since_loss > busy_edge_loss_memory;
-  const double loss_share = std::max(should_ignore_losses ? 0 : link.loss_share,
-                                     conditions.is_near_handover ? lossy_loss_share : clean_loss_share);
+  // Other sessions' paths are noisy, and this one lacks the slack for its own first burst.
+  const bool is_loss_likely = conditions.are_paths_long && !conditions.is_edge_busy &&
+                              std::min(link.time_since_burst, timing.time_since_long_path) > disturbance_memory;
+  const double loss_share =
+      std::max(should_ignore_losses ? 0 : link.loss_share,
+               conditions.is_near_handover || is_loss_likely ? lossy_loss_share : clean_loss_share);
   const bool has_bursts = link.has_loss_bursts && !should_ignore_losses;
   // A frame and its resend may each be this late, and most wait for only half of the edge's poll interval. An earlier
   // request costs fewer bytes than the parity that it avoids.

@@ -76,15 +76,27 @@ Duration PlayoutController::get_slack_floor(const PlayoutConditions& conditions)
                   is_near ? tuning_.handover_extra_lead : Duration{});
 }
 
-Duration PlayoutController::choose_slack(const PlayoutConditions& conditions, const GapForecast& forecast) const {
+Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions& conditions,
+                                         const GapForecast& forecast) {
   const Duration slack_max = get_slack_max();
   const Duration gap =
       std::max(forecast.recurring_length, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
   const Duration jitter_margin = get_jitter_margin(conditions.link);
   const bool is_path_noisy = timing_.is_path_long || gap > base_slack + jitter_margin || needs_resends;
+  // A new path shows too few bursts before the switch to measure their length.
+  has_overlap_burst_ = conditions.is_near_handover && tuning_.is_retransmission_enabled &&
+                       (has_overlap_burst_ || (conditions.stream_count > 1 && conditions.link.has_unexplained_burst()));
+  // An edge remembers reports that last, which those of one short disturbance must not.
+  timing_.is_link_noisy = (needs_resends && conditions.link.time_since_burst < long_path_memory) ||
+                          jitter_margin > Duration{} || has_overlap_burst_;
+  if (conditions.is_near_handover && (is_path_noisy || timing_.is_link_noisy || conditions.are_paths_long)) {
+    timing_.whole_budget_time = timing_.whole_budget_time.value_or(now);
+  } else {
+    timing_.whole_budget_time.reset();
+  }
   Duration slack{};
-  if (conditions.is_near_handover && (is_path_noisy || conditions.are_paths_long || jitter_margin > Duration{})) {
+  if (timing_.whole_budget_time) {
     slack = slack_max;
   } else if (timing_.has_unbounded_gaps) {
     slack = base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget));
@@ -104,7 +116,8 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   if (conditions.excess_round_trip + mean_decode_time_ > excess_round_trip_max) {
     long_path_time_ = now;
   }
-  timing_.is_path_long = now - long_path_time_ < long_path_memory;
+  timing_.time_since_long_path = now - long_path_time_;
+  timing_.is_path_long = timing_.time_since_long_path < long_path_memory;
   GapForecast forecast = gaps_.update_forecast(now);
   // Gaps that freeze the picture anyway are not worth a later input.
   if (forecast.typical_length > get_slack_max()) {
@@ -117,7 +130,7 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   // Slack would only delay a replacement's first picture.
   const Duration release = (now - std::exchange(plan_time_, now)) / release_time_per_lead +
                            (conditions.has_source_failed ? latency_budget_max : Duration{});
-  gap_slack_ = std::max(conditions.has_source_failed ? Duration{} : choose_slack(conditions, forecast),
+  gap_slack_ = std::max(conditions.has_source_failed ? Duration{} : choose_slack(now, conditions, forecast),
                         gap_slack_ - std::max(release, conditions.round_trip - timing_.round_trip));
 
   // The floor counts even beyond the budget, with the tick that rounding may add to it.

@@ -52,6 +52,11 @@ struct RequestTiming {
   /// True if the gaps come from random loss bursts, whose lengths have no upper bound.
   bool has_unbounded_gaps = false;
   bool is_path_long = false;
+  Duration time_since_long_path = Duration::max();
+  /// The path has had jitter or loss bursts that the slack of a clean link does not cover.
+  bool is_link_noisy = false;
+  /// Since when a handover has had all of the latency budget. Empty if it does not have it.
+  std::optional<TimePoint> whole_budget_time;
 };
 
 /// Chooses the lead and the state lag of every stream of a session.
@@ -76,8 +81,8 @@ class PlayoutController {
   [[nodiscard]] Duration get_slack_max() const { return base_slack + tuning_.latency_budget; }
   /// Returns the slack that even the frame of an input keeps.
   [[nodiscard]] Duration get_slack_floor(const PlayoutConditions& conditions) const;
-  /// Returns the slack if base_slack is too little, and otherwise 0.
-  [[nodiscard]] Duration choose_slack(const PlayoutConditions& conditions, const GapForecast& forecast) const;
+  /// Returns the slack if base_slack is too little, and otherwise 0. Sets is_link_noisy and whole_budget_time.
+  [[nodiscard]] Duration choose_slack(TimePoint now, const PlayoutConditions& conditions, const GapForecast& forecast);
 
   const ClientTuning& tuning_;
   GapHistory gaps_;
@@ -85,6 +90,7 @@ class PlayoutController {
   Duration mean_decode_time_{};
   Duration first_decode_time_{};
   Duration gap_slack_{};
+  bool has_overlap_burst_ = false;  ///< In the current handover.
   RequestTiming timing_;
   TimePoint plan_time_ = distant_past;
 };

@@ -1,5 +1,6 @@
 #include "client/presentation/presenter.h"
 
+#include "client/playout/path_probation.h"
 #include "protocol/pixel_checksum.h"
 
 namespace twinrender {
@@ -183,6 +184,12 @@ DecodedFramePointer Presenter::find_displayable_frame(const Stream* stream, Tick
   return frame != nullptr && frame->header.state_tick >= displayed_state_tick_ ? frame : nullptr;
 }
 
+bool Presenter::is_twin_at_risk(TimePoint now) const {
+  const Stream& twin = *attempts_.get_twin();
+  return attempts_.is_twin_lossy() || is_decode_urgent(now, twin) ||
+         is_path_on_probation(now, *attempts_.get_source(), twin, context_.playout.get_timing());
+}
+
 DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time, Tick due_tick) {
   DecodedFramePointer frame = find_displayable_frame(attempts_.get_displayable_twin(now), due_tick);
   if (frame == nullptr) {
@@ -195,9 +202,8 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
     gate.compare_state(source_frame->header, frame->header);
   }
   const HandoverStrategy strategy = context_.settings.tuning.strategy;
-  const bool is_twin_at_risk = attempts_.is_twin_lossy() || is_decode_urgent(now, *attempts_.get_twin());
   const bool has_passed_gate =
-      gate.is_open(displayed_tick_) && frame->header.tick == due_tick && (is_replacing || !is_twin_at_risk);
+      gate.is_open(displayed_tick_) && frame->header.tick == due_tick && (is_replacing || !is_twin_at_risk(now));
   const bool may_bypass_gate = (is_replacing && !gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
   const bool is_granted = frame->header.is_granted || strategy == HandoverStrategy::ungated;
   if (!is_granted || !(has_passed_gate || may_bypass_gate)) {

@@ -56,6 +56,8 @@ class Presenter {
   [[nodiscard]] bool should_defer_correction(TimePoint display_time);
   /// Returns the newest frame of stream that is due and follows the displayed one, or null.
   [[nodiscard]] DecodedFramePointer find_displayable_frame(const Stream* stream, Tick due_tick) const;
+  /// True if a switch could miss refreshes that the source would not. Requires both streams.
+  [[nodiscard]] bool is_twin_at_risk(TimePoint now) const;
   /// Returns the twin's frame if the client switches at this refresh.
   DecodedFramePointer try_switch(TimePoint now, TimePoint display_time, Tick due_tick);
   /// Returns the hard cut from the source to twin_pixels, for the comparison strategies.

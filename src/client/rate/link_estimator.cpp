@@ -122,6 +122,7 @@ const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
   estimate_.needs_pairs = !estimate_.is_congested() && (!estimate_.is_settled || is_sample_due);
   recent_burst_count_ = now - burst_time_ < evidence_lifetime ? recent_burst_count_ : 0;
   estimate_.time_since_loss = now - loss_time_;
+  estimate_.time_since_burst = now - burst_time_;
   estimate_.has_loss_bursts = recent_burst_count_ > 0;
   estimate_.has_frequent_bursts = recent_burst_count_ > 3;
   return estimate_;

@@ -4,6 +4,9 @@
 
 namespace twinrender {
 
+/// A link that loses a larger share of its datagrams is lossy.
+inline constexpr double lossy_loss_share = 0.005;
+
 /// What is known of the link that a session's streams share. Sizes are bytes on the wire.
 struct LinkEstimate {
   /// The inverse of the downlink's capacity, or 0 if no bottleneck has been measured.
@@ -31,6 +34,7 @@ struct LinkEstimate {
   /// A burst counts as one loss, since parity is weak against it.
   double loss_share = 0;
   Duration time_since_loss = Duration::max();
+  Duration time_since_burst = Duration::max();
   /// Several datagrams have recently been lost in one tick, and more often than two streams do in one blackout.
   bool has_loss_bursts = false;
   bool has_frequent_bursts = false;
@@ -45,6 +49,10 @@ struct LinkEstimate {
 
   [[nodiscard]] bool has_long_bursts() const {
     return has_loss_bursts && mean_burst_length >= (has_frequent_bursts ? 1.5 : 2);
+  }
+  /// True just after a burst on a link whose independent losses are too rare to coincide.
+  [[nodiscard]] bool has_unexplained_burst() const {
+    return time_since_burst <= 2 * tick_period && loss_share < lossy_loss_share;
   }
   [[nodiscard]] bool is_congested() const { return queue_time > Duration{}; }
 };

@@ -144,7 +144,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   }
   update.bitrate_kbit_per_s = budget.bitrate_kbit_per_s;
   update.pacing_kbit_per_s = budget.pacing_kbit_per_s;
-  update.is_path_long = timing.is_path_long;
+  update.is_path_long = timing.is_path_long || timing.is_link_noisy;
   update.should_send_pairs = context_.link.get_estimate().needs_pairs;
   update.seal_budget_ms = to_saturated_ms(context_.timeline.get_delay() - timing.downlink_margin / 2);
   update.downlink_margin_ms = to_saturated_ms(timing.downlink_margin);

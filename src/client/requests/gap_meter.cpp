@@ -1,6 +1,16 @@
 #include "client/requests/gap_meter.h"
 
 namespace twinrender {
+namespace {
+
+/// The resends of one loss arrive within this time.
+constexpr Duration episode_duration = 100ms;
+/// On the reference link, about one resend in ten minutes is late.
+constexpr Duration recurrence_interval_max = 30s;
+/// A blackout of one tick in every second loses less.
+constexpr double blackout_loss_share_max = 0.02;
+
+}  // namespace
 
 TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Stream& stream, const SentRequest& sent) {
   const Tick state_tick = sent.request.tick - sent.request.state_lag;
@@ -68,11 +78,29 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
   const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&
                           arrival.time <= context.timeline.get_arrival_deadline(request.tick);
   const Duration resend_time = source.get_round_trip() + tick_period;
-  // Lead is no remedy for a loss that more parity would have repaired, or for any loss while resends are disabled.
-  const bool needs_parity =
-      arrival.is_resent && (!context.settings.tuning.is_retransmission_enabled ||
-                            (!context.link.get_estimate().has_long_bursts() && delay <= base_slack + resend_time));
-  return has_waited || needs_parity ? Duration{} : delay;
+  // Lead is no remedy for any loss while resends are disabled.
+  if (has_waited || (arrival.is_resent && !context.settings.tuning.is_retransmission_enabled)) {
+    return {};
+  }
+  // More parity would have repaired a chance loss. A short blackout takes the parity too, and recurs.
+  if (arrival.is_resent && !context.link.get_estimate().has_long_bursts() && delay <= base_slack + resend_time) {
+    // A frame that a late edge has omitted is resent too, but leaves no hole in the packet numbers.
+    const LinkEstimate& link = context.link.get_estimate();
+    const bool has_other_cause =
+        source.get_status().is_edge_late || link.has_recent_queue || link.loss_share > blackout_loss_share_max;
+    if (has_other_cause || link.time_since_loss > recurrence_interval_max) {
+      return {};
+    }
+    // The slack of a clean link may be less than base_slack.
+    const Duration gap_min = base_slack + sent.postponement + 1ms;
+    if (delay < gap_min && arrival.time <= context.timeline.get_arrival_deadline(request.tick)) {
+      return {};
+    }
+    const Duration interval = arrival.time - std::exchange(late_resend_time_, arrival.time);
+    is_resend_recurring_ = interval < episode_duration ? is_resend_recurring_ : interval < recurrence_interval_max;
+    return is_resend_recurring_ ? std::max(delay, gap_min) : Duration{};
+  }
+  return delay;
 }
 
 }  // namespace twinrender

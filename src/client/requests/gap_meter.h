@@ -29,12 +29,15 @@ class GapMeter {
   /// Returns the frame's arrival, or that of the resend which it lacked. Returns nothing while it may still arrive.
   [[nodiscard]] static std::optional<FrameArrival> find_arrival(TimePoint now, const ClientContext& context,
                                                                 const Stream& source, Tick tick);
-  [[nodiscard]] static Duration measure_delay(const ClientContext& context, const Stream& source,
-                                              const SentRequest& sent, const FrameArrival& arrival);
+  [[nodiscard]] Duration measure_delay(const ClientContext& context, const Stream& source, const SentRequest& sent,
+                                       const FrameArrival& arrival);
 
   StreamEpoch stream_epoch_ = 0;
   Tick measured_tick_ = 0;
   TimePoint stall_start_time_ = never;
+  /// When a resend last arrived later than a clean link's slack allows, and whether an earlier one did soon before.
+  TimePoint late_resend_time_ = distant_past;
+  bool is_resend_recurring_ = false;
   Gap gap_;
   bool has_counted_pause_ = false;  ///< Since the edge became late.
 };

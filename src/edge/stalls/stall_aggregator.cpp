@@ -20,7 +20,9 @@ constexpr Duration sample_interval = 60s;
 constexpr std::chrono::seconds radio_gap_lifetime(1U << site_test.decay_shift);
 
 Duration sum_gaps(const SiteStalls& stalls, const std::vector<Hotspot>& hotspots) {
-  Duration sum = stalls.site_gaps.get_gap() + stalls.boundary_gaps.get_gap() + stalls.radio_gap_ms * 1ms;
+  // A suspicion counts less, so that its confirmation is sent at once.
+  Duration sum = stalls.site_gaps.get_gap() + stalls.radio_gap_ms * 1ms + 2 * stalls.boundary_gaps.get_gap() +
+                 stalls.suspected_boundary_gaps.get_gap();
   for (const Hotspot& hotspot : hotspots) {
     sum += hotspot.gaps.get_gap();
   }
@@ -119,7 +121,8 @@ std::uint8_t StallAggregator::get_radio_gap_ms(TimePoint now) const {
 }
 
 bool StallAggregator::handle_digest(TimePoint now, StallDigest digest) {
-  const SiteStalls stalls{pauses_.get_profile(), digest.boundary_gaps, get_radio_gap_ms(now)};
+  const SiteStalls stalls{pauses_.get_profile(), digest.boundary_gaps, get_radio_gap_ms(now),
+                          digest.suspected_boundary_gaps};
   std::vector<Hotspot> hotspots = hotspot_finder_.get_hotspots();
   if ((stalls == stalls_ && hotspots == hotspots_) ||
       (sum_gaps(stalls, hotspots) <= sum_gaps(stalls_, hotspots_) && now - change_time_ < relaxation_interval)) {

@@ -34,6 +34,11 @@ void StallRegistry::apply_command(const ReportStallsCommand& command) {
   interior_gaps_.add_sample(command.interior_sample);
 }
 
+StallDigest StallRegistry::get_digest() const {
+  const GapProfile profile = boundary_gaps_.get_profile(&interior_gaps_);
+  return {profile, profile.is_empty() ? boundary_gaps_.get_suspected_profile(interior_gaps_) : GapProfile{}};
+}
+
 void StallRegistry::save(WireWriter& writer) const {
   writer(entry_number_, boundary_gaps_, interior_gaps_, Varint{records_.size()});
   for (const auto& [boot_id, record] : records_) {

@@ -14,7 +14,7 @@ class StallRegistry {
 
   void begin_entry();
   void apply_command(const ReportStallsCommand& command);
-  [[nodiscard]] StallDigest get_digest() const { return {boundary_gaps_.get_profile(&interior_gaps_)}; }
+  [[nodiscard]] StallDigest get_digest() const;
 
   void save(WireWriter& writer) const;
   void load(WireReader& reader, std::uint32_t snapshot_version);
