@@ -13,8 +13,11 @@ client without frames adds a renewal to one probe every 2 s. It holds an address
 instead of 1.8 bytes of log per second. A first trial kept 5 s and a timeout of 125 s. It failed
 `restart_tells_a_resumption_from_a_new_session`, which opens a session again after 184 s.
 
-**Not covered.** A renewal that is lost in a change of leader is repeated only after 2 s. An outage of the radio that begins in that
-time can still end an idle session after 118 s.
+**Lost renewals.** A renewal that was lost in a change of leader was repeated only after 2 s, so an outage of the radio that began in
+that time ended an idle session after 118 s. Renewals now come every second, with the same timeout, so one may be lost. That doubles
+an idle session's share of the log to 9 bytes per second. A longer timeout would need a new entry version, and acknowledgements a
+feed record per renewal. Each further renewal that is lost in a row still costs 1 s. The test is
+`LogicStateTest.session_outlasts_120_seconds_of_silence_after_a_lost_renewal`.
 
 **Tests.** `LogicStateTest.session_outlasts_120_seconds_of_silence_that_begin_just_before_a_renewal`, `RefusedClient` and `ReleasedLog`,
 whose entries and hashes come from the libraries of fff7454.

@@ -13,7 +13,6 @@ change, such as a debit without its credit.
 such as a failed allocation, is a divergence, which the state hashes find. Earlier logs are unaffected, since no earlier build got
 past such an entry. The status counts the failures and describes the last. Each changed entity costs one more copy of 64 bytes.
 
-**Not covered.** A `migrate_state` that throws at its activation still ends the node, since skipping it would run new rules on an old
-state. Rules that crash or never return are not isolated.
+**Not covered.** For `migrate_state`, see [throwing-migration.md](throwing-migration.md). Rules that crash or never return are not isolated.
 
 **Tests.** `tests/logic/rule_failure_test.cpp`.

@@ -63,8 +63,8 @@ class World {
 
 /// The game rules. Every logic node runs them, so they are deterministic and keep no state outside World. Payloads
 /// come from players and may be malformed. If a call throws, its changes are undone: the input is acknowledged without
-/// an effect, the timer is dropped, the session closes, or the join or restore is refused. Only migrate_state() must
-/// not throw when its rules activate, since every node then exits until it gets a corrected build.
+/// an effect, the timer is dropped, the session closes, or the join or restore is refused. If migrate_state() throws in
+/// the leader's trial on a copy of the world, its rules do not activate.
 class GameLogic {
  public:
   virtual ~GameLogic() = default;

@@ -35,6 +35,7 @@ LogicSettings make_settings(const ClusterConfig& cluster, const LogicConfig& con
                             bool accepts_data_loss, IntactDiskRecord& disk_record) {
   LogicSettings settings;
   settings.first_tick = cluster.first_tick;
+  settings.read_processing_clock = [] { return Clock::now(); };
   settings.consensus.node_id = config.id;
   settings.consensus.should_bootstrap = should_bootstrap;
   settings.consensus.accepts_data_loss = accepts_data_loss;

@@ -33,6 +33,9 @@ constexpr Duration edge_search_duration = 3s;
 /// A refused edge counts as stopped after this long without a request.
 constexpr Duration refused_edge_timeout = 10s;
 constexpr std::size_t commit_latency_count_max = 4096;
+/// The time for which a leader awaits the silent voters of a dispute. It doubles with each transfer.
+constexpr Duration dispute_yield_interval_min = 400ms;
+constexpr Duration dispute_yield_interval_max = 5s;
 
 }  // namespace
 
@@ -55,7 +58,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void apply_entry(TimePoint now, ByteView encoding) override {
     pacer_.record_entry(now, encoding.size());
+    const TimePoint start_time = settings_.read_processing_clock();
     const TickEvents* events = replica_.apply_entry(encoding);
+    total_apply_time_ += settings_.read_processing_clock() - start_time;
     if (events == nullptr) {
       return;
     }
@@ -68,6 +73,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       commit_latencies_.push_back(now - *seal_time);
     }
   }
+
+  [[nodiscard]] Duration get_total_apply_time() const override { return total_apply_time_; }
 
   bool append_snapshot_part(Bytes& output) override { return replica_.append_snapshot_part(output); }
 
@@ -144,11 +151,17 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       if (sequencer_) {
         clock_.supersede_epoch(now_, get_leader_epoch(), message->clock.epoch);
       } else {
-        clock_.add_reading(now_, message->clock, sender_id == leader_id, message->is_clock_first_hand);
+        // The delayed messages of a process that ended before this one started would confirm a clock that lags.
+        const auto live_id = live_replica_ids_.find(sender_id);
+        const bool is_live = live_id != live_replica_ids_.end() && live_id->second == message->report.replica_id;
+        clock_.add_reading(now_, message->clock, sender_id == leader_id, message->is_clock_first_hand && is_live);
       }
     }
     if (message->kind == EnvelopeKind::consensus) {
-      consensus_.handle_message(now_, sender_id, message->body);
+      const bool is_reply = consensus_.handle_message(now_, sender_id, message->body);
+      if (is_same_cluster && is_reply && message->report.replica_id != 0) {
+        live_replica_ids_[sender_id] = message->report.replica_id;
+      }
       if (sequencer_ && is_same_cluster && consensus_.get_status().is_clock_suspect) {
         // Voters that were suspended together refute each other's suspicion, so this node may continue to lead.
         clock_.advance_to_reading(now_, message->clock);
@@ -291,6 +304,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void start_leading(std::uint64_t term) {
     leader_term_ = term;
+    dispute_yield_time_ = now_ + dispute_yield_interval_;
     last_sealed_tick_ = state_.get_tick();
     // Clients may have displayed predictions of the ticks after the last commit, on the clock that is now lost.
     const Tick restart_tick =
@@ -333,12 +347,26 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         reports_.find_majority_checkpoint(now_, members, sealed_checkpoint_tick_);
     if (replica_.is_disputed() && !checkpoint) {
       // As in any outage, no session expires and the log does not grow.
+      yield_in_dispute(members);
       return;
+    }
+    if (!replica_.is_disputed()) {
+      dispute_yield_time_ = now_;
+      dispute_yield_interval_ = dispute_yield_interval_min;
+    }
+    const RulesVersion rules_version = reports_.choose_rules_version(now_, members, sealed_rules_version_);
+    const bool needs_migration = sealed_rules_version_ != 0 && rules_version != sealed_rules_version_;
+    if (needs_migration && !replica_.has_tried_migration(rules_version) &&
+        sequencer_->get_in_flight_entry_count() > 0) {
+      // The trial needs the state that this entry would migrate.
+      return;
+    }
+    if (!needs_migration || replica_.try_migration(rules_version, last_sealed_tick_)) {
+      sealed_rules_version_ = rules_version;
     }
     for (const Command& command : operator_requests_->take_commands(now_)) {
       accept_commands(encode_message(command));
     }
-    sealed_rules_version_ = reports_.choose_rules_version(now_, members, sealed_rules_version_);
     const TickEntry header{.tick = last_sealed_tick_,
                            .clock_epoch = reading.epoch,
                            .rules_version = sealed_rules_version_,
@@ -347,6 +375,19 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       sequencer_->discard_last_entry();
     } else if (checkpoint) {
       sealed_checkpoint_tick_ = checkpoint->tick;
+    }
+  }
+
+  /// The next voter may reach one that this leader cannot, and whose hash would decide the dispute.
+  void yield_in_dispute(const std::vector<Member>& members) {
+    std::vector<Member> voters = get_voters(members);
+    const bool has_silent_voter =
+        std::erase_if(voters, [this](const Member& voter) { return !reports_.has_recent_report(now_, voter.id); }) > 0;
+    if (has_silent_voter && voters.size() > 1 && now_ >= dispute_yield_time_) {
+      const auto next = std::ranges::upper_bound(voters, settings_.consensus.node_id, {}, &Member::id);
+      consensus_.transfer_leadership(now_, next == voters.end() ? voters.front().id : next->id);
+      dispute_yield_time_ = now_ + dispute_yield_interval_;
+      dispute_yield_interval_ = std::min(2 * dispute_yield_interval_, dispute_yield_interval_max);
     }
   }
 
@@ -386,6 +427,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   PeerSender& peers_;
   TimePoint now_;
   Replica replica_;
+  Duration total_apply_time_{};
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;
   std::uint64_t fed_members_index_ = 0;  ///< The applied index at which feed_ last got the membership.
@@ -394,6 +436,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::vector<Member> resolved_members_;
   ReplicaReports reports_;
   LogicClock clock_;
+  /// Each peer's ReplicaReport::replica_id at its last reply to this process.
+  std::map<NodeId, std::uint32_t> live_replica_ids_;
   FeedServer feed_;
   EdgePositions edge_positions_;               ///< Only until the node has caught up.
   std::map<BootId, TimePoint> refused_edges_;  ///< With the time of the last request.
@@ -409,6 +453,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   Tick last_sealed_tick_ = 0;
   RulesVersion sealed_rules_version_ = 0;
   Tick sealed_checkpoint_tick_ = 0;
+  TimePoint dispute_yield_time_;
+  Duration dispute_yield_interval_ = dispute_yield_interval_min;
   std::vector<Duration> commit_latencies_;
 
   Bytes queued_commands_;

@@ -16,6 +16,8 @@ struct LogicSettings {
   /// The least size limit of an entry, in bytes. The limit starts at four times this. The default holds 180,000 inputs
   /// per second of the bundled game, and takes 31 Mbit/s for each follower.
   std::uint32_t entry_size_limit_min = 64U << 10U;
+  /// Measures the time that entries take to apply. In virtual time they take none.
+  std::function<TimePoint()> read_processing_clock = [] { return TimePoint{}; };
 };
 
 struct LogicStatistics {

@@ -1,8 +1,17 @@
 #include "logic/replica.h"
 
 #include "logic/state/format_migration.h"
+#include "protocol/tick_clock.h"
 
 namespace twinrender {
+namespace {
+
+/// A leader converts the state's ticks to times, which would overflow.
+void check_tick(Tick tick) {
+  check_invariant(tick <= tick_max, "the log has tick={}, which exceeds tick_max={}", tick, tick_max);
+}
+
+}  // namespace
 
 const TickEvents* Replica::apply_entry(ByteView encoding) {
   if (halt_) {
@@ -13,12 +22,14 @@ const TickEvents* Replica::apply_entry(ByteView encoding) {
   check_invariant(entry && entry->version >= tick_entry_layout_version && entry->version <= tick_entry_version,
                   "the entry after tick={} is malformed or its version is not from 2 to {}", state_.get_tick(),
                   tick_entry_version);
+  check_tick(entry->tick);
   halt_ = check_entry(*entry);
   if (halt_) {
     return nullptr;
   }
   limits_ = entry->limits;
   const TickEvents& events = state_.apply_entry(*entry);
+  check_tick(state_.get_clock_floor().tick);
   if (events.missing_rules_version) {
     halt_ = {.cause = HaltCause::missing_rules, .tick = entry->tick, .rules_version = *events.missing_rules_version};
     return nullptr;
@@ -48,6 +59,13 @@ std::optional<ReplicaHalt> Replica::check_entry(const TickEntry& entry) {
   return std::nullopt;
 }
 
+bool Replica::try_migration(RulesVersion version, Tick tick) {
+  if (!has_tried_migration(version)) {
+    migration_results_[version] = state_.try_migration(version, tick);
+  }
+  return migration_results_.at(version);
+}
+
 ReplicaReport Replica::get_report() const {
   const Tick disputed_tick = disputes_.get_last_disputed_tick();
   return halt_ ? ReplicaReport{.disputed_tick = disputed_tick}
@@ -74,6 +92,7 @@ void Replica::restore_snapshot(ByteView snapshot) {
     checkpoints_ = {};
     ++replica_id_;
     state_.restore_snapshot(snapshot);
+    check_tick(std::max(state_.get_tick(), state_.get_clock_floor().tick));
     disputes_.record_settlement(state_.get_tick());
   }
 }

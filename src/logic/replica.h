@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "logic/backup/snapshot_writer.h"
 #include "logic/peer_envelope.h"
 #include "logic/replica_status.h"
@@ -23,6 +25,10 @@ class Replica {
   /// See ReplicatedStateMachine.
   bool append_snapshot_part(Bytes& output) { return writer_.append_log_snapshot_part(output, get_verified().tick); }
   void restore_snapshot(ByteView snapshot);
+
+  /// See LogicState::try_migration(). Each version is tried once, since a trial can outlast the election timeout.
+  [[nodiscard]] bool try_migration(RulesVersion version, Tick tick);
+  [[nodiscard]] bool has_tried_migration(RulesVersion version) const { return migration_results_.contains(version); }
 
   [[nodiscard]] ReplicaReport get_report() const;
   void compare_with_peer(const ReplicaReport& report);
@@ -51,6 +57,7 @@ class Replica {
   std::optional<LoadLimits> limits_;
   std::optional<ReplicaHalt> halt_;
   std::optional<Bytes> migrated_entry_;
+  std::map<RulesVersion, bool> migration_results_;
 };
 
 }  // namespace twinrender

@@ -72,7 +72,7 @@ struct DetachCommand {
 };
 
 /// The longest time between the commands that an edge submits for a client that it hears.
-inline constexpr Duration session_renewal_interval = 2s;
+inline constexpr Duration session_renewal_interval = 1s;
 
 /// Postpones the expiry of a session that sends no inputs. Inputs and attaches postpone it too.
 struct RenewCommand {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "consensus/test_cluster.h"
+#include "logic/consensus/storage_format.h"
 
 namespace twinrender {
 namespace {
@@ -103,6 +104,19 @@ TEST_F(RelayTest, all_learners_follow_a_new_leader) {
   const std::size_t history_size = cluster.get_history_size();
   EXPECT_LE(measure_learner_lag(cluster, 1s), 2U);
   EXPECT_GE(cluster.get_history_size() - history_size, 40U);
+}
+
+TEST(Snapshot, bounds_the_time_that_a_restart_spends_on_expensive_entries) {
+  TestCluster cluster({.snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count});
+  TestCluster::Node& node = cluster.get_node(3);
+  node.apply_time_per_entry = 15ms;
+  cluster.run_for(10s);
+  for (int round = 0; round < 20; ++round) {
+    cluster.run_for(500ms);
+    const std::uint64_t snapshot_index =
+        decode_snapshot(node.disk.read_file(snapshot_file_name)).value().position.index;
+    EXPECT_LT(node.apply_time_per_entry * (node.consensus->get_status().applied_index - snapshot_index), 2s);
+  }
 }
 
 }  // namespace

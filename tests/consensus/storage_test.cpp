@@ -103,5 +103,15 @@ TEST_F(Storage, replaced_entries_are_not_durable_and_do_not_return) {
   EXPECT_EQ(LogStore(disk).get_log().get_last_position(), (LogPosition{2, 2}));
 }
 
+TEST_F(Storage, copied_snapshot_does_not_hide_an_earlier_pending_write) {
+  LogStore store(disk);
+  store.put_entry(1, {1, EntryKind::command, entry_data});
+  const SnapshotView snapshot{{2, 40}, {1, {{5, "a:1", true}}}, entry_data};
+  store.put_snapshot(snapshot, encode_snapshot(snapshot), 0);
+  EXPECT_TRUE(store.has_pending_write());
+  finish_writes(store);
+  EXPECT_FALSE(store.has_pending_write());
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -70,6 +70,9 @@ class TestCluster {
     [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint /*start_time*/) const override {
       return cluster.are_edges_reachable ? std::optional(cluster.acknowledged_position_) : std::nullopt;
     }
+    [[nodiscard]] Duration get_total_apply_time() const override {
+      return apply_time_per_entry * static_cast<std::int64_t>(applied_count);
+    }
     [[nodiscard]] TimePoint read_clock() const { return cluster.now_ - lost_time; }
 
     TestCluster& cluster;
@@ -88,6 +91,7 @@ class TestCluster {
     TimePoint ingress_idle_time = distant_past;
     std::uint64_t sent_byte_count = 0;
     std::uint64_t applied_count = 0;
+    Duration apply_time_per_entry{};
     std::uint64_t state_hash = 0;
     std::uint64_t history_size_at_start = 0;
     /// The calls of append_snapshot_part() until the snapshot in progress is complete.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "logic/replica.h"
 #include "support/feed_cluster.h"
 
 namespace twinrender {
@@ -139,6 +140,44 @@ TEST_F(LogicNodeTest, counts_and_drops_malformed_messages) {
   run_for(50ms);
   EXPECT_EQ(leader.get_statistics().malformed_message_count, request.size() + 4);
   EXPECT_EQ(get_sequence(), 1U);
+}
+
+TEST_F(LogicNodeTest, delayed_messages_of_a_crashed_leader_do_not_set_the_next_leaders_clock) {
+  const std::size_t leader_index = find_leader();
+  const NodeId leader_id = nodes[leader_index]->id;
+  std::vector<std::tuple<Node*, Duration, Bytes>> delayed_messages;
+  for (const auto& node : nodes) {
+    node->is_paused = node->id != leader_id;
+  }
+  run_for(80ms);
+  for (const auto& node : nodes) {
+    for (auto& [time, message] : node->inbox) {
+      delayed_messages.emplace_back(node.get(), time - now + 80ms, std::move(message.second));
+    }
+  }
+  for (std::size_t index = 0; index < node_count; ++index) {
+    kill_node(index);
+    nodes[index]->is_paused = false;
+  }
+  run_for(6s);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    start_node(index);
+  }
+  for (auto& [node, delay, message] : delayed_messages) {
+    node->inbox.emplace(now + delay, std::pair(leader_id, std::move(message)));
+  }
+  const std::uint64_t epoch = client.get_clock().get_epoch();
+  run_for(2s);
+  EXPECT_GT(client.get_clock().get_epoch(), epoch) << "the edge's clock is 6 s ahead in the earlier epoch";
+}
+
+TEST(Replica, refuses_a_tick_whose_time_would_overflow) {
+  const MarkerGame game;
+  Replica replica(game);
+  EXPECT_THROW(std::ignore = replica.apply_entry(encode_message(TickEntry{.tick = tick_max + 1})), InvariantError);
+  LogicState state(game.get_profile(), game);
+  state.apply_entry({.tick = tick_max + 1});
+  EXPECT_THROW(replica.restore_snapshot(state.save_snapshot()), InvariantError);
 }
 
 }  // namespace

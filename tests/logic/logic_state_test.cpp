@@ -108,6 +108,12 @@ TEST_F(LogicStateTest, session_outlasts_120_seconds_of_silence_that_begin_just_b
   EXPECT_NE(find_session(session_id), nullptr);
 }
 
+TEST_F(LogicStateTest, session_outlasts_120_seconds_of_silence_after_a_lost_renewal) {
+  apply_commands({RenewCommand{session_id}});
+  apply_empty_entries((2 * session_renewal_interval + 120s) / 1s * ticks_per_second - 1);
+  EXPECT_NE(find_session(session_id), nullptr);
+}
+
 TEST_F(LogicStateTest, restore_renews_sessions_and_revives_no_tombstone) {
   apply_empty_entries(110 * ticks_per_second);
   AttachCommand join = make_join(900, 10);

@@ -126,6 +126,20 @@ TEST_F(TieTest, third_hash_decides_nothing) {
   EXPECT_EQ(get_score(), 2U);
 }
 
+TEST_F(OneWorldTest, voter_that_only_a_follower_reaches_decides_a_dispute) {
+  restart_node(1, undeclared_game);
+  run_for(1s);
+  make_leader(1);
+  nodes[1]->unreachable_id = 3;
+  nodes[2]->unreachable_id = 2;
+  run_for(500ms);
+  commit_tap();
+  run_for(3s);
+  EXPECT_THAT(list_halted_nodes(), ElementsAre(1));
+  commit_tap();
+  EXPECT_EQ(get_score(), 3U);
+}
+
 TEST_F(OneWorldTest, undeclared_change_is_detected_in_a_replay) {
   commit_tap();
   run_for(500ms);

@@ -107,5 +107,40 @@ TEST_F(ScoringCluster, play_continues_after_the_rules_throw_on_every_voter) {
   EXPECT_EQ(client.get_statistics().malformed_message_count, 0U);
 }
 
+class ThrowingMigration final : public MarkerGame {
+ public:
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override { return &previous_; }
+  void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {
+    Entity entity = *world.find_entity(entity_ids.front());
+    entity.kind = 77;
+    world.put_entity(entity);
+    throw std::out_of_range("kind");
+  }
+
+ private:
+  MarkerGame previous_;
+};
+
+TEST_F(ScoringCluster, rules_whose_migration_throws_do_not_activate_until_they_are_corrected) {
+  static const ThrowingMigration rules;
+  const auto roll_out = [this](const Game& build) {
+    for (std::size_t index = 0; index < node_count; ++index) {
+      restart_node(index, build);
+      run_for(2s);
+    }
+    commit_tap();
+  };
+  roll_out(rules);
+  EXPECT_EQ(get_score(), 2U);
+  const ReplicaStatus status = get_status(find_leader());
+  EXPECT_EQ(status.rules_version, 1U);
+  EXPECT_EQ(status.rule_failures.count, 1U);
+  EXPECT_THAT(status.rule_failures.last_description, HasSubstr(R"(migrate_state threw "kind")"));
+  roll_out(revised_game);
+  EXPECT_EQ(get_score(), 30U);
+  EXPECT_THAT(list_halted_nodes(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace twinrender

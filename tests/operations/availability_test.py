@@ -44,9 +44,13 @@ class AvailabilityTest(ProcessFixture):
         self.kill_processes(1)
         self.start_node(1, TEST_CLOCK_STEP_PATH=str(step_path))
         self.wait_for_service(players)
-        # A step between two processes may be a return to a memory snapshot.
+        # The other voter's clock refutes a step between two processes too, unless the monotonic clock has lost time.
         self.kill_processes(1)
         self.start_node(1)
+        self.wait_for_service(players)
+        self.kill_processes(1)
+        # Above the tolerance of 250 ms. The shift also shortens the timeouts of the admin server by as much.
+        self.start_node(1, TEST_LOST_TIME_MS="350")
         self.expect_wait_for_voter_3()
 
     def test_a_stale_record_does_not_confirm_an_old_disk(self) -> None:

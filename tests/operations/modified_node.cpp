@@ -3,6 +3,7 @@
 //   TEST_RULES=declared     The same change as rules version 2.
 //   TEST_SYNC_BLOCK_PATH    fdatasync blocks while this file exists.
 //   TEST_CLOCK_STEP_PATH    The wall clock is a minute ahead while this file exists.
+//   TEST_LOST_TIME_MS       The monotonic clock is this far behind, as after a return to a memory snapshot.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -105,6 +106,14 @@ std::chrono::system_clock::time_point std::chrono::system_clock::now() noexcept 
   clock_gettime(CLOCK_REALTIME, &time);
   const minutes step(!step_path.empty() && access(step_path.c_str(), F_OK) == 0 ? 1 : 0);
   return time_point(seconds(time.tv_sec) + nanoseconds(time.tv_nsec) + step);
+}
+
+// Takes precedence over the C++ library's function.
+std::chrono::steady_clock::time_point std::chrono::steady_clock::now() noexcept {
+  static const milliseconds lost_time(std::stoi("0" + twinrender::get_variable("TEST_LOST_TIME_MS")));
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time_point(seconds(time.tv_sec) + nanoseconds(time.tv_nsec) - lost_time);
 }
 
 int main(int argc, char** argv) {

@@ -43,7 +43,8 @@ class FeedCluster : private MessageSender {
     Node(FeedCluster& owner, NodeId node_id) : cluster(owner), id(node_id), disk([&owner] { return owner.now; }, id) {}
 
     void send_to_peer(const Member& peer, Bytes message) override {
-      if (Node& target = *cluster.nodes[peer.id - 1]; !is_isolated && !target.is_isolated && target.logic) {
+      if (Node& target = *cluster.nodes[peer.id - 1];
+          !is_isolated && !target.is_isolated && target.logic && peer.id != unreachable_id) {
         egress_idle_time = std::max(egress_idle_time, cluster.now) + cluster.peer_time_per_byte * std::ssize(message);
         target.inbox.emplace(egress_idle_time + peer_delay + egress_delay + target.ingress_delay,
                              std::pair(id, std::move(message)));
@@ -58,8 +59,9 @@ class FeedCluster : private MessageSender {
     const Game* game = &cluster.game;  ///< The build of the next start.
     bool is_isolated = false;          ///< From its peers.
     bool is_paused = false;
-    Duration ingress_delay{};  ///< Of the messages from its peers, beyond peer_delay.
-    Duration egress_delay{};   ///< Of those to its peers.
+    Duration ingress_delay{};   ///< Of the messages from its peers, beyond peer_delay.
+    Duration egress_delay{};    ///< Of those to its peers.
+    NodeId unreachable_id = 0;  ///< The peer that gets none of this node's messages.
     TimePoint egress_idle_time;
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
     Link uplink;

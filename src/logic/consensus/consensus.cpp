@@ -30,7 +30,7 @@ struct ForeignPeer {
 constexpr Duration gossip_interval = 1s;
 /// For one gossip_interval after a change of the membership, so that a lost exchange is soon repeated.
 constexpr Duration new_member_gossip_interval = 50ms;
-/// Bounds the round trips and write latencies that set the timeouts of elections.
+/// Bounds a peer's write latency, and the round trip of a reply that counts as recent.
 constexpr Duration reply_latency_max = 1s;
 /// A node that suspects lost time leaves Raft unless the voters refute that within this time.
 constexpr Duration suspension_timeout = 200ms;
@@ -345,6 +345,7 @@ class Consensus::Implementation {
   std::optional<RaftParticipant> participant;
   EntryApplier applier;
   std::uint64_t malformed_message_count = 0;
+  bool has_recent_reply = false;  ///< The result of Consensus::handle_message().
   std::map<NodeId, ForeignPeer> foreign_peers;
 
  private:
@@ -398,12 +399,14 @@ class Consensus::Implementation {
 
   /// A candidate stores its term while its voters store theirs, so the slower disk counts.
   void record_reply_latency(TimePoint now, NodeId sender_id, const PositionReply& reply) {
-    const Duration receive_time = now.time_since_epoch();
-    if (has_voter(context.log.get_latest_members(), sender_id) && reply.request_time <= receive_time &&
-        reply.request_time > receive_time - reply_latency_max) {
+    const TimePoint request_time(reply.request_time);
+    if (request_time < start_time_ || request_time > now) {
+      return;
+    }
+    has_recent_reply = now - request_time < reply_latency_max;
+    if (has_recent_reply && has_voter(context.log.get_latest_members(), sender_id)) {
       const Duration write_latency = std::max(reply.write_latency, context.disk_monitor.get_write_latency());
-      context.reply_latencies.add_sample(
-          sender_id, receive_time - reply.request_time + std::min(write_latency, reply_latency_max));
+      context.reply_latencies.add_sample(sender_id, now - request_time + std::min(write_latency, reply_latency_max));
     }
   }
 
@@ -468,10 +471,12 @@ Consensus::Consensus(TimePoint now, ConsensusSettings settings, Disk& disk, Peer
 
 Consensus::~Consensus() = default;
 
-void Consensus::handle_message(TimePoint now, NodeId sender_id, ByteView message) {
+bool Consensus::handle_message(TimePoint now, NodeId sender_id, ByteView message) {
   implementation_->start_call(now);
   implementation_->handle_message(now, sender_id, message);
+  const bool is_recent_reply = std::exchange(implementation_->has_recent_reply, false);
   implementation_->finish_call(now);
+  return is_recent_reply;
 }
 
 bool Consensus::is_from_forked_peer(TimePoint now, NodeId sender_id, ByteView message) {
@@ -517,10 +522,10 @@ std::optional<std::string> Consensus::remove_member(TimePoint now, NodeId id) {
   return implementation_->change_membership(now, [&](RaftLeader& leader) { return leader.remove_member(now, id); });
 }
 
-void Consensus::transfer_leadership(TimePoint now) {
+void Consensus::transfer_leadership(TimePoint now, NodeId transferee_id) {
   implementation_->start_call(now);
   if (RaftLeader* leader = implementation_->get_ready_leader()) {
-    leader->transfer_leadership(now);
+    leader->transfer_leadership(now, transferee_id);
   }
 }
 

@@ -43,6 +43,8 @@ class ReplicatedStateMachine {
   /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
+  /// Returns the processing time that this process has spent on entries, as far as a replay would spend it again.
+  [[nodiscard]] virtual Duration get_total_apply_time() const { return {}; }
   /// Returns the hash of a separate state that starts from snapshot, which may be empty, and applies entries.
   [[nodiscard]] virtual std::uint64_t compute_replay_hash(ByteView snapshot,
                                                           std::span<const ByteView> entries) const = 0;
@@ -123,7 +125,8 @@ class Consensus {
             ReplicatedStateMachine& state_machine);
   ~Consensus();
 
-  void handle_message(TimePoint now, NodeId sender_id, ByteView message);
+  /// Returns true if message answers a recent request of this process, which proves that it is not outdated.
+  bool handle_message(TimePoint now, NodeId sender_id, ByteView message);
   /// Returns whether message, which may be empty, or an earlier one shows that its sender has committed other entries.
   [[nodiscard]] bool is_from_forked_peer(TimePoint now, NodeId sender_id, ByteView message);
   void handle_disk_completion(TimePoint now, const DiskCompletion& completion);
@@ -137,7 +140,8 @@ class Consensus {
   std::optional<std::string> add_member(TimePoint now, const Member& member);
   std::optional<std::string> remove_member(TimePoint now, NodeId id);
   /// Passes leadership to another voter, before a planned stop.
-  void transfer_leadership(TimePoint now);
+  /// Without a transferee_id, which must be another voter's, the leader chooses.
+  void transfer_leadership(TimePoint now, NodeId transferee_id = 0);
   /// Leaves Raft for good, and calls the state machine no more. The node still serves its log to recovering peers.
   /// The state machine may call it.
   void halt(TimePoint now);

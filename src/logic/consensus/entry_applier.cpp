@@ -11,6 +11,9 @@ constexpr std::uint64_t trailing_entry_count_max = 256;
 /// Large entries force a snapshot before the interval ends, which bounds memory, disk use and the time to restart.
 constexpr std::size_t segment_count_limit = 16;
 constexpr std::size_t segment_count_spread = 8;
+/// So do expensive entries. The members' limits differ, like their phases.
+constexpr Duration apply_time_limit = 1s;
+constexpr Duration apply_time_step = 50ms;
 constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
 
 }  // namespace
@@ -21,6 +24,7 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
     partial_snapshot_.reset();
     state_machine_.restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value().state);
     applied_position_ = log.get_snapshot_position();
+    snapshot_apply_time_ = state_machine_.get_total_apply_time();
   }
   if (postponed_index_ == last_index && applied_position_.index < last_index) {
     return;
@@ -39,6 +43,7 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
 bool EntryApplier::advance_snapshot(TimePoint now) {
   const LogIndex applied_index = applied_position_.index;
   if (!partial_snapshot_ && is_snapshot_due()) {
+    snapshot_apply_time_ = state_machine_.get_total_apply_time();
     const std::span<const TermStart> term_starts = context_.log.get_term_starts(applied_index);
     partial_snapshot_ = PartialSnapshot{{.position = applied_position_,
                                          .membership = context_.log.get_membership_at(applied_index),
@@ -71,6 +76,8 @@ bool EntryApplier::is_snapshot_due() const {
   const std::uint64_t interval = context_.settings.snapshot_interval_entry_count;
   const std::uint64_t phase = interval / members.size() * rank;
   return (index + phase) / interval > (snapshot_index + phase) / interval ||
+         state_machine_.get_total_apply_time() - snapshot_apply_time_ >=
+             apply_time_limit + apply_time_step * static_cast<int>(rank % segment_count_spread) ||
          context_.store.get_segment_count_since_snapshot() >= segment_count_limit + rank % segment_count_spread;
 }
 

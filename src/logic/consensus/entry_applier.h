@@ -41,6 +41,7 @@ class EntryApplier {
   ReplicatedStateMachine& state_machine_;
   LogPosition applied_position_;
   std::optional<PartialSnapshot> partial_snapshot_;
+  Duration snapshot_apply_time_{};  ///< The state machine's total at the start of the last snapshot.
   TimePoint deadline_ = never;
   LogIndex postponed_index_ = 0;  ///< The last_index of an early stop, or 0.
   bool is_halted_ = false;

@@ -37,7 +37,11 @@ class LogStore {
 
   [[nodiscard]] DiskState get_durable_state() const;
   [[nodiscard]] WriteCounter get_submitted_counter() const { return submitted_counter_; }
-  [[nodiscard]] bool has_pending_write() const { return !pending_records_.empty() && !position_before_copy_; }
+  /// The records that wait for a copied snapshot do not count.
+  [[nodiscard]] bool has_pending_write() const {
+    return !pending_records_.empty() &&
+           (deferred_operations_.empty() || pending_records_.front().sequence < deferred_operations_.front().first);
+  }
   [[nodiscard]] bool is_identity_durable() const { return completed_log_sequence_ >= identity_sequence_; }
   [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }
   [[nodiscard]] bool is_term_durable() const { return completed_log_sequence_ >= term_sequence_; }

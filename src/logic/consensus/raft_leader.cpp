@@ -235,10 +235,11 @@ std::optional<std::string> RaftLeader::submit_membership(TimePoint now, const Me
   return error;
 }
 
-void RaftLeader::transfer_leadership(TimePoint now) {
+void RaftLeader::transfer_leadership(TimePoint now, NodeId transferee_id) {
   NodeId best_id = 0;
   for (const Member& voter : get_voters(context_.log.get_latest_members())) {
     if (voter.id != context_.settings.node_id && is_responsive(now, voter.id) &&
+        (transferee_id == 0 || voter.id == transferee_id) &&
         (best_id == 0 || core_.get_match_index(voter.id) > core_.get_match_index(best_id))) {
       best_id = voter.id;
     }

@@ -36,7 +36,8 @@ class RaftLeader {
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
   std::optional<std::string> add_member(TimePoint now, const Member& member);
   std::optional<std::string> remove_member(TimePoint now, NodeId id);
-  void transfer_leadership(TimePoint now);
+  /// See Consensus::transfer_leadership().
+  void transfer_leadership(TimePoint now, NodeId transferee_id = 0);
 
  private:
   [[nodiscard]] bool is_responsive(TimePoint now, NodeId id) const;

@@ -30,6 +30,17 @@ void LogicState::activate_rules(RulesVersion version) {
   rules_version_ = version;
 }
 
+bool LogicState::try_migration(RulesVersion version, Tick tick) {
+  Bytes encoding;
+  WireWriter writer(encoding);
+  entities_.save(writer);
+  WireReader reader(encoding);
+  EntityStore copy(profile_.view_range_cm);
+  check_invariant(copy.load(reader), "the entities of tick={} do not load", get_tick());
+  copy.begin_tick(tick);
+  return try_call_rules(copy, "migrate_state", 0, [&] { rules_.migrate_state(copy, rules_version_, version); });
+}
+
 const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   check_invariant(entry.tick > get_tick(), "entry tick={} must exceed applied_tick={}", entry.tick, get_tick());
   is_version_5_ = entry.version <= 5;

@@ -64,6 +64,8 @@ class LogicState {
   [[nodiscard]] std::optional<RulesVersion> find_missing_rules(const TickEntry& entry) const;
   /// Requires that no rules are missing. The result is valid until the next call, and for as long as entry's views.
   const TickEvents& apply_entry(const TickEntry& entry);
+  /// Returns whether an entry of tick could activate version now. It migrates a copy, and records a failure.
+  [[nodiscard]] bool try_migration(RulesVersion version, Tick tick);
   /// Equal states give equal bytes.
   [[nodiscard]] Bytes save_snapshot() const;
   /// Appends the next part of a snapshot of the state as it was at the first part. Returns true after the last one.

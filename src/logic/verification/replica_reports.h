@@ -26,6 +26,7 @@ class ReplicaReports {
   /// Returns the oldest version that every member contained at its last report.
   [[nodiscard]] RulesVersion get_common_version_min(std::span<const Member> members) const;
 
+  [[nodiscard]] bool has_recent_report(TimePoint now, NodeId node_id) const;
   /// Returns the newest tick that another node than own_id has recently reported as applied, or 0.
   [[nodiscard]] Tick get_peer_tick_max(TimePoint now, NodeId own_id) const;
   /// Returns the ticks by which each node that feeds edges trails tick, in ascending order.
@@ -41,7 +42,6 @@ class ReplicaReports {
     RulesVersion version_min = 0;
   };
 
-  [[nodiscard]] bool has_recent_report(TimePoint now, NodeId node_id) const;
   /// Returns 0 without a recent report.
   [[nodiscard]] RulesVersion get_version_max(TimePoint now, NodeId node_id) const;
 
