@@ -153,6 +153,20 @@ TEST(InactiveVoter, resumes_beside_a_dead_voter_if_the_edges_have_no_later_entry
   }
 }
 
+TEST(RevertedVoter, copies_the_commits_of_a_holder_that_has_rebooted) {
+  TestCluster cluster({.keeps_records = true});
+  revert_minority(cluster, 1s);
+  cluster.get_node(2).record.reboot_machine();
+  cluster.start_node(2);
+  // The holder's reply arrives before the one that completes the intact majority.
+  cluster.network = {.blocked_links = {{1, 3}, {3, 1}, {2, 3}, {3, 2}}};
+  cluster.run_for(200ms);
+  cluster.network = {.blocked_links = {{2, 3}, {3, 2}}};
+  cluster.run_for(1s);
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
+}
+
 TEST(RevertedVoter, remains_unconfirmed_after_a_restart) {
   TestCluster cluster({.keeps_records = true});
   revert_minority(cluster, snapshot_age);

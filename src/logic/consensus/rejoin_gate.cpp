@@ -58,6 +58,7 @@ RejoinGate::RejoinGate(TimePoint now, ConsensusContext& context)
       replies_{{context.settings.node_id, make_position_reply(context, first_nonce_)}} {}
 
 void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& reply) {
+  commit_indexes_[sender_id] = reply.commit_index;
   const auto previous = replies_.find(sender_id);
   if (get_round(reply) > round_ || (previous != replies_.end() && get_round(reply) < get_round(previous->second))) {
     return;
@@ -227,7 +228,12 @@ bool RejoinGate::has_intact_disk(NodeId id) const {
 }
 
 bool RejoinGate::has_intact_majority() const {
-  return has_intact_disk(context_.settings.node_id) &&
+  // Some intact voter holds every commit, so a later one disproves the records, as after two equal losses of time.
+  const LogIndex intact_index = get_best_reply(true).second.last_position.index;
+  const auto has_later_commit = [&](const auto& peer) {
+    return peer.second > intact_index && !context_.fork_detector.is_forked(peer.first);
+  };
+  return has_intact_disk(context_.settings.node_id) && std::ranges::none_of(commit_indexes_, has_later_commit) &&
          has_voter_majority(get_required_voters(seed_members_, get_best_reply().second),
                             std::bind_front(&RejoinGate::has_intact_disk, this));
 }

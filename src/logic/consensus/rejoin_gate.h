@@ -105,6 +105,8 @@ class RejoinGate {
   TimePoint next_request_time_;
   Term term_;
   std::map<NodeId, PositionReply> replies_;
+  /// From each peer's last reply, also to a request that only checks the clocks.
+  std::map<NodeId, LogIndex> commit_indexes_;
   /// The latest leader's term, and its last index in its first reply.
   LogPosition leader_start_;
   bool has_new_commit_ = false;
