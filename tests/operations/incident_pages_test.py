@@ -82,7 +82,11 @@ class IncidentPagesTest(PageFixture):
 class FailingEdgePagesTest(PageFixture, ProcessFixture):
     def test_dashboard_is_not_green_for_players_without_an_edge(self) -> None:
         self.start_cluster([1])
-        self.run_command("drain", "b")
+        # With another codec, b is healthy and admits none of these players. A draining edge would.
+        self.kill_processes("b")
+        self.config_path.write_text(f'{self.config_path.read_text()}codec = "lz4"\n')
+        self.start_node("b")
+        self.wait_until_ready("b")
         self.open_page(self.start_dashboard()[1])
         self.wait_for_service(self.start_players())
         self.wait_for_players("a")
