@@ -1,6 +1,6 @@
 # `destroy` dropped inputs and left the avatar
 
-**Found by** independent model testers of the client library and of the earlier rounds' notes.
+**Found by** independent model testers of the client library and of earlier notes.
 
 **Symptom.** Of three inputs before `destroy`, one was applied. After 8 s of suspension, during a join, beside a dead edge, or in a logic
 outage of over 10 s, the session stayed open for 120 s.

@@ -1,6 +1,6 @@
 # Handovers froze on a lossy destination path, and after sudden noise
 
-**Found by** model testers in earlier rounds. On real processes, 5 of 42 handovers froze with 10% loss in bursts of 5 on the
+**Found by** model testers of earlier releases. On real processes, 5 of 42 handovers froze with 10% loss in bursts of 5 on the
 destination's path alone.
 
 **Cause.** A session got slack only after it had measured long bursts or jitter itself. An overlap of 12 frames often has no

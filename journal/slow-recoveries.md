@@ -1,6 +1,6 @@
 # Recoveries that exceeded 2 s
 
-**Found by** the earlier rounds' model developers, and reproduced on real processes by an independent model tester.
+**Found by** the model developers of earlier releases, and reproduced on real processes by an independent model tester.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Handovers froze until the boundaries' blackouts were learned
 
-**Found by** model testers in earlier rounds: with blackouts of 40 ms from the first second, 6 of 103 handovers froze.
+**Found by** model testers of earlier releases: with blackouts of 40 ms from the first second, 6 of 103 handovers froze.
 
 **Cause.** A boundary profile needs three episodes, so that one event cannot give a quarter of all play more latency. That
 takes about 10 s, and the first handovers come after 3 to 5 s.
