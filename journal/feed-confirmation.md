@@ -1,10 +1,5 @@
 # Players saw a diverged replica's world
 
-**Not applied.** The fix below is in `feed-confirmation-trial.patch`, and `DivergenceKnownIssue` still shows the bug. With the patch,
-the logic tests passed, and 2 of the first 11,200 simulator seeds failed, both by the known limit of a reverted voter. But two tests of
-`LimitedServer` on a limited link failed, with 126 instances against at most 120, and with one recovery. The second also failed when the
-first election ended 2 ms earlier, so it depends on small shifts of timing. The cause was not traced.
-
 **Found by** a model that ran builds with different rules on real processes.
 
 **Symptom.** An edge showed the wrong world for 0.3 s, or 1.8 s without a majority against it, and displayed taps then
@@ -12,17 +7,27 @@ disappeared.
 
 **Cause.** A node fed every tick at once, and hashes were compared every 16th tick through the log.
 
-**Fix.** Every report carries the hash of the last applied tick. The leader sends one to each member after each tick, and
-each voter one to the leader, or to everybody for 1 s after a disagreement. A node holds its messages to the edges until a
-peer has reported an equal state, and holds them without a timeout while a peer contradicts it.
+**Fix.** Each voter sends every member its hash of each tick, before it builds that tick's updates. A node holds an update until a
+majority of the voters has its hash. Every message also carries the sender's last confirmed state, for a node that reaches only the
+leader. If a contradicted state converges again, its updates are discarded and the edge gets a snapshot.
 
-If no peer reports a tick within 50 ms, it is sent unconfirmed. Waiting longer would stop the city whenever one voter replays
-its log beside a dead one. So a divergence is still visible if every other replica is late, or if two replicas diverge alike.
-A state that converges again before the next checkpoint also releases the ticks before it.
+**A first version was not applied.** It differed in four ways:
 
-**Tests.** `OneWorldTest.edge_never_gets_a_diverged_replicas_world`, `.edge_never_gets_a_diverged_leaders_world` and
-`TieTest`, which had required that an edge shows a disputed tap. `FeedConfirmationKnownIssue` shows the timeout.
+- One peer's hash sufficed, so two of five voters, or a voter and a learner, could confirm each other's divergence.
+- It released a tick after 50 ms without a report, so that a voter that replays beside a dead one would not stop the city. An isolated
+  diverged leader then showed its world. Play has stopped in that case anyway, and a replay takes about 1 s.
+- Followers reported only to the leader, so every feed depended on it.
+- It held pongs too, which inflated the edges' round trips. Two `LimitedServer` tests failed with it and pass now. The difference was not
+  traced, and one of them also failed when the first election ended 2 ms earlier.
 
-**Cost.** The leader's edges get each tick one round trip between voters later, at most 50 ms. A follower's get it when the
-leader has applied it too. Each tick takes one more message per member and one per voter, and each message 16 more bytes. In
-a tie, frames stop at once instead of after 1 s.
+**Tests.** `OneWorldTest.edge_never_gets_a_diverged_replicas_world`, `.edge_never_gets_a_diverged_leaders_world`,
+`StateConfirmationTest` and `TieTest`, which had required that an edge shows a disputed tap. The simulator no longer excuses twins with
+unequal hashes after a divergence.
+
+**Cost.** The leader's edges get each tick one round trip between voters later, and a follower's of three voters at the same time
+(`ConfirmationDelayTest`). A learner, or a follower among five voters, waits for half a round trip. Each voter sends one more message per
+member and tick, and each message between logic nodes has 32 more bytes. In a tie, frames stop at once instead of after 1 s. Beside a
+dead voter, the feed advances at the pace of the slower of the other two.
+
+**Limits.** A majority that diverges alike is indistinguishable from a correct one (`DivergenceKnownIssue`). If every report about a
+divergence is lost and the state converges again, the ticks between are sent.

@@ -31,8 +31,7 @@ void InvariantChecker::check_state(std::string_view node_name, Tick tick, std::u
   newest_tick_ = tick;
 }
 
-bool InvariantChecker::record_diverged_state(std::int64_t time_us, Tick tick, std::uint64_t state_hash) {
-  divergence_us_ = time_us;
+bool InvariantChecker::record_diverged_state(Tick tick, std::uint64_t state_hash) {
   // A leader applies a tick before the nodes with which it is compared.
   const bool has_converged = !diverged_states_.empty() && state_hashes_.contains(diverged_states_.back().first) &&
                              state_hashes_.at(diverged_states_.back().first) == diverged_states_.back().second;
@@ -98,7 +97,7 @@ void InvariantChecker::record_handover(std::size_t player_index, const HandoverR
   const auto is_defective_twin = [&](const ScenarioSite& site) {
     return !site.defect.empty() && (site.id == handover.source_site_id || site.id == handover.destination_site_id);
   };
-  check_invariant(handover.reason != get_name(AttemptReason::state_mismatch) || divergence_us_ >= handover.start_us ||
+  check_invariant(handover.reason != get_name(AttemptReason::state_mismatch) ||
                       std::ranges::any_of(scenario_.sites, is_defective_twin),
                   "the twins of {} on {} and {} have unequal state hashes", player_id, handover.source_site_id,
                   handover.destination_site_id);

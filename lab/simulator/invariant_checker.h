@@ -28,7 +28,7 @@ class InvariantChecker final : public HistorySink {
   void discard_diverged_states() { diverged_states_.clear(); }
   /// Takes the place of check_state() for a diverged node. Twins may differ while such a node feeds an edge. Returns
   /// whether one of its states has equalled another node's.
-  [[nodiscard]] bool record_diverged_state(std::int64_t time_us, Tick tick, std::uint64_t state_hash);
+  [[nodiscard]] bool record_diverged_state(Tick tick, std::uint64_t state_hash);
   /// Returns the player's finished attempts. A completed one appears 1 s after its switch.
   [[nodiscard]] const std::vector<HandoverRecord>& get_attempts(std::size_t player_index) const {
     return players_.at(player_index).attempts;
@@ -61,7 +61,6 @@ class InvariantChecker final : public HistorySink {
   std::vector<Player> players_;
   std::map<Tick, std::uint64_t> state_hashes_;
   Tick newest_tick_ = 0;
-  std::optional<std::int64_t> divergence_us_;
   /// Ticks and state hashes of a diverged node.
   std::vector<std::pair<Tick, std::uint64_t>> diverged_states_;
   /// Those that led back to the common state. The log then verifies their snapshots, which other nodes may replay from.

@@ -364,7 +364,7 @@ void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
     if (const std::pair run(node.get_id(), node.get_crash_count()); std::exchange(diverged_run_, run) != run) {
       invariant_checker_.discard_diverged_states();
     }
-    if (invariant_checker_.record_diverged_state(get_time() / 1us, tick, node.get_node().compute_state_hash())) {
+    if (invariant_checker_.record_diverged_state(tick, node.get_node().compute_state_hash())) {
       node.record_convergence();
     }
     return;

@@ -10,6 +10,7 @@
 #include "logic/replica.h"
 #include "logic/sequencer.h"
 #include "logic/verification/replica_reports.h"
+#include "logic/verification/state_confirmation.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
@@ -64,9 +65,15 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (events == nullptr) {
       return;
     }
+    confirmation_.add_own_state(replica_.get_applied_state());
     feed_.set_corrected_tick(replica_.get_corrected_tick());
     // There is no cluster id while consensus_ is constructed.
-    feed_.set_position(cluster_id_ != 0 ? consensus_.get_applied_position() : LogPosition{});
+    if (cluster_id_ != 0) {
+      feed_.set_position(consensus_.get_applied_position());
+      confirm_states();
+      // The reports are in transit while the updates are built.
+      report_applied_state();
+    }
     feed_.send_tick(now, *events);
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
@@ -81,6 +88,25 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void restore_snapshot(ByteView snapshot) override {
     feed_.suspend_subscriptions();
     replica_.restore_snapshot(snapshot);
+    confirmation_.replace_own_state(replica_.get_applied_state());
+  }
+
+  void confirm_states() {
+    confirmation_.compare_states(consensus_.get_members());
+    feed_.set_confirmed_tick(confirmation_.get_confirmed_state().tick, confirmation_.get_rejected_tick());
+  }
+
+  /// Every voter reports to every member, so that no feed depends on one particular voter.
+  void report_applied_state() {
+    const NodeId node_id = settings_.consensus.node_id;
+    if (!consensus_.get_status().is_caught_up || !has_voter(consensus_.get_members(), node_id)) {
+      return;
+    }
+    for (const Member& member : get_resolved_members()) {
+      if (member.id != node_id) {
+        send(member, EnvelopeKind::commands, {});
+      }
+    }
   }
 
   [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot, std::span<const ByteView> entries) const override {
@@ -127,7 +153,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const bool has_reading = clock_.get_clock().get_epoch() != 0 && !consensus_.get_status().is_clock_suspect;
     const TickClockReading reading = has_reading ? clock_.get_clock().read(now_) : TickClockReading{};
     ReplicaReport report = replica_.get_report();
-    report.fed_tick = feed_.get_statistics().subscribed_edge_count > 0 ? state_.get_tick() : Tick{};
+    report.confirmed_state = confirmation_.get_confirmed_state();
+    report.fed_tick = feed_.get_statistics().subscribed_edge_count > 0 ? report.confirmed_state.tick : Tick{};
     peers_.send_to_peer(peer, encode_message(PeerEnvelope{reading, kind, body, cluster_id_, report,
                                                           has_reading && clock_.is_first_hand()}));
   }
@@ -147,6 +174,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (is_same_cluster) {
       reports_.add_report(now_, sender_id, message->report);
       replica_.compare_with_peer(message->report);
+      confirmation_.add_report(sender_id, message->report);
       report_divergence(sender_id, message->report);
       if (sequencer_) {
         clock_.supersede_epoch(now_, get_leader_epoch(), message->clock.epoch);
@@ -285,6 +313,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (status.is_caught_up) {
       edge_positions_.clear_reports();
     }
+    confirm_states();
     feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());
     if (const ClockFloor& floor = state_.get_clock_floor(); sequencer_) {
       clock_.enforce_floor(now_, get_leader_epoch(), floor.generation_offset,
@@ -435,6 +464,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::vector<Member> members_;
   std::vector<Member> resolved_members_;
   ReplicaReports reports_;
+  StateConfirmation confirmation_{settings_.consensus.node_id};
   LogicClock clock_;
   /// Each peer's ReplicaReport::replica_id at its last reply to this process.
   std::map<NodeId, std::uint32_t> live_replica_ids_;

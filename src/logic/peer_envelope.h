@@ -12,15 +12,19 @@ struct ReplicaReport {
   RulesVersion rules_version_max = 0;
   Checkpoint checkpoint;   ///< The latest that the node has computed. Its tick is 0 before the first.
   Tick disputed_tick = 0;  ///< Of the last checkpoint about which the node knows a disagreement, or 0.
-  Tick fed_tick = 0;       ///< The applied tick if the node has subscribed edges, and otherwise 0.
+  Tick fed_tick = 0;       ///< The confirmed tick if the node has subscribed edges, and otherwise 0.
   /// Changes when the node restarts or replaces its state by a snapshot, which voids its earlier checkpoints.
   std::uint32_t replica_id = 0;
   Tick first_undecided_tick = 0;  ///< Of the first disagreement that no majority has settled, or 0.
   RulesVersion rules_version_min = 0;
+  Checkpoint applied_state;  ///< Its tick is 0 for a halted replica.
+  /// See StateConfirmation. It serves a peer that reaches too few voters itself.
+  Checkpoint confirmed_state;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.rules_version_max, self.checkpoint, Compact(self.disputed_tick), Compact(self.fed_tick), self.replica_id,
-          Compact(self.first_undecided_tick), Compact(self.rules_version_min));
+          Compact(self.first_undecided_tick), Compact(self.rules_version_min), self.applied_state,
+          self.confirmed_state);
   }
 };
 

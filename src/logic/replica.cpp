@@ -74,7 +74,8 @@ ReplicaReport Replica::get_report() const {
                                .disputed_tick = disputed_tick,
                                .replica_id = replica_id_,
                                .first_undecided_tick = disputes_.get_first_open_tick(),
-                               .rules_version_min = state_.get_rules_version_min()};
+                               .rules_version_min = state_.get_rules_version_min(),
+                               .applied_state = get_applied_state()};
 }
 
 void Replica::compare_with_peer(const ReplicaReport& report) {

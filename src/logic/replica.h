@@ -40,6 +40,7 @@ class Replica {
   [[nodiscard]] std::optional<Backup> take_backup() { return writer_.take_backup(get_verified().tick); }
 
   [[nodiscard]] const LogicState& get_state() const { return state_; }
+  [[nodiscard]] Checkpoint get_applied_state() const { return {state_.get_tick(), state_.get_hash()}; }
   /// Returns those of the last applied entry, if there is one.
   [[nodiscard]] const std::optional<LoadLimits>& get_limits() const { return limits_; }
   [[nodiscard]] const std::optional<ReplicaHalt>& get_halt() const { return halt_; }

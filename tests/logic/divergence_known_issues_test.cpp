@@ -5,7 +5,7 @@
 namespace twinrender {
 namespace {
 
-/// Node 0 runs changed rules under the same version, and feeds the edge.
+/// Two of the three voters run changed rules under the same version.
 class DivergenceKnownIssue : public ScoringCluster {
  protected:
   DivergenceKnownIssue() {
@@ -13,19 +13,18 @@ class DivergenceKnownIssue : public ScoringCluster {
     run_for(5s);
     restart_node(0, undeclared_game);
     run_for(12s);
+    restart_node(1, undeclared_game);
+    run_for(2s);
   }
 };
 
-TEST_F(DivergenceKnownIssue, an_edge_never_gets_a_diverged_replicas_world) {
-  ASSERT_EQ(client.get_active_connection(), 0U);
+TEST_F(DivergenceKnownIssue, an_edge_never_gets_the_world_of_a_majority_that_diverges_alike) {
   commit_tap();
   ASSERT_GT(get_score(), 1U);
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(get_score(), 2U));
 }
 
 TEST_F(DivergenceKnownIssue, a_majority_that_diverges_alike_halts_no_correct_node) {
-  restart_node(1, undeclared_game);
-  run_for(2s);
   ASSERT_TRUE(list_halted_nodes().empty());
   commit_tap();
   run_for(2s);

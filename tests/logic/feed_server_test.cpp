@@ -47,6 +47,35 @@ TEST_F(FeedServerTest, answers_nothing_until_enabled) {
   EXPECT_TRUE(get_last_update(1).is_snapshot);
 }
 
+TEST_F(FeedServerTest, holds_unconfirmed_updates_and_answers_pings_with_the_confirmed_tick) {
+  const Tick tick = state.get_tick();
+  server.set_confirmed_tick(tick, 0);
+  server.set_enabled({}, true);
+  FeedRequest request = make_request(10, 1);
+  ASSERT_TRUE(server.handle_request({}, 1, request));
+  send_ticks(2);
+  request.ping_time = 1s;
+  ASSERT_TRUE(server.handle_request({}, 1, request));
+  ASSERT_EQ(messages[1].size(), 2U);
+  EXPECT_EQ(std::get<FeedPong>(*decode_message<FeedResponse>(messages[1][1])).applied_tick, tick);
+  server.set_confirmed_tick(tick + 1, 0);
+  EXPECT_EQ(get_last_update(1).tick, tick + 1);
+}
+
+TEST_F(FeedServerTest, replaces_rejected_updates_by_a_snapshot) {
+  const Tick tick = state.get_tick();
+  server.set_confirmed_tick(tick, 0);
+  server.set_enabled({}, true);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1)));
+  send_ticks(100);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1, 1)));
+  server.set_confirmed_tick(state.get_tick(), tick + 1);
+  ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 1, 1)));
+  ASSERT_EQ(messages[1].size(), 2U);
+  EXPECT_TRUE(get_last_update(1).is_snapshot);
+  EXPECT_EQ(get_last_update(1).tick, state.get_tick());
+}
+
 TEST_F(FeedServerTest, edge_of_another_cluster_gets_only_the_cluster_id) {
   server.set_enabled({}, true);
   server.set_cluster_id(7);

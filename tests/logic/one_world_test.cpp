@@ -37,6 +37,68 @@ TEST_F(OneWorldTest, undeclared_change_halts_the_feeding_follower) {
   EXPECT_EQ(get_score(), 2U);
 }
 
+TEST_F(OneWorldTest, edge_never_gets_a_diverged_replicas_world) {
+  restart_node(0, undeclared_game);
+  run_for(12s);
+  ASSERT_EQ(client.get_active_connection(), 0U);
+  commit_tap();
+  EXPECT_EQ(get_score(), 2U);
+}
+
+TEST_F(OneWorldTest, edge_never_gets_a_diverged_leaders_world) {
+  restart_node(0, undeclared_game);
+  run_for(12s);
+  make_leader(0);
+  ASSERT_EQ(client.get_active_connection(), 0U);
+  commit_tap();
+  EXPECT_EQ(get_score(), 2U);
+}
+
+TEST_F(OneWorldTest, correct_follower_continues_its_feed_beside_a_diverged_leader) {
+  restart_node(1, undeclared_game);
+  run_for(12s);
+  make_leader(1);
+  ASSERT_EQ(client.get_active_connection(), 0U);
+  const TimePoint start_time = now;
+  commit_tap();
+  EXPECT_LE(now - start_time, 50ms);
+  EXPECT_EQ(get_score(), 2U);
+}
+
+/// The round trip between voters is 10 ms.
+class ConfirmationDelayTest : public OneWorldTest {
+ protected:
+  ConfirmationDelayTest() {
+    for (const auto& node : nodes) {
+      node->egress_delay = 5ms - peer_delay;
+    }
+  }
+
+  /// Returns the time for which the edge's node holds a tick that it has applied.
+  Duration measure_hold_duration() {
+    run_for(1s);
+    EXPECT_EQ(client.get_active_connection(), 0U);
+    const Tick tick = nodes[0]->logic->get_statistics().applied_tick + 1;
+    Duration duration = -edge_delay;
+    for (const TimePoint end_time = now + 1s; version->get_tick() < tick && now < end_time; run_for(250us)) {
+      duration += nodes[0]->logic->get_statistics().applied_tick >= tick ? 250us : 0us;
+    }
+    return version->get_tick() < tick ? Duration::max() : duration;
+  }
+};
+
+TEST_F(ConfirmationDelayTest, is_one_round_trip_on_the_leader) {
+  make_leader(0);
+  kill_node(2);
+  EXPECT_EQ(measure_hold_duration(), 10ms);
+}
+
+TEST_F(ConfirmationDelayTest, is_zero_on_a_follower) {
+  make_leader(1);
+  kill_node(2);
+  EXPECT_EQ(measure_hold_duration(), 0ms);
+}
+
 TEST_F(OneWorldTest, diverged_leader_halts_alone_and_recovers_with_the_right_build) {
   restart_node(1, undeclared_game);
   run_for(1s);
@@ -75,8 +137,9 @@ class TieTest : public OneWorldTest {
     run_for(1s);
     make_leader(1);
     kill_node(2);
-    commit_tap();
+    run_for(200ms);
     divergence_tick = version->get_tick();
+    EXPECT_FALSE(try_commit_tap(1)) << "neither replica may show its result";
     run_for(3s);
   }
 
@@ -85,11 +148,11 @@ class TieTest : public OneWorldTest {
 
 TEST_F(TieTest, stops_every_feed_and_the_log_until_the_third_voter_decides) {
   const Tick last_tick = version->get_tick();
-  EXPECT_LT(last_tick, divergence_tick + count_ticks(1300ms));
+  EXPECT_LT(last_tick, divergence_tick + count_ticks(100ms));
   for (const std::size_t index : {0, 1}) {
     EXPECT_TRUE(get_status(index).is_disputed);
     EXPECT_EQ(nodes[index]->logic->get_statistics().subscribed_edge_count, 0U);
-    EXPECT_LE(nodes[index]->logic->get_statistics().applied_tick, last_tick + 1);
+    EXPECT_LT(nodes[index]->logic->get_statistics().applied_tick, divergence_tick + count_ticks(1300ms));
   }
   EXPECT_EQ(corrected_tick, 0U);
 

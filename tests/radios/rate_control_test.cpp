@@ -157,7 +157,7 @@ TEST_P(RateControlKnownIssue, shallow_queue_causes_no_gap_of_250_ms_with_any_see
   scenario.link.queue_packets = 6;
   scenario.link_events = {create_event(6, &LinkParameters::bandwidth_kbit_per_s, 0.6 * get_data_kbit_per_s())};
   Duration gap_max{};
-  for (scenario.seed = 1; scenario.seed <= 100 && gap_max < 250ms; ++scenario.seed) {
+  for (scenario.seed = 1; scenario.seed <= 1000 && gap_max < 250ms; ++scenario.seed) {
     log = {};
     expect_order_and_inputs_intact(run_scenario(scenario, get_creatures_game(), {.history = &log}));
     gap_max = measure_playback(5.5, 8).gap_max;

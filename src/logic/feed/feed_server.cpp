@@ -23,13 +23,14 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
   if (request.boot_id != connection.boot_id || request.received_update_count > connection.sent_update_count) {
     return false;
   }
-  connection.window.retain_newest_updates(connection.sent_update_count - request.received_update_count);
+  connection.window.retain_newest_updates(connection.sent_update_count - request.received_update_count +
+                                          connection.held_updates.size());
   const bool is_accepted = is_edge_accepted(request);
   if (is_accepted && request.subscription_id != connection.subscription_id) {
     change_subscription(connection, request.subscription_id);
   }
   if (request.ping_time && is_enabled_) {
-    const FeedPong pong{*request.ping_time, clock_.read(now), state_.get_tick(),
+    const FeedPong pong{*request.ping_time, clock_.read(now), std::min(state_.get_tick(), confirmed_tick_),
                         is_accepted && request.cluster_id != 0 ? request.cluster_id : cluster_id_};
     sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
   }
@@ -98,7 +99,7 @@ void FeedServer::send_complete_updates(TimePoint now) {
   }
   std::ranges::stable_sort(updates, {}, [](const auto& update) { return update.second.size(); });
   for (auto& [connection_id, message] : updates) {
-    send_update(connection_id, std::move(message));
+    queue_update(connection_id, std::move(message));
   }
 }
 
@@ -129,7 +130,7 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
     connection.is_streaming = true;
     builder_.add_edge(connection.boot_id, connection.visible_entity_count_max);
     ++statistics_.snapshot_count;
-    send_update(connection_id, take_update(now, connection));
+    queue_update(connection_id, take_update(now, connection));
   }
 }
 
@@ -143,14 +144,48 @@ Bytes FeedServer::take_update(TimePoint now, const Connection& connection) {
   return builder_.take_update(connection.boot_id, connection.subscription_id, clock_.read(now));
 }
 
-void FeedServer::send_update(ConnectionId connection_id, Bytes message) {
+void FeedServer::queue_update(ConnectionId connection_id, Bytes message) {
   Connection& connection = connections_.at(connection_id);
-  ++connection.sent_update_count;
   connection.window.add_update(message.size());
-  statistics_.byte_count += message.size();
-  sender_.send_message(connection_id, std::move(message));
+  connection.held_updates.push_back({state_.get_tick(), std::move(message)});
+  send_confirmed_updates(connection_id, connection);
   if (connection.window.is_full()) {
     stop_stream(connection);
+  }
+}
+
+void FeedServer::send_confirmed_updates(ConnectionId connection_id, Connection& connection) {
+  for (std::deque<HeldUpdate>& updates = connection.held_updates;
+       !updates.empty() && updates.front().tick <= confirmed_tick_; updates.pop_front()) {
+    ++connection.sent_update_count;
+    statistics_.byte_count += updates.front().message.size();
+    sender_.send_message(connection_id, std::move(updates.front().message));
+  }
+}
+
+void FeedServer::set_confirmed_tick(Tick confirmed_tick, Tick rejected_tick) {
+  if (std::exchange(confirmed_tick_, confirmed_tick) == confirmed_tick) {
+    return;
+  }
+  // As in send_complete_updates(), the smallest updates leave first.
+  std::vector<std::pair<std::size_t, ConnectionId>> update_sizes;
+  for (auto& [connection_id, connection] : connections_) {
+    std::deque<HeldUpdate>& updates = connection.held_updates;
+    if (updates.empty()) {
+      continue;
+    }
+    if (updates.front().tick > rejected_tick) {
+      update_sizes.emplace_back(updates.front().message.size(), connection_id);
+      continue;
+    }
+    stop_stream(connection);
+    for (; !updates.empty(); updates.pop_back()) {
+      connection.window.remove_newest_update();
+    }
+  }
+  std::ranges::sort(update_sizes);
+  for (const auto& [size, connection_id] : update_sizes) {
+    send_confirmed_updates(connection_id, connections_.at(connection_id));
   }
 }
 

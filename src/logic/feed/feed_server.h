@@ -40,8 +40,11 @@ class FeedServer {
   /// Sets the position of the last entry that the state has applied.
   void set_position(LogPosition position) { builder_.set_position(position); }
   void handle_disconnect(ConnectionId connection_id);
-  /// Sends the entry that the state has just applied.
+  /// Sends the entry that the state has just applied, as soon as its tick is confirmed.
   void send_tick(TimePoint now, const TickEvents& events);
+  /// Sends the held updates up to confirmed_tick, and holds later ones. Until the first call, nothing is held. An edge
+  /// with a held update up to rejected_tick gets a snapshot instead.
+  void set_confirmed_tick(Tick confirmed_tick, Tick rejected_tick);
   /// A disabled server records subscriptions and sends nothing. It starts disabled.
   void set_enabled(TimePoint now, bool is_enabled);
   /// Makes every subscription continue with a snapshot. Call it when the state changes other than by an entry.
@@ -50,6 +53,11 @@ class FeedServer {
   [[nodiscard]] FeedServerStatistics get_statistics() const;
 
  private:
+  struct HeldUpdate {
+    Tick tick = 0;
+    Bytes message;
+  };
+
   struct Connection {
     BootId boot_id = 0;
     std::uint32_t visible_entity_count_max = 0;
@@ -60,6 +68,7 @@ class FeedServer {
     std::uint64_t sent_update_count = 0;
     /// Once it is full, the edge gets nothing more until it has acknowledged all updates, and then a snapshot.
     SendWindow window;
+    std::deque<HeldUpdate> held_updates;  ///< They count in window, which bounds them.
   };
 
   void change_subscription(Connection& connection, SubscriptionId subscription_id);
@@ -67,7 +76,8 @@ class FeedServer {
   void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
   void stop_stream(Connection& connection);
   [[nodiscard]] Bytes take_update(TimePoint now, const Connection& connection);
-  void send_update(ConnectionId connection_id, Bytes message);
+  void queue_update(ConnectionId connection_id, Bytes message);
+  void send_confirmed_updates(ConnectionId connection_id, Connection& connection);
 
   const LogicState& state_;
   const TickClock& clock_;
@@ -79,6 +89,7 @@ class FeedServer {
   ClusterId cluster_id_ = 0;
   std::vector<Member> members_;
   bool is_enabled_ = false;
+  Tick confirmed_tick_ = tick_max;
   BurstAllowance snapshot_allowance_{tick_period};
   FeedServerStatistics statistics_;
 };

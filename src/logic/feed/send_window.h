@@ -31,10 +31,15 @@ class SendWindow {
       byte_count_ -= sizes_.front();
     }
     if (2 * sizes_.size() < unacknowledged_update_count_max) {
-      const auto largest = std::ranges::max_element(sizes_);
-      largest_size_ = sizes_.empty() ? 0 : *largest;
-      later_update_count_ = sizes_.empty() ? 0 : sizes_.end() - largest - 1;
+      reset_largest_update();
     }
+  }
+
+  /// Removes an update that will not be sent.
+  void remove_newest_update() {
+    byte_count_ -= sizes_.back();
+    sizes_.pop_back();
+    reset_largest_update();
   }
 
   [[nodiscard]] bool is_empty() const { return sizes_.empty(); }
@@ -48,6 +53,12 @@ class SendWindow {
   }
 
  private:
+  void reset_largest_update() {
+    const auto largest = std::ranges::max_element(sizes_);
+    largest_size_ = sizes_.empty() ? 0 : *largest;
+    later_update_count_ = sizes_.empty() ? 0 : sizes_.end() - largest - 1;
+  }
+
   /// Of the unacknowledged updates.
   std::deque<std::size_t> sizes_;
   std::size_t byte_count_ = 0;
