@@ -21,8 +21,10 @@ OpenSSL first. `SystemRandom` therefore uses `getrandom`.
 In such a process the cleanup still runs, so a later key derivation, as for a new stream, used freed state. `expand_key` now computes
 its HMAC with OpenSSL's older SHA-256 functions, which have no global state, and has no `thread_local` object.
 
-**Limit.** A build without Intel's IPsec library, as for aarch64, takes AES-GCM from OpenSSL's EVP interface. It can still crash
-at exit if something has initialized OpenSSL before this library was loaded. The older AES functions are not constant-time there.
+A build without Intel's IPsec library, as for aarch64, takes AES-GCM from OpenSSL's EVP interface, since the older AES functions are
+not constant-time there. Wrong guess: that any use after the cleanup crashes. A cipher that had been fetched before it worked in 3,000 of
+3,000 runs, and under Valgrind. Only a first use after it crashed, so the cipher is now fetched when the library is loaded. OpenSSL does not
+promise that a cipher outlives the cleanup; `tests/openssl` checks it for the installed version.
 
 **Tests.** `ExitHandler.sends_an_input_after_later_thread_local_objects_are_destroyed`,
 `CApiArgumentsTest.a_handle_sends_handshakes_during_an_exit_handler` and `KeyDerivation.works_after_the_exit_handler_of_openssl`.

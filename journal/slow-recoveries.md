@@ -11,7 +11,7 @@ A tolerance of 1.15 s would leave time for a failed attempt too, but moved five 
 since a client learns of the restart up to one probe interval late.
 
 **Open.**
-- A site beyond the 64 nearest is never found. A larger scope only moves that bound, and each client's probes in an outage grow with it.
+- One of only a few healthy sites is [found late](sites-beyond-the-widest-scope.md) if it is not among the nearest 100 or so.
 - Joins that find a district full take its recovery headroom. [Closing it to them](admission.md#a-full-district) refuses joins below `max_sessions`.
 - After a restart, a recovery whose first attempt fails still exceeds 2 s.
 

@@ -177,7 +177,7 @@ twinrender_result twinrender_client_connect_with_decoder(const twinrender_settin
                                                          const twinrender_decoder* decoder, twinrender_client** client);
 /// Ends the session and joins the network thread, which first sends the pending inputs and the release. It waits for no
 /// reply, so those inputs are applied at most once; to be sure of them, first wait for pending_input_count to reach 0.
-/// The session stays open if the handle has failed or has not yet requested it. client may be null.
+/// The session stays open if the handle has not yet requested it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 
 /// Queues an input, which is applied exactly once and in order. If the handle ends before the acknowledgement, the

@@ -30,14 +30,19 @@ void InputForwarder::handle_batch(TimePoint now, const SessionView& session, con
 
 bool InputForwarder::handle_final_inputs(TimePoint now, const SessionView& session, const FinalInputs& inputs,
                                          WorkerContext& context) {
-  if (!final_token_count_) {
-    final_token_count_ = pending_input_count_max;
-    // The log may have lost any uncommitted input.
-    forwarded_sequence_ = 0;
+  const InputBatch& batch = inputs.range.batch;
+  InputSequence sequence = batch.confirmed_sequence + inputs.range.skipped_count;
+  for (const ByteView payload : batch.payloads) {
+    if (final_inputs_.size() < pending_input_count_max) {
+      final_inputs_.try_emplace(++sequence, payload.begin(), payload.end());
+    }
   }
-  forwarded_sequence_ = std::max(forwarded_sequence_, get_committed_sequence(session, inputs.range.batch));
-  forward_inputs(now, session, inputs.range.batch, inputs.range.skipped_count, context);
-  return forwarded_sequence_ >= inputs.last_sequence;
+  final_sequence_ = std::max(final_sequence_, get_committed_sequence(session, batch));
+  for (auto input = final_inputs_.upper_bound(final_sequence_);
+       input != final_inputs_.end() && input->first == final_sequence_ + 1; ++input) {
+    submit_input(now, session, ++final_sequence_, batch.confirmed_sequence, input->second, context);
+  }
+  return final_sequence_ >= inputs.last_sequence;
 }
 
 void InputForwarder::update_progress(TimePoint now, InputSequence committed_sequence, Duration feed_delay) {
@@ -60,24 +65,21 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
   // The index wraps around if an input before the batch is missing, so nothing is forwarded out of order.
   for (auto index = forwarded_sequence_ - batch.confirmed_sequence - skipped_count; index < batch.payloads.size();
        ++index) {
-    if (!try_take_token(now)) {
+    RateLimiter& limiter = forwarded_sequence_ < highest_forwarded_sequence_ ? repeat_limiter_ : new_input_limiter_;
+    if (!limiter.try_take_token(now)) {
       context.counters.rate_limited_inputs.add(1);
       return;
     }
-    const ByteView payload = batch.payloads[index];
-    context.exchange.commands.push(InputCommand{session.avatar.id, ++forwarded_sequence_, batch.confirmed_sequence,
-                                                Bytes(payload.begin(), payload.end()), session.incarnation_number});
+    submit_input(now, session, ++forwarded_sequence_, batch.confirmed_sequence, batch.payloads[index], context);
     highest_forwarded_sequence_ = std::max(highest_forwarded_sequence_, forwarded_sequence_);
-    submit_time_ = now;
   }
 }
 
-bool InputForwarder::try_take_token(TimePoint now) {
-  if (!final_token_count_) {
-    return (forwarded_sequence_ < highest_forwarded_sequence_ ? repeat_limiter_ : new_input_limiter_)
-        .try_take_token(now);
-  }
-  return std::exchange(*final_token_count_, std::max<std::size_t>(*final_token_count_, 1) - 1) > 0;
+void InputForwarder::submit_input(TimePoint now, const SessionView& session, InputSequence sequence,
+                                  InputSequence confirmed_sequence, ByteView payload, WorkerContext& context) {
+  context.exchange.commands.push(InputCommand{session.avatar.id, sequence, confirmed_sequence,
+                                              Bytes(payload.begin(), payload.end()), session.incarnation_number});
+  submit_time_ = now;
 }
 
 bool InputForwarder::RateLimiter::try_take_token(TimePoint now) {

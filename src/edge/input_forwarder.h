@@ -1,12 +1,14 @@
 #pragma once
 
+#include <map>
+
 #include "edge/worker_context.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
 
-/// Forwards one client's inputs to the log. It stores none: the client repeats each until it is acknowledged, so an
-/// input that is lost or over the rate limit arrives again.
+/// Forwards one client's inputs to the log. It stores only FinalInputs: the client repeats any other until it is
+/// acknowledged, so an input that is lost or over the rate limit arrives again.
 class InputForwarder {
  public:
   explicit InputForwarder(TimePoint now) : submit_time_(now) {}
@@ -33,13 +35,16 @@ class InputForwarder {
   void update_progress(TimePoint now, InputSequence committed_sequence, Duration feed_delay);
   void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, std::size_t skipped_count,
                       WorkerContext& context);
-  bool try_take_token(TimePoint now);
+  void submit_input(TimePoint now, const SessionView& session, InputSequence sequence, InputSequence confirmed_sequence,
+                    ByteView payload, WorkerContext& context);
 
   /// A repeat takes nothing from the client's limit, since the log has lost or delayed the input.
   RateLimiter new_input_limiter_;
   RateLimiter repeat_limiter_;
-  /// Set by the first FinalInputs, after which it is the only limit.
-  std::optional<std::size_t> final_token_count_;
+  /// They may arrive in any order. None is erased, so an instance accepts pending_input_count_max in all.
+  std::map<InputSequence, Bytes> final_inputs_;
+  /// The last of them that has been forwarded or committed. The log may have lost any earlier transmission.
+  InputSequence final_sequence_ = 0;
   TimePoint submit_time_;
   InputSequence forwarded_sequence_ = 0;
   InputSequence highest_forwarded_sequence_ = 0;

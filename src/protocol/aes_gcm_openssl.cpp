@@ -12,6 +12,18 @@ std::array<OSSL_PARAM, 2> make_tag_parameters(MutableByteView sealed) {
            OSSL_PARAM_END}};
 }
 
+/// The cipher has a library context of its own, so the application can still configure the default one.
+const EVP_CIPHER* get_cipher() {
+  static OSSL_LIB_CTX* const library_context = OSSL_LIB_CTX_new();
+  static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(library_context, "AES-128-GCM", nullptr);
+  return cipher;
+}
+
+/// OpenSSL's exit handler may run beside a client's threads. A fetch crashes after it, but a fetched cipher works.
+[[gnu::constructor]] void fetch_cipher_at_load() {
+  get_cipher();
+}
+
 }  // namespace
 
 struct AesGcm::Key {
@@ -30,10 +42,9 @@ struct AesGcm::Key {
 
 AesGcm::AesGcm(const SecretKey& key_material)
     : key_(std::make_unique<Key>()), nonce_mask_(get_nonce_mask(key_material)) {
-  static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr);
-  check_invariant(
-      key_->context && EVP_CipherInit_ex2(key_->context.get(), cipher, key_material.data(), nullptr, 1, nullptr) == 1,
-      "OpenSSL does not provide AES-128-GCM");
+  check_invariant(key_->context && EVP_CipherInit_ex2(key_->context.get(), get_cipher(), key_material.data(), nullptr,
+                                                      1, nullptr) == 1,
+                  "OpenSSL does not provide AES-128-GCM");
 }
 
 AesGcm::AesGcm(AesGcm&&) noexcept = default;

@@ -25,8 +25,8 @@ constexpr double view_margin_max_degrees_per_s = 1000;
 constexpr Duration time_offset_max = 1s;
 
 /// A handle may outlive main(), so OpenSSL must not free its global state in an exit handler. Its first initialization
-/// decides that, and the application's own comes after this library's constructors.
-[[gnu::constructor]] void disable_openssl_cleanup() {
+/// decides that, and the application's own comes after this library's constructors, of which this is the first.
+[[gnu::constructor(101)]] void disable_openssl_cleanup() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 

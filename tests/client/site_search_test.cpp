@@ -179,12 +179,42 @@ TEST_F(SiteSearchTest, finds_the_only_healthy_site_at_any_rank_of_the_widest_sco
   }
 }
 
-class SiteSearchKnownIssue : public SiteSearchTest {};
-
-TEST_F(SiteSearchKnownIssue, finds_a_healthy_site_beyond_64_silent_ones) {
+TEST_F(SiteSearchTest, finds_a_healthy_site_beyond_64_silent_ones) {
   add_sites(70, 1);
   statuses = {{"69-0", healthy_status}};
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(search_server(AttemptKind::recovery, {}, 2s), "69-0"));
+  EXPECT_EQ(search_server(AttemptKind::recovery, {}, 2s), "69-0");
+}
+
+TEST_F(SiteSearchTest, finds_the_nearest_healthy_site_beyond_a_silent_stale_or_full_region) {
+  add_sites(300, 1);
+  for (const std::optional<SiteStatus>& status : {std::optional<SiteStatus>{},
+                                                  {{.state_tick = 1, .unavailability = AttemptReason::feed_lagging}},
+                                                  {{.state_tick = current_tick}}}) {
+    for (std::size_t rank = 0; rank < 270; ++rank) {
+      statuses.erase(servers[rank].id);
+      if (status) {
+        statuses[servers[rank].id] = *status;
+      }
+    }
+    EXPECT_EQ(search_server(AttemptKind::recovery, {}, 1500ms), "270-0");
+  }
+}
+
+TEST_F(SiteSearchTest, finds_the_only_healthy_site_of_a_city) {
+  add_sites(300, 1);
+  for (std::size_t rank = 64; rank < servers.size(); rank += 13) {
+    statuses = {{servers[rank].id, healthy_status}};
+    EXPECT_EQ(search_server(AttemptKind::recovery, {}, 5s), servers[rank].id);
+    EXPECT_EQ(search_server(AttemptKind::join, {}, 6s), servers[rank].id);
+  }
+}
+
+class SiteSearchKnownIssue : public SiteSearchTest {};
+
+TEST_F(SiteSearchKnownIssue, finds_the_only_healthy_site_of_a_city_within_2_s) {
+  add_sites(300, 1);
+  statuses = {{"250-0", healthy_status}};
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(search_server(AttemptKind::recovery, {}, 2s), "250-0"));
 }
 
 }  // namespace

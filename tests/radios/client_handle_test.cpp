@@ -100,6 +100,35 @@ TEST(KnownIssue, long_tunnel_at_a_round_trip_of_200_ms_ends_with_frames_within_5
   EXPECT_TRUE(run_until_frame(*cluster, 1s));
 }
 
+TEST(LongTunnel, ends_on_the_nearest_edge) {
+  constexpr std::size_t player_count = 20;
+  for (const double delay_ms : {3, 15, 40, 80}) {
+    Scenario scenario = create_street(6, 20);
+    scenario.link.base_delay_ms = delay_ms;
+    add_players(scenario, player_count, 0, 0);
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(3s);
+    for (std::size_t index = 0; index < player_count; ++index) {
+      ASSERT_EQ(cluster.get_players()[index]->get_status().serving_site_id, "s1");
+      cluster.get_players()[index]->cut_radio(7s + index * 37ms);
+    }
+    cluster.advance_time(9s);
+    EXPECT_EQ(cluster.get_site("s1").get_statistics().instance_count, player_count) << "delay_ms=" << delay_ms;
+  }
+}
+
+TEST(DownlinkOutage, keeps_the_session_beyond_its_timeout) {
+  Scenario scenario = create_street(2, 200);
+  add_player(scenario, 0, 0).taps.clear();
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.set_datagram_filter(
+      [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
+  cluster.advance_time(150s);
+  cluster.set_datagram_filter(nullptr);
+  EXPECT_TRUE(run_until_frame(cluster, 500ms));
+}
+
 TEST(Handover, completes_with_any_permitted_display_time) {
   for (const Duration latch_time : {300ms, 990ms}) {
     SimulatedCluster cluster(

@@ -20,8 +20,11 @@
 namespace twinrender {
 namespace {
 
-/// Stands for the application's clock, which is unrelated to CLOCK_MONOTONIC.
-std::int64_t get_time_ns(void* /*user_data*/) {
+/// Stands for the application's clock, which is unrelated to CLOCK_MONOTONIC. should_throw may be null.
+std::int64_t get_time_ns(void* should_throw) {
+  if (should_throw != nullptr && *static_cast<std::atomic<bool>*>(should_throw)) {
+    throw std::runtime_error("no clock");
+  }
   return (std::chrono::steady_clock::now().time_since_epoch() + 1000h).count();
 }
 
@@ -106,6 +109,7 @@ class CApiClusterTest : public testing::Test {
       return size == output_size && std::copy_n(encoded, size, output);
     };
     twinrender_settings settings{text.c_str(), &site, 1, 1, {16, 8, false}, nullptr, copy_frame, get_time_ns};
+    settings.user_data = &should_clock_throw;
     twinrender_client* handle = nullptr;
     if (decoder) {
       settings.decode_frame = nullptr;
@@ -216,6 +220,7 @@ class CApiClusterTest : public testing::Test {
   std::vector<std::future<void>> nodes;
   std::optional<VersionRelay> relay;
   std::optional<twinrender_decoder> decoder;
+  std::atomic<bool> should_clock_throw = false;
   ClientHandle client{nullptr, twinrender_client_destroy};
   std::array<std::uint8_t, 192> pixels{};
   twinrender_frame frame{};
@@ -228,6 +233,17 @@ TEST_F(CApiClusterTest, a_restart_with_the_same_token_resumes_the_session) {
 
 TEST_F(CApiClusterTest, a_restart_after_many_inputs_numbers_its_own_from_one) {
   expect_resumption(100);
+}
+
+TEST_F(CApiClusterTest, destroying_a_failed_handle_closes_its_session) {
+  start_session(0);
+  expect_taps_applied(1);
+  should_clock_throw = true;
+  EXPECT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_ERROR_INTERNAL);
+  client.reset();
+  should_clock_throw = false;
+  AdminClient admin(config.logic_nodes[0].admin_address, load_admin_secret(config.keys_directory));
+  wait_until([&] { return admin.get_logic_status().statistics.session_count == 0; });
 }
 
 TEST_F(CApiClusterTest, hands_over_between_ipv4_and_ipv6) {

@@ -63,6 +63,29 @@ TEST_F(InputDelivery, close_sends_the_pending_inputs_first) {
   EXPECT_EQ(cluster.get_logic().get_statistics().session_count, 0);
 }
 
+TEST_F(InputDelivery, close_delivers_a_backlog_that_arrives_in_reverse_order) {
+  play_for(1s);
+  InputSequence sequence = 0;
+  for (std::size_t count = 0; count < pending_input_count_max; ++count) {
+    sequence = send_large_input().sequence;
+  }
+  std::deque<Packet> reversed_packets;
+  cluster.intercept_packet = [&](Packet& packet) {
+    if (packet.channel == Channel::uplink) {
+      reversed_packets.push_front(packet);
+      packet.data.clear();
+    }
+  };
+  player.get_client().close(cluster.now);
+  cluster.run_step();
+  for (Packet& packet : reversed_packets) {
+    cluster.deliver_packet(packet);
+  }
+  cluster.run_for(200ms);
+  EXPECT_EQ(cluster.get_logic().get_statistics().applied_input_count, sequence);
+  EXPECT_EQ(cluster.get_logic().get_statistics().session_count, 0);
+}
+
 TEST_F(InputDelivery, close_ends_the_session_after_the_lease_of_its_instance) {
   play_for(1s);
   cluster.run_for(8s);

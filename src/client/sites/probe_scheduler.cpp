@@ -22,7 +22,7 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
       continue;
     }
     if (!entry.first_probe_time) {
-      entry.first_probe_time = now;
+      entry.first_probe_time = entry.last_probe_time = now;
       entry.retransmission_time = now + expected_round_trip_ + retransmission_interval;
       send(entry.candidate);
     } else if (now >= std::max(entry.retransmission_time, queue_end_time_)) {
@@ -36,6 +36,7 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
       break;
     }
     entry->retransmission_time = now + get_retransmission_interval(now - *entry->first_probe_time);
+    entry->last_probe_time = now;
     send(entry->candidate);
   }
 }
@@ -61,6 +62,11 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
     for (Entry& other : entries_) {
       other.retransmission_time =
           std::min(other.retransmission_time, now + expected_round_trip_ + retransmission_interval);
+      if (other.first_probe_time.value_or(never) <= probe_time - reply_timeout) {
+        // A probe from before the answered one may have been lost in the outage.
+        other.retransmission_time = other.last_probe_time < probe_time ? now : other.retransmission_time;
+        other.outage_reply_deadline = now + std::min(now - probe_time, long_round_trip) + silence_timeout;
+      }
     }
   }
   Candidate& candidate = entry->candidate;
@@ -79,6 +85,10 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
   entry->answered_probe_time = probe_time;
   entry->first_probe_time.reset();
   return &candidate;
+}
+
+bool ProbeScheduler::is_reply_pending_after_outage(TimePoint now, std::size_t rank) const {
+  return !entries_[rank].candidate.has_fresh_status(now) && now < entries_[rank].outage_reply_deadline;
 }
 
 void ProbeScheduler::expire_statuses() {

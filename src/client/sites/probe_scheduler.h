@@ -70,6 +70,8 @@ class ProbeScheduler {
   [[nodiscard]] TimePoint get_queue_end_time() const { return queue_end_time_; }
   /// True if the site has no fresh status, and has had less than timeout to reply while the link worked.
   [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank, Duration timeout) const;
+  /// True if the link has just returned from an outage, and the site's first reply since then may still be in flight.
+  [[nodiscard]] bool is_reply_pending_after_outage(TimePoint now, std::size_t rank) const;
 
  private:
   struct Entry {
@@ -77,6 +79,9 @@ class ProbeScheduler {
     /// Of the first probe since the last status.
     std::optional<TimePoint> first_probe_time;
     TimePoint retransmission_time;
+    TimePoint last_probe_time = distant_past;
+    /// See is_reply_pending_after_outage().
+    TimePoint outage_reply_deadline = distant_past;
     /// When the first unexpectedly slow reply came. Only a probe sent since then shows the path's round trip.
     std::optional<TimePoint> slow_reply_time;
     /// The send time of the newest probe that has been answered.

@@ -29,6 +29,7 @@ SiteSearch::SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind
                                         ? Duration(environment_.random.draw<std::uint32_t>()) % (status_lifetime / 4)
                                         : Duration{})),
       scope_size_(server_sample_size),
+      expected_round_trip_(expected_round_trip),
       distant_probe_time_(kind == AttemptKind::recovery ? now : now + selection_interval) {}
 
 auto SiteSearch::get_scope() const {
@@ -41,9 +42,13 @@ void SiteSearch::rank_sites(TimePoint now) {
   samples_.clear();
   // The widest scope may omit servers of a large site, so each ranking then takes another sample.
   const SessionId sample_id = is_overflowing_ ? environment_.random.draw<SessionId>() : environment_.session_id;
+  const std::size_t distant_site_count = is_prolonged(now) ? environment_.selector.get_server_count() : scope_size_max;
+  SiteList sites =
+      environment_.selector.rank_sites(distant_probe_count_ > 0 ? distant_site_count : scope_offset_ + scope_size_);
+  scope_offset_ = scope_offset_ < sites.size() ? scope_offset_ : 0;
+  std::ranges::rotate(sites, sites.begin() + static_cast<std::ptrdiff_t>(scope_offset_));
   SiteList servers;
-  for (SiteDescriptor& site :
-       environment_.selector.rank_sites(distant_probe_count_ > 0 ? scope_size_max : scope_size_)) {
+  for (SiteDescriptor& site : sites) {
     if (samples_.size() == scope_size_) {
       servers.push_back(std::move(site));
       continue;
@@ -157,8 +162,9 @@ bool SiteSearch::has_stale_state(const Candidate& candidate) const {
   return is_state_stale(candidate.status->state_tick, environment_.get_current_tick(candidate.status_time));
 }
 
-bool SiteSearch::has_current_site(TimePoint now) const {
-  return std::ranges::any_of(std::views::iota(std::size_t{0}, scheduler_.get_site_count()), [&](std::size_t rank) {
+bool SiteSearch::has_current_site(TimePoint now, std::size_t end_rank) const {
+  end_rank = std::min(end_rank, scheduler_.get_site_count());
+  return std::ranges::any_of(std::views::iota(std::size_t{0}, end_rank), [&](std::size_t rank) {
     const Candidate& candidate = scheduler_.get_candidate(rank);
     return candidate.has_fresh_status(now) && !has_stale_state(candidate);
   });
@@ -250,7 +256,9 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
     has_pending_reply =
         has_pending_reply ||
         is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size);
-    if (has_pending_reply && !is_overdue) {
+    // The order of the first replies after a radio outage follows the retransmission timers, not the distances.
+    if ((has_pending_reply && !is_overdue) ||
+        (offer.server == nullptr && scheduler_.is_reply_pending_after_outage(now, sample->first_rank))) {
       return nullptr;
     }
     if (offer.server != nullptr && !(is_slow && has_healthy_neighbor(now, *offer.server, criteria))) {
@@ -272,7 +280,12 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
       return least_penalized;
     }
     claim_overflow(now);
-    return kind_ == AttemptKind::recovery && is_prolonged(now) ? find_draining_server(now, criteria) : nullptr;
+    const Candidate* draining_server =
+        kind_ == AttemptKind::recovery && is_prolonged(now) ? find_draining_server(now, criteria) : nullptr;
+    if (draining_server == nullptr) {
+      advance_scope(now);
+    }
+    return draining_server;
   }
   std::uint64_t offset = environment_.random.draw<std::uint64_t>() % spare_count;
   auto offer = offers.begin();
@@ -302,8 +315,24 @@ bool SiteSearch::can_widen_scope(TimePoint now) const {
 
 void SiteSearch::widen_scope(TimePoint now) {
   scope_size_ *= server_sample_size;
+  scope_probe_time_ = now;
   rank_sites(now);
   send_probes(now);
+}
+
+void SiteSearch::advance_scope(TimePoint now) {
+  if (!is_prolonged(now) || now - scope_probe_time_ < reply_timeout + expected_round_trip_) {
+    return;
+  }
+  // A join that working sites refuse reports that, and takes no room in another district.
+  const bool should_leave_nearest = samples_.size() == scope_size_max && has_current_site(now) &&
+                                    (kind_ == AttemptKind::recovery || !has_current_site(now, get_scope().size()));
+  if (scope_offset_ > 0 || should_leave_nearest) {
+    scope_offset_ += scope_size_max;
+    scope_probe_time_ = now;
+    rank_sites(now);
+    send_probes(now);
+  }
 }
 
 void SiteSearch::claim_overflow(TimePoint now) {
@@ -318,6 +347,7 @@ void SiteSearch::claim_overflow(TimePoint now) {
   // A status or a refusal under the ordinary limit says nothing about the headroom.
   std::erase_if(exclusions_, [](const auto& entry) { return entry.second.reason == AttemptReason::no_capacity; });
   scheduler_.expire_statuses();
+  scope_probe_time_ = now;
   send_probes(now);
 }
 

@@ -31,7 +31,8 @@ struct SearchCriteria {
 };
 
 /// Finds the server for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
-/// A scope of n sites has up to n / k servers of the k-th site, which represent their siblings.
+/// A scope of n sites has up to n / k servers of the k-th site, which represent their siblings. The widest scope moves
+/// on to more distant sites while it offers nothing.
 class SiteSearch {
  public:
   SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind kind, Duration expected_round_trip);
@@ -93,6 +94,8 @@ class SiteSearch {
   void send_probe(TimePoint now, const Candidate& candidate) const;
   [[nodiscard]] bool can_widen_scope(TimePoint now) const;
   void widen_scope(TimePoint now);
+  /// Replaces the widest scope with the sites that follow it, or with the nearest ones after the farthest.
+  void advance_scope(TimePoint now);
   void claim_overflow(TimePoint now);
 
   /// Returns the ranks in scope.
@@ -108,14 +111,19 @@ class SiteSearch {
   [[nodiscard]] bool is_site_silent(TimePoint now, const SiteSample& sample) const;
   /// Requires a status.
   [[nodiscard]] bool has_stale_state(const Candidate& candidate) const;
-  /// True if a fresh status shows a working feed.
-  [[nodiscard]] bool has_current_site(TimePoint now) const;
+  /// True if a fresh status shows a working feed, among the ranks below end_rank.
+  [[nodiscard]] bool has_current_site(TimePoint now,
+                                      std::size_t end_rank = std::numeric_limits<std::size_t>::max()) const;
 
   SearchEnvironment environment_;
   AttemptKind kind_;
   TimePoint start_time_;
   ProbeScheduler scheduler_;
   std::size_t scope_size_;
+  std::size_t scope_offset_ = 0;  ///< The number of sites that are nearer than the scope.
+  Duration expected_round_trip_;
+  /// When the scope's sites were last all probed anew.
+  TimePoint scope_probe_time_ = distant_past;
   /// One server of each more distant site follows them in scheduler_ from the first distant probe on.
   std::vector<SiteSample> samples_;
   TimePoint ranking_time_ = distant_past;
