@@ -18,5 +18,4 @@ devices that vanished within the last two minutes.
 **Test.** `test_dashboard_is_not_green_for_players_without_an_edge`, `ClusterView.sessions_and_voters_follow_the_log`
 and `alerts_test.py`.
 
-**Cost and limits.** A large cluster's tiles are mostly gray instead of green. A restore's freezes are flagged and not
-counted. The metric keeps the client's cause `network`, and the gate's table shows the lossless limits for every codec.
+**Cost and limits.** A large cluster's tiles are mostly gray instead of green. [Three false figures](false-freeze-metrics.md) remained.

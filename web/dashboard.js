@@ -15,13 +15,16 @@ const siteStateColors = {
 };
 const causeColors = {
   network: "accent", edge_late: "failure", feed: "warning", reference_lost: "secondary", client_late: "muted",
-  edge_failed: "text", unknown: "muted",
+  edge_failed: "text", restore: "tertiary", unknown: "muted",
 };
 const scoreLabels = {
   mean_luma_difference: ["Mean luma", "≤"],
   block_luma_difference_max: ["Block luma", "≤"],
   block_chroma_difference_max: ["Block chroma", "≤"],
   window_ssim_min: ["Window SSIM", "≥"],
+  cell_luma_difference_max: ["Cell luma", "≤"],
+  cell_chroma_difference_max: ["Cell chroma", "≤"],
+  detail_ratio_max: ["Detail ratio", "≤"],
 };
 
 let cluster = null;
@@ -328,10 +331,11 @@ function showFrame(name, png, caption) {
 function drawPair(pair) {
   showFrame("source", pair.source_png, `Source: ${pair.source_site_id}`);
   showFrame("twin", pair.twin_png, `Twin: ${pair.twin_site_id}`);
-  const scores = Object.entries(scoreLabels).map(([name, [label, relation]]) => {
+  const labels = Object.entries(scoreLabels).filter(([name]) => name in pair.scores);
+  const scores = labels.map(([name, [label, relation]]) => {
     const { value, limit } = pair.scores[name];
     const hasPassed = relation === "≤" ? value <= limit : value >= limit;
-    // The gate has further checks, and a lossy codec has other limits.
+    // The gate has further checks.
     const color = pair.matched_frame_count > 0 ? "success" : hasPassed ? "muted" : "failure";
     return { label, cell: [createBadge(formatNumber(value, "", 3), color),
       ` ${relation} ${formatNumber(limit, "", 3)}`] };

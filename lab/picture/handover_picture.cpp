@@ -102,7 +102,8 @@ class ContactSheet {
         fmt::format("mean luma difference {:.2f}", scores.mean_luma_difference),
         fmt::format("worst block, luma {:.2f}", scores.block_luma_difference_max),
         fmt::format("worst block, chroma {:.2f}", scores.block_chroma_difference_max),
-        fmt::format("worst window SSIM {:.3f}", scores.window_ssim_min)};
+        scores.detail_ratio_max ? fmt::format("worst detail ratio {:.3f}", *scores.detail_ratio_max)
+                                : fmt::format("worst window SSIM {:.3f}", scores.window_ssim_min)};
     int baseline = get_cell_top(3) - 6;
     for (const std::string& line : lines) {
       font_.draw_text(image_, left, baseline += line_height, line, secondary_color);

@@ -12,6 +12,8 @@ namespace {
 
 /// Of the timeouts before the first position.
 constexpr Duration idle_interval = 100ms;
+/// Covers the servers among which a join at the same position chooses first.
+constexpr std::size_t rollback_report_site_count = server_sample_size * server_sample_size;
 
 }  // namespace
 
@@ -53,6 +55,7 @@ class Client::Implementation {
     // An admission needs its first update at once.
     deadline = now;
     outages.record_reply(now, *opened);
+    freezes.record_reply(now, TimePoint(opened->reply.prefix.send_time), attempts.get_source());
     attempts.handle_reply(now, opened->reply);
     // The source comes last, since the twin may displace it.
     for (const Stream* stream : {attempts.get_twin(), attempts.get_source()}) {
@@ -62,6 +65,15 @@ class Client::Implementation {
       }
     }
     return true;
+  }
+
+  /// No later frame of this client ends its freeze, so the site that its successor joins measures the rest.
+  void report_rollback(TimePoint now) {
+    if (const std::optional<std::uint32_t> missed_count = freezes.get_current_missed_count()) {
+      for (SiteDescriptor& site : context.selector.rank_sites(rollback_report_site_count)) {
+        send_handshake(now, context, {.site = std::move(site)}, {.rollback_missed_count = missed_count});
+      }
+    }
   }
 
   void finish_video_work(TimePoint now) {
@@ -163,8 +175,13 @@ void Client::prefetch_state() const {
 }
 
 void Client::handle_datagram(TimePoint now, MutableByteView datagram) {
-  if (!implementation_->attempts.is_closed() && !implementation_->handle_datagram(now, datagram)) {
-    ++implementation_->rejected_datagram_count;
+  if (!implementation_->attempts.is_closed()) {
+    if (!implementation_->handle_datagram(now, datagram)) {
+      ++implementation_->rejected_datagram_count;
+    }
+    if (implementation_->attempts.is_rolled_back()) {
+      implementation_->report_rollback(now);
+    }
   }
   implementation_->finish_video_work(now);
 }

@@ -7,8 +7,28 @@ namespace {
 
 /// A recovery that starts later in a freeze follows an outage, in which no other edge replied either.
 constexpr std::uint32_t failure_detection_refresh_count_max = ticks_per_second;
+/// After a blackout of the radio, a working source's datagrams follow another site's reply within this time.
+constexpr Duration source_return_timeout = 500ms;
 
 }  // namespace
+
+void FreezeClassifier::record_reply(TimePoint now, TimePoint send_time, const Stream* source) {
+  if (!is_frozen_ || source == nullptr) {
+    return;
+  }
+  if (const std::optional<TimePoint>& first_time = evidence_.first_reply_time) {
+    // No replacement starts while the sites that reply are full.
+    evidence_.has_edge_failed |= source->get_receive_time() < *first_time &&
+                                 send_time > *first_time + source_return_timeout &&
+                                 evidence_.missed_count <= 2 * failure_detection_refresh_count_max;
+  } else if (evidence_.missed_count <= failure_detection_refresh_count_max) {
+    evidence_.first_reply_time = now;
+  }
+}
+
+std::optional<std::uint32_t> FreezeClassifier::get_current_missed_count() const {
+  return displayed_tick_ == 0 ? std::nullopt : std::optional(is_frozen_ ? evidence_.missed_count : 0);
+}
 
 bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* source, bool is_replacing_source,
                                       std::optional<Tick> frame_tick) {

@@ -16,6 +16,10 @@ class FreezeClassifier {
                       std::optional<Tick> frame_tick);
   /// Returns the current freeze, whose cause may still change, or else the last one.
   [[nodiscard]] Freeze get_freeze() const;
+  /// Returns the refreshes missed since the last frame, or nothing before the first frame.
+  [[nodiscard]] std::optional<std::uint32_t> get_current_missed_count() const;
+  /// Call it for each handshake reply, which shows that the device's network works. send_time is the request's.
+  void record_reply(TimePoint now, TimePoint send_time, const Stream* source);
 
  private:
   struct Evidence {
@@ -26,6 +30,7 @@ class FreezeClassifier {
     bool is_feed_late = false;
     bool is_edge_late = false;
     bool has_edge_failed = false;
+    std::optional<TimePoint> first_reply_time;
   };
 
   void examine_source(const Stream& source, Tick due_tick);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "dashboard/gate_scores.h"
 #include "imaging/rgb_image.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
@@ -27,22 +28,13 @@ std::string encode_frame(const FrameFormat& format, ByteView frame) {
 }
 
 json describe_pair(const FrameFormat& format, const ComparedPair& pair) {
-  const SimilarityScores& scores = pair.scores;
-  const SimilarityThresholds limits;
-  const auto describe_score = [](float value, float limit) { return json{{"value", value}, {"limit", limit}}; };
   return {{"tick", pair.tick},
           {"source_site_id", pair.source_site_id},
           {"twin_site_id", pair.twin_site_id},
           {"source_png", encode_frame(format, pair.source)},
           {"twin_png", encode_frame(format, pair.twin)},
           {"matched_frame_count", pair.matched_frame_count},
-          {"scores",
-           {{"mean_luma_difference", describe_score(scores.mean_luma_difference, limits.mean_luma_difference_max)},
-            {"block_luma_difference_max",
-             describe_score(scores.block_luma_difference_max, limits.block_luma_difference_max)},
-            {"block_chroma_difference_max",
-             describe_score(scores.block_chroma_difference_max, limits.block_chroma_difference_max)},
-            {"window_ssim_min", describe_score(scores.window_ssim_min, limits.window_ssim_min)}}}};
+          {"scores", describe_gate_scores(pair.scores)}};
 }
 
 json describe_state(const FrameFormat& format, const DemoState& state, Tick known_pair_tick) {

@@ -52,6 +52,9 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   }
   const bool has_new_state = apply_feed_output(now, feed_.take_output());
   if (has_new_state) {
+    if (now - table_.get_state_time() > get_tick_duration(prediction_tick_count_max)) {
+      view_.outage_end_time = now;
+    }
     handshake_server_.set_history_id(view_.versions.back()->get_history_id());
     table_.handle_new_state(now, view_);
     handshake_server_.get_session_closer().submit_commands(now, feed_, boot_id_, view_.get_state_tick());
@@ -62,6 +65,9 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   }
   feed_.poll(now);
   if (has_new_state || is_maintenance_due) {
+    for (const Freeze& freeze : handshake_server_.get_restore_freezes().take_ended_freezes(now, table_)) {
+      exchange_.reported_freezes.push(freeze);
+    }
     view_.clock = feed_.get_clock();
     view_.feed_delay = feed_.get_typical_delay();
     view_.instance_count = static_cast<std::uint32_t>(table_.get_size());

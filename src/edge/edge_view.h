@@ -51,6 +51,8 @@ struct EdgeView {
   bool is_site_owner = true;
   std::shared_ptr<const EncodedSiteUpdate> site_update;
   SiteStalls stalls;
+  /// When the site last became able to render, after its start, a pause or the loss of its feed.
+  TimePoint outage_end_time = distant_past;
 
   [[nodiscard]] Tick get_state_tick() const { return versions.empty() ? 0 : versions.back()->get_tick(); }
 

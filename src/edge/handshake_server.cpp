@@ -88,6 +88,9 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (request->close) {
       session_closer_.add_request(now, token.session_id, *request->close);
     }
+    if (request->rollback_missed_count) {
+      restore_freezes_.add_report(now, token.session_id, *request->rollback_missed_count);
+    }
     if (request->attach && is_cookie_valid(now, source, token.session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
       reply.attach = {epoch,

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "edge/reply_nonces.h"
+#include "edge/restore_freeze_tracker.h"
 #include "edge/session_closer.h"
 #include "protocol/datagram.h"
 #include "protocol/handshake_messages.h"
@@ -26,7 +27,8 @@ class AdmissionHandler {
 };
 
 /// Authenticates handshake requests, validates their addresses and answers them. It keeps no state for an unproven
-/// address, except one CloseRequest per session and an entry of a fixed table of recent requests.
+/// address, except one CloseRequest and one rollback report per session, and an entry of a fixed table of recent
+/// requests.
 class HandshakeServer {
  public:
   HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
@@ -38,6 +40,7 @@ class HandshakeServer {
   /// Returns the renewals since the last call, of which a session gets one per session_renewal_interval.
   [[nodiscard]] std::vector<RenewCommand> take_renewals() { return std::exchange(renewals_, {}); }
   [[nodiscard]] SessionCloser& get_session_closer() { return session_closer_; }
+  [[nodiscard]] RestoreFreezeTracker& get_restore_freezes() { return restore_freezes_; }
   [[nodiscard]] const SecretKey& get_cookie_secret() const { return cookie_secret_; }
   /// Returns, for each token key, the authenticated token that expires last.
   [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const { return last_expiring_tokens_; }
@@ -75,6 +78,7 @@ class HandshakeServer {
   std::optional<std::int64_t> now_unix_s_;
   HistoryId history_id_;
   SessionCloser session_closer_;
+  RestoreFreezeTracker restore_freezes_;
   std::vector<RenewCommand> renewals_;
   /// Since renewal_interval_start_time_.
   std::set<SessionId> renewed_session_ids_;

@@ -45,6 +45,16 @@ SessionInstances InstanceTable::get_session_instances(SessionId session_id, Inca
   return instances;
 }
 
+bool InstanceTable::has_displayed_join(SessionId session_id, TimePoint admission_time_min) const {
+  return std::any_of(entries_.lower_bound({session_id, 0}),
+                     entries_.upper_bound({session_id, std::numeric_limits<std::uint32_t>::max()}),
+                     [&](const auto& element) {
+                       const Entry& entry = element.second;
+                       return entry.attach.source_epoch == 0 && entry.admission_time >= admission_time_min &&
+                              entry.record->is_displayed();
+                     });
+}
+
 void InstanceTable::remove_superseded(const AttachCommand& attach) {
   for (auto entry = entries_.lower_bound({attach.session_id, 0});
        entry != entries_.end() && entry->first.first == attach.session_id;) {

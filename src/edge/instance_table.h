@@ -38,6 +38,7 @@ class InstanceTable {
 
   [[nodiscard]] const InstanceRecord* find(SessionId session_id, StreamEpoch epoch) const;
   [[nodiscard]] SessionInstances get_session_instances(SessionId session_id, IncarnationId incarnation_id) const;
+  [[nodiscard]] bool has_displayed_join(SessionId session_id, TimePoint admission_time_min) const;
   /// Removes the instances of attach's incarnation except its source_epoch, as the command will do in the log.
   void remove_superseded(const AttachCommand& attach);
   void insert_instance(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation,
@@ -64,6 +65,7 @@ class InstanceTable {
   std::size_t limit_frame_rates(const FrameRateLimit& limit, std::span<const FrameRateLimit> worker_limits);
 
   [[nodiscard]] std::size_t get_size() const { return reservation_pool_.get_reservation_count(); }
+  [[nodiscard]] TimePoint get_state_time() const { return state_time_; }
   [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }
   [[nodiscard]] InstanceCounts count_by_role() const;
 

@@ -23,8 +23,8 @@ constexpr Duration site_update_interval = 500ms;
 /// Each attempt report becomes a log line, so a client may send one per interval after an initial burst.
 constexpr Duration report_interval = 250ms;
 constexpr int report_burst_count = 16;
-/// A client can report no more missed refreshes than fit its time on this instance plus this.
-constexpr Duration reported_freeze_max = 60s;
+/// A client with a working network has a picture within this time of a site's return, even in a crowd.
+constexpr Duration resumption_time_max = 5s;
 constexpr std::size_t failure_message_size_max = 1024;
 /// Only the StreamEnd carries a rejection or a failure, so each end check repeats it until the client's release.
 constexpr int end_message_count_max = 10;
@@ -243,6 +243,11 @@ void RenderInstance::handle_release(const StreamRelease& release) {
 }
 
 void RenderInstance::report_freeze(TimePoint now, Freeze freeze) {
+  // A client that no site answers cannot tell their failure from that of its network.
+  if (freeze.cause == FreezeCause::network &&
+      now - context_.view->outage_end_time < std::min(freeze.missed_refresh_count * tick_period, resumption_time_max)) {
+    freeze.cause = FreezeCause::edge_failed;
+  }
   freeze_end_time_ = std::clamp(freeze_end_time_, now - reported_freeze_max, now);
   freeze.missed_refresh_count =
       std::min<std::int64_t>(freeze.missed_refresh_count, count_ticks(now - freeze_end_time_));

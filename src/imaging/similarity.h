@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "twinrender/types.h"
 
 namespace twinrender {
@@ -17,6 +19,8 @@ struct SimilarityScores {
   float block_luma_difference_max = 0;
   float block_chroma_difference_max = 0;
   float window_ssim_min = 1;
+  /// Set if signatures were compared. The blocks are then their cells, and window_ssim_min is NaN.
+  std::optional<float> detail_ratio_max;
 
   [[nodiscard]] bool meets_thresholds(const SimilarityThresholds& thresholds) const;
 };

@@ -15,13 +15,17 @@ enum class FreezeCause : std::uint8_t {
   reference_lost,
   client_late,
   edge_failed,
+  restore,  ///< Only in an edge's counters, since such a freeze spans two clients.
 };
 inline constexpr auto freeze_cause_names = std::to_array<std::string_view>(
-    {"unknown", "radio", "network", "edge_late", "feed", "reference_lost", "client_late", "edge_failed"});
+    {"unknown", "radio", "network", "edge_late", "feed", "reference_lost", "client_late", "edge_failed", "restore"});
 
 constexpr std::string_view get_name(FreezeCause value) {
   return get_enum_name(freeze_cause_names, value);
 }
+
+/// An edge counts at most this much of the time before a client reached it.
+inline constexpr Duration reported_freeze_max = 60s;
 
 /// Consecutive missed refreshes.
 struct Freeze {

@@ -81,9 +81,11 @@ struct HandshakeRequest {
   /// Postpones the expiry of a session that no edge serves.
   std::optional<AddressCookie> renewal_cookie;
   std::optional<CloseRequest> close;
+  /// The client has ended with session_rolled_back, this many refreshes after its last frame.
+  std::optional<std::uint32_t> rollback_missed_count;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close);
+    visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close, self.rollback_missed_count);
   }
 };
 

@@ -49,7 +49,9 @@ struct Replacing {
   TimePoint deadline;
 };
 
-struct Closed {};
+struct Closed {
+  AttemptReason reason{};
+};
 
 using State = std::variant<Idle, Probing, Requesting, Resuming, Matching, Replacing, Closed>;
 

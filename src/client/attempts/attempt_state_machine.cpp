@@ -599,7 +599,7 @@ void AttemptStateMachine::enter_closed(TimePoint now, AttemptReason reason, bool
   }
   attempt_.reset();
   search_.reset();
-  state_ = Closed{};
+  state_ = Closed{reason};
 }
 
 HandoverPhase AttemptStateMachine::get_phase() const {

@@ -59,6 +59,9 @@ class AttemptStateMachine {
   }
 
   [[nodiscard]] bool is_closed() const { return std::holds_alternative<attempt_state::Closed>(state_); }
+  [[nodiscard]] bool is_rolled_back() const {
+    return is_closed() && std::get<attempt_state::Closed>(state_).reason == AttemptReason::session_rolled_back;
+  }
   /// True if an attempt runs whose first frame is displayed without the similarity gate.
   [[nodiscard]] bool is_replacing_source() const;
   /// True from shortly before the window in which a freeze counts against a handover or a recovery, until its end.

@@ -28,7 +28,8 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
   } else if (const std::size_t size = get_signature_size(settings.format);
              source.signature.size() == size && twin.signature.size() == size) {
     const SignatureScores scores = compare_signatures(settings.format, source.signature, twin.signature);
-    result.scores = {scores.mean_luma_difference, scores.cell_luma_difference_max, scores.cell_chroma_difference_max};
+    result.scores = {scores.mean_luma_difference, scores.cell_luma_difference_max, scores.cell_chroma_difference_max,
+                     std::numeric_limits<float>::quiet_NaN(), scores.detail_ratio_max};
     result.is_match = scores.meets_thresholds(*lossy_thresholds);
   } else {
     result.is_inconclusive = source.signature.empty() || twin.signature.empty();
