@@ -36,10 +36,11 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
     control.unacknowledged_tick_count_max = 0;
   }
   // The prefix names the references, so it is written after the image, and ends where that starts.
+  const std::size_t prefix_size_max = get_frame_prefix_size_max(signature.size());
   const MutableByteView buffer = context_.payload;
   const EncodedFrame encoded =
       encoder_->encode({header.tick, header.pose.pose, context_.pixels, control},
-                       buffer.subspan(frame_prefix_size_max, context_.codec->get_encoded_size_max()));
+                       buffer.subspan(prefix_size_max, context_.codec->get_encoded_size_max()));
   header.previous_tick = encoded.link.previous_tick;
   header.reference_tick = encoded.link.reference_tick;
   header.slot_index = encoded.link.slot_index;
@@ -47,9 +48,9 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
   Bytes& prefix = context_.plaintext;
   prefix.clear();
   WireWriter{prefix}(header, status, signature);
-  check_invariant(prefix.size() <= frame_prefix_size_max, "prefix_size={} exceeds frame_prefix_size_max={}",
-                  prefix.size(), frame_prefix_size_max);
-  const MutableByteView payload = buffer.subspan(frame_prefix_size_max - prefix.size(), prefix.size() + encoded.size);
+  check_invariant(prefix.size() <= prefix_size_max, "prefix_size={} exceeds prefix_size_max={}", prefix.size(),
+                  prefix_size_max);
+  const MutableByteView payload = buffer.subspan(prefix_size_max - prefix.size(), prefix.size() + encoded.size);
   std::ranges::copy(prefix, payload.begin());
   return payload;
 }

@@ -3,6 +3,7 @@
 #include "protocol/erasure_code.h"
 #include "protocol/errors.h"
 #include "protocol/prefetch.h"
+#include "video/frame_signature.h"
 #include "video/stream_codecs.h"
 
 namespace twinrender {
@@ -37,7 +38,8 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                .view = exchange.get_view()},
       // Admission bounds the number of records.
       new_records_(std::numeric_limits<std::size_t>::max()) {
-  const std::size_t payload_size_max = frame_prefix_size_max + context_.codec->get_encoded_size_max();
+  const std::size_t payload_size_max = get_frame_prefix_size_max(get_signature_size(game.get_profile().frame_format)) +
+                                       context_.codec->get_encoded_size_max();
   if (payload_size_max > frame_payload_size_max) {
     throw InputError(fmt::format("the codec's frames take up to {} bytes, but the transport carries at most {}",
                                  payload_size_max, frame_payload_size_max));

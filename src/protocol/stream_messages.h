@@ -294,7 +294,9 @@ inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 20;
 inline constexpr std::size_t packet_overhead_size = datagram_size_max - shard_size_max + 28;
 inline constexpr std::size_t frame_payload_size_max = data_shard_count_max * shard_size_max;
 /// Bounds what precedes the image in a frame's payload.
-inline constexpr std::size_t frame_prefix_size_max = 2560;
+constexpr std::size_t get_frame_prefix_size_max(std::size_t signature_size) {
+  return 1024 + signature_size;
+}
 
 /// One page of the servers closer to center than radius_m, ordered by id, and the stalls to expect. A page starts with
 /// the last server of the previous one, so it is complete for a range of ids.

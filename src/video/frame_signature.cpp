@@ -14,23 +14,43 @@ namespace {
 
 // A signature is the means of luma, U, V and alpha as 8.8 fixed point, little-endian, then the sections detail, chroma,
 // luma and alpha.
-constexpr std::size_t cell_column_count = 64;
-constexpr std::size_t cell_row_count = 36;
+constexpr std::size_t cell_column_count_min = 64;
+constexpr std::size_t cell_row_count_min = 36;
+/// In pixels. A larger cell would dilute a small defect.
+constexpr std::size_t cell_size_max = 8;
 constexpr std::size_t detail_column_count = 16;
 constexpr std::size_t detail_row_count = 9;
-constexpr std::size_t luma_section_size = cell_column_count * cell_row_count / 4;
 constexpr std::size_t detail_offset = 8;
 constexpr std::size_t chroma_offset = detail_offset + detail_column_count * detail_row_count;
-constexpr std::size_t luma_offset = chroma_offset + luma_section_size;
 
-/// A folded value is a signed 16-bit sum of at most 16 cells, half of them negated, so it cannot overflow.
-constexpr float steps_per_level = 16;
+/// A folded value is a signed 16-bit sum of at most 32 cells, half of them negated, so it cannot overflow.
+constexpr float steps_per_level = 8;
 /// A detail value is this many steps per doubling of the mean squared gradient.
 constexpr float detail_steps_per_octave = 32;
 /// Added to the mean squared gradient, so that invisible noise does not change the detail of a flat area.
 constexpr float gradient_energy_floor = 16;
 /// A few strong edges would otherwise outweigh an area's texture.
 constexpr int gradient_max = 31;
+
+struct CellGrid {
+  std::size_t column_count;
+  std::size_t row_count;
+};
+
+CellGrid get_cell_grid(const FrameFormat& format) {
+  return {std::max(format.width / cell_size_max, cell_column_count_min),
+          std::max(format.height / cell_size_max, cell_row_count_min)};
+}
+
+/// Returns the size of the luma section, which is also that of the alpha section and of the chroma section.
+std::size_t get_section_size(const FrameFormat& format) {
+  const CellGrid grid = get_cell_grid(format);
+  const std::size_t cell_count = grid.column_count * grid.row_count;
+  // The means of small cells retain more of the pixels' noise, so fewer of them share a value.
+  const std::size_t cells_per_chroma_value =
+      cell_count * cell_size_max * cell_size_max > format.get_luma_size() ? 16 : 32;
+  return 4 * ((cell_count + cells_per_chroma_value - 1) / cells_per_chroma_value);
+}
 
 struct Range {
   std::size_t begin;
@@ -64,8 +84,8 @@ std::vector<float> compute_area_means(ByteView plane, std::size_t width, std::si
   return means;
 }
 
-std::vector<float> compute_cell_means(ByteView plane, std::size_t width) {
-  return compute_area_means(plane, width, cell_column_count, cell_row_count,
+std::vector<float> compute_cell_means(ByteView plane, std::size_t width, const CellGrid& grid) {
+  return compute_area_means(plane, width, grid.column_count, grid.row_count,
                             [width](ByteView rows, std::span<std::int32_t> column_sums) {
                               sum_columns(rows, column_sums);
                               return rows.size() / width;
@@ -84,9 +104,11 @@ std::uint16_t read_word(ByteView signature, std::size_t offset) {
 /// Appends section_size bytes. Each value sums cells that lie far apart, half of them negated, so a local defect
 /// changes it by its full amount, while a difference that is common to all cells cancels. The plane's mean detects that
 /// one.
-void append_folded_means(const std::vector<float>& means, std::size_t section_size, Bytes& signature) {
+void append_folded_means(std::vector<float> means, std::size_t section_size, Bytes& signature) {
   const std::size_t value_count = section_size / 2;
-  const std::size_t part_count = means.size() / value_count;
+  const std::size_t part_count = std::bit_ceil(means.size() / value_count);
+  const double plane_mean = std::reduce(means.begin(), means.end(), 0.0) / static_cast<double>(means.size());
+  means.resize(part_count * value_count, static_cast<float>(plane_mean));
   for (std::size_t index = 0; index < value_count; ++index) {
     // The signs cycle through all Walsh functions but the constant one, so no pattern of rows cancels in every value.
     const std::size_t sign_mask = 1 + index % (part_count - 1);
@@ -145,18 +167,20 @@ bool SignatureScores::meets_thresholds(const SignatureThresholds& thresholds) co
 }
 
 std::size_t get_signature_size(const FrameFormat& format) {
-  return luma_offset + luma_section_size * (format.has_alpha ? 2 : 1);
+  return chroma_offset + get_section_size(format) * (format.has_alpha ? 3 : 2);
 }
 
 Bytes compute_signature(const FrameFormat& format, ByteView frame) {
+  const CellGrid grid = get_cell_grid(format);
+  const std::size_t section_size = get_section_size(format);
   const ByteView luma = frame.first(format.get_luma_size());
   const ByteView chroma = get_chroma_planes(format, frame);
-  const std::vector<float> lumas = compute_cell_means(luma, format.width);
-  const std::array chromas{compute_cell_means(chroma.first(chroma.size() / 2), format.width / 2),
-                           compute_cell_means(chroma.last(chroma.size() / 2), format.width / 2)};
+  const std::vector<float> lumas = compute_cell_means(luma, format.width, grid);
+  const std::array chromas{compute_cell_means(chroma.first(chroma.size() / 2), format.width / 2, grid),
+                           compute_cell_means(chroma.last(chroma.size() / 2), format.width / 2, grid)};
   const std::vector<float> uniform(lumas.size(), opaque);
   const std::vector<float> opacities =
-      format.has_alpha ? compute_cell_means(get_alpha_plane(format, frame), format.width) : uniform;
+      format.has_alpha ? compute_cell_means(get_alpha_plane(format, frame), format.width, grid) : uniform;
   Bytes signature;
   // Opacity weights the colors, so that transparent cells do not dilute their means.
   append_mean(lumas, opacities, signature);
@@ -165,11 +189,11 @@ Bytes compute_signature(const FrameFormat& format, ByteView frame) {
   append_mean(opacities, uniform, signature);
   append_details(luma, format.width, signature);
   for (const std::vector<float>& means : chromas) {
-    append_folded_means(means, luma_section_size / 2, signature);
+    append_folded_means(means, section_size / 2, signature);
   }
-  append_folded_means(lumas, luma_section_size, signature);
+  append_folded_means(lumas, section_size, signature);
   if (format.has_alpha) {
-    append_folded_means(opacities, luma_section_size, signature);
+    append_folded_means(opacities, section_size, signature);
   }
   return signature;
 }
@@ -180,6 +204,7 @@ SignatureScores compare_signatures(const FrameFormat& format, ByteView source, B
     constexpr float infinity = std::numeric_limits<float>::infinity();
     return {infinity, infinity, infinity, infinity};
   }
+  const std::size_t luma_offset = chroma_offset + get_section_size(format);
   const auto compare_means = [&](std::size_t plane_index) {
     return std::abs(read_word(source, 2 * plane_index) - read_word(twin, 2 * plane_index)) / 256.0F;
   };

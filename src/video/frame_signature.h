@@ -6,7 +6,8 @@
 
 namespace twinrender {
 
-/// Differences are absolute, in 8-bit levels. A cell is 1/64 of the frame's width and 1/36 of its height.
+/// Differences are absolute, in 8-bit levels. A cell is 1/64 of the frame's width and 1/36 of its height, but at most
+/// 8x8 px.
 struct SignatureThresholds {
   float mean_luma_difference_max = 1.5F;
   float cell_luma_difference_max = 6;  ///< Of cell means. It also applies to alpha.
@@ -23,7 +24,7 @@ struct SignatureScores {
   [[nodiscard]] bool meets_thresholds(const SignatureThresholds& thresholds) const;
 };
 
-/// 1,304 bytes, and 576 more with alpha.
+/// Without alpha, 1,304 bytes for a small frame, 1,056 at 640x360 px and 3,752 at 1280x720 px.
 [[nodiscard]] std::size_t get_signature_size(const FrameFormat& format);
 [[nodiscard]] Bytes compute_signature(const FrameFormat& format, ByteView frame);
 /// Unless both signatures have get_signature_size() bytes, every score is infinite.

@@ -156,6 +156,13 @@ TEST(H264Stream, hands_over_through_the_signature_gate) {
   EXPECT_THAT(evaluation.get_figure("bytes_per_frame").value(), testing::AllOf(testing::Gt(2000), testing::Lt(4200)));
 }
 
+TEST(H264Stream, hands_over_with_a_signature_of_several_datagrams) {
+  Scenario scenario = create_video_riders(1, "h264");
+  scenario.frame_scale = 10;
+  scenario.bitrate_kbit_per_s = 8000;
+  expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 1);
+}
+
 TEST(H264Stream, hands_over_on_a_link_of_half_its_bitrate) {
   Scenario scenario = create_video_riders(8, "h264");
   scenario.link = {.bandwidth_kbit_per_s = 1500, .queue_packets = 8};

@@ -44,6 +44,28 @@ TEST(FrameSignature, detects_local_and_uniform_changes_of_each_plane) {
   }
 }
 
+TEST(FrameSignature, rejects_a_small_patch_at_every_alignment_and_frame_size) {
+  for (const FrameFormat& format : {FrameFormat{640, 360}, {856, 480}, {1280, 720}, {1920, 1080}}) {
+    const Bytes source = create_noise_frame(format, 1, 100, 140);
+    EXPECT_TRUE(is_match(format, source, adjust_luma(format, source, 1, 1))) << format.width;
+    // The plane's offset, the divisor of its resolution and the change of 8x8 px.
+    for (const auto& [offset, divisor, change] :
+         {std::array<std::size_t, 3>{0, 1, 25}, {format.get_luma_size(), 2, 13}}) {
+      for (std::size_t corner = 232; corner < 240; corner += 2) {
+        Bytes twin = source;
+        for (std::size_t row = corner / divisor; row < (corner + 8) / divisor; ++row) {
+          for (std::uint8_t& sample :
+               std::span(twin).subspan(offset + (row * format.width + corner) / divisor, 8 / divisor)) {
+            sample += change;
+          }
+        }
+        EXPECT_FALSE(is_match(format, source, twin))
+            << "width=" << format.width << " offset=" << offset << " corner=" << corner;
+      }
+    }
+  }
+}
+
 TEST(FrameSignature, rejects_a_panel_at_every_difference_above_the_limit) {
   constexpr FrameFormat format{256, 144, true};
   const std::size_t luma_size = format.get_luma_size();
