@@ -112,13 +112,13 @@ groups:
           max(twinrender_logic_sessions and twinrender_logic_leader == 1)
           - (sum(twinrender_edge_instances - twinrender_edge_reservations) or vector(0)) > 0
           and max(twinrender_logic_sites and twinrender_logic_leader == 1)
-          > (count(twinrender_edge_instances) or vector(0))
+          > (count(twinrender_edge_feed_lag_seconds <= 0.5) or vector(0))
         for: 1m
         labels:
           severity: critical
         annotations:
-          summary: "A registered edge does not answer, and up to {{ $value }} players have no picture"
-          description: "`twinrender status` names it. Start it, or add capacity nearby."
+          summary: "A registered edge does not answer or has no feed, and up to {{ $value }} players have no picture"
+          description: "`twinrender status` names it. Start or reconnect it, or add capacity nearby."
 
       - alert: TwinrenderRenderersFail
         expr: rate(twinrender_edge_renderer_failures_total[5m]) > 0

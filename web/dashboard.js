@@ -74,8 +74,8 @@ function listSamples(durationS, endUnixS = cluster.unix_s) {
   return cluster.history.filter(({ unix_s: time }) => time > endUnixS - durationS && time <= endUnixS);
 }
 
-// A session without an edge counts as a player without a picture only while an edge is unreachable. At other times, it
-// may be that of a device that was switched off.
+// A session without an edge counts as a player without a picture only while the dashboard or the feed cannot reach an
+// edge. At other times, it may be that of a device that was switched off.
 function countPlayersWithoutPicture(sample) {
   return sample.frozen_session_count + (sample.has_unreachable_edge ? sample.unserved_session_count : 0);
 }
@@ -93,9 +93,10 @@ function describeMissingData() {
   if (sample.is_outage || isComplete(sample)) {
     return "";
   }
+  const missingCount = formatNumber(sample.frozen_session_count + sample.unserved_session_count);
   return sample.has_leader
-    ? `Not every server answers, and ${formatNumber(sample.unserved_session_count)} open sessions are on none that ` +
-      "does. The figures omit their players."
+    ? `A server does not answer or has no feed, and ${missingCount} open sessions are on no working one. ` +
+      "The figures omit their players."
     : "No leader answers, so the number of players without a picture is unknown.";
 }
 

@@ -107,9 +107,10 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
                       std::min(std::max(status->statistics.stalled_session_count, status->count_frozen_sessions()),
                                status->count_sessions());
       sample.frozen_session_count += status->count_frozen_sessions();
-    } else {
-      sample.has_unreachable_edge = true;
     }
+    // An edge that the feed does not reach loses its instances, and then counts no frozen sessions.
+    sample.has_unreachable_edge |=
+        !status || status->statistics.feed_lag.value_or(Duration::max()) > get_tick_duration(prediction_tick_count_max);
   }
   if (leader) {
     const std::uint64_t missing_count =

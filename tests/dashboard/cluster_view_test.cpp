@@ -120,6 +120,10 @@ TEST(ClusterView, sessions_and_voters_follow_the_log) {
   EdgeReplies replies{make_reply("a", 1ms, 30), make_reply("b", 1ms, 10)};
   replies[0].status.value().statistics.stalled_session_count = 25;
   EXPECT_EQ(add_sample(4, replies)["unserved_session_count"], 25);
+  EXPECT_EQ(add_sample(5, {make_reply("a", 1ms, 30), make_reply("b", 1ms, 0)})["has_unreachable_edge"], false);
+  sample = add_sample(6, {make_reply("a", 1ms, 30), make_reply("b", 9s, 0)});
+  EXPECT_EQ(sample["has_unreachable_edge"], true);
+  EXPECT_EQ(sample["unserved_session_count"], 10);
   leader.consensus.is_ready_leader = false;
   EXPECT_NE(describe_outage(config, {{leader}}, {}).find("only 1 of 2 voters"), std::string::npos);
 }

@@ -98,6 +98,11 @@ class AlertsTest(ProcessFixture):
         self.expect_alerts({}, {"handover_freeze_seconds_count": 1000, bucket: 995})
         self.expect_alerts({"HandoversFreeze": [""]}, {"handover_freeze_seconds_count": 1000, bucket: 985})
 
+    def test_sessions_without_an_edge_raise_an_alert_while_an_edge_has_no_feed(self) -> None:
+        self.start_cluster([1])
+        self.expect_alerts({}, {"logic_sessions": 1})
+        self.expect_alerts({"SessionsUnserved": [""]}, {"logic_sessions": 1, "edge_feed_lag_seconds": 60})
+
     def test_what_players_see_raises_alerts(self) -> None:
         self.start_cluster([1])
         self.expect_alerts({}, {"rendered_frames": 1000, 'cause="network"': 4})
