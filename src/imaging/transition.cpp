@@ -36,16 +36,14 @@ std::vector<float> subtract_means(std::vector<float> minuend, const std::vector<
   return minuend;
 }
 
-/// Returns how far the means of the blocks around block_index can all rise, or else fall.
+/// Returns how far the means within radius blocks of block_index can all rise, or else fall.
 float get_headroom(const std::vector<float>& means, std::size_t column_count, std::size_t block_index,
-                   bool should_rise) {
+                   std::size_t radius, bool should_rise) {
   const std::size_t row = block_index / column_count;
   const std::size_t column = block_index % column_count;
   float headroom = white;
-  for (std::size_t y = row - std::min(row, motion_radius); y <= row + motion_radius && y < means.size() / column_count;
-       ++y) {
-    for (std::size_t x = column - std::min(column, motion_radius); x <= column + motion_radius && x < column_count;
-         ++x) {
+  for (std::size_t y = row - std::min(row, radius); y <= row + radius && y < means.size() / column_count; ++y) {
+    for (std::size_t x = column - std::min(column, radius); x <= column + radius && x < column_count; ++x) {
       const float mean = means[y * column_count + x];
       headroom = std::min(headroom, should_rise ? white - mean : mean);
     }
@@ -56,7 +54,7 @@ float get_headroom(const std::vector<float>& means, std::size_t column_count, st
 }  // namespace
 
 Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend,
-                       float block_offset_max)
+                       float block_offset_max, std::span<const ByteView> later_frames)
     : format_(format), blend_tick_count_(should_blend ? blend_tick_count : 0) {
   fit_correction(source, twin);
   const ByteView alpha = get_alpha_plane(format, twin);
@@ -65,23 +63,32 @@ Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin
   residuals_.fill(pair_residual_);
 
   if (block_offset_max > 0) {
-    choose_block_offsets(twin, block_offset_max);
+    choose_block_offsets(twin, later_frames, block_offset_max);
   }
   Bytes corrected(twin.begin(), twin.begin() + format.get_luma_size());
   blend(0, corrected);
   pair_correction_ = subtract_means(compute_block_means(format, corrected, alpha), twin_means);
 }
 
-void Transition::choose_block_offsets(ByteView twin, float block_offset_max) {
+void Transition::choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max) {
   // The offsets replace the fit, whose gain would flicker in the blocks that a bright object enters.
   gain_ = offset_ = 0;
   block_offsets_ = pair_residual_;
-  const BlockMeans means = compute_block_means(format_, twin, {});
-  for (std::size_t index = 0; index < means.size(); ++index) {
+  BlockMeans minima = compute_block_means(format_, twin, {});
+  BlockMeans maxima = minima;
+  for (const ByteView frame : later_frames) {
+    const BlockMeans means = compute_block_means(format_, frame, {});
+    std::ranges::transform(minima, means, minima.begin(), std::ranges::min);
+    std::ranges::transform(maxima, means, maxima.begin(), std::ranges::max);
+  }
+  for (std::size_t index = 0; index < block_offsets_.size(); ++index) {
     float& offset = block_offsets_[index];
-    const float headroom =
-        std::abs(offset) > block_flicker_limit ? get_headroom(means, format_.width / block_size, index, offset > 0) : 0;
-    const float limit = std::min(std::max(headroom_share * headroom, block_flicker_limit), block_offset_max);
+    const auto get_headroom_within = [&](std::size_t radius) {
+      return get_headroom(offset > 0 ? maxima : minima, format_.width / block_size, index, radius, offset > 0);
+    };
+    const float headroom = std::abs(offset) > block_flicker_limit ? get_headroom_within(motion_radius) : 0;
+    const float limit =
+        std::min({std::max(headroom_share * headroom, block_flicker_limit), get_headroom_within(0), block_offset_max});
     offset = std::clamp(offset, -limit, limit);
     tail_tick_count_ = std::max<Tick>(tail_tick_count_, static_cast<int>(std::abs(offset) / block_offset_step_max));
   }

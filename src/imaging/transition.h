@@ -18,8 +18,10 @@ class Transition {
  public:
   /// source is the last source frame displayed, and twin is the twin's frame of the same tick. Without should_blend
   /// the switch is a hard cut, which is only measured. With a block_offset_max above 0, the blend instead decays the
-  /// difference of each 8x8 px block, up to that many levels, and takes longer for a large one.
-  Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend, float block_offset_max = 0);
+  /// difference of each 8x8 px block, up to that many levels, and takes longer for a large one. No offset exceeds
+  /// what later_frames, the twin's decoded frames after the pair, can display.
+  Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend, float block_offset_max = 0,
+             std::span<const ByteView> later_frames = {});
 
   /// Returns the flicker that the transition will show if the scene stands still.
   [[nodiscard]] float predict_flicker() const;
@@ -42,7 +44,7 @@ class Transition {
   /// Flicker is the change of displayed luma minus twin luma within this many ticks.
   static constexpr api::Tick flicker_window_tick_count = 3;
 
-  void choose_block_offsets(ByteView twin, float block_offset_max);
+  void choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max);
   void fit_correction(ByteView source, ByteView twin);
   /// Returns the remaining share of the fit, or of block_offset.
   [[nodiscard]] float get_weight(api::Tick ticks_after, float block_offset = 0) const;

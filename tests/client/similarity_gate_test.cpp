@@ -68,6 +68,23 @@ TEST_F(SimilarityGateTest, a_lossy_pair_without_signatures_continues_a_run_but_d
   EXPECT_FALSE(gate.is_open(tick));
 }
 
+TEST_F(SimilarityGateTest, a_lossy_switch_waits_if_a_decoded_later_frame_would_clip_its_blend) {
+  const auto create_frame = [&](int luma) {
+    return std::make_shared<const DecodedFrame>(
+        DecodedFrame{.signature = compute_signature(format, pixels), .pixels = AlignedBytes(pixels.size(), luma)});
+  };
+  const auto is_accepted = [&](int source_luma, int later_luma) {
+    const std::array later_frames{create_frame(128), create_frame(later_luma), create_frame(128)};
+    return compare_pair({format, SignatureThresholds{}}, *create_frame(source_luma), *create_frame(128), true,
+                        later_frames)
+        .transition.has_value();
+  };
+  EXPECT_FALSE(is_accepted(132, 255));
+  EXPECT_TRUE(is_accepted(132, 0));
+  EXPECT_FALSE(is_accepted(124, 0));
+  EXPECT_TRUE(is_accepted(124, 255));
+}
+
 TEST_F(SimilarityGateTest, a_source_frame_of_an_older_state_neither_counts_nor_opens_nor_restarts) {
   compare_ticks(6);
   compare_ticks(1, [](FrameHeader& header, Bytes&) { header.state_tick += 1; });

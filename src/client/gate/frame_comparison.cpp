@@ -15,7 +15,7 @@ bool is_source_at_fault(const FrameHeader& source, const FrameHeader& twin) {
 }  // namespace
 
 ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedFrame& source, const DecodedFrame& twin,
-                              bool should_prepare_transition) {
+                              bool should_prepare_transition, std::span<const DecodedFramePointer> later_frames) {
   ComparisonResult result;
   if (source.header.state_tick != twin.header.state_tick || source.header.pose.pose != twin.header.pose.pose) {
     result.is_inconclusive = is_source_at_fault(source.header, twin.header);
@@ -36,7 +36,12 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
   }
   if (result.is_match && should_prepare_transition) {
     const bool is_lossy = lossy_thresholds != nullptr;
-    result.transition.emplace(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0);
+    std::vector<ByteView> later_pixels;
+    for (const DecodedFramePointer& frame : later_frames) {
+      later_pixels.emplace_back(frame->pixels);
+    }
+    result.transition.emplace(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0,
+                              later_pixels);
     if (result.transition->predict_flicker() > (is_lossy ? lossy_predicted_flicker_max : visible_flicker)) {
       result.transition.reset();
     }

@@ -24,8 +24,9 @@ struct ComparisonResult {
   std::optional<Transition> transition;
 };
 
-/// Compares a source's frame with the twin's frame of the same tick.
+/// Compares a source's frame with the twin's frame of the same tick. later_frames are the twin's.
 [[nodiscard]] ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedFrame& source,
-                                            const DecodedFrame& twin, bool should_prepare_transition);
+                                            const DecodedFrame& twin, bool should_prepare_transition,
+                                            std::span<const DecodedFramePointer> later_frames = {});
 
 }  // namespace twinrender

@@ -143,8 +143,9 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
     settings.thresholds = tuning.signature_thresholds;
   }
   const bool needs_transition = find_gate()->needs_transition();
+  const std::vector<DecodedFramePointer> later_frames = attempts_.get_twin()->get_decode_queue()->get_frames();
   ComparisonResult result;
-  run_unlocked([&] { result = compare_pair(settings, *pair.source, *pair.twin, needs_transition); });
+  run_unlocked([&] { result = compare_pair(settings, *pair.source, *pair.twin, needs_transition, later_frames); });
   SimilarityGate* gate = find_gate();
   if (gate == nullptr) {
     return;

@@ -29,6 +29,8 @@ class DecodeQueue {
   void discard_through(Tick tick);
   /// Returns the newest picture with a tick in [first_tick, last_tick], or null.
   [[nodiscard]] DecodedFramePointer find_frame(Tick first_tick, Tick last_tick) const;
+  /// Returns the pictures that have not been discarded.
+  [[nodiscard]] const std::vector<DecodedFramePointer>& get_frames() const { return decoded_frames_; }
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return references_.get_feedback(); }
   [[gnu::always_inline]] void prefetch_frames() const {
     prefetch_span(std::span(received_frames_));
