@@ -13,5 +13,8 @@ at which the restore is staged.
 
 **Test.** `OldBackupTest.needs_its_rules_on_no_other_node_once_the_leader_has_migrated_it`.
 
-**Limits.** A backup that arrives before a new cluster's first tick, or rules that activate during the transfer, are still converted in
-the log.
+**Undecided rules.** A backup that arrived before a new cluster's first tick, or rules that activated during the conversion or the transfer,
+were still converted in the log. The leader now stages a backup only if its rules are committed and equal to those of the conversion, and
+otherwise converts it again. It activates no rules while a backup is staged, which delays a rollout by up to 60 s after an abandoned
+restore. The tests are `test_a_backup_that_arrives_before_the_first_tick_replays_without_its_rules` and
+`RestoreTest.postpones_a_rollout_so_that_its_entry_has_the_backups_rules`.

@@ -1,17 +1,25 @@
 # A `migrate_state` that threw ended every logic node
 
-**Found by** a model that read the code.
+**Found by** a model that read the code. Three independent testers (models) found the mixed builds below.
 
 **Symptom.** Once new rules activated, every node exited, and again at each replay.
 
 **Cause.** The activation was committed before anybody had run the migration.
 
-**Fix.** The leader lets its entries commit, migrates a copy of the world, and activates the rules only if that succeeds.
-Skipping a failed migration on every replica would not do: a corrected build would replay the same entry differently. A
-process tries each version once, since a long trial can cost it the leadership, and its successors would otherwise repeat
-that forever. If it leads again, it activates without another trial, so a migration that throws only for the later state
-still ends the nodes.
+**First fix.** The leader migrated a copy, once per process. That left two cases. A node that lost the leadership and led again activated
+the rules on a later state. And a leader with a corrected build of the same version activated it for members with the defective one.
 
-**Tests.** `ScoringCluster.rules_whose_migration_throws_do_not_activate_until_they_are_corrected`.
+**Fix.** The leader lets its entries commit and names that state in its reports. Every member migrates a copy of it, and the next entry
+activates the rules only if all have passed. Trial and activation both see the tick after that state. A node whose trial threw reports the
+active version until it restarts, and says so in `rules_rollout`. If a result is missing for 300 ms beyond twice the leader's own trial, the log
+continues, and the trial is repeated after 0.5 to 64 s. The results are in the reports and not in a leader's memory, so an election during a long
+trial does not repeat it. A node that replays an activation with a defective build halts with `migration_failed`.
 
-**Cost.** An activation stalls the leader for one copy and one more migration of the entities.
+Skipping a failed migration on every replica would not do: a corrected build would replay the same entry differently. Logging the migrated
+entities would exceed an entry's size.
+
+**Tests.** `MigrationTrialTest`, `ScoringCluster.rules_whose_migration_throws_do_not_activate_until_they_are_corrected` and
+`test_rules_activate_although_their_migration_outlasts_the_election_timeout`.
+
+**Cost.** An activation stalls the log for one round trip, one copy and one more migration of the entities, on the slowest member. Every member
+needs the memory for that copy.

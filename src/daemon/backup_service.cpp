@@ -45,15 +45,35 @@ Bytes BackupService::wait_for_backup(const std::function<std::optional<Backup>()
 }
 
 void BackupService::start_restore(const RestoreOptions& options, ByteView file) {
+  const TimePoint deadline = Clock::now() + backup_timeout;
+  while (!try_stage_restore(options, file)) {
+    if (Clock::now() >= deadline) {
+      throw std::runtime_error(fmt::format("the log has committed no rules version within {} s", backup_timeout / 1s));
+    }
+    std::this_thread::sleep_for(backup_poll_interval);
+  }
+  if (!options.is_staged) {
+    continue_restore(options.restore_id, Clock::now() + operator_request_lifetime);
+  }
+}
+
+bool BackupService::try_stage_restore(const RestoreOptions& options, ByteView file) {
   const auto [rules_version, tick] = call_on_event_loop(local_node_, [this] {
     return std::pair(node_.get_replica_status().rules_version, node_.get_statistics().applied_tick);
   });
   Backup decoded = migrate_backup(decode_backup(file), game_, rules_version, tick);
   const Tick backup_tick = decoded.tick;
   RestoreRequest request{options.restore_id, options.is_staged, encode_backup(decoded)};
+  // The event loop may still run the request after a timeout of this call.
+  const auto has_settled_rules = std::make_shared<bool>();
   submit_operator_request(
       local_node_, node_,
-      [this, options, backup = std::move(decoded), request = std::move(request)](OperatorRequests& requests) mutable {
+      [this, options, has_settled_rules, version = rules_version, backup = std::move(decoded),
+       request = std::move(request)](OperatorRequests& requests) mutable -> std::optional<std::string> {
+        *has_settled_rules = node_.find_settled_rules_version() == version;
+        if (!*has_settled_rules) {
+          return std::nullopt;
+        }
         const std::optional<std::string> mismatch =
             find_cluster_mismatch(backup, node_.get_consensus().get_status().cluster_id, node_.get_statistics());
         const bool is_completed = node_.get_replica_status().last_restore_id == options.restore_id;
@@ -61,10 +81,10 @@ void BackupService::start_restore(const RestoreOptions& options, ByteView file) 
                    ? mismatch
                    : requests.stage_restore(Clock::now(), std::move(request), backup);
       });
-  log_.log_event("restore_started", {{"backup_tick", backup_tick}});
-  if (!options.is_staged) {
-    continue_restore(options.restore_id, Clock::now() + operator_request_lifetime);
+  if (*has_settled_rules) {
+    log_.log_event("restore_started", {{"backup_tick", backup_tick}});
   }
+  return *has_settled_rules;
 }
 
 void BackupService::continue_restore(std::uint64_t restore_id, TimePoint deadline) {

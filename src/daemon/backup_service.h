@@ -25,6 +25,8 @@ class BackupService {
   void release_replaced_world(Tick tick, TimePoint deadline);
 
  private:
+  /// Returns false if the rules to which it has converted the backup are not those of the next entry.
+  [[nodiscard]] bool try_stage_restore(const RestoreOptions& options, ByteView file);
   [[nodiscard]] Bytes wait_for_backup(const std::function<std::optional<Backup>()>& get_backup);
 
   LocalNode& local_node_;

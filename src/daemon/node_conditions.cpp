@@ -143,8 +143,14 @@ std::string describe_recent_restore(const LogicStatus& status) {
 
 std::string describe_missing_rules(const LogicStatus& status) {
   const std::optional<ReplicaHalt>& halt = status.replica.halt;
-  if (!halt || halt->cause != HaltCause::missing_rules) {
+  if (!halt || halt->cause == HaltCause::diverged) {
     return "";
+  }
+  if (halt->cause == HaltCause::migration_failed) {
+    return fmt::format(
+        "halted: at tick={} the log activates rules_version={}, whose migrate_state throws in this build; see "
+        "replica.rule_failures. Restart it with the build of the other members",
+        halt->tick, halt->rules_version);
   }
   return fmt::format(
       "halted: at tick={} the log needs rules_version={}, which this build (newest version {}) lacks. Restart it with "
@@ -159,9 +165,16 @@ std::string describe_rules_rollout(const LogicStatus& status) {
       (replica.rules_version_max <= replica.rules_version && ids.empty())) {
     return "";
   }
+  if (replica.has_migration_failed) {
+    return fmt::format(
+        "rules_version={} stays active, since migrate_state of version {} threw in a trial on this node; see "
+        "replica.rule_failures. Restart it with a corrected build",
+        replica.rules_version, replica.rules_version_max);
+  }
   return fmt::format("rules_version={} is active, and this node's newest is {}. Newer rules wait for {}",
                      replica.rules_version, replica.rules_version_max,
-                     ids.empty() ? "all members to have them" : fmt::format("member {}", fmt::join(ids, ", ")));
+                     ids.empty() ? "all members to have them, to catch up and to pass a trial of their migration"
+                                 : fmt::format("member {}", fmt::join(ids, ", ")));
 }
 
 std::string describe_foreign_feed_nodes(const EdgeStatus& status) {

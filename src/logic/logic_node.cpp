@@ -8,6 +8,7 @@
 #include "logic/logic_clock.h"
 #include "logic/peer_envelope.h"
 #include "logic/replica.h"
+#include "logic/rules_rollout.h"
 #include "logic/sequencer.h"
 #include "logic/verification/replica_reports.h"
 #include "logic/verification/state_confirmation.h"
@@ -98,12 +99,31 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   /// Every voter reports to every member, so that no feed depends on one particular voter.
   void report_applied_state() {
-    const NodeId node_id = settings_.consensus.node_id;
-    if (!consensus_.get_status().is_caught_up || !has_voter(consensus_.get_members(), node_id)) {
-      return;
+    if (consensus_.get_status().is_caught_up && has_voter(consensus_.get_members(), settings_.consensus.node_id)) {
+      broadcast_report();
     }
+  }
+
+  void run_migration_trial() {
+    rollout_.start_trial(now_, state_.get_rules_version_max(), state_.get_tick());
+    // The peers run their trials meanwhile.
+    broadcast_report();
+    const TimePoint start_time = settings_.read_processing_clock();
+    const bool has_passed = replica_.try_migration();
+    rollout_.finish_trial(has_passed, settings_.read_processing_clock() - start_time);
+    broadcast_report();
+  }
+
+  void repeat_peer_trial(const MigrationTrial& trial) {
+    if (trial.version > state_.get_rules_version() && trial.version == replica_.get_report().rules_version_max &&
+        trial.state_tick == state_.get_tick() && trial.state_tick != rollout_.get_trial().state_tick) {
+      run_migration_trial();
+    }
+  }
+
+  void broadcast_report() {
     for (const Member& member : get_resolved_members()) {
-      if (member.id != node_id) {
+      if (member.id != settings_.consensus.node_id) {
         send(member, EnvelopeKind::commands, {});
       }
     }
@@ -147,13 +167,19 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
+  [[nodiscard]] ReplicaReport create_report() const {
+    ReplicaReport report = replica_.get_report();
+    report.confirmed_state = confirmation_.get_confirmed_state();
+    report.migration_trial = rollout_.get_trial();
+    return report;
+  }
+
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
     // The clock has no epoch while consensus_ is constructed.
     const bool has_reading = clock_.get_clock().get_epoch() != 0 && !consensus_.get_status().is_clock_suspect;
     const TickClockReading reading = has_reading ? clock_.get_clock().read(now_) : TickClockReading{};
-    ReplicaReport report = replica_.get_report();
-    report.confirmed_state = confirmation_.get_confirmed_state();
+    ReplicaReport report = create_report();
     report.fed_tick = feed_.get_statistics().subscribed_edge_count > 0 ? report.confirmed_state.tick : Tick{};
     peers_.send_to_peer(peer, encode_message(PeerEnvelope{reading, kind, body, cluster_id_, report,
                                                           has_reading && clock_.is_first_hand()}));
@@ -197,6 +223,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     } else if (is_same_cluster && leader_id == settings_.consensus.node_id) {
       // Any other node drops them: forwarding them again could form a loop.
       accept_commands(message->body);
+    }
+    if (is_same_cluster) {
+      repeat_peer_trial(message->report.migration_trial);
     }
   }
 
@@ -334,7 +363,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void start_leading(std::uint64_t term) {
     leader_term_ = term;
     dispute_yield_time_ = now_ + dispute_yield_interval_;
-    last_sealed_tick_ = state_.get_tick();
+    last_sealed_tick_ = term_start_tick_ = state_.get_tick();
     // Clients may have displayed predictions of the ticks after the last commit, on the clock that is now lost.
     const Tick restart_tick =
         last_sealed_tick_ == 0 ? settings_.first_tick : last_sealed_tick_ + prediction_tick_count_max + 1;
@@ -371,7 +400,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       return;
     }
     const std::vector<Member>& members = consensus_.get_members();
-    reports_.add_report(now_, settings_.consensus.node_id, replica_.get_report());
+    reports_.add_report(now_, settings_.consensus.node_id, create_report());
     const std::optional<Checkpoint> checkpoint =
         reports_.find_majority_checkpoint(now_, members, sealed_checkpoint_tick_);
     if (replica_.is_disputed() && !checkpoint) {
@@ -383,15 +412,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       dispute_yield_time_ = now_;
       dispute_yield_interval_ = dispute_yield_interval_min;
     }
-    const RulesVersion rules_version = reports_.choose_rules_version(now_, members, sealed_rules_version_);
-    const bool needs_migration = sealed_rules_version_ != 0 && rules_version != sealed_rules_version_;
-    if (needs_migration && !replica_.has_tried_migration(rules_version) &&
-        sequencer_->get_in_flight_entry_count() > 0) {
-      // The trial needs the state that this entry would migrate.
+    if (!try_select_rules(members)) {
       return;
-    }
-    if (!needs_migration || replica_.try_migration(rules_version, last_sealed_tick_)) {
-      sealed_rules_version_ = rules_version;
     }
     for (const Command& command : operator_requests_->take_commands(now_)) {
       accept_commands(encode_message(command));
@@ -405,6 +427,27 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     } else if (checkpoint) {
       sealed_checkpoint_tick_ = checkpoint->tick;
     }
+  }
+
+  /// Sets sealed_rules_version_ for the entry that is due. Returns false if that entry must wait.
+  bool try_select_rules(const std::vector<Member>& members) {
+    using Step = RulesRollout::Step;
+    if (sealed_rules_version_ == 0) {
+      sealed_rules_version_ = reports_.choose_rules_version(now_, members, 0);
+    }
+    // A backup has been converted to the active rules, and every node that replays its restore would need them.
+    const Step step =
+        operator_requests_->has_staged_restore()
+            ? Step::keep_rules
+            : rollout_.choose_step(now_, members,
+                                   {sealed_rules_version_, state_.get_tick(),
+                                    sequencer_->get_in_flight_entry_count() > 0, state_.get_tick() > term_start_tick_});
+    if (step == Step::start_trial) {
+      run_migration_trial();
+    } else if (step == Step::activate_rules) {
+      sealed_rules_version_ = rollout_.get_trial().version;
+    }
+    return step == Step::keep_rules || step == Step::activate_rules;
   }
 
   /// The next voter may reach one that this leader cannot, and whose hash would decide the dispute.
@@ -464,6 +507,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::vector<Member> members_;
   std::vector<Member> resolved_members_;
   ReplicaReports reports_;
+  RulesRollout rollout_{reports_};
   StateConfirmation confirmation_{settings_.consensus.node_id};
   LogicClock clock_;
   /// Each peer's ReplicaReport::replica_id at its last reply to this process.
@@ -480,6 +524,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::optional<LoadController> load_controller_;
   std::uint64_t sampled_peer_byte_count_ = 0;
   std::uint64_t leader_term_ = 0;
+  Tick term_start_tick_ = 0;  ///< The applied tick at which this node became the ready leader.
   Tick last_sealed_tick_ = 0;
   RulesVersion sealed_rules_version_ = 0;
   Tick sealed_checkpoint_tick_ = 0;
@@ -539,6 +584,13 @@ OperatorRequests* LogicNode::find_operator_requests() {
   return requests ? &*requests : nullptr;
 }
 
+std::optional<RulesVersion> LogicNode::find_settled_rules_version() const {
+  const Implementation& node = *implementation_;
+  const RulesVersion version = node.state_.get_rules_version();
+  return version == 0 || (node.sequencer_ && node.sealed_rules_version_ != version) ? std::nullopt
+                                                                                    : std::optional(version);
+}
+
 void LogicNode::request_backup() {
   implementation_->replica_.request_backup();
 }
@@ -565,6 +617,7 @@ ReplicaStatus LogicNode::get_replica_status() const {
   const Implementation& node = *implementation_;
   ReplicaStatus status{.rules_version = node.state_.get_rules_version(),
                        .rules_version_max = node.state_.get_rules_version_max(),
+                       .has_migration_failed = node.replica_.has_migration_failed(),
                        .verified_checkpoint = node.replica_.get_verified(),
                        .halt = node.replica_.get_halt(),
                        .is_disputed = node.replica_.is_disputed(),

@@ -57,6 +57,9 @@ class LogicNode {
 
   /// Returns null unless this node leads. The result is valid until the next event.
   [[nodiscard]] OperatorRequests* find_operator_requests();
+  /// Returns the rules under which a restore that is staged now would apply. They are undecided before the first tick
+  /// and while an activation is uncommitted.
+  [[nodiscard]] std::optional<RulesVersion> find_settled_rules_version() const;
   /// Starts a backup of the state after the next entry. take_backup() returns it once the log has verified that state,
   /// which takes up to about 5 s.
   void request_backup();

@@ -22,6 +22,7 @@ class OperatorRequests {
   [[nodiscard]] std::optional<std::string> stage_restore(TimePoint now, RestoreRequest request, const Backup& backup);
   /// Lets the restore proceed until deadline. Returns false if it is neither staged nor the last that the log applied.
   [[nodiscard]] bool continue_restore(std::uint64_t restore_id, TimePoint deadline);
+  [[nodiscard]] bool has_staged_restore() const { return restore_.has_value(); }
   /// Returns the commands for an entry that is sealed at now.
   [[nodiscard]] std::vector<Command> take_commands(TimePoint now);
 

@@ -30,6 +30,10 @@ const TickEvents* Replica::apply_entry(ByteView encoding) {
   limits_ = entry->limits;
   const TickEvents& events = state_.apply_entry(*entry);
   check_tick(state_.get_clock_floor().tick);
+  if (state_.get_rules_version() != entry->rules_version) {
+    halt_ = {.cause = HaltCause::migration_failed, .tick = entry->tick, .rules_version = entry->rules_version};
+    return nullptr;
+  }
   if (events.missing_rules_version) {
     halt_ = {.cause = HaltCause::missing_rules, .tick = entry->tick, .rules_version = *events.missing_rules_version};
     return nullptr;
@@ -59,17 +63,16 @@ std::optional<ReplicaHalt> Replica::check_entry(const TickEntry& entry) {
   return std::nullopt;
 }
 
-bool Replica::try_migration(RulesVersion version, Tick tick) {
-  if (!has_tried_migration(version)) {
-    migration_results_[version] = state_.try_migration(version, tick);
-  }
-  return migration_results_.at(version);
+bool Replica::try_migration() {
+  has_migration_failed_ = !state_.try_migration();
+  return !has_migration_failed_;
 }
 
 ReplicaReport Replica::get_report() const {
   const Tick disputed_tick = disputes_.get_last_disputed_tick();
   return halt_ ? ReplicaReport{.disputed_tick = disputed_tick}
-               : ReplicaReport{.rules_version_max = state_.get_rules_version_max(),
+               : ReplicaReport{.rules_version_max =
+                                   has_migration_failed_ ? state_.get_rules_version() : state_.get_rules_version_max(),
                                .checkpoint = checkpoints_.get_latest(),
                                .disputed_tick = disputed_tick,
                                .replica_id = replica_id_,

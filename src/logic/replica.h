@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "logic/backup/snapshot_writer.h"
 #include "logic/peer_envelope.h"
 #include "logic/replica_status.h"
@@ -26,9 +24,9 @@ class Replica {
   bool append_snapshot_part(Bytes& output) { return writer_.append_log_snapshot_part(output, get_verified().tick); }
   void restore_snapshot(ByteView snapshot);
 
-  /// See LogicState::try_migration(). Each version is tried once, since a trial can outlast the election timeout.
-  [[nodiscard]] bool try_migration(RulesVersion version, Tick tick);
-  [[nodiscard]] bool has_tried_migration(RulesVersion version) const { return migration_results_.contains(version); }
+  /// See LogicState::try_migration(). After a failure, the reports withdraw the newest rules.
+  [[nodiscard]] bool try_migration();
+  [[nodiscard]] bool has_migration_failed() const { return has_migration_failed_; }
 
   [[nodiscard]] ReplicaReport get_report() const;
   void compare_with_peer(const ReplicaReport& report);
@@ -58,7 +56,7 @@ class Replica {
   std::optional<LoadLimits> limits_;
   std::optional<ReplicaHalt> halt_;
   std::optional<Bytes> migrated_entry_;
-  std::map<RulesVersion, bool> migration_results_;
+  bool has_migration_failed_ = false;
 };
 
 }  // namespace twinrender

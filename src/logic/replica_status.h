@@ -6,8 +6,9 @@
 namespace twinrender {
 
 enum class HaltCause : std::uint8_t {
-  diverged,       ///< The state's hash differs from the committed one.
-  missing_rules,  ///< The log needs a version of the rules that this build lacks.
+  diverged,          ///< The state's hash differs from the committed one.
+  missing_rules,     ///< The log needs a version of the rules that this build lacks.
+  migration_failed,  ///< The log activates rules whose migration throws in this build.
 };
 
 /// Why a replica has stopped applying the log.
@@ -29,6 +30,7 @@ struct RuleFailures {
 struct ReplicaStatus {
   RulesVersion rules_version = 0;      ///< Active. 0 before the first entry.
   RulesVersion rules_version_max = 0;  ///< The newest in this build.
+  bool has_migration_failed = false;   ///< The migration to rules_version_max has thrown in a trial of this process.
   /// On the leader: the members for which newer rules wait.
   std::vector<NodeId> rules_awaited_member_ids;
   /// The last checkpoint at which this replica's hash equalled the committed one.

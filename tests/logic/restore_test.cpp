@@ -180,6 +180,23 @@ TEST_F(OldBackupTest, needs_its_rules_on_no_other_node_once_the_leader_has_migra
   expect_restored(10);
 }
 
+TEST_F(RestoreTest, postpones_a_rollout_so_that_its_entry_has_the_backups_rules) {
+  const Backup backup = take_backup(*this);
+  commit_tap();
+  for (std::size_t index = 0; index < node_count; ++index) {
+    run_for(1s);
+    restart_node(index, index == 2 ? static_cast<const Game&>(game) : revised_game);
+  }
+  run_for(1s);
+  ASSERT_EQ(get_operator_requests().stage_restore(now, {restore_id, true, encode_backup(backup)}, backup),
+            std::nullopt);
+  restart_node(2, revised_game);
+  run_for(2s);
+  EXPECT_EQ(get_status(0).rules_version, 1U);
+  expect_restored(10);
+  EXPECT_EQ(nodes[0]->logic->get_replaced_world().value().rules_version, backup.rules_version);
+}
+
 TEST_F(RestoreTest, survives_a_failover_and_a_restart_between_its_parts) {
   add_sessions();
   const Backup backup = take_backup(*this);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "logic/replica.h"
 #include "logic/scoring_cluster.h"
 
 namespace twinrender {
@@ -140,6 +141,127 @@ TEST_F(ScoringCluster, rules_whose_migration_throws_do_not_activate_until_they_a
   roll_out(revised_game);
   EXPECT_EQ(get_score(), 30U);
   EXPECT_THAT(list_halted_nodes(), testing::IsEmpty());
+}
+
+/// Its migration calls on_migration.
+class ObservedMigration final : public MarkerGame {
+ public:
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override { return &previous_; }
+  void migrate_state(World& world, std::span<const EntityId>) const override { on_migration(world); }
+
+  std::function<void(const World&)> on_migration = [](const World&) {};
+
+ private:
+  MarkerGame previous_;
+};
+
+/// A base class, so that the builds outlive the nodes.
+struct ObservedBuilds {
+  std::array<ObservedMigration, FeedCluster::node_count> builds;
+};
+
+class MigrationTrialTest : public ObservedBuilds, public ScoringCluster {
+ protected:
+  static void throw_error(const World&) { throw std::out_of_range("kind"); }
+
+  void roll_out_builds() {
+    for (std::size_t index = 0; index < node_count; ++index) {
+      restart_node(index, builds[index]);
+      run_for(2s);
+    }
+  }
+
+  void expect_rules_version(RulesVersion expected_version) {
+    commit_tap();
+    EXPECT_THAT(list_halted_nodes(), testing::IsEmpty());
+    for (std::size_t index = 0; index < node_count; ++index) {
+      EXPECT_EQ(get_status(index).rules_version, expected_version) << "index=" << index;
+    }
+  }
+};
+
+TEST_F(MigrationTrialTest, corrected_leader_waits_for_the_members_whose_migration_throws) {
+  for (ObservedMigration& build : builds) {
+    build.on_migration = throw_error;
+  }
+  roll_out_builds();
+  const std::size_t corrected_index = (find_leader() + 1) % node_count;
+  restart_node(corrected_index, revised_game);
+  run_for(2s);
+  nodes[find_leader()]->logic->get_consensus().transfer_leadership(now, corrected_index + 1);
+  run_for(2s);
+  ASSERT_EQ(find_leader(), corrected_index);
+  expect_rules_version(1);
+  EXPECT_EQ(get_status(corrected_index).rules_awaited_member_ids.size(), 2U);
+  EXPECT_TRUE(get_status((corrected_index + 1) % node_count).has_migration_failed);
+}
+
+TEST_F(MigrationTrialTest, one_throwing_follower_prevents_the_activation) {
+  builds[2].on_migration = throw_error;
+  roll_out_builds();
+  ASSERT_NE(find_leader(), 2U);
+  expect_rules_version(1);
+  restart_node(2, builds[0]);
+  run_for(2s);
+  expect_rules_version(2);
+}
+
+TEST_F(MigrationTrialTest, is_repeated_if_the_state_has_changed_since) {
+  // The first node that runs a trial loses the leadership before it can commit another entry.
+  std::optional<std::size_t> isolated_index;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    builds[index].on_migration = [&, index](const World& world) {
+      if (!isolated_index) {
+        isolated_index = index;
+        nodes[index]->is_isolated = true;
+      }
+      if (world.find_entity(1)->kind > 1) {
+        throw_error(world);
+      }
+    };
+  }
+  roll_out_builds();
+  commit_tap();
+  nodes[isolated_index.value()]->is_isolated = false;
+  run_for(2s);
+  nodes[find_leader()]->logic->get_consensus().transfer_leadership(now, *isolated_index + 1);
+  run_for(2s);
+  ASSERT_EQ(find_leader(), isolated_index);
+  expect_rules_version(1);
+}
+
+TEST_F(MigrationTrialTest, has_the_tick_of_the_activation) {
+  std::vector<api::Tick> ticks;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    builds[index].on_migration = [&](const World& world) { ticks.push_back(world.get_tick()); };
+    nodes[index]->egress_delay = 20ms;
+  }
+  roll_out_builds();
+  expect_rules_version(2);
+  EXPECT_EQ(ticks, std::vector(2 * node_count, ticks.at(0)));
+}
+
+TEST_F(MigrationTrialTest, member_that_fails_in_it_causes_no_frame_gap) {
+  builds[2].on_migration = [&](const World&) {
+    nodes[2]->is_isolated = true;
+    std::ignore = take_longest_gap();
+  };
+  roll_out_builds();
+  ASSERT_TRUE(nodes[2]->is_isolated);
+  EXPECT_LT(take_longest_gap(), 400ms);
+  nodes[2]->is_isolated = false;
+  restart_node(2, builds[0]);
+  run_for(2s);
+  expect_rules_version(2);
+}
+
+TEST_F(MigrationTrialTest, node_that_replays_the_activation_with_a_throwing_build_halts) {
+  builds[0].on_migration = throw_error;
+  Replica replica(builds[0]);
+  ASSERT_NE(replica.apply_entry(encode_message(TickEntry{.tick = 1})), nullptr);
+  EXPECT_EQ(replica.apply_entry(encode_message(TickEntry{.tick = 2, .rules_version = 2})), nullptr);
+  EXPECT_EQ(replica.get_halt().value().cause, HaltCause::migration_failed);
 }
 
 }  // namespace

@@ -174,6 +174,21 @@ class BackupTest(ProcessFixture):
         self.wait_for_service(self.start_players())
         self.assertEqual(self.get_node_status("a")["conditions"], [])
 
+    def test_a_backup_that_arrives_before_the_first_tick_replays_without_its_rules(self) -> None:
+        self.start_cluster([1])
+        players = self.start_players()
+        self.wait_for_sessions(2)
+        self.run_command("backup", self.backup_path)
+        self.kill_processes(1, players, *self.site_ids)
+        shutil.rmtree(self.get_data_directory(1))
+        # The node leads for one sync before it applies its first tick.
+        self.start_node(1, "--bootstrap", TEST_RULES="declared", TEST_SYNC_DELAY_MS="400")
+        self.run_command("restore", self.backup_path)
+        self.kill_processes(1)
+        self.start_node(1, TEST_RULES="newest")
+        self.wait_until_ready(1)
+        self.assertEqual(self.get_statistic(1, "session_count"), 2)
+
     def test_edges_resynchronize_after_a_cold_copy_is_restored(self) -> None:
         def restart_tier(source_name: str, destination_name: str) -> None:
             self.kill_processes(1, 2, 3)

@@ -1,6 +1,9 @@
 // The program with the stand-in game, and with the changes that these environment variables select:
 //   TEST_RULES=undeclared   A tap scores 10 more points, under the same rules version.
 //   TEST_RULES=declared     The same change as rules version 2.
+//   TEST_RULES=newest       Version 2 without its predecessor.
+//   TEST_MIGRATION_MS       The migration to version 2 takes this much longer.
+//   TEST_SYNC_DELAY_MS      fdatasync takes this much longer.
 //   TEST_SYNC_BLOCK_PATH    fdatasync blocks while this file exists.
 //   TEST_CLOCK_STEP_PATH    The wall clock is a minute ahead while this file exists.
 //   TEST_LOST_TIME_MS       The monotonic clock is this far behind, as after a return to a memory snapshot.
@@ -20,6 +23,10 @@ namespace {
 std::string get_variable(const char* name) {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing changes the environment
   return value != nullptr ? value : "";
+}
+
+std::chrono::milliseconds get_duration_variable(const char* name) {
+  return std::chrono::milliseconds(std::stoi("0" + get_variable(name)));
 }
 
 /// Scores the player's taps after the first paid_tap_count.
@@ -58,9 +65,12 @@ class DeclaredBonusRules final : public BonusRules {
   using BonusRules::BonusRules;
 
   [[nodiscard]] std::uint32_t get_rules_version() const override { return get_base().get_rules_version() + 1; }
-  [[nodiscard]] const GameLogic* get_previous_rules() const override { return &get_base(); }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override {
+    return get_variable("TEST_RULES") == "newest" ? nullptr : &get_base();
+  }
   /// Pays the bonus for the earlier taps.
   void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {
+    std::this_thread::sleep_for(get_duration_variable("TEST_MIGRATION_MS"));
     for (const EntityId id : entity_ids) {
       if ((id & game_entity_bit) == 0) {
         add_bonus(world, id, 0);
@@ -74,7 +84,7 @@ class BonusGame final : public ForwardingGame {
   using ForwardingGame::ForwardingGame;
 
   [[nodiscard]] const GameLogic& get_logic() const override {
-    if (mode_ == "declared") {
+    if (mode_ == "declared" || mode_ == "newest") {
       return declared_rules_;
     }
     return mode_ == "undeclared" ? bonus_rules_ : get_game().get_logic();
@@ -96,6 +106,8 @@ extern "C" int fdatasync(int descriptor) {
   while (access(block_path.c_str(), F_OK) == 0) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
+  static const std::chrono::milliseconds delay = twinrender::get_duration_variable("TEST_SYNC_DELAY_MS");
+  std::this_thread::sleep_for(delay);
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
 }
 
@@ -110,7 +122,7 @@ std::chrono::system_clock::time_point std::chrono::system_clock::now() noexcept 
 
 // Takes precedence over the C++ library's function.
 std::chrono::steady_clock::time_point std::chrono::steady_clock::now() noexcept {
-  static const milliseconds lost_time(std::stoi("0" + twinrender::get_variable("TEST_LOST_TIME_MS")));
+  static const milliseconds lost_time = twinrender::get_duration_variable("TEST_LOST_TIME_MS");
   timespec time{};
   clock_gettime(CLOCK_MONOTONIC, &time);
   return time_point(seconds(time.tv_sec) + nanoseconds(time.tv_nsec) - lost_time);

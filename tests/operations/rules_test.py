@@ -14,10 +14,10 @@ class RulesTest(ProcessFixture):
         wait_until(lambda: self.get_leader_status()["statistics"]["applied_input_count"] > 20)
         self.wait_for_one_world(1, 2, 3)
 
-    def restart_node(self, node_id: int, rules: str) -> None:
+    def restart_node(self, node_id: int, rules: str, **environment: str) -> None:
         self.processes[node_id].terminate()
         wait_until(lambda: self.processes[node_id].poll() is not None)
-        self.start_node(node_id, TEST_RULES=rules)
+        self.start_node(node_id, TEST_RULES=rules, **environment)
 
     def wait_for_one_world(self, *node_ids: int) -> None:
         """Waits until the nodes have verified the same state hash for a tick after this call."""
@@ -81,6 +81,13 @@ class RulesTest(ProcessFixture):
         self.assertIn("rules_version=2", self.wait_for_condition(3, "missing_rules"))
         self.restart_node(3, "declared")
         self.wait_until_ready(3)
+        self.wait_for_one_world(1, 2, 3)
+
+    def test_rules_activate_although_their_migration_outlasts_the_election_timeout(self) -> None:
+        for node_id in (1, 2, 3):
+            self.wait_until_ready(1, 2, 3)
+            self.restart_node(node_id, "declared", TEST_MIGRATION_MS=str(600 + 200 * node_id))
+        wait_until(lambda: "rules_version=2\n" in self.run_command("status", expected_statuses=(0, 1)))
         self.wait_for_one_world(1, 2, 3)
 
 

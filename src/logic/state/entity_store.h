@@ -38,6 +38,8 @@ class EntityStore final : public World {
 
   /// Discards the record of the previous tick's changes.
   void begin_tick(Tick tick);
+  /// Unlike begin_tick(), it keeps the record of the changes.
+  void set_tick(Tick tick) { tick_ = tick; }
   /// Removes and returns the earliest timer that is due, with ties broken by id.
   [[nodiscard]] std::optional<EntityId> take_due_timer();
   void postpone_timers(TickCount tick_count);

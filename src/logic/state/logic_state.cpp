@@ -20,25 +20,32 @@ std::optional<RulesVersion> LogicState::find_missing_rules(const TickEntry& entr
   return std::nullopt;
 }
 
-void LogicState::activate_rules(RulesVersion version) {
+bool LogicState::try_activate_rules(RulesVersion version) {
   logic_ = rules_.find_rules(version);
   check_invariant(logic_ != nullptr && version >= rules_version_,
                   "entry rules_version={} must be in this build and at least the state's {}", version, rules_version_);
-  if (rules_version_ != 0) {
-    rules_.migrate_state(entities_, rules_version_, version);
+  if (rules_version_ != 0 && rules_version_ != version) {
+    const Tick tick = get_tick();
+    // The trial could not know how many empty ticks would precede this entry.
+    entities_.set_tick(has_version_7_ ? previous_tick_ + 1 : tick);
+    if (!try_migrate_entities(entities_, rules_version_, version)) {
+      return false;
+    }
+    entities_.set_tick(tick);
   }
   rules_version_ = version;
+  return true;
 }
 
-bool LogicState::try_migration(RulesVersion version, Tick tick) {
+bool LogicState::try_migration() {
   Bytes encoding;
   WireWriter writer(encoding);
   entities_.save(writer);
   WireReader reader(encoding);
   EntityStore copy(profile_.view_range_cm);
   check_invariant(copy.load(reader), "the entities of tick={} do not load", get_tick());
-  copy.begin_tick(tick);
-  return try_call_rules(copy, "migrate_state", 0, [&] { rules_.migrate_state(copy, rules_version_, version); });
+  copy.begin_tick(get_tick() + 1);
+  return try_migrate_entities(copy, rules_version_, get_rules_version_max());
 }
 
 const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
@@ -64,7 +71,9 @@ const TickEvents& LogicState::apply_entry(const TickEntry& entry) {
   sites_.begin_entry();
   stalls_.begin_entry();
   restore_buffer_.begin_entry();
-  activate_rules(entry.rules_version);
+  if (!try_activate_rules(entry.rules_version)) {
+    return events_;
+  }
 
   while (const std::optional<EntityId> id = entities_.take_due_timer()) {
     try_call_rules(entities_, "handle_timer", *id, [&] { logic_->handle_timer(entities_, *id); });

@@ -63,9 +63,10 @@ class LogicState {
   /// Returns a version of the rules that entry needs and this build lacks.
   [[nodiscard]] std::optional<RulesVersion> find_missing_rules(const TickEntry& entry) const;
   /// Requires that no rules are missing. The result is valid until the next call, and for as long as entry's views.
+  /// If the migration to entry's rules throws, they do not activate, and the state must take no further entry.
   const TickEvents& apply_entry(const TickEntry& entry);
-  /// Returns whether an entry of tick could activate version now. It migrates a copy, and records a failure.
-  [[nodiscard]] bool try_migration(RulesVersion version, Tick tick);
+  /// Returns whether the next entry could activate the newest rules. It migrates a copy, and records a failure.
+  [[nodiscard]] bool try_migration();
   /// Equal states give equal bytes.
   [[nodiscard]] Bytes save_snapshot() const;
   /// Appends the next part of a snapshot of the state as it was at the first part. Returns true after the last one.
@@ -146,7 +147,7 @@ class LogicState {
   void apply_command(const AdvanceClockCommand& command);
   void apply_command(const RestorePartCommand& command);
   void apply_command(const ReportStallsCommand& command);
-  void activate_rules(RulesVersion version);
+  [[nodiscard]] bool try_activate_rules(RulesVersion version);
   [[nodiscard]] bool try_migrate_entities(EntityStore& entities, RulesVersion source_version,
                                           RulesVersion target_version);
   /// Call it once an edge's report of a discarded tick has raised clock_floor_.

@@ -18,9 +18,7 @@ constexpr Duration progress_report_lifetime = 5s;
 }  // namespace
 
 void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaReport& report) {
-  const LastReport previous =
-      std::exchange(last_reports_[node_id], {now, report.rules_version_max, report.fed_tick, report.replica_id,
-                                             report.checkpoint.tick, report.rules_version_min});
+  const ReplicaReport previous = std::exchange(last_reports_[node_id], {now, report}).report;
   // A hash counts only while the state that had it continues. A halted replica reports tick 0.
   const Tick valid_tick_max = previous.replica_id == report.replica_id ? report.checkpoint.tick : Tick{};
   for (auto entry = hashes_.upper_bound(valid_tick_max); entry != hashes_.end(); ++entry) {
@@ -57,9 +55,9 @@ std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(TimePoint now
 
 std::vector<TickCount> ReplicaReports::list_feed_lags(TimePoint now, Tick tick) const {
   std::vector<TickCount> lags;
-  for (const auto& [node_id, report] : last_reports_) {
-    if (report.fed_tick != 0 && now - report.time <= feed_report_lifetime) {
-      lags.push_back(tick - std::min(tick, report.fed_tick));
+  for (const auto& [node_id, last] : last_reports_) {
+    if (last.report.fed_tick != 0 && now - last.time <= feed_report_lifetime) {
+      lags.push_back(tick - std::min(tick, last.report.fed_tick));
     }
   }
   std::ranges::sort(lags);
@@ -68,9 +66,9 @@ std::vector<TickCount> ReplicaReports::list_feed_lags(TimePoint now, Tick tick) 
 
 Tick ReplicaReports::get_peer_tick_max(TimePoint now, NodeId own_id) const {
   Tick tick = 0;
-  for (const auto& [node_id, report] : last_reports_) {
-    if (node_id != own_id && now - report.time <= progress_report_lifetime) {
-      tick = std::max(tick, report.checkpoint_tick);
+  for (const auto& [node_id, last] : last_reports_) {
+    if (node_id != own_id && now - last.time <= progress_report_lifetime) {
+      tick = std::max(tick, last.report.checkpoint.tick);
     }
   }
   return tick;
@@ -80,7 +78,7 @@ RulesVersion ReplicaReports::get_common_version_min(std::span<const Member> memb
   RulesVersion version = 0;
   for (const Member& member : members) {
     if (const auto report = last_reports_.find(member.id); report != last_reports_.end()) {
-      version = std::max(version, report->second.version_min);
+      version = std::max(version, report->second.report.rules_version_min);
     }
   }
   return version;
@@ -92,7 +90,7 @@ bool ReplicaReports::has_recent_report(TimePoint now, NodeId node_id) const {
 }
 
 RulesVersion ReplicaReports::get_version_max(TimePoint now, NodeId node_id) const {
-  return has_recent_report(now, node_id) ? last_reports_.at(node_id).version_max : 0;
+  return has_recent_report(now, node_id) ? last_reports_.at(node_id).report.rules_version_max : 0;
 }
 
 RulesVersion ReplicaReports::choose_rules_version(TimePoint now, std::span<const Member> members,

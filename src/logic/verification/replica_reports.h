@@ -26,6 +26,12 @@ class ReplicaReports {
   /// Returns the oldest version that every member contained at its last report.
   [[nodiscard]] RulesVersion get_common_version_min(std::span<const Member> members) const;
 
+  /// Returns whether every member has reported, and predicate holds for its last report.
+  [[nodiscard]] bool do_all_reports_match(std::span<const Member> members, const auto& predicate) const {
+    return std::ranges::all_of(members, [&](const Member& member) {
+      return last_reports_.contains(member.id) && predicate(last_reports_.at(member.id).report);
+    });
+  }
   [[nodiscard]] bool has_recent_report(TimePoint now, NodeId node_id) const;
   /// Returns the newest tick that another node than own_id has recently reported as applied, or 0.
   [[nodiscard]] Tick get_peer_tick_max(TimePoint now, NodeId own_id) const;
@@ -35,11 +41,7 @@ class ReplicaReports {
  private:
   struct LastReport {
     TimePoint time;
-    RulesVersion version_max = 0;
-    Tick fed_tick = 0;
-    std::uint32_t replica_id = 0;
-    Tick checkpoint_tick = 0;
-    RulesVersion version_min = 0;
+    ReplicaReport report;
   };
 
   /// Returns 0 without a recent report.

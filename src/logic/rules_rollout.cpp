@@ -1,0 +1,49 @@
+#include "logic/rules_rollout.h"
+
+namespace twinrender {
+namespace {
+
+/// How long the log waits for the members' results, beyond twice this node's trial. Edges predict for longer.
+constexpr Duration result_timeout = 300ms;
+/// The delay after a trial without all results doubles between these.
+constexpr Duration retry_delay_min = 500ms;
+constexpr Duration retry_delay_max = 64s;
+
+}  // namespace
+
+void RulesRollout::start_trial(TimePoint now, RulesVersion version, Tick state_tick) {
+  retry_delay_ = version == trial_.version ? std::min(2 * retry_delay_, retry_delay_max) : retry_delay_min;
+  trial_ = {version, state_tick};
+  result_deadline_ = now + result_timeout;
+}
+
+void RulesRollout::finish_trial(bool has_passed, Duration duration) {
+  trial_.has_passed = has_passed;
+  result_deadline_ += 2 * duration;
+}
+
+RulesRollout::Step RulesRollout::choose_step(TimePoint now, std::span<const Member> members,
+                                             const LeaderState& leader) const {
+  const RulesVersion version = reports_.choose_rules_version(now, members, leader.sealed_version);
+  // A long trial can cause an election, so this one may have been started by a predecessor.
+  if (trial_.version > leader.sealed_version && trial_.state_tick == leader.applied_tick &&
+      !leader.has_in_flight_entries) {
+    const auto has_passed = [&](const ReplicaReport& report) { return report.migration_trial == trial_; };
+    if (version == trial_.version && trial_.has_passed && reports_.do_all_reports_match(members, has_passed)) {
+      return Step::activate_rules;
+    }
+    const auto may_pass = [&](const ReplicaReport& report) { return report.rules_version_max == trial_.version; };
+    return now < result_deadline_ && reports_.do_all_reports_match(members, may_pass) ? Step::postpone_entry
+                                                                                      : Step::keep_rules;
+  }
+  const auto is_current = [&](const ReplicaReport& report) {
+    return report.applied_state.tick + count_ticks(result_timeout) >= leader.applied_tick;
+  };
+  if (version == leader.sealed_version || !leader.has_applied_entry || now < result_deadline_ + retry_delay_ ||
+      !reports_.do_all_reports_match(members, is_current)) {
+    return Step::keep_rules;
+  }
+  return leader.has_in_flight_entries ? Step::postpone_entry : Step::start_trial;
+}
+
+}  // namespace twinrender
