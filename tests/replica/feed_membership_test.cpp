@@ -99,7 +99,11 @@ TEST_F(SpareFeedNodesTest, include_a_configured_node_at_a_new_address) {
   EXPECT_THAT(get_spare_ids(), ElementsAre(2, 0));
 }
 
-TEST(StalledTier, makes_an_edge_contact_every_voter_within_3_s) {
+/// The parameter is false for a node in its rejoin gate, which accepts connections and sends no pongs.
+using StalledTier = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(SendsPongs, StalledTier, testing::Bool());
+
+TEST_P(StalledTier, makes_an_edge_contact_every_voter_within_3_s) {
   constexpr std::uint64_t voter_count = 5;
   std::vector<FeedNode> members;
   for (std::uint64_t id = 1; id <= 64; ++id) {
@@ -111,9 +115,10 @@ TEST(StalledTier, makes_an_edge_contact_every_voter_within_3_s) {
     std::array<std::optional<FeedConnection>, 2 + spare_feed_node_count> connections;
     std::set<std::uint64_t> voter_ids;
     for (TimePoint now = start_time; now < start_time + 3s; now += 10ms) {
-      // The learner answers without progress.
       FeedConnection& connection = connections[0].emplace(now);
-      ASSERT_TRUE(connection.handle_pong(now, {connection.take_request(now, 1s, false)->ping_time.value(), {}, 0}));
+      if (GetParam()) {
+        ASSERT_TRUE(connection.handle_pong(now, {connection.take_request(now, 1s, false)->ping_time.value(), {}, 0}));
+      }
       std::ignore = spares.update_targets(now, connections, {});
       for (const std::optional<FeedNode>& target : spares.get_targets()) {
         if (target && target->is_voter) {

@@ -88,10 +88,10 @@ std::optional<FeedNode> SpareFeedNodes::take_next_member(TimePoint now,
     }
     return std::nullopt;
   };
-  // If nodes answer and none advances, a voter's rejoin gate may wait for this edge's position.
+  // If nodes are connected and none advances, a voter's rejoin gate may wait for this edge's position. After a restart
+  // of the whole tier, no node answers pings until then.
   const bool is_tier_stalled =
-      std::ranges::any_of(connections,
-                          [&](const auto& connection) { return connection && connection->is_responsive(now); }) &&
+      std::ranges::any_of(connections, [](const auto& connection) { return connection.has_value(); }) &&
       std::ranges::none_of(connections, std::bind_front(is_advancing, now));
   if (is_tier_stalled && ++stalled_search_count_ % unrestricted_search_interval != 0) {
     if (std::optional<FeedNode> voter = search_members(voter_search_index_, true)) {
