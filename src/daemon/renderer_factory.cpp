@@ -2,12 +2,15 @@
 
 #include <absl/functional/function_ref.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <condition_variable>
+#include <ctime>
 #include <functional>
 #include <optional>
 #include <stdexcept>
 #include <thread>
+#include <vector>
 
 #include "protocol/time.h"
 
@@ -98,8 +101,32 @@ namespace {
 
 /// A shorter creation delays frames no more than the poll interval does.
 constexpr Duration slow_creation_time = 4ms;
-/// One slow creation may be a preemption, or the first use of the game's assets.
+/// One slow creation may be a stall of the machine.
 constexpr int slow_creation_count_min = 2;
+/// What a fast creation deducts from the slow ones' time. A game with a cache or a pool keeps the threads while its
+/// misses cost more than this per creation, and rare stalls of the machine cause none.
+constexpr Duration amortized_time_per_creation = 100us;
+
+struct ThreadUsage {
+  TimePoint time;
+  Duration cpu_time;
+  std::int64_t voluntary_switch_count = 0;
+};
+
+ThreadUsage read_thread_usage() {
+  timespec cpu_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return {std::chrono::steady_clock::now(), cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns, usage.ru_nvcsw};
+}
+
+/// Returns the time since start, without preemptions unless the calling thread has also blocked.
+Duration measure_call_time(const ThreadUsage& start) {
+  const ThreadUsage end = read_thread_usage();
+  return end.voluntary_switch_count == start.voluntary_switch_count ? end.cpu_time - start.cpu_time
+                                                                    : end.time - start.time;
+}
 
 class RendererProxy final : public Renderer {
  public:
@@ -132,8 +159,12 @@ RendererFactory::RendererFactory() = default;
 RendererFactory::~RendererFactory() = default;
 
 void RendererFactory::measure_creation(const Game& game, const RendererSettings& settings) {
+  // The first creation is not timed, since it may load the game's assets or reuse an earlier renderer's resources. The
+  // samples live together, so that none reuses another's.
+  std::vector<std::unique_ptr<Renderer>> renderers;
+  renderers.push_back(game.create_renderer(settings));
   for (int count = 0; count < slow_creation_count_min; ++count) {
-    std::ignore = create_timed_renderer(game, settings);
+    renderers.push_back(create_timed_renderer(game, settings));
   }
 }
 
@@ -148,10 +179,19 @@ std::unique_ptr<Renderer> RendererFactory::create_renderer(const Game& game, con
 }
 
 std::unique_ptr<Renderer> RendererFactory::create_timed_renderer(const Game& game, const RendererSettings& settings) {
-  const TimePoint start_time = std::chrono::steady_clock::now();
+  const ThreadUsage start_usage = read_thread_usage();
   std::unique_ptr<Renderer> renderer = game.create_renderer(settings);
-  const bool is_slow = std::chrono::steady_clock::now() - start_time > slow_creation_time;
-  slow_creation_count_ = is_slow ? std::min(slow_creation_count_ + 1, slow_creation_count_min) : 0;
+  const Duration creation_time = measure_call_time(start_usage);
+  const std::scoped_lock lock(mutex_);
+  if (creation_time > slow_creation_time) {
+    unamortized_time_ += creation_time;
+    slow_creation_count_ = std::min(slow_creation_count_ + 1, slow_creation_count_min);
+  } else if (unamortized_time_ > amortized_time_per_creation) {
+    unamortized_time_ -= amortized_time_per_creation;
+  } else {
+    unamortized_time_ = {};
+    slow_creation_count_ = 0;
+  }
   return renderer;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <list>
 #include <mutex>
 
@@ -28,9 +29,11 @@ class RendererFactory {
  private:
   [[nodiscard]] std::unique_ptr<Renderer> create_timed_renderer(const Game& game, const RendererSettings& settings);
 
-  /// Of the latest consecutive creations, up to the count from which renderers get their own threads.
+  std::mutex mutex_;  ///< Guards changes of the other members.
+  /// The duration of the slow creations, less a share for each fast one that has followed.
+  std::chrono::nanoseconds unamortized_time_{};
+  /// Since unamortized_time_ was last 0, up to the count from which renderers get their own threads.
   std::atomic<int> slow_creation_count_ = 0;
-  std::mutex mutex_;
   std::list<RendererThread> threads_;
 };
 

@@ -6,13 +6,14 @@
 #include <set>
 #include <thread>
 
+#include "support/known_issue.h"
 #include "support/marker_game.h"
 #include "support/wait_until.h"
 
 namespace twinrender {
 namespace {
 
-/// Its renderers take 5 ms and create_hook to create, and record the threads that use them.
+/// Its renderers take creation_time and create_hook to create, and record the threads that use them.
 class RendererFactoryTest : public testing::Test, protected MarkerGame {
  protected:
   RendererFactoryTest() {
@@ -20,15 +21,33 @@ class RendererFactoryTest : public testing::Test, protected MarkerGame {
     thread_ids.clear();
   }
 
+  /// Creates a renderer that lives as long as the test, and returns the thread of its creation.
+  std::thread::id add_renderer() {
+    thread_ids.clear();
+    renderers.push_back(factory->create_renderer(*this, {}));
+    while (!renderers.back()->is_ready()) {
+      std::this_thread::yield();
+    }
+    return *thread_ids.begin();
+  }
+
+  std::chrono::milliseconds creation_time = 5ms;
   std::function<void()> create_hook = [] {};
+  mutable std::mutex thread_ids_mutex;
   mutable std::set<std::thread::id> thread_ids;
+  mutable std::atomic<int> destruction_count = 0;
   std::optional<RendererFactory> factory{std::in_place};
+  std::vector<std::unique_ptr<Renderer>> renderers;
 
  private:
   class RecordingRenderer final : public Renderer {
    public:
-    explicit RecordingRenderer(std::set<std::thread::id>& ids) : thread_ids_(ids) { record_thread(); }
-    ~RecordingRenderer() override { record_thread(); }
+    explicit RecordingRenderer(const RendererFactoryTest& test) : test_(test) { record_thread(); }
+    ~RecordingRenderer() override {
+      record_thread();
+      ++test_.destruction_count;
+      test_.destruction_count.notify_all();
+    }
 
     void advance(const Scene& /*scene*/) override { throw std::runtime_error("advance() has failed"); }
     void render(const Scene& scene, MutableByteView frame) override {
@@ -37,15 +56,18 @@ class RendererFactoryTest : public testing::Test, protected MarkerGame {
     }
 
    private:
-    void record_thread() { thread_ids_.insert(std::this_thread::get_id()); }
+    void record_thread() {
+      const std::scoped_lock lock(test_.thread_ids_mutex);
+      test_.thread_ids.insert(std::this_thread::get_id());
+    }
 
-    std::set<std::thread::id>& thread_ids_;
+    const RendererFactoryTest& test_;
   };
 
   [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& /*settings*/) const override {
-    std::this_thread::sleep_for(5ms);
+    std::this_thread::sleep_for(creation_time);
     create_hook();
-    return std::make_unique<RecordingRenderer>(thread_ids);
+    return std::make_unique<RecordingRenderer>(*this);
   }
 };
 
@@ -70,6 +92,45 @@ TEST_F(RendererFactoryTest, a_blocked_creation_does_not_block_the_caller) {
   release.set_value();
   factory.reset();
   EXPECT_EQ(status, std::future_status::ready);
+}
+
+TEST_F(RendererFactoryTest, a_slow_creation_after_fast_ones_gets_a_thread) {
+  creation_time = {};
+  for (int index = 0; index < 20; ++index) {
+    add_renderer();
+  }
+  creation_time = 5ms;
+  EXPECT_NE(add_renderer(), std::this_thread::get_id());
+}
+
+TEST_F(RendererFactoryTest, the_measurement_reuses_no_destroyed_renderer) {
+  destruction_count = 0;
+  create_hook = [&] { EXPECT_EQ(destruction_count, 0); };
+  factory.emplace().measure_creation(*this, {});
+}
+
+TEST_F(RendererFactoryTest, a_slow_first_creation_causes_no_threads) {
+  create_hook = [&] { creation_time = {}; };
+  factory.emplace().measure_creation(*this, {});
+  EXPECT_EQ(add_renderer(), std::this_thread::get_id());
+}
+
+TEST_F(RendererFactoryTest, renderers_return_to_the_caller_once_slow_creations_are_amortized) {
+  creation_time = {};
+  while (add_renderer() != std::this_thread::get_id()) {
+    const int expected_count = destruction_count + 1;
+    renderers.clear();
+    destruction_count.wait(expected_count - 1);
+    ASSERT_LT(expected_count, 10'000);
+  }
+}
+
+TEST_F(RendererFactoryTest, known_issue_the_first_slow_creation_gets_a_thread) {
+  creation_time = {};
+  factory.emplace().measure_creation(*this, {});
+  creation_time = 20ms;
+  const std::thread::id creator_id = add_renderer();
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(creator_id, std::this_thread::get_id()));
 }
 
 TEST_F(RendererFactoryTest, a_failed_creation_reaches_the_caller) {
