@@ -17,7 +17,7 @@ protocol change, but a deposed leader's uncommitted entries have the same ticks 
 
 A reviewing model found that the first fix also made a single voter await a dead learner. It now does so only without a valid record.
 
-A testing model found that it took 6 to 8 s with 16 learners, since an edge tried the members in turn. While its nodes answer and none
+A testing model found that it took 6 to 8 s with 16 learners, since an edge tried the members in turn. While nodes are connected and none
 advances, three of four tries now go to voters (`StalledTier.*` in `tests/replica/feed_membership_test.cpp`).
 
 It also forked the log with a snapshot from before the first edge started, which reached the voter after the 0.5 s. Without a lease holder,
