@@ -4,6 +4,7 @@
 #include <set>
 
 #include "simulator/forwarding_game.h"
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -73,9 +74,22 @@ class RendererContract : public testing::Test, private ForwardingGame, private G
     return outcomes;
   }
 
+  /// Lets player_count players join s1 with renderers that are ready at once, and then crashes s1.
+  void crash_after_fast_joins(std::size_t site_count, std::size_t player_count) {
+    Scenario scenario = create_street(site_count, 12);
+    add_players(scenario, player_count, 0, 0);
+    const Duration recovery_load_time = std::exchange(load_time, {});
+    load_end_time_ = {};
+    start_cluster(scenario);
+    cluster->advance_time(3s);
+    load_time = recovery_load_time;
+    cluster->get_site("s1").crash();
+  }
+
   GameProfile profile = get_tiny_game().get_profile();
   Duration load_time{};
-  std::string unready_site_id;
+  bool are_loads_serialized = false;
+  std::set<std::string> unready_site_ids;
   mutable std::set<std::string> violations;
   mutable std::optional<SimulatedCluster> cluster;
 
@@ -83,8 +97,10 @@ class RendererContract : public testing::Test, private ForwardingGame, private G
   [[nodiscard]] const GameProfile& get_profile() const override { return profile; }
   [[nodiscard]] const GameLogic& get_logic() const override { return *this; }
   [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
-    const Duration ready_time = (cluster ? cluster->get_time() : Duration{}) + load_time;
-    const bool can_load = settings.site_id != unready_site_id;
+    const Duration now = cluster ? cluster->get_time() : Duration{};
+    const Duration ready_time = (are_loads_serialized ? std::max(now, load_end_time_) : now) + load_time;
+    load_end_time_ = ready_time;
+    const bool can_load = !unready_site_ids.contains(settings.site_id);
     return std::make_unique<CheckingRenderer>(
         get_game().create_renderer(settings), [=, this] { return can_load && cluster->get_time() >= ready_time; },
         violations);
@@ -103,6 +119,8 @@ class RendererContract : public testing::Test, private ForwardingGame, private G
   void close_session(World& world, api::SessionId session_id) const override {
     get_game().get_logic().close_session(world, session_id);
   }
+
+  mutable Duration load_end_time_{};
 };
 
 TEST_F(RendererContract, a_late_pose_history_does_not_follow_live_scenes) {
@@ -171,7 +189,7 @@ TEST_F(RendererContract, a_renderer_that_loads_for_seconds_joins_and_then_recove
 }
 
 TEST_F(RendererContract, a_join_leaves_a_server_whose_renderer_never_loads) {
-  unready_site_id = "s1";
+  unready_site_ids = {"s1"};
   Scenario scenario = create_street(2, 5);
   add_player(scenario, 0, 0);
   start_cluster(scenario);
@@ -179,7 +197,7 @@ TEST_F(RendererContract, a_join_leaves_a_server_whose_renderer_never_loads) {
 }
 
 TEST_F(RendererContract, a_handover_to_a_server_whose_renderer_never_loads_is_cancelled) {
-  unready_site_id = "s2";
+  unready_site_ids = {"s2"};
   Scenario scenario = create_street(2, 40);
   add_player(scenario, 120, 290);
   start_cluster(scenario);
@@ -189,7 +207,7 @@ TEST_F(RendererContract, a_handover_to_a_server_whose_renderer_never_loads_is_ca
 }
 
 TEST_F(RendererContract, a_timed_out_handover_does_not_lengthen_a_recovery) {
-  unready_site_id = "s2";
+  unready_site_ids = {"s2"};
   Scenario scenario = create_street(3, 60);
   add_player(scenario, 140, 290);
   start_cluster(scenario);
@@ -198,6 +216,56 @@ TEST_F(RendererContract, a_timed_out_handover_does_not_lengthen_a_recovery) {
   ASSERT_EQ(cluster->get_player("p1").get_status().serving_site_id, "s1");
   cluster->advance_time(500ms);
   cluster->get_site("s1").crash();
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 2s));
+}
+
+TEST_F(RendererContract, recoveries_that_share_a_loader_keep_their_twins) {
+  load_time = 100ms;
+  are_loads_serialized = true;
+  for (const auto& [site_count, player_count] : {std::pair(4, 11), {2, 16}}) {
+    crash_after_fast_joins(site_count, player_count);
+    cluster->run_to_end();
+    EXPECT_TRUE(have_promises_held(cluster->evaluate_run())) << "site_count=" << site_count;
+  }
+}
+
+TEST_F(RendererContract, a_recovery_awaits_a_longer_load_than_that_of_the_join) {
+  load_time = 900ms;
+  crash_after_fast_joins(4, 1);
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 1300ms));
+}
+
+TEST_F(RendererContract, a_recovery_doubles_its_timeout_for_the_second_server) {
+  load_time = 2s;
+  crash_after_fast_joins(4, 1);
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 4s));
+}
+
+TEST_F(RendererContract, a_recovery_leaves_a_server_whose_renderer_never_loads) {
+  unready_site_ids = {"s2"};
+  crash_after_fast_joins(3, 1);
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 2s));
+}
+
+TEST_F(RendererContract, a_recovery_replaces_a_hung_load_on_the_only_server) {
+  load_time = 1h;
+  crash_after_fast_joins(2, 1);
+  cluster->advance_time(1s);
+  load_time = {};
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 5s));
+}
+
+TEST_F(RendererContract, known_issue_a_recovery_passes_two_servers_whose_renderers_never_load_within_2_s) {
+  unready_site_ids = {"s2", "s3"};
+  crash_after_fast_joins(4, 1);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(cluster->run_until_served_by("p1", "s4", 2s)));
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s4", 3s));
+}
+
+TEST_F(RendererContract, known_issue_a_recovery_awaits_a_load_of_1500_ms_after_a_fast_join) {
+  load_time = 1500ms;
+  crash_after_fast_joins(3, 1);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2s)));
   EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 2s));
 }
 

@@ -279,13 +279,13 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
   if (attempt_->twin->get_status().is_preparing) {
     deadline = std::max(deadline, now + timeout);
-    return preparation_timer_.try_wait(now);
+    return preparation_timer_.try_wait(
+        now, !search_ || search_->has_other_server(now, attempt_->destination.site.id, get_search_criteria(now)));
   }
   return now < deadline;
 }
 
-void AttemptStateMachine::start_replacement(TimePoint now) {
-  const AttemptKind kind = search_->get_kind();
+SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
   SearchCriteria criteria;
   if (source_ && !source_->get_end()) {
     criteria.demand_count = std::max(1U, source_->get_status().site_instance_count);
@@ -296,7 +296,12 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
   } else if (health_ == SourceHealth::starved) {
     criteria.excluded_site_id = source_->get_site().id;
   }
-  if (const Candidate* candidate = search_->choose_site(now, criteria)) {
+  return criteria;
+}
+
+void AttemptStateMachine::start_replacement(TimePoint now) {
+  const AttemptKind kind = search_->get_kind();
+  if (const Candidate* candidate = search_->choose_site(now, get_search_criteria(now))) {
     if (kind == AttemptKind::join) {
       const std::optional<std::vector<const Candidate*>> nearest = search_->list_nearest_candidates(now);
       if (!nearest) {

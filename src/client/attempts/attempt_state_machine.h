@@ -94,6 +94,7 @@ class AttemptStateMachine {
   void advance_from(TimePoint now, attempt_state::Replacing& state);
   void advance_from(TimePoint /*now*/, attempt_state::Closed& /*state*/) {}
 
+  [[nodiscard]] SearchCriteria get_search_criteria(TimePoint now) const;
   void start_replacement(TimePoint now);
   void start_attempt(TimePoint now, AttemptKind kind, Candidate destination);
   void send_attach_request(TimePoint now);

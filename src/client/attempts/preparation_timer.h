@@ -17,10 +17,11 @@ class PreparationTimer {
     is_replacing_ = is_replacing;
   }
 
-  /// Call it while the twin prepares. Returns false after the timeout, which ends the attempt.
-  [[nodiscard]] bool try_wait(TimePoint now) {
+  /// Call it while the twin prepares. Returns false after the timeout, which ends the attempt. Unless
+  /// has_other_server, the next attempt would only repeat the load, behind the same server's other loads.
+  [[nodiscard]] bool try_wait(TimePoint now, bool has_other_server) {
     preparing_time_ = now;
-    if (now - start_time_ < get_timeout()) {
+    if (now - start_time_ < get_timeout(has_other_server)) {
       return true;
     }
     ++get_history().timeout_count;
@@ -40,24 +41,27 @@ class PreparationTimer {
   };
 
   static constexpr Duration join_timeout = 1s;
-  /// Leaves time for a fourth server within 2 s.
-  static constexpr Duration recovery_timeout_min = 400ms;
+  /// As long as possible, since a failed edge's players load together and so take longer than their joins did. It
+  /// leaves time for the detection and a second server within 2 s.
+  static constexpr Duration recovery_timeout_min = 1300ms;
+  static constexpr Duration same_server_timeout_min = 5s;
   static constexpr Duration handover_timeout_min = 10s;
-  /// Once a preparation has succeeded, this many timeouts are taken for faults of their servers.
+  /// Once a handover has succeeded, this many timeouts are taken for faults of their servers.
   static constexpr int tolerated_timeout_count = 3;
   static constexpr int doubling_count_max = 10;
 
   [[nodiscard]] History& get_history() { return is_replacing_ ? replacements_ : handovers_; }
 
-  [[nodiscard]] Duration get_timeout() {
+  [[nodiscard]] Duration get_timeout(bool has_other_server) {
     const auto& [longest_time, timeout_count] = get_history();
     const Duration replacement_timeout =
         replacements_.longest_time ? std::max(recovery_timeout_min, 2 * *replacements_.longest_time) : join_timeout;
     const Duration timeout =
         is_replacing_ ? replacement_timeout
                       : std::max({handover_timeout_min, replacement_timeout, 2 * longest_time.value_or(Duration{})});
-    return timeout *
-           (1U << std::clamp(timeout_count - (longest_time ? tolerated_timeout_count : 0), 0, doubling_count_max));
+    const int doubling_count = timeout_count - (longest_time && !is_replacing_ ? tolerated_timeout_count : 0);
+    return std::max(timeout, has_other_server ? Duration{} : same_server_timeout_min) *
+           (1U << std::clamp(doubling_count, 0, doubling_count_max));
   }
 
   TimePoint start_time_;

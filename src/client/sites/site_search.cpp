@@ -295,6 +295,17 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
   return offer->server;
 }
 
+bool SiteSearch::has_other_server(TimePoint now, std::string_view site_id, const SearchCriteria& criteria) const {
+  return get_scope().size() < environment_.selector.get_server_count() ||
+         std::ranges::any_of(
+             get_scope(),
+             [&](std::size_t rank) {
+               const Candidate& server = scheduler_.get_candidate(rank);
+               return server.site.id != site_id && get_spare_count(now, server, criteria) > 0 &&
+                      environment_.selector.get_penalty_end_time(server.site.id) <= now;
+             });
+}
+
 std::optional<std::vector<const Candidate*>> SiteSearch::list_nearest_candidates(TimePoint now) const {
   std::vector<const Candidate*> candidates;
   for (const SiteSample& sample : samples_ | std::views::take(server_sample_size)) {

@@ -49,6 +49,8 @@ class SiteSearch {
   /// Returns the server to ask now, or null. Each player picks a site in proportion to its spare capacity, so that all
   /// spread in one round without coordination. Every server of a silent site is assumed to add the same demand.
   [[nodiscard]] const Candidate* choose_site(TimePoint now, const SearchCriteria& criteria);
+  /// True if a server other than site_id has room and no penalty, or if a wider scope may have one.
+  [[nodiscard]] bool has_other_server(TimePoint now, std::string_view site_id, const SearchCriteria& criteria) const;
   /// Returns those of the nearest few sites that have answered, or nothing while another one still may.
   [[nodiscard]] std::optional<std::vector<const Candidate*>> list_nearest_candidates(TimePoint now) const;
   /// Returns the best site's reason if sites answer and none admits the player.
