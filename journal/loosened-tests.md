@@ -18,6 +18,14 @@ It read the earlier and later assertions, except where a row says that it relied
 | `LimitedServer.keeps_a_picture_for_all_*` allows 10 frames per second | It also demands 20% unaffected players, which the earlier one did not. The earlier limit of 15 was not restored. |
 | `FailureDetectorTest`'s later limits, `ServerHealth`, `StallPrior` and `Playout.gaps_far_beyond_*` (fault checks) | They follow documented changes of the design, within the promises. The earlier limits were not restored. |
 | The fuzz targets `peer`, `storage` and `migration` accept an error | Right: a node must stop on corrupt storage or a contradicting voter, and the error is how it stops. |
+| `PositionFixTest` follows a jump after 8 to 9 s instead of 10 to 16 s | Wrong before: the manual promises 8 s. |
+| `LimitedServer.admits_only_what_fits_single_workers` expects 2 joins instead of 3 | Wrong before: joins may not take the headroom. |
+| `test_a_wall_clock_step_beside_a_dead_voter_stops_nothing` | Wrong before: it required a needless stop. Lost monotonic time must still cause one. |
+| `SequencerTest.holds_inputs_*` and `test_dashboard_is_not_green_*` | As strict: only the setup changed. |
+| The simulator grants 5 s after an instant restart of all voters, restarts the input limit at a restore, checks a lost opening against the later restore, and counts the frame buffer from the displayed tick | Wrong before, by the definitions. |
+| The simulator takes an undecided dispute for an outage | Wrong before. It also excused a voter that the leader could not reach, and no longer does. |
+| `a_silent_peer_times_out_during_and_after_the_handshake` | As strict. Its timeout of 1 s now starts after the handshake. |
 
-**Open.** `a_silent_peer_times_out_during_and_after_the_handshake` still needs a handshake within 1 s of wall-clock time. The simulator's
-changed oracles and the loss tests' margins have no verdict yet.
+**Open.** The simulator's outage includes an inactive voter that cannot reach every lease holder beside a dead voter. That is looser than
+the definition, by which an intact restart counts as up, and it trusts the node's own list of lease holders. It is the
+[cost of detecting a revert](reverted-voter-with-running-clocks.md), and `KnownIssue.play_continues_*` asserts the stricter promise.

@@ -70,7 +70,7 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
         reaches_all_voters = false;
       }
     }
-    if (!node.can_write() || node.is_isolated() || node.is_diverged() || is_excluded_from_dispute(node) ||
+    if (!node.can_write() || node.is_isolated() || node.is_diverged() || node.is_disputed() ||
         (!reaches_all_voters &&
          (node.get_disk_contents() != DiskContents::intact || (node.was_inactive() && !reaches_lease_holders(node))))) {
       partners[index] = 0;
@@ -86,15 +86,6 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
     }
   }
   return false;
-}
-
-bool OutageMonitor::is_excluded_from_dispute(const SimulatedLogicNode& node) const {
-  const auto is_unreachable_leader = [&](const auto& other) {
-    return other->is_responsive() && other->get_status().is_ready_leader &&
-           !context_.network.can_exchange(node.get_endpoint(), other->get_endpoint());
-  };
-  return node.is_disputed() || (std::ranges::any_of(logic_nodes_, &SimulatedLogicNode::is_disputed) &&
-                                std::ranges::any_of(logic_nodes_, is_unreachable_leader));
 }
 
 bool OutageMonitor::reaches_lease_holders(SimulatedLogicNode& node) const {

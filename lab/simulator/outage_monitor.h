@@ -41,8 +41,6 @@ class OutageMonitor {
  private:
   [[nodiscard]] bool has_quorum(VoterSet voters) const;
   [[nodiscard]] bool is_voter(const SimulatedLogicNode& node) const;
-  /// An undecided dispute needs the right hash from a majority, and a voter that the leader cannot reach reports none.
-  [[nodiscard]] bool is_excluded_from_dispute(const SimulatedLogicNode& node) const;
   [[nodiscard]] bool reaches_lease_holders(SimulatedLogicNode& node) const;
   [[nodiscard]] bool has_failed(const SimulatedEdge& edge) const;
 

@@ -116,7 +116,7 @@ bool InstanceTable::reconcile_instance(TimePoint now, const EdgeView& view, Entr
       // Only the client knows whether a restore has lost its join. Its next handshake tells it of that restore.
       if (reason == AttemptReason::session_rolled_back ||
           view.versions.back()->get_history_id().restore_tick == entry.live_restore_tick) {
-        record.mark_rejected({reason});
+        record.mark_rejected({reason, std::nullopt, end.incarnation_end_tick});
       }
     }
     return false;

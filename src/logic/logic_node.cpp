@@ -6,6 +6,7 @@
 #include "logic/feed/feed_server.h"
 #include "logic/load_controller.h"
 #include "logic/logic_clock.h"
+#include "logic/lost_commit_detector.h"
 #include "logic/peer_envelope.h"
 #include "logic/replica.h"
 #include "logic/rules_rollout.h"
@@ -32,8 +33,6 @@ constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
 constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
 /// While the tier is stalled, a running edge contacts every voter within this time.
 constexpr Duration edge_search_duration = 3s;
-/// A refused edge counts as stopped after this long without a request.
-constexpr Duration refused_edge_timeout = 10s;
 constexpr std::size_t commit_latency_count_max = 4096;
 /// The time for which a leader awaits the silent voters of a dispute. It doubles with each transfer.
 constexpr Duration dispute_yield_interval_min = 400ms;
@@ -70,7 +69,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     feed_.set_corrected_tick(replica_.get_corrected_tick());
     // There is no cluster id while consensus_ is constructed.
     if (cluster_id_ != 0) {
-      feed_.set_position(consensus_.get_applied_position());
+      feed_.set_position(consensus_.get_applied_entry());
       confirm_states();
       // The reports are in transit while the updates are built.
       report_applied_state();
@@ -248,29 +247,22 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
-  /// An edge that has received lost commits must acknowledge no input on top of the loss. It stays refused, since the
-  /// log may grow past its position.
-  bool is_edge_refused(const FeedRequest& request) {
-    std::erase_if(refused_edges_, [this](const auto& edge) { return now_ - edge.second > refused_edge_timeout; });
-    const bool is_refused =
-        refused_edges_.contains(request.boot_id) ||
-        (request.seen_cluster_id == cluster_id_ && consensus_.is_commit_lost(request.seen_position));
-    if (is_refused) {
-      refused_edges_[request.boot_id] = now_;
-    }
-    return is_refused;
-  }
-
   void handle_edge_message(ConnectionId connection_id, ByteView encoding) {
     const std::optional<FeedRequest> request = decode_message<FeedRequest>(encoding);
-    if (request && is_edge_refused(*request)) {
+    const bool is_refused = request && !lost_commits_.admit_request(now_, connection_id, *request, consensus_);
+    if (is_refused) {
       feed_.handle_disconnect(connection_id);
     } else if (!request || !feed_.handle_request(now_, connection_id, *request)) {
       ++statistics_.malformed_message_count;
-    } else if (feed_.is_edge_accepted(*request)) {
-      if (!consensus_.get_status().is_caught_up) {
-        edge_positions_.record_request(now_, *request, cluster_id_);
-      }
+      return;
+    }
+    if (!feed_.is_edge_accepted(*request)) {
+      return;
+    }
+    if (!consensus_.get_status().is_caught_up) {
+      edge_positions_.record_request(now_, *request, cluster_id_);
+    }
+    if (!is_refused) {
       report_edge_lead(*request);
       accept_commands(request->commands, request->boot_id);
     }
@@ -337,7 +329,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     feed_.set_cluster_id(cluster_id_);
     if (std::exchange(fed_members_index_, status.applied_index) != status.applied_index) {
       feed_.set_members(consensus_.list_announced_members());
-      feed_.set_position(consensus_.get_applied_position());
+      feed_.set_position(consensus_.get_applied_entry());
     }
     if (status.is_caught_up) {
       edge_positions_.clear_reports();
@@ -513,8 +505,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   /// Each peer's ReplicaReport::replica_id at its last reply to this process.
   std::map<NodeId, std::uint32_t> live_replica_ids_;
   FeedServer feed_;
-  EdgePositions edge_positions_;               ///< Only until the node has caught up.
-  std::map<BootId, TimePoint> refused_edges_;  ///< With the time of the last request.
+  EdgePositions edge_positions_;  ///< Only until the node has caught up.
+  LostCommitDetector lost_commits_{settings_.consensus};
   CatchUpPacer pacer_;
   LogicStatistics statistics_;
 
@@ -558,6 +550,7 @@ void LogicNode::handle_edge_message(TimePoint now, ConnectionId connection_id, B
 
 void LogicNode::handle_edge_disconnect(ConnectionId connection_id) {
   implementation_->feed_.handle_disconnect(connection_id);
+  implementation_->lost_commits_.handle_disconnect(connection_id);
 }
 
 void LogicNode::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
@@ -625,7 +618,7 @@ ReplicaStatus LogicNode::get_replica_status() const {
                        .last_restore_id = node.state_.get_restore_buffer().last_restore_id,
                        .last_restore_tick = node.state_.get_restore_buffer().last_restore_tick,
                        .rule_failures = node.state_.get_rule_failures()};
-  status.refused_edge_count = node.refused_edges_.size();
+  status.refused_edge_count = node.lost_commits_.get_refused_edge_count();
   if (const std::optional<ReplacedWorld>& world = node.state_.get_replaced_world()) {
     status.replaced_world_tick = world->backup.tick;
   }

@@ -40,15 +40,14 @@ struct FeedRequest {
   /// That of the edge's GameProfile, which may differ from the node's. It selects the tiles of crowded cells.
   std::uint32_t visible_entity_count_max = 0;
   /// That of the FeedUpdate with the highest tick that the edge has received from any node.
-  LogPosition seen_position;
+  TaggedPosition seen_position;
   /// The cluster that sent that update. After a restore into a new cluster, it differs from cluster_id.
   std::uint64_t seen_cluster_id = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
           self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch),
-          Compact(self.visible_entity_count_max), Compact(self.seen_position.term), Compact(self.seen_position.index),
-          self.seen_cluster_id);
+          Compact(self.visible_entity_count_max), self.seen_position, self.seen_cluster_id);
   }
 };
 
@@ -184,13 +183,13 @@ struct FeedUpdate {
   Tick corrected_tick = 0;
   /// Present in a snapshot, and when it changes.
   std::optional<HistoryId> history_id;
-  LogPosition position;  ///< Of the entry.
+  TaggedPosition position;  ///< Of the entry.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
           self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id,
-          Compact(self.position.term), Compact(self.position.index));
+          self.position);
   }
 };
 

@@ -11,6 +11,7 @@
 
 #include "logic/consensus/disk.h"
 #include "protocol/wire.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
 namespace {
@@ -22,8 +23,10 @@ constexpr std::size_t path_offset = sizeof(DiskState) + boot_id_size;
 /// One page, so that a killed process leaves either the previous contents or the new ones.
 constexpr std::size_t record_size_max = 4096;
 
-std::string format_record_name(const DiskState& state) {
-  return fmt::format("{:016x}-{}", state.cluster_id, state.node_id);
+/// A copy of a data directory has the same ids, and may run on the same machine.
+std::string format_record_name(const DiskState& state, const std::string& origin) {
+  return fmt::format("{:016x}-{:016x}-{}", state.cluster_id, hash_bytes(Bytes(origin.begin(), origin.end())),
+                     state.node_id);
 }
 
 /// Returns an empty string if the file cannot be read. The path in a record ends with a zero byte.
@@ -75,7 +78,7 @@ SharedMemoryDiskRecord::~SharedMemoryDiskRecord() {
 }
 
 std::optional<RecordContents> SharedMemoryDiskRecord::load_contents(const DiskState& loaded) {
-  const std::string file = read_record(directory_descriptor_, format_record_name(loaded));
+  const std::string file = read_record(directory_descriptor_, format_record_name(loaded, origin_));
   DiskState recorded;
   if (file.size() < sizeof recorded || !std::string_view(file).substr(sizeof recorded).starts_with(origin_)) {
     return std::nullopt;
@@ -97,7 +100,7 @@ void SharedMemoryDiskRecord::store_contents(const RecordContents& contents) {
     return;
   }
   if (file_descriptor_ < 0) {
-    file_descriptor_ = ::openat(directory_descriptor_, format_record_name(state).c_str(),
+    file_descriptor_ = ::openat(directory_descriptor_, format_record_name(state, origin_).c_str(),
                                 O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   }
   Bytes file;
@@ -107,7 +110,7 @@ void SharedMemoryDiskRecord::store_contents(const RecordContents& contents) {
   writer(intact_disk_record_version, contents.freshness);
   if (file.size() > record_size_max || ::pwrite(file_descriptor_, file.data(), file.size(), 0) != std::ssize(file)) {
     log_warning_(fmt::format("cannot write the intact-disk record {}; the next start takes the full rejoin gate",
-                             format_record_name(state)));
+                             format_record_name(state, origin_)));
     erase_contents(state);
     ::close(std::exchange(directory_descriptor_, -1));
   }
@@ -115,7 +118,7 @@ void SharedMemoryDiskRecord::store_contents(const RecordContents& contents) {
 
 void SharedMemoryDiskRecord::erase_contents(const DiskState& loaded) {
   ::close(std::exchange(file_descriptor_, -1));
-  const std::string name = format_record_name(loaded);
+  const std::string name = format_record_name(loaded, origin_);
   if (directory_descriptor_ >= 0 && ::unlinkat(directory_descriptor_, name.c_str(), 0) != 0 && errno != ENOENT) {
     const std::string cause = std::generic_category().message(errno);
     throw DiskError(fmt::format("cannot remove the intact-disk record {}: {}", name, cause));

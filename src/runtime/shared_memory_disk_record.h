@@ -8,7 +8,7 @@
 
 namespace twinrender {
 
-/// One small file for each cluster and node, in a directory on tmpfs that only this user can access.
+/// One small file for each cluster, node and data directory, in a directory on tmpfs that only this user can access.
 class SharedMemoryDiskRecord final : public IntactDiskRecord {
  public:
   /// Removes the records of data directories that no longer exist. If the private directory under parent_directory is

@@ -103,5 +103,20 @@ TEST(SessionTracker, end_after_several_restores_depends_on_each_backup) {
   EXPECT_EQ(get_end_reason({1, 1000, 0, 150}), AttemptReason::session_replaced);
 }
 
+/// A cold copy repeats ticks, so a successor can start at one at which this incarnation was live.
+TEST(SessionTracker, end_at_a_repeated_tick_is_a_replacement_only_after_the_join) {
+  SessionTracker session;
+  session.record_history({1}, 90);
+  session.record_live_tick(100);
+  session.record_live_tick(200);
+  for (const AttemptReason reason : {AttemptReason::session_replaced, AttemptReason::session_rolled_back}) {
+    EXPECT_EQ(session.get_end_reason({reason, std::nullopt, 150}), AttemptReason::session_replaced);
+    EXPECT_EQ(session.get_end_reason({reason, std::nullopt, 100}), AttemptReason::session_rolled_back);
+  }
+  EXPECT_EQ(session.get_end_reason({AttemptReason::session_closed, std::nullopt, 150}),
+            AttemptReason::session_rolled_back);
+  EXPECT_EQ(session.get_end_reason({AttemptReason::session_rolled_back}), AttemptReason::session_rolled_back);
+}
+
 }  // namespace
 }  // namespace twinrender

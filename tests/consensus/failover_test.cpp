@@ -6,6 +6,7 @@
 
 #include "consensus/seed_range.h"
 #include "consensus/test_cluster.h"
+#include "logic/consensus/peer_messages.h"
 
 namespace twinrender {
 namespace {
@@ -93,20 +94,52 @@ TEST_P(Failover, after_cold_restart) {
   EXPECT_LE(distribution.maximum, 1s);
 }
 
-TEST_P(Failover, does_not_happen_on_scheduling_or_disk_stalls) {
-  TestCluster cluster({.voter_count = GetParam()});
+struct StallResult {
+  std::uint64_t term_increase = 0;
+  int pre_vote_count = 0;  ///< Except within 1 s of a transfer, whose election may wait for a stalled disk.
+};
+
+/// Pauses nodes for 50 ms in each of 1,000 rounds, and stalls their disks in every 50th.
+StallResult run_stalls(const ClusterSettings& settings, Duration disk_stall_min, Duration disk_stall_max) {
+  TestCluster cluster(settings);
   cluster.run_for(1s);
   const std::uint64_t term = cluster.get_node(1).consensus->get_status().term;
+  StallResult result;
+  TimePoint transfer_end_time = distant_past;
+  for (const NodeId id : cluster.get_node_ids()) {
+    cluster.get_node(id).observe_message = [&](const Bytes& message) {
+      const PeerMessage decoded = decode_peer_message(message).value();
+      const auto* request = std::get_if<VoteRequest>(&decoded.body);
+      if (std::holds_alternative<TransferRequest>(decoded.body)) {
+        transfer_end_time = cluster.get_time() + 1s;
+      } else if (request != nullptr && request->is_pre_vote && cluster.get_time() >= transfer_end_time) {
+        ++result.pre_vote_count;
+      }
+    };
+  }
   for (int round = 0; round < 1000; ++round) {
     for (const NodeId id : cluster.get_node_ids()) {
-      cluster.get_node(id).disk.set_latency(1ms, round % 50 == 0 ? 400ms : 4ms);
+      cluster.get_node(id).disk.set_latency(round % 50 == 0 ? disk_stall_min : 1ms,
+                                            round % 50 == 0 ? disk_stall_max : 4ms);
       if (cluster.random() % 2 == 0) {
         cluster.pause_node(id, 50ms);
       }
     }
     cluster.run_for(80ms + Duration(cluster.random() % Duration(50ms).count()));
   }
-  EXPECT_EQ(cluster.get_node(1).consensus->get_status().term, term);
+  result.term_increase = cluster.get_node(1).consensus->get_status().term - term;
+  return result;
+}
+
+TEST_P(Failover, does_not_happen_on_scheduling_or_disk_stalls) {
+  for (const std::uint64_t seed : get_seed_range(10)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    const ClusterSettings settings{.seed = seed, .voter_count = GetParam()};
+    EXPECT_EQ(run_stalls(settings, 400ms, 400ms).term_increase, 0);
+    EXPECT_EQ(run_stalls(settings, 1ms, 150ms).term_increase, 0);
+    // A leader whose disk alone stalls for 200 ms transfers leadership, but no follower may time out.
+    EXPECT_EQ(run_stalls(settings, 1ms, 400ms).pre_vote_count, 0);
+  }
 }
 
 TEST_P(Failover, takes_one_term_on_slow_disks) {

@@ -184,6 +184,23 @@ TEST(ClusterIdentity, directory_from_before_a_cold_restore_is_refused_after_a_re
   EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
 }
 
+TEST(ClusterIdentity, cold_restore_repeats_no_term_if_one_voter_has_not_run_since_the_copy) {
+  TestCluster cluster({.keeps_records = true});
+  TestCluster abandoned({.keeps_records = true});
+  abandoned.run_for(1s);
+  abandoned.restart_all_nodes();
+  abandoned.stop_node(1);
+  ASSERT_TRUE(abandoned.wait_for_progress({2, 3}, 1s));
+
+  // Only the record of voter 1 confirms the restored copy.
+  cluster.run_for(1s);
+  cluster.get_node(2).record.reboot_machine();
+  cluster.get_node(3).record.reboot_machine();
+  cluster.restart_all_nodes();
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
+  EXPECT_GT(cluster.get_node(2).consensus->get_status().term, abandoned.get_node(2).consensus->get_status().term);
+}
+
 TEST(NodeIdentity, another_nodes_directory_is_refused) {
   TestCluster cluster({});
   cluster.run_for(1s);

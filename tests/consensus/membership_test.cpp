@@ -300,5 +300,20 @@ TEST(Membership, leader_is_removed_despite_slow_disks_and_links) {
   }
 }
 
+TEST(MovedNode, announces_its_address_to_a_learner_that_missed_its_start) {
+  for (const NodeId moved_id : {1, 4}) {
+    TestCluster cluster({.learner_count = 2, .keeps_records = true});
+    cluster.run_for(1s);
+    TestCluster::Node& node = cluster.get_node(moved_id);
+    node.settings.seed_members.at(moved_id - 1).address = "moved:1";
+    cluster.network.blocked_links = {{moved_id, 5}};
+    cluster.start_node(moved_id);
+    ASSERT_TRUE(cluster.wait_for_progress({moved_id}, 2s));
+    cluster.network = {};
+    cluster.run_for(1500ms);
+    EXPECT_EQ(cluster.get_node(5).consensus->list_announced_members().at(moved_id - 1).address, "moved:1");
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

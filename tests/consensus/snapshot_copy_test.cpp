@@ -98,5 +98,37 @@ TEST(SnapshotCopy, finishes_on_a_slow_link_while_a_partitioned_voter_campaigns) 
   EXPECT_TRUE(cluster.wait_for_progress({lagging_id}, 60s));
 }
 
+TEST(SnapshotCopy, finishes_while_a_removed_voter_campaigns) {
+  for (const bool knows_removal : {true, false}) {
+    SCOPED_TRACE(testing::Message() << "knows_removal=" << knows_removal);
+    TestCluster cluster({.snapshot_size = std::size_t{1} << 20U, .keeps_records = true});
+    cluster.run_for(1s);
+    const NodeId lagging_id = cluster.get_leader_id() % 3 + 1;
+    const NodeId removed_id = lagging_id % 3 + 1;
+    const SimulatedDisk::Files old_files = cluster.get_node(lagging_id).disk.get_files();
+    cluster.start_node(4);
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(4, true), 10s));
+    cluster.isolate_node(removed_id);
+    ASSERT_TRUE(cluster.remove_member(removed_id, 5s));
+    cluster.run_for(1s);
+    cluster.stop_node(lagging_id);
+    cluster.run_for(5s);
+    cluster.network = {};
+    TestCluster::Node& node = cluster.get_node(lagging_id);
+    node.ingress.time_per_byte = 8us;
+    cluster.restart_with_files(lagging_id, knows_removal ? node.disk.get_files() : old_files);
+    EXPECT_TRUE(cluster.wait_for_progress({lagging_id}, 60s));
+  }
+}
+
+TEST(SnapshotCopy, finishes_on_a_slow_link_while_both_other_voters_campaign) {
+  LaggingCluster cluster(1, std::size_t{1} << 20U);
+  cluster.stop_node(cluster.lagging_id);
+  cluster.network.blocked_links = {{cluster.leader_id, cluster.other_id}, {cluster.other_id, cluster.leader_id}};
+  cluster.network.time_per_byte = 8us;
+  cluster.restart_with_files(cluster.lagging_id, {});
+  EXPECT_TRUE(cluster.wait_for_progress({cluster.lagging_id}, 60s)) << cluster.describe_nodes();
+}
+
 }  // namespace
 }  // namespace twinrender

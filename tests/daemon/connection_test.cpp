@@ -351,9 +351,10 @@ TEST_F(EmulatedConnectionTest, a_silent_peer_times_out_during_and_after_the_hand
   client_node->idle_timeout = 100ms;
   expect_rejection(client, "handshake timeout");
 
-  client_node->idle_timeout = 1s;
+  client_node->idle_timeout = 10s;
   server_network->is_isolated = false;
   run_until_open();
+  client_node->idle_timeout = 1s;
   server_network->is_isolated = true;
   run_until([&] { return client.connection == nullptr; });
   EXPECT_EQ(client.reasons.back(), "idle timeout");

@@ -1,9 +1,7 @@
 """A running majority of the voters keeps the players served."""
 
-import os
 import shutil
 import unittest
-from pathlib import Path
 
 from cluster_fixture import wait_until
 from process_fixture import ProcessFixture
@@ -55,8 +53,7 @@ class AvailabilityTest(ProcessFixture):
 
     def test_a_stale_record_does_not_confirm_an_old_disk(self) -> None:
         self.start_cluster()
-        cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
-        record_path = Path(f"/dev/shm/twinrender-{os.geteuid()}/{cluster_id:016x}-1")
+        record_path = self.get_record_path(1)
         self.kill_processes(1)
         old_directory = shutil.copytree(self.get_data_directory(1), self.directory / "old")
         old_record = record_path.read_bytes()

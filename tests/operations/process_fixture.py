@@ -82,6 +82,12 @@ class ProcessFixture(ClusterFixture):
     def get_data_directory(self, node_id: int) -> Path:
         return self.cluster_directory / "data" / str(node_id)
 
+    def get_record_path(self, node_id: int) -> Path:
+        """Returns the intact-disk record of a running node."""
+        cluster_id = self.get_node_status(node_id)["consensus"]["cluster_id"]
+        [path] = Path(f"/dev/shm/twinrender-{os.geteuid()}").glob(f"{cluster_id:016x}-*-{node_id}")
+        return path
+
     def get_sync_block_path(self, name: NodeName) -> Path:
         """The node's fdatasync blocks while this file exists."""
         return self.directory / f"{name}.block"

@@ -1,6 +1,5 @@
 """Copies of data directories, moved voters and long stops, none of which may lose an acknowledged input."""
 
-import os
 import shutil
 import signal
 import time
@@ -33,9 +32,9 @@ class RollbackTest(ProcessFixture):
         return path
 
     def kill_and_reboot_single_voter(self) -> None:
-        cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
+        record_path = self.get_record_path(1)
         self.kill_processes(1)
-        Path(f"/dev/shm/twinrender-{os.geteuid()}/{cluster_id:016x}-1").unlink()
+        record_path.unlink()
 
     def assert_service_continues(self, players: str) -> None:
         self.wait_for_service(players)

@@ -267,5 +267,36 @@ TEST(AbandonedCommand, late_effect_fails_the_run) {
   EXPECT_THROW(std::ignore = run_procedure(cluster, restore_backup(cluster, backup)), InvariantError);
 }
 
+/// The reboots before and after the image give both histories the same term.
+TEST(SoleVoterImage, serves_no_edge_that_saw_lost_commits_through_a_learner_or_after_a_restart) {
+  for (const int learner_count : {0, 1}) {
+    SCOPED_TRACE(testing::Message() << "learner_count=" << learner_count);
+    Scenario scenario = create_street(2, 60);
+    scenario.logic_voters = 1;
+    scenario.logic_learners = learner_count;
+    add_players(scenario, 1, 0, 20);
+    SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+    const auto reboot_machines = [&] {
+      std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::cut_power);
+    };
+    cluster.advance_time(1s);
+    const TierCopy image = take_cold_copy(cluster);
+    for (int history_index = 0; history_index < 2; ++history_index) {
+      reboot_machines();
+      restore_disks(cluster, image, 100ms);
+      cluster.advance_time(3s);
+    }
+    cluster.advance_time(5s);
+    SimulatedLogicNode& voter = *cluster.get_logic_nodes().front();
+    voter.crash();
+    voter.start();
+    cluster.advance_time(5s);
+    EXPECT_EQ(voter.get_node().get_replica_status().refused_edge_count, 2U);
+    for (const auto& node : cluster.get_logic_nodes()) {
+      EXPECT_EQ(node->get_node().get_statistics().feed_snapshot_count, 0U);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

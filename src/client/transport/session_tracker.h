@@ -63,6 +63,11 @@ class SessionTracker {
         is_join_lost()) {
       return AttemptReason::session_rolled_back;
     }
+    // A cold copy repeats ticks. An incarnation that began after this one's join is still a successor.
+    if (end.reason != AttemptReason::session_closed && live_tick_ && end.incarnation_end_tick > first_live_tick_ &&
+        !is_join_lost()) {
+      return AttemptReason::session_replaced;
+    }
     return live_tick_ ? end.get_reason(*live_tick_) : end.reason;
   }
 

@@ -103,7 +103,7 @@ class FeedClient {
 
   Tick published_tick_ = 0;
   /// The highest tick of any update, its position and its cluster.
-  std::tuple<Tick, LogPosition, std::uint64_t> newest_update_;
+  std::tuple<Tick, TaggedPosition, std::uint64_t> newest_update_;
   /// The cluster of each connection's last snapshot.
   std::map<ConnectionId, std::uint64_t> snapshot_cluster_ids_;
   std::shared_ptr<const SiteList> published_sites_;

@@ -442,6 +442,22 @@ class Consensus::Implementation {
                                      context.make_position_request(detector.is_suspect() ? detector.get_nonce() : 0));
       }
     }
+    announce_address_to_learners();
+  }
+
+  /// Learners give their edges the members' addresses, and the log does not record a move.
+  void announce_address_to_learners() {
+    const Membership& members = context.log.get_latest_members();
+    const Member* listed = find_member(members, context.settings.node_id);
+    const Member* configured = find_member(context.settings.seed_members, context.settings.node_id);
+    if (listed == nullptr || configured == nullptr || listed->address == configured->address) {
+      return;
+    }
+    for (const Member& member : members) {
+      if (!member.is_voter && member.id != context.settings.node_id) {
+        context.channel.send_message(member.id, context.make_position_request(0));
+      }
+    }
   }
 
   void apply_entries(TimePoint now) {
@@ -534,15 +550,19 @@ void Consensus::halt(TimePoint /*now*/) {
   implementation_->participant.reset();
 }
 
-bool Consensus::is_commit_lost(LogPosition position) const {
-  const ConsensusContext& context = implementation_->context;
-  if (!implementation_->participant || context.settings.accepts_data_loss ||
-      !is_sole_voter(context.log.get_latest_members(), context.settings.node_id)) {
-    return false;
-  }
-  const std::span<const TermStart> term_starts = context.log.get_term_starts(position.index);
-  return position.index > context.log.get_last_index() ||
-         (!term_starts.empty() && term_starts.back().term != position.term);
+bool Consensus::has_entry(TaggedPosition entry) const {
+  const MemoryLog& log = implementation_->context.log;
+  const std::span<const TermStart> term_starts = log.get_term_starts(entry.position.index);
+  return entry.position.index <= log.get_last_index() &&
+         (term_starts.empty() ||
+          (term_starts.back().term == entry.position.term &&
+           (term_starts.back().tag == entry.term_tag || term_starts.back().tag == 0 || entry.term_tag == 0)));
+}
+
+TaggedPosition Consensus::get_applied_entry() const {
+  const LogPosition position = get_applied_position();
+  const std::span<const TermStart> term_starts = implementation_->context.log.get_term_starts(position.index);
+  return {position, term_starts.empty() ? 0 : term_starts.back().tag};
 }
 
 ConsensusStatus Consensus::get_status() const {

@@ -146,9 +146,9 @@ class Consensus {
   /// The state machine may call it.
   void halt(TimePoint now);
 
-  /// Returns true if this node is the sole voter, and its log lacks the committed entry at position, so its disk is
-  /// old. Several voters get there only by the restore of a cold copy. It is false with settings.accepts_data_loss.
-  [[nodiscard]] bool is_commit_lost(LogPosition position) const;
+  /// Returns false if the log ends before the entry, or has another one in its place.
+  [[nodiscard]] bool has_entry(TaggedPosition entry) const;
+  [[nodiscard]] TaggedPosition get_applied_entry() const;
   [[nodiscard]] ConsensusStatus get_status() const;
   [[nodiscard]] ConsensusDiagnostics get_diagnostics(TimePoint now) const;
   [[nodiscard]] LogPosition get_applied_position() const;

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration retry_interval_max = 8s;
 /// The copy fails after this many intervals without a reply.
 constexpr int silent_interval_count_max = 7;
-/// After an election, a source that has been silent for this long is presumed to be the failed leader.
-constexpr Duration source_silence_min = 100ms;
 constexpr std::size_t snapshot_size_max = std::size_t{1} << 30U;
 
 }  // namespace
@@ -28,6 +26,13 @@ LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progres
       source_message_time_(now) {
   if (std::exchange(progress_.source_id, source_id) != source_id) {
     progress_.partial_snapshot = {};
+    progress_.voters = get_voters(context.log.get_latest_members());
+  }
+  if (const std::optional<TimePoint> start_time = std::exchange(progress_.silence_start_time, std::nullopt)) {
+    progress_.silence_timeout = std::min(2 * (now - *start_time), retry_interval_max);
+  }
+  if (get_state() == State::running) {
+    context.channel.send_message(source_id, context.make_position_request(0));
   }
   start_request(now);
 }
@@ -57,19 +62,25 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
 void LogCopier::observe_message(TimePoint now, NodeId sender_id, const PeerMessage& message) {
   const bool is_append_request = std::holds_alternative<AppendRequest>(message.body);
   const auto* relayed = std::get_if<RelayedAppendRequest>(&message.body);
+  bool is_awaited = false;
   if (sender_id == progress_.source_id) {
     source_message_time_ = now;
     candidate_ids_.clear();
-  } else if (std::holds_alternative<VoteRequest>(message.body)) {
-    // A minority that has lost its leader campaigns without end, and must not interrupt a slow copy.
-    const Membership& members = context_.log.get_latest_members();
-    if (candidate_ids_.size() < member_count_max) {
-      candidate_ids_.insert(sender_id);
+    if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
+      progress_.voters = reply->members;
     }
-    has_failed_ = has_failed_ || (has_voter(members, context_.settings.node_id) &&
-                                  2 * (candidate_ids_.size() + 1) > get_voters(members).size());
+  } else if (std::holds_alternative<VoteRequest>(message.body) && has_voter(progress_.voters, sender_id)) {
+    // A removed voter, or a minority that has lost its leader, campaigns without end and must not interrupt a copy.
+    candidate_ids_.insert(sender_id);
+    const NodeId node_id = context_.settings.node_id;
+    const auto lacks_leader = [&](NodeId id) { return id == node_id || candidate_ids_.contains(id); };
+    is_awaited = has_voter(progress_.voters, node_id) && has_voter_majority(progress_.voters, lacks_leader);
   } else if (is_append_request || (relayed != nullptr && relayed->leader_id != progress_.source_id)) {
-    has_failed_ = has_failed_ || (message.term > start_term_ && now >= source_message_time_ + source_silence_min);
+    is_awaited = message.term > start_term_;
+  }
+  if (is_awaited && now >= source_message_time_ + progress_.silence_timeout) {
+    has_failed_ = true;
+    progress_.silence_start_time = source_message_time_;
   }
 }
 

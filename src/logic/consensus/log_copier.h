@@ -20,7 +20,13 @@ class LogCopier {
     NodeId source_id = 0;
     LogIndex snapshot_index = 0;
     Bytes partial_snapshot;
+    /// Those of the source once it has named them, since this node's log may still list a removed voter.
+    Membership voters;
     Duration retry_interval = retry_interval_min;
+    /// In an election, a source that has been silent for this long is presumed to be the failed leader. A live one is
+    /// silent too while a chunk crosses a slow link, so the next copy waits twice the time since silence_start_time.
+    Duration silence_timeout = 100ms;
+    std::optional<TimePoint> silence_start_time;
   };
 
   /// The copy finishes when the log's last position is at least target.

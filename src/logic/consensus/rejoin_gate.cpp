@@ -146,8 +146,8 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
 
 bool RejoinGate::is_cold_start() const {
   return get_best_reply().second.last_position.term > bootstrap_term &&
-         std::ranges::none_of(get_required_voters(seed_members_, get_best_reply().second),
-                              std::bind_front(&RejoinGate::has_current_record, this), &Member::id);
+         has_voter_majority(get_required_voters(seed_members_, get_best_reply().second),
+                            [this](NodeId id) { return !has_current_record(id); });
 }
 
 /// A leader that returned to a memory snapshot may have appended other data at positions that it had used.

@@ -47,7 +47,7 @@ class RejoinGate {
   static constexpr Duration optional_reply_timeout = 2 * request_interval;
   /// A running leader reconnects to each member and sends it a message within this time.
   static constexpr Duration contact_timeout = 500ms;
-  /// A start of all voters on unconfirmed disks may restore a cold copy. Skipping this many terms ranks its log above
+  /// A start of most voters on unconfirmed disks may restore a cold copy. Skipping this many terms ranks its log above
   /// the abandoned one. A node that may have forgotten votes skips as many. A multiple of 256, since clients compare
   /// the low byte of a clock epoch.
   static constexpr Term cold_start_term_step = 1024;

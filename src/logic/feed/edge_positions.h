@@ -10,7 +10,8 @@ namespace twinrender {
 class EdgePositions {
  public:
   void record_request(TimePoint now, const FeedRequest& request, std::uint64_t cluster_id) {
-    reports_[request.boot_id] = {now, request.seen_cluster_id == cluster_id ? request.seen_position : LogPosition{}};
+    reports_[request.boot_id] = {
+        now, request.seen_cluster_id == cluster_id ? request.seen_position.position : LogPosition{}};
   }
   void clear_reports() { reports_.clear(); }
 

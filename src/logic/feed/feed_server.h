@@ -38,7 +38,7 @@ class FeedServer {
   /// See FeedUpdate::corrected_tick.
   void set_corrected_tick(Tick tick) { builder_.set_corrected_tick(tick); }
   /// Sets the position of the last entry that the state has applied.
-  void set_position(LogPosition position) { builder_.set_position(position); }
+  void set_position(TaggedPosition position) { builder_.set_position(position); }
   void handle_disconnect(ConnectionId connection_id);
   /// Sends the entry that the state has just applied, as soon as its tick is confirmed.
   void send_tick(TimePoint now, const TickEvents& events);

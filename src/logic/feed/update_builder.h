@@ -21,7 +21,7 @@ class UpdateBuilder {
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
   void set_corrected_tick(Tick tick) { corrected_tick_ = tick; }
-  void set_position(LogPosition position) { position_ = position; }
+  void set_position(TaggedPosition position) { position_ = position; }
   /// Adds the last entry's changes to the next update of every subscribed edge. It calls take_early_updates when
   /// the updates of the edges that see no crowd are complete. That function may remove edges.
   void add_tick(const TickEvents& events, absl::FunctionRef<void()> take_early_updates = [] {});
@@ -67,7 +67,7 @@ class UpdateBuilder {
   const LogicState& state_;
   std::vector<FeedNode> members_;
   Tick corrected_tick_ = 0;
-  LogPosition position_;
+  TaggedPosition position_;
   absl::node_hash_map<BootId, Edge> edges_;
   absl::flat_hash_map<CellKey, ViewedCell> cells_;
   /// The cells whose entities or views have changed since write_whole_cells(), with repeats.

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "logic/consensus/consensus.h"
+#include "protocol/feed_messages.h"
+
+namespace twinrender {
+
+/// Keeps a sole voter with an old disk, and its learners, from serving an edge that has received lost commits. Several
+/// voters lose commits only by the restore of a cold copy.
+class LostCommitDetector {
+ public:
+  explicit LostCommitDetector(const ConsensusSettings& settings)
+      : node_id_(settings.node_id), accepts_data_loss_(settings.accepts_data_loss) {}
+
+  /// Returns false if the request must have no effect, because the log lacks what the edge has received.
+  [[nodiscard]] bool admit_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
+                                   const Consensus& consensus);
+  void handle_disconnect(ConnectionId connection_id) { connections_.erase(connection_id); }
+  /// Only the voter counts them.
+  [[nodiscard]] std::size_t get_refused_edge_count() const { return refused_edges_.size(); }
+
+ private:
+  struct Connection {
+    /// An earlier position of the edge. A learner may always lag behind the newest, if another node feeds the edge.
+    TaggedPosition awaited_position;
+    bool is_admitted = false;
+  };
+
+  NodeId node_id_;
+  bool accepts_data_loss_;
+  std::map<ConnectionId, Connection> connections_;
+  std::map<BootId, TimePoint> refused_edges_;  ///< With the time of the last request.
+};
+
+}  // namespace twinrender
