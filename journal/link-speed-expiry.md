@@ -24,8 +24,7 @@ the dip measured again from its reduced load, and so took the dip for a shaper. 
 | Expiry, and optional handovers respect a recurring speed | 0.058% |
 
 None meets the goal of 0.05% over that span, since each test of the link saturates it. From 60 s on, the last design misses 0.072%,
-which `LimitedServer.does_not_oscillate_under_a_lasting_link_limit` marks as a known failure.
-The test has its original window again, from 10 s after the onset.
+which [later changes](lasting-link-limits.md) lowered.
 A first version discarded nothing while frame rates were limited. Three throttled residents then kept 37 recoveries out. Probing with padding
 was not built: it would load the players' radios, and an empty edge has nobody to send it to.
 

@@ -12,5 +12,8 @@ recurred. A faster ramp was not built, since each doubling would still cost a ro
 
 **Test.** `PastLinkDip.refuses_no_recovery_of_a_crowd`, in which 83 of 440 players were served after 600 ms before.
 
-**Cost.** A crowd of recoveries can fill a shaper that was measured only once, as it can one that was never measured. Within the measurement's
-lifetime, or after two dips to the same speed, the edge cannot tell a dip from a shaper, and hundreds of recoveries can still exceed 2 s.
+**Cost.** A crowd of recoveries can fill a shaper that was measured only once, as it can one that was never measured.
+
+**Right after the dip,** hundreds of recoveries still took over 2 s, because nothing but time ended the ramp. Now the first recoveries disprove the speed once the
+link has carried 1.2 times as much for 0.2 s. In `PastLinkDip.a_crowd_recovers_within_2_s_right_after_the_dip`, all 400 are admitted after 1.4 s.
+A link that has only partly returned can thus be filled by recoveries too.

@@ -65,6 +65,10 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
   if (origin_deadline_.get_value() + poll_interval < previous_deadline) {
     advance_time_ = now;
   }
+  // The tick may have been omitted at the previous frame rate just before its request arrived.
+  if (tick > newest_request_tick_ && std::exchange(frame_rate_, update.frame_rate) != update.frame_rate) {
+    next_tick_ = std::min(next_tick_, std::max(tick, rendered_tick_ + 1));
+  }
   store_request(update.request);
   confirmed_tick_ =
       tick + static_cast<TickCount>(count_ticks(std::clamp(now - get_deadline(tick), Duration{}, update_age_max)));

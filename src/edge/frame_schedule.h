@@ -53,6 +53,7 @@ class FrameSchedule {
 
   std::array<FrameRequest, 32> requests_{};
   std::optional<std::uint8_t> timeline_id_;
+  std::uint8_t frame_rate_ = ticks_per_second;  ///< Of the newest request.
   /// The deadline of tick origin_tick_.
   WindowedMinimum<TimePoint> origin_deadline_{250ms};
   WindowedExtremum<Duration, std::greater<>> downlink_margin_{250ms};

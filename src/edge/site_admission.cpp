@@ -17,6 +17,11 @@ constexpr double arrival_burst_share = 0.05;
 constexpr Duration arrival_time_constant = 500ms;
 /// An effect that all players see doubles all their frames at once, so arrivals get only this share of the link.
 constexpr double link_arrival_share = 0.5;
+/// Sessions leave a lasting limit down to this share. It exceeds link_arrival_share, so that they do not return.
+constexpr double link_resident_share = 0.55;
+/// Above link_arrival_share, recent arrivals may take this share of a suspected speed. A peak then reveals a remaining
+/// limit before the mean load exceeds it.
+constexpr double link_step_share = 0.04;
 /// While a limit of the link is suspected, recent arrivals may equal the other instances or this count. The link is
 /// then measured again before the least frame rate of the excess would fill it.
 constexpr double ramp_arrival_count_min = 64;
@@ -289,10 +294,12 @@ std::uint32_t SiteAdmission::update_worker_capacities() {
 
 void SiteAdmission::shed_sessions(std::size_t excess_count) {
   std::vector<std::size_t> worker_counts(worker_regulators_.size());
+  std::size_t count = overload_.is_lasting() ? excess_count : 0;
   if (site_.settings.is_admission_enabled) {
+    count = std::max(count, count_link_departures());
     std::ranges::transform(worker_regulators_, worker_counts.begin(), &WorkerRegulator::get_departure_count);
   }
-  site_.table.set_departure_count(overload_.is_lasting() ? excess_count : 0, std::move(worker_counts));
+  site_.table.set_departure_count(count, std::move(worker_counts));
 }
 
 void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const {
@@ -308,19 +315,38 @@ void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity
     apply_limit(capacity.instance_count_max);
   }
   if (site_.settings.is_admission_enabled && link_speed.is_limit_suspected()) {
-    const double resident_count = std::max(static_cast<double>(site_.table.get_size()) - recent_arrival_count_, 0.0);
-    const bool is_link_tested = now - rate_limit_time_ >= link_test_time;
-    capacity.ramp_instance_count_max = static_cast<std::uint32_t>(
-        resident_count + (is_link_tested ? std::max(resident_count, ramp_arrival_count_min) : 0));
-    capacity.are_recoveries_ramped = link_speed.is_limit_recent();
-    // More residents than the recurring speed carries disprove it.
-    if (const double recurring_count = estimator_.get_recurring_link_instance_count();
-        resident_count <= recurring_count) {
-      capacity.optional_instance_count_max =
-          std::min(capacity.optional_instance_count_max, link_arrival_share * recurring_count);
-      capacity.are_recoveries_ramped |= std::isfinite(recurring_count);
-    }
+    ramp_arrivals(now, capacity);
   }
+}
+
+void SiteAdmission::ramp_arrivals(TimePoint now, CapacityEstimate& capacity) const {
+  const LinkSpeedMeter& link_speed = estimator_.get_link_speed();
+  const double resident_count = std::max(static_cast<double>(site_.table.get_size()) - recent_arrival_count_, 0.0);
+  const bool is_link_tested = now - rate_limit_time_ >= link_test_time;
+  const double doubled_count = resident_count + (is_link_tested ? std::max(resident_count, ramp_arrival_count_min) : 0);
+  // These three are infinite once the link has carried more than the suspected speed.
+  const double link_count = estimator_.count_link_instances(link_speed.get_suspected_bytes_per_s());
+  const double safe_count = link_arrival_share * site_.settings.utilization_max * link_count;
+  const double stepped_count =
+      std::max(safe_count, std::round(resident_count + std::max(link_step_share * link_count, 1.0)));
+  const bool is_recurring = std::isfinite(link_speed.get_recurring_bytes_per_s());
+  capacity.optional_instance_count_max =
+      std::min(capacity.optional_instance_count_max, is_recurring ? safe_count : stepped_count);
+  capacity.ramp_instance_count_max =
+      static_cast<std::uint32_t>(link_speed.is_limit_recent() ? std::min(doubled_count, stepped_count) : doubled_count);
+  if (is_recurring || (link_speed.is_limit_recent() && std::isfinite(link_count))) {
+    capacity.recovery_ramp_instance_count_max = static_cast<std::uint32_t>(doubled_count);
+  }
+}
+
+std::size_t SiteAdmission::count_link_departures() const {
+  const LinkSpeedMeter& link_speed = estimator_.get_link_speed();
+  if (!link_speed.is_limit_lasting()) {
+    return 0;
+  }
+  const double count_max =
+      link_resident_share * estimator_.count_link_instances(link_speed.get_suspected_bytes_per_s());
+  return static_cast<std::size_t>(std::max(static_cast<double>(site_.table.get_size()) - count_max, 0.0));
 }
 
 void SiteAdmission::evacuate_sessions() {

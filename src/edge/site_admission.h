@@ -74,6 +74,10 @@ class SiteAdmission final : public AdmissionHandler {
                                        AttachRequest request, Reservation reservation);
   void record_sample(TimePoint now, LoadSample sample);
   void reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const;
+  /// Limits the growth of the load while a limit of the link is suspected.
+  void ramp_arrivals(TimePoint now, CapacityEstimate& capacity) const;
+  /// Returns how many sessions must leave so that peaks of the frame size fit a lasting limit of the link.
+  [[nodiscard]] std::size_t count_link_departures() const;
   void record_worker_samples(TimePoint now, const LoadSample& sample);
   void limit_frame_rates(Duration interval, const CapacityEstimate& capacity);
   /// Passes each worker's capacity to the ReservationPool, and returns CapacityEstimate::placeable_instance_count_max.

@@ -92,5 +92,12 @@ TEST(RateController, an_edge_limits_the_frame_rate) {
   EXPECT_EQ(budget.pacing_gap, get_tick_duration(2));
 }
 
+TEST(RateController, expects_the_previous_gap_briefly_after_a_rise_of_the_frame_rate) {
+  RateController controller(format, true);
+  controller.plan_budget(start_time, {}, {.frame_rate_max = 4});
+  EXPECT_EQ(controller.plan_budget(start_time + 400ms, {}, {.frame_rate_max = 6}).pacing_gap, get_tick_duration(14));
+  EXPECT_EQ(controller.plan_budget(start_time + 800ms, {}, {.frame_rate_max = 6}).pacing_gap, get_tick_duration(9));
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -28,6 +28,21 @@ TEST(FrameSchedule, renders_once_pose_and_state_have_arrived) {
   EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 14ms, 499, poll_interval));
 }
 
+TEST(FrameSchedule, returns_to_an_omitted_tick_that_a_new_frame_rate_renders) {
+  FrameSchedule schedule;
+  StreamUpdate update = create_update(500);
+  update.frame_rate = 5;
+  schedule.add_update(start_time, update, poll_interval);
+  finish_frame(schedule);
+  for (int count = 0; count < 9; ++count) {
+    schedule.finish_tick();
+  }
+  update.request.tick = 509;
+  update.frame_rate = 4;
+  schedule.add_update(start_time + 10 * tick_period, update, poll_interval);
+  EXPECT_EQ(schedule.get_pending_frame().tick, 509U);
+}
+
 TEST(FrameSchedule, request_for_a_tick_sealed_a_day_ago_does_not_visit_every_tick_since) {
   FrameSchedule schedule;
   schedule.add_update(start_time + 24h, create_update(1), poll_interval, start_time);

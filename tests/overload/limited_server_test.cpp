@@ -211,8 +211,7 @@ TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_link_limit) {
   create_scenario(2, 0.1, 300);
   gaps.start_time = onset_time + 10s;
   limit_link(false, 0.6);
-  // Known issue: later tests of the link saturate it too. See journal/link-speed-expiry.md.
-  EXPECT_KNOWN_FAILURE(check_residents_are_unaffected());
+  check_residents_are_unaffected();
   EXPECT_LE(cluster->get_player_counters().completed_handover_count, 2 * resident_count);
 }
 

@@ -1,7 +1,6 @@
 // Servers whose link or CPU is limited for a while.
 #include "overload_support.h"
 #include "support/creatures_fixture.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -120,9 +119,9 @@ TEST(PastLinkDip, refuses_no_recovery_of_a_crowd) {
   EXPECT_EQ(recovery.refused_count, 0U);
 }
 
-TEST(PastLinkDip, known_issue_a_crowd_recovers_within_2_s_right_after_the_dip) {
+TEST(PastLinkDip, a_crowd_recovers_within_2_s_right_after_the_dip) {
   const CrowdRecovery recovery = recover_crowd_after_link_dip(1s, 2s);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(recovery.served_count, player_count + crowd_size));
+  EXPECT_EQ(recovery.served_count, player_count + crowd_size);
 }
 
 TEST_P(TransientLimit, service_returns_after_stalls) {

@@ -89,7 +89,9 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
       std::min<double>((should_omit_frames ? get_frame_share(link, 1) : 1) * ticks_per_second, demand.frame_rate_max);
   budget_ = {.frame_rate = static_cast<std::uint8_t>(std::max(frame_rate, frame_rate_min)),
              .should_cancel_twin = is_overloaded};
-  budget_.pacing_gap = get_tick_duration(static_cast<std::int64_t>(count_omitted_ticks(budget_.frame_rate)));
+  recent_frame_rate_.add_sample(now, budget_.frame_rate);
+  budget_.pacing_gap =
+      get_tick_duration(static_cast<std::int64_t>(count_omitted_ticks(recent_frame_rate_.get_value())));
   const bool has_large_frames = signature_size_ > 0 || link.data_shard_count > 2 * paced_burst_shard_count;
   const bool is_limited = link.ns_per_byte > 0 || link.silence_time > Duration{};
   if (link.frame_size == 0 || !(is_limited || (has_large_frames && link.has_loss_bursts))) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/rate/link_estimator.h"
+#include "protocol/windowed_extremum.h"
 
 namespace twinrender {
 
@@ -57,6 +58,8 @@ class RateController {
   /// The measured queue plus what the full frame rate would add. An overload lasts from its upper limit until it is 0.
   Duration backlog_time_{};
   bool is_overloaded_ = false;
+  /// A higher frame rate applies only to ticks that have not been requested, so one more gap may have the old length.
+  WindowedMinimum<std::uint8_t> recent_frame_rate_{400ms};
   ByteBudget budget_;
 };
 

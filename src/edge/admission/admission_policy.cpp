@@ -73,10 +73,9 @@ std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, 
       static_cast<double>(pool_.get_reservation_count()) >= capacity_.optional_instance_count_max) {
     return 0;
   }
-  std::size_t limit = get_limit(get_priority(now, kind, source_pressure, is_overflow_join));
-  if (kind != AttemptKind::recovery || capacity_.are_recoveries_ramped) {
-    limit = std::min<std::size_t>(limit, capacity_.ramp_instance_count_max);
-  }
+  const std::size_t limit = std::min(
+      get_limit(get_priority(now, kind, source_pressure, is_overflow_join)),
+      kind == AttemptKind::recovery ? capacity_.recovery_ramp_instance_count_max : capacity_.ramp_instance_count_max);
   return static_cast<std::uint32_t>(limit - std::min(limit, pool_.get_reservation_count()));
 }
 

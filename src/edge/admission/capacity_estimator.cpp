@@ -53,8 +53,8 @@ bool CapacityEstimator::retest_inferred_limits() {
   return link_speed_.try_discard_measurement() && get_estimate().limit_name == "egress";
 }
 
-double CapacityEstimator::get_recurring_link_instance_count() const {
-  return link_speed_.get_recurring_bytes_per_s() / (egress_.get_frame_cost() * ticks_per_second);
+double CapacityEstimator::count_link_instances(double bytes_per_s) const {
+  return bytes_per_s / (egress_.get_mean_frame_cost() * ticks_per_second);
 }
 
 double CapacityEstimator::get_probe_idle_share() const {

@@ -28,10 +28,10 @@ struct CapacityEstimate {
   std::uint32_t placeable_instance_count_max = std::numeric_limits<std::uint32_t>::max();
   /// The same for the growth that a suspected limit of the link allows until the next estimate.
   std::uint32_t ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
+  /// Replaces ramp_instance_count_max for recoveries.
+  std::uint32_t recovery_ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
   /// The same for handovers from a site without pressure, whose players can wait.
   double optional_instance_count_max = std::numeric_limits<double>::infinity();
-  /// True if ramp_instance_count_max applies to recoveries too, because the limit is recent or has recurred.
-  bool are_recoveries_ramped = false;
 };
 
 /// Returns the time of one frame before any has been measured.
@@ -52,11 +52,11 @@ class CapacityEstimator {
   [[nodiscard]] double get_instances_per_worker() const {
     return worker_time_.get_instance_count_max() / worker_count_;
   }
-  /// Returns the instances that fill LinkSpeedMeter::get_recurring_bytes_per_s().
-  [[nodiscard]] double get_recurring_link_instance_count() const;
+  /// Returns the instances that fill bytes_per_s at the mean frame size.
+  [[nodiscard]] double count_link_instances(double bytes_per_s) const;
   [[nodiscard]] const LinkSpeedMeter& get_link_speed() const { return link_speed_; }
-  /// Returns the instances that the link carries at the least recent frame size, which excludes a burst of keyframes.
-  [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_least_cost_instance_count_max(); }
+  /// Returns the instances that the link carries at the mean frame size.
+  [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_mean_cost_instance_count_max(); }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
   [[nodiscard]] double get_probe_load() const { return quota_detector_.get_probe_load(); }

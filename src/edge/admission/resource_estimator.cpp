@@ -7,6 +7,7 @@ constexpr Duration peak_window = 20s;
 /// The cost of an arrival burst ends with it, so its peak lasts only briefly and counts up to burst_peak_ratio_max.
 constexpr Duration burst_peak_window = 1s;
 constexpr double burst_peak_ratio_max = 1.25;
+constexpr Duration mean_time_constant = 5s;
 
 }  // namespace
 
@@ -21,6 +22,7 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, 
       utilization_max_(utilization_max),
       load_max_(utilization_max * supply),
       frame_cost_(expected_frame_cost),
+      mean_frame_cost_(expected_frame_cost),
       peak_tick_cost_(peak_window),
       burst_peak_tick_cost_(burst_peak_window),
       lasting_burst_peak_tick_cost_(peak_window) {
@@ -49,6 +51,9 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
     const double session_amount =
         std::max(amount - idle_load_ * to_seconds(interval), std::min(amount, frame_count * expected_frame_cost_));
     frame_cost_.add_sample(session_amount / frame_count);
+    averaged_frame_count_ =
+        frame_count + averaged_frame_count_ / (1 + to_seconds(interval) / to_seconds(mean_time_constant));
+    mean_frame_cost_ = std::lerp(mean_frame_cost_, get_frame_cost(), frame_count / averaged_frame_count_);
     // Dividing by tick_count keeps the warm-up of many twins from counting as a peak.
     loaded_tick_cost = load < low_load_share * load_max_
                            ? 0

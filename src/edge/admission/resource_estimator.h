@@ -25,9 +25,11 @@ class ResourceEstimator {
   [[nodiscard]] double get_load() const { return load_.get_value(); }
   [[nodiscard]] double get_spare_load() const { return load_max_ / utilization_max_ - get_load(); }
   [[nodiscard]] double get_frame_cost() const { return frame_cost_.get_value(); }
+  /// The mean of the frames of several seconds, which waiting arrivals cannot undercut at a moment of cheap frames.
+  [[nodiscard]] double get_mean_frame_cost() const { return mean_frame_cost_; }
   /// These three are at least 1, and may be infinite.
   [[nodiscard]] double get_instance_count_max() const { return count_instances(get_frame_cost()); }
-  [[nodiscard]] double get_least_cost_instance_count_max() const { return count_instances(frame_cost_.get_minimum()); }
+  [[nodiscard]] double get_mean_cost_instance_count_max() const { return count_instances(mean_frame_cost_); }
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
   /// At the peak cost of a recent arrival burst, which stands for the peak of those sessions until that is measured.
   [[nodiscard]] double get_burst_cost_instance_count_max() const;
@@ -63,6 +65,8 @@ class ResourceEstimator {
   double idle_load_ = 0;
   MedianFilter idle_interval_load_{0};
   MedianFilter frame_cost_;
+  double mean_frame_cost_;
+  double averaged_frame_count_ = 0;  ///< The weight of mean_frame_cost_. It decays exponentially.
   /// Each sample is 0 at a low load.
   MedianFilter loaded_tick_cost_{0};
   WindowedExtremum<double, std::greater<>> peak_tick_cost_;
