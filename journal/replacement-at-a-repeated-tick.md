@@ -10,6 +10,9 @@ copy repeats ticks until an edge reports later ones, so a successor can begin th
 
 **Fix.** The edge passes that tick on, and the client compares it with its own join.
 
+The simulator's checker had the same mistake: it blamed a lost input on the first restore that had rolled back its tick. It now uses the
+restore that discarded that input.
+
 **Test.** `SessionTracker.end_at_a_repeated_tick_is_a_replacement_only_after_the_join`.
 
 **Cost.** None.

@@ -18,13 +18,19 @@ void SessionChecker::add_process(std::string name, SessionId session_id) {
 }
 
 void SessionChecker::record_restore(Tick restored_tick, Tick last_tick, Tick copied_tick_max) {
+  Restore restore{restored_tick, last_tick, copied_tick_max};
   for (const Process& process : processes_) {
     if (has_opening(process)) {
       last_open_restore_indexes_[process.session_id] = restores_.size();
     }
+    for (const InputLedger::Input& input : ledger_.get_session(process.session_id).inputs) {
+      if (restore.has_rolled_back(input.tick)) {
+        restore.discarded_inputs.emplace(process.session_id, input.tick);
+      }
+    }
   }
   ledger_.roll_back(restored_tick, last_tick);
-  restores_.push_back({restored_tick, last_tick, copied_tick_max});
+  restores_.push_back(std::move(restore));
 }
 
 void SessionChecker::record_applied_tick(Tick tick) {
@@ -108,9 +114,13 @@ void SessionChecker::check_acknowledgements(const Process& process, AppliedInput
     if (index < inputs.size() && inputs[index].tick == tick) {
       continue;
     }
-    const Restore* restore = find_restore(tick);
-    check_invariant(restore != nullptr, "{}: sequence={} was acknowledged at tick={}, but {}", process.name, index + 1,
-                    tick, index < inputs.size() ? fmt::format("applied at {}", inputs[index].tick) : "never applied");
+    // A cold copy repeats ticks, so several restores may have rolled this one back.
+    const auto restore = std::ranges::find_if(restores_, [&](const Restore& candidate) {
+      return candidate.discarded_inputs.contains({process.session_id, tick});
+    });
+    check_invariant(restore != restores_.end(), "{}: sequence={} was acknowledged at tick={}, but {}", process.name,
+                    index + 1, tick,
+                    index < inputs.size() ? fmt::format("applied at {}", inputs[index].tick) : "never applied");
     check_invariant(process.last_state_tick <= restore->last_tick,
                     "{} displayed state_tick={} after a restore rolled back its acknowledged sequence={}", process.name,
                     process.last_state_tick, index + 1);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "history/records.h"
 #include "simulator/input_ledger.h"
 
@@ -62,6 +64,7 @@ class SessionChecker final : public HistorySink {
     Tick restored_tick = 0;
     Tick last_tick = 0;
     Tick copied_tick_max = 0;
+    std::set<std::pair<SessionId, Tick>> discarded_inputs;
     bool has_later_tick = false;
 
     [[nodiscard]] bool has_rolled_back(Tick tick) const { return restored_tick < tick && tick <= last_tick; }
