@@ -300,6 +300,31 @@ TEST(Membership, leader_is_removed_despite_slow_disks_and_links) {
   }
 }
 
+TEST(Membership, death_during_the_promotion_of_a_learner_that_missed_a_voter_stops_no_commit) {
+  for (Duration delay{}; delay < 200ms; delay += 5ms) {
+    SCOPED_TRACE(testing::Message() << "delay_ms=" << delay / 1ms);
+    TestCluster cluster({.keeps_records = true});
+    cluster.run_for(1s);
+    const NodeId leader_id = cluster.get_leader_id();
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(4, false), 1s));
+    cluster.network.blocked_links = {{leader_id, 4}};
+    cluster.start_node(4);
+    cluster.run_for(1s);
+    cluster.network = {};
+    ASSERT_TRUE(cluster.wait_for_progress({4}, 1s));
+    ASSERT_EQ(cluster.get_node(4).consensus->get_diagnostics(cluster.get_time()).gate_passage,
+              GatePassage::learner_majority);
+
+    std::ignore = cluster.add_member(TestCluster::make_member(4, true), delay);
+    const NodeId dead_id = leader_id % 3 + 1;
+    cluster.stop_node(dead_id);
+    std::ignore = cluster.add_member(TestCluster::make_member(4, true), 200ms);
+    ASSERT_TRUE(cluster.wait_for_progress({leader_id}, 200ms));
+    cluster.start_node(dead_id);
+    EXPECT_TRUE(cluster.add_member(TestCluster::make_member(4, true), 5s));
+  }
+}
+
 TEST(MovedNode, announces_its_address_to_a_learner_that_missed_its_start) {
   for (const NodeId moved_id : {1, 4}) {
     TestCluster cluster({.learner_count = 2, .keeps_records = true});

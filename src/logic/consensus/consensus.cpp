@@ -167,6 +167,11 @@ class Consensus::Implementation {
       if (!participant || is_in_raft()) {
         context.channel.send_message(sender_id, context.copy_server.serve_request(now, sender_id, *copy_request));
       }
+    } else if (std::holds_alternative<PromotionNotice>(message.body)) {
+      if (is_in_raft() && !recovery.can_vote()) {
+        recovery.expect_promotion(now);
+        return_to_gate(now);
+      }
     } else if (is_in_raft()) {
       handle_raft_message(now, sender_id, message);
     } else if (!participant && !applier.is_halted()) {

@@ -42,8 +42,14 @@ struct AppendReply {
   LogIndex rejected_index = 0;  ///< The request's previous index, or 0 on success.
   /// On success, the log is durable and equal to the leader's up to here. Otherwise the leader should resume here.
   LogIndex last_index = 0;
+  bool can_vote = false;  ///< The sender has passed the rejoin gate of a voter.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.rejected_index, self.last_index); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.rejected_index, self.last_index, self.can_vote); }
+};
+
+/// Tells a learner to pass the rejoin gate of a voter, before any commit depends on it.
+struct PromotionNotice {
+  static void visit_fields(auto& /*self*/, auto& /*visit*/) {}
 };
 
 /// Has no reply.
@@ -213,7 +219,7 @@ struct RouteProbe {
 
 using PeerMessageBody = std::variant<AppendRequest, AppendReply, CommitNotice, VoteRequest, VoteReply, TransferRequest,
                                      PositionRequest, PositionReply, CopyRequest, CopyReply, RelayRequest,
-                                     RelayedAppendRequest, RouteProbe, IdentityRequest, IdentityReply>;
+                                     RelayedAppendRequest, RouteProbe, IdentityRequest, IdentityReply, PromotionNotice>;
 
 struct PeerMessage {
   /// Lets a receiver reply whose membership does not include the sender yet.

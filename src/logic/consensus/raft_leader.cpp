@@ -47,6 +47,7 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
 void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, AppendReply reply) {
   if (term == context_.store.get_term() && find_member(context_.log.get_latest_members(), sender_id) != nullptr) {
     reply_times_[sender_id] = now;
+    can_peer_vote_[sender_id] = reply.can_vote;
     if (reply.rejected_index == 0) {
       relay_selector_.confirm_route(now, sender_id);
     } else {
@@ -185,6 +186,10 @@ std::optional<std::string> RaftLeader::promote_member(TimePoint now, const Membe
       core_.get_match_index(member.id) + promotion_lag_max < context_.log.get_commit_index()) {
     return std::nullopt;
   }
+  if (!can_peer_vote_[member.id]) {
+    context_.channel.send_message(member.id, PromotionNotice{});
+    return std::nullopt;
+  }
   if (get_voters(members).size() % 2 == 0) {
     promotion_candidate_id_ = member.id;
     if (core_.get_match_index(member.id) > context_.log.get_commit_index()) {
@@ -223,6 +228,7 @@ std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
     return std::nullopt;
   }
   reply_times_.erase(id);
+  can_peer_vote_.erase(id);
   sent_indexes_.erase(id);
   return submit_membership(now, members);
 }

@@ -54,6 +54,7 @@ class RaftLeader {
   TimePoint quorum_check_time_;
   TimePoint heartbeat_time_;
   std::map<NodeId, TimePoint> reply_times_;
+  std::map<NodeId, bool> can_peer_vote_;  ///< From each peer's last reply.
   /// The last entry sent to each peer since it last rejected a request.
   std::map<NodeId, LogIndex> sent_indexes_;
   RelaySelector relay_selector_;

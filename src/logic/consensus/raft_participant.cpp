@@ -261,6 +261,7 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                             // The library would step back through a conflict one entry per round trip.
                             reply.last_index = std::min(reply.last_index, context_.log.get_commit_index());
                           }
+                          reply.can_vote = can_vote_;
                           send(reply);
                         },
                         [&](VoteRequest& request) {

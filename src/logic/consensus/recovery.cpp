@@ -12,6 +12,9 @@
 namespace twinrender {
 namespace {
 
+/// A learner that awaits its promotion feeds no edge for at most this long.
+constexpr Duration promotion_gate_timeout = 2s;
+
 bool holds_recorded_state(const LogStore& store, const DiskState& recorded) {
   // A damaged segment remains on disk until a snapshot covers it, also after its entries were copied again. Damage can
   // bring back replaced entries of a higher term, so only the recorded position itself proves such a log complete.
@@ -81,6 +84,10 @@ void Recovery::restart_gate(TimePoint now) {
   gate_.emplace(now, context_);
 }
 
+void Recovery::expect_promotion(TimePoint now) {
+  promotion_deadline_ = now + promotion_gate_timeout;
+}
+
 void Recovery::start_copy(TimePoint now, NodeId source_id, LogPosition target) {
   copier_.emplace(now, context_, copy_progress_, source_id, target);
 }
@@ -130,7 +137,8 @@ bool Recovery::advance_phase(TimePoint now) {
     }
   }
   if (gate_ && context_.store.is_identity_durable()) {
-    if (const std::optional<RejoinGate::Result> result = gate_->try_pass(now)) {
+    if (const std::optional<RejoinGate::Result> result = gate_->try_pass(now);
+        result && (result->permits_voting() || now >= promotion_deadline_)) {
       gate_.reset();
       adopt_gate_result(now, *result);
     }

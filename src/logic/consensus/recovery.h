@@ -16,6 +16,8 @@ class Recovery {
 
   /// Discards the replies and the copy so far, since they may date from before lost time.
   void restart_gate(TimePoint now);
+  /// Makes a learner's gate wait longer for the replies that a voter needs.
+  void expect_promotion(TimePoint now);
   /// Leaves Raft to copy a peer's log. If the copy fails, the node may return with the log that it has.
   void start_copy(TimePoint now, NodeId source_id, LogPosition target);
   void handle_message(TimePoint now, NodeId sender_id, const PeerMessage& message);
@@ -49,6 +51,7 @@ class Recovery {
   /// The copy in progress is the one that the gate demands.
   bool is_copy_required_ = false;
   bool can_vote_ = false;
+  TimePoint promotion_deadline_ = distant_past;
   bool has_advanced_term_ = false;
   LogPosition recovery_position_;
   /// The last position in the record that this start found, even if that record does not confirm the disk.
