@@ -32,6 +32,16 @@ TEST(KnownIssue, handovers_bridge_a_delay_step) {
   expect_known_handover_freeze(scenario);
 }
 
+TEST(KnownIssue, handovers_bridge_recurring_delay_spikes) {
+  Scenario scenario = create_riders(20, 3);
+  scenario.warmup_s = 20;
+  // As on recorded drives, the radio holds its datagrams for longer than any permitted tap latency.
+  for (int start_s = 1; start_s < 30; start_s += 3) {
+    scenario.link_events.push_back({.start_s = 1.0 * start_s, .end_s = start_s + 0.21, .is_stall = true});
+  }
+  expect_known_handover_freeze(scenario);
+}
+
 TEST(KnownIssue, handovers_bridge_a_brief_cpu_stall) {
   Scenario scenario = create_riders(20);
   for (const std::size_t site_index : {0, 1}) {

@@ -3,6 +3,7 @@
 #include "client/playout/playout_controller.h"
 #include "history/expect_guards.h"
 #include "radio_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -15,14 +16,34 @@ TEST(Jitter, two_milliseconds_with_duplicates_keep_the_guards) {
   expect_guards_passed(evaluation);
 }
 
+/// Calls check_scenario with each of 20 seeds in scenario.
+void check_each_seed(Scenario& scenario, const std::function<void()>& check_scenario) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    scenario.seed = seed;
+    check_scenario();
+  }
+}
+
 class IndependentLoss : public testing::TestWithParam<double> {};
 
 TEST_P(IndependentLoss, freezes_no_handover) {
   Scenario scenario = create_riders(40);
   scenario.link.loss_percent = GetParam();
-  const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
-  expect_handovers_without_freeze(evaluation, 40);
-  EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
+  double pose_age_max_ms = 0;
+  check_each_seed(scenario, [&] {
+    const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+    expect_handovers_without_freeze(evaluation, 40);
+    const double pose_age_ms = evaluation.get_figure("pose_age_p99_ms").value();
+    pose_age_max_ms = std::max(pose_age_max_ms, pose_age_ms);
+    if (scenario.seed == 1 || GetParam() < 5) {
+      EXPECT_LE(pose_age_ms, 50);
+    }
+  });
+  // See the README's known issues.
+  if (GetParam() >= 5) {
+    EXPECT_KNOWN_FAILURE(EXPECT_LE(pose_age_max_ms, 50));
+  }
 }
 
 TEST_P(IndependentLoss, freezes_no_handover_when_it_starts_suddenly) {
@@ -30,6 +51,14 @@ TEST_P(IndependentLoss, freezes_no_handover_when_it_starts_suddenly) {
   // The handovers start between 3.5 and 5.5 s.
   scenario.link_events = {{.start_s = 4.5, .end_s = 7, .overrides = {{&LinkParameters::loss_percent, GetParam()}}}};
   expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 60);
+  // Until parity has started, a frame and its resend may both be lost, so all seeds together keep only the p99.
+  double frozen_count = 0;
+  check_each_seed(scenario, [&] {
+    const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+    EXPECT_EQ(evaluation.get_figure("handover_count"), 60);
+    frozen_count += evaluation.get_figure("frozen_handover_count").value();
+  });
+  EXPECT_LT(frozen_count, 0.01 * 20 * 60);
 }
 
 TEST_P(IndependentLoss, is_repaired_at_edges_that_stall_briefly) {
@@ -39,7 +68,9 @@ TEST_P(IndependentLoss, is_repaired_at_edges_that_stall_briefly) {
   for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
     scenario.node_stalls.push_back({FaultTarget::edge_site, index, 0.5, 10, 2, 0.015});
   }
-  EXPECT_LE(run_scenario(scenario, get_creatures_game()).get_figure("missed_refreshes_percent"), 0.05);
+  check_each_seed(scenario, [&] {
+    EXPECT_LE(run_scenario(scenario, get_creatures_game()).get_figure("missed_refreshes_percent"), 0.05);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Percent, IndependentLoss, testing::Values(1, 2, 5));
@@ -89,6 +120,12 @@ TEST(LossyDestination, with_bursts_rarely_freezes_a_single_rider) {
   EXPECT_LT(measure_frozen_share_on_bursty_path(1, 400), 0.03);
 }
 
+// See the README's known issues. The share is near its limit, so it takes this many seeds to exceed it reliably.
+TEST(KnownIssue, handovers_of_a_single_rider_onto_a_bursty_path_keep_the_p99) {
+  const double frozen_share = measure_frozen_share_on_bursty_path(1, 1200);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(frozen_share, 0.01));
+}
+
 TEST(BurstLoss, freezes_no_handover_soon_after_it_begins_together_with_jitter) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Scenario scenario = create_riders(60, 2);
@@ -135,15 +172,18 @@ TEST(HeavyLoss, does_not_send_joins_to_a_distant_site) {
 TEST(BurstLoss, freezes_handovers_only_without_recovery) {
   Scenario scenario = create_riders(40, 2);
   scenario.link = {.loss_percent = 1, .loss_burst_packets = 3};
-  expect_handovers_without_freeze(run_scenario(scenario), 80);
-  const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
-  expect_handovers_without_freeze(evaluation, 80);
-  expect_real_conditions_guards_passed(evaluation);
-  EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
+  check_each_seed(scenario, [&] {
+    expect_handovers_without_freeze(run_scenario(scenario), 80);
+    const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
+    expect_handovers_without_freeze(evaluation, 80);
+    expect_real_conditions_guards_passed(evaluation);
+    EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
 
-  scenario.client.is_adaptive_parity_enabled = false;
-  scenario.client.is_retransmission_enabled = false;
-  EXPECT_GT(run_scenario(scenario).get_figure("freeze_p99_ms"), 0);
+    Scenario unprotected_scenario = scenario;
+    unprotected_scenario.client.is_adaptive_parity_enabled = false;
+    unprotected_scenario.client.is_retransmission_enabled = false;
+    EXPECT_GT(run_scenario(unprotected_scenario).get_figure("freeze_p99_ms"), 0);
+  });
 }
 
 TEST(RadioBlackout, is_learned_even_if_a_resend_almost_bridges_it) {

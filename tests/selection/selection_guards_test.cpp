@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "support/selection_scenarios.h"
 #include "support/selection_trial.h"
 
@@ -33,6 +34,16 @@ TEST(SelectionGuardsTest, heavy_noise_damps_stayers_without_delaying_leavers) {
     EXPECT_LE(10 * stayers.handover_count, play_scenario(scenario, "stay", SelectionPolicy::undamped).handover_count);
     const SelectionFigures leavers = play_scenario(scenario, "leave");
     EXPECT_LE(leavers.overdue_count, 0.05 * leavers.player_count);
+  }
+}
+
+// See the README's known issues.
+TEST(KnownIssue, handovers_of_vehicles_are_not_overdue_with_25_m_of_position_noise) {
+  for (const auto& [family, spacing_m] : {std::pair(movement_families[1], 30), {movement_families[3], 200}}) {
+    SCOPED_TRACE(fmt::format("{}, spacing_m={}", family.name, spacing_m));
+    const SelectionFigures figures = play_scenario(make_movement_scenario(family, spacing_m, 25, 300, 7));
+    ASSERT_GT(figures.handover_count, 0);
+    EXPECT_KNOWN_FAILURE(EXPECT_LE(figures.get_overdue_percent(), 5));
   }
 }
 
