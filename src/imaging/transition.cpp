@@ -19,7 +19,6 @@ constexpr float block_offset_step_max = 0.5F;
 /// A block that turns white or black loses its offset at once. An offset above block_flicker_limit therefore takes at
 /// most headroom_share of the headroom within motion_radius blocks.
 constexpr float headroom_share = 0.4F;
-constexpr std::size_t motion_radius = 5;
 constexpr float white = 255;
 
 /// Returns the mean of luma * opacity in each block. alpha is empty for an opaque frame.
@@ -54,7 +53,7 @@ float get_headroom(const std::vector<float>& means, std::size_t column_count, st
 }  // namespace
 
 Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend,
-                       float block_offset_max, std::span<const ByteView> later_frames)
+                       float block_offset_max, std::span<const ByteView> later_frames, std::size_t motion_radius)
     : format_(format), blend_tick_count_(should_blend ? blend_tick_count : 0) {
   fit_correction(source, twin);
   const ByteView alpha = get_alpha_plane(format, twin);
@@ -63,14 +62,15 @@ Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin
   residuals_.fill(pair_residual_);
 
   if (block_offset_max > 0) {
-    choose_block_offsets(twin, later_frames, block_offset_max);
+    choose_block_offsets(twin, later_frames, block_offset_max, motion_radius);
   }
   Bytes corrected(twin.begin(), twin.begin() + format.get_luma_size());
   blend(0, corrected);
   pair_correction_ = subtract_means(compute_block_means(format, corrected, alpha), twin_means);
 }
 
-void Transition::choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max) {
+void Transition::choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max,
+                                      std::size_t motion_radius) {
   // The offsets replace the fit, whose gain would flicker in the blocks that a bright object enters.
   gain_ = offset_ = 0;
   block_offsets_ = pair_residual_;

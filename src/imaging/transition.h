@@ -12,6 +12,8 @@ inline constexpr float lossy_block_offset_max = 20;
 /// The gate's limit on Transition::predict_flicker() for a lossy codec. It is below 1, since quantization errors change
 /// from frame to frame, which a prediction from one pair omits. See journal/lossy-gate.md.
 inline constexpr float lossy_predicted_flicker_max = 0.8F;
+/// In 8x8 px blocks, how far a white or black object is assumed to move during a blend.
+inline constexpr std::size_t motion_radius_max = 5;
 
 /// The display of the ticks after a switch. It decays a fitted gain and offset and measures the flicker shown.
 class Transition {
@@ -19,9 +21,10 @@ class Transition {
   /// source is the last source frame displayed, and twin is the twin's frame of the same tick. Without should_blend
   /// the switch is a hard cut, which is only measured. With a block_offset_max above 0, the blend instead decays the
   /// difference of each 8x8 px block, up to that many levels, and takes longer for a large one. No offset exceeds
-  /// what later_frames, the twin's decoded frames after the pair, can display.
+  /// what later_frames, the twin's decoded frames after the pair, can display, or a share of what the blocks within
+  /// motion_radius can.
   Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend, float block_offset_max = 0,
-             std::span<const ByteView> later_frames = {});
+             std::span<const ByteView> later_frames = {}, std::size_t motion_radius = motion_radius_max);
 
   /// Returns the flicker that the transition will show if the scene stands still.
   [[nodiscard]] float predict_flicker() const;
@@ -44,7 +47,8 @@ class Transition {
   /// Flicker is the change of displayed luma minus twin luma within this many ticks.
   static constexpr api::Tick flicker_window_tick_count = 3;
 
-  void choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max);
+  void choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max,
+                            std::size_t motion_radius);
   void fit_correction(ByteView source, ByteView twin);
   /// Returns the remaining share of the fit, or of block_offset.
   [[nodiscard]] float get_weight(api::Tick ticks_after, float block_offset = 0) const;

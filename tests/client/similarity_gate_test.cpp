@@ -85,6 +85,25 @@ TEST_F(SimilarityGateTest, a_lossy_switch_waits_if_a_decoded_later_frame_would_c
   EXPECT_TRUE(is_accepted(124, 255));
 }
 
+TEST_F(SimilarityGateTest, a_still_white_block_beside_a_large_offset_delays_a_lossy_switch_but_does_not_prevent_it) {
+  constexpr FrameFormat wide_format{128, 8};
+  pixels.resize(wide_format.get_frame_size());
+  const auto create_frame = [&](std::uint8_t luma) {
+    DecodedFrame frame{.signature = compute_signature(wide_format, pixels), .pixels = AlignedBytes(pixels.size(), 255)};
+    for (std::size_t row = 0; row < 8; ++row) {
+      std::fill_n(&frame.pixels[row * wide_format.width], 8, luma);
+    }
+    return frame;
+  };
+  const Tick first_tick = tick;
+  while (!gate.is_open(tick) && tick < first_tick + 180) {
+    gate.add_pair(++tick, compare_pair({wide_format, SignatureThresholds{}, gate.get_motion_radius()},
+                                       create_frame(140), create_frame(128), gate.needs_transition()));
+  }
+  EXPECT_GT(tick, first_tick + 90);
+  EXPECT_LT(tick, first_tick + 150);
+}
+
 TEST_F(SimilarityGateTest, a_source_frame_of_an_older_state_neither_counts_nor_opens_nor_restarts) {
   compare_ticks(6);
   compare_ticks(1, [](FrameHeader& header, Bytes&) { header.state_tick += 1; });

@@ -41,7 +41,7 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
       later_pixels.emplace_back(frame->pixels);
     }
     result.transition.emplace(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0,
-                              later_pixels);
+                              later_pixels, settings.motion_radius);
     if (result.transition->predict_flicker() > (is_lossy ? lossy_predicted_flicker_max : visible_flicker)) {
       result.transition.reset();
     }

@@ -11,6 +11,7 @@ struct ComparisonSettings {
   FrameFormat format;
   /// SignatureThresholds if the codec is lossy.
   std::variant<SimilarityThresholds, SignatureThresholds> thresholds;
+  std::size_t motion_radius = motion_radius_max;  ///< See Transition.
 };
 
 struct ComparisonResult {

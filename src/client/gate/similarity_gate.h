@@ -13,6 +13,9 @@ class SimilarityGate {
   void compare_state(const FrameHeader& source, const FrameHeader& twin);
   /// True if the next matching pair can open the gate.
   [[nodiscard]] bool needs_transition() const { return !divergent_tick_ && match_count_ + 1 >= required_match_count; }
+  /// Returns ComparisonSettings::motion_radius. It falls to 0 late in an attempt, since an object that has stayed
+  /// beside a block for so long is unlikely to enter it during the blend.
+  [[nodiscard]] std::size_t get_motion_radius() const;
   /// Counts the displayed source frame of tick and the twin's, which met the same deadline. Pairs up to tick_step_max
   /// apart are consecutive. An inconclusive pair continues the run, but does not count.
   void add_pair(Tick tick, ComparisonResult result, Tick tick_step_max = 1);
@@ -31,6 +34,7 @@ class SimilarityGate {
  private:
   std::uint32_t match_count_ = 0;
   Tick matched_tick_ = 0;
+  std::optional<Tick> first_matched_tick_;
   std::optional<SimilarityScores> last_scores_;
   std::optional<Tick> divergent_tick_;
   std::optional<Transition> transition_;

@@ -138,7 +138,7 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
     return;
   }
   const ClientTuning& tuning = context_.settings.tuning;
-  ComparisonSettings settings{context_.settings.frame_format, tuning.thresholds};
+  ComparisonSettings settings{context_.settings.frame_format, tuning.thresholds, find_gate()->get_motion_radius()};
   if (!context_.codec.is_lossless()) {
     settings.thresholds = tuning.signature_thresholds;
   }
