@@ -163,6 +163,20 @@ TEST(H264Stream, hands_over_with_a_signature_of_several_datagrams) {
   expect_handovers_without_freeze(run_scenario(scenario, get_creatures_game()), 1);
 }
 
+TEST(H264Stream, a_gap_during_the_blend_causes_no_flicker) {
+  Scenario scenario = create_video_riders(1, "h264");
+  scenario.frame_scale = 3;
+  scenario.bitrate_kbit_per_s = 200;
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  cluster.advance_time(2s);
+  SimulatedDevice& player = cluster.get_player("p1");
+  ASSERT_TRUE(cluster.run_until([&] { return player.get_status().serving_site_id == "s2"; }, 7s));
+  cluster.advance_time(3 * tick_period);
+  player.suspend(300ms);
+  cluster.run_to_end();
+  EXPECT_LE(cluster.evaluate_run().get_figure("flicker_p99").value(), 1);
+}
+
 TEST(H264Stream, hands_over_on_a_link_of_half_its_bitrate) {
   Scenario scenario = create_video_riders(8, "h264");
   scenario.link = {.bandwidth_kbit_per_s = 1500, .queue_packets = 8};

@@ -12,6 +12,8 @@ constexpr TickCount suspension_tick_count = 12;
 constexpr Duration correction_guard_time = get_tick_duration(3);
 /// Covers the variation of two decodes, and a comparison between them.
 constexpr Duration decode_margin = tick_period / 2;
+/// A blend advances by at most this many ticks per frame, or the frame after a gap would show its decay at once.
+constexpr TickCount blend_step_max = 2;
 
 }  // namespace
 
@@ -123,7 +125,7 @@ void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
   // The blend is repeated on a copy, since the displayed pixels belong to the application.
   run_unlocked([&] {
     AlignedBytes pixels = blended.frame->pixels;
-    blended.transition->transition.apply(blended.frame->header.tick - blended.transition->pair_tick, pixels);
+    blended.transition->transition.apply(blended.ticks_after, pixels);
   });
   attempts_.record_flicker(blended.transition->transition.get_flicker());
 }
@@ -254,9 +256,10 @@ void Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteVi
   }
   const Tick tick = frame->header.tick;
   const Transition& transition = transition_->transition;
-  const TickCount ticks_after = tick - transition_->pair_tick;
+  transition_->ticks_after += std::min<TickCount>(tick - std::exchange(transition_->last_tick, tick), blend_step_max);
+  const TickCount ticks_after = transition_->ticks_after;
   transition.blend(ticks_after, pixels);
-  blended_frames_.push_back({transition_, frame});
+  blended_frames_.push_back({transition_, frame, ticks_after});
   if (observer_) {
     observer_({.tick = tick,
                .twin = frame->pixels,

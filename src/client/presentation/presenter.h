@@ -25,8 +25,9 @@ class Presenter {
   /// The blend that follows a switch.
   struct SwitchTransition {
     Transition transition;
-    Tick pair_tick = 0;  ///< The tick before the new stream's first displayed one.
+    Tick last_tick = 0;  ///< Of the last blended frame, or the tick before the new stream's first displayed one.
     std::uint32_t matched_frame_count = 0;
+    TickCount ticks_after = 0;  ///< How far the blend had advanced at last_tick.
   };
 
   /// A displayed source frame and the twin's frame of the same tick.
@@ -41,6 +42,7 @@ class Presenter {
   struct BlendedFrame {
     std::shared_ptr<SwitchTransition> transition;
     DecodedFramePointer frame;
+    TickCount ticks_after = 0;
   };
 
   void measure_blended_frame(const UnlockedRunner& run_unlocked);
