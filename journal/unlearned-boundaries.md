@@ -20,3 +20,25 @@ Four simulated cities of 150 and 300 players without a warm-up froze 0 of 423 ha
 reference link. Bridging 40 ms takes about 60 ms of slack, and the guard of 50 ms on pose age leaves 25. Slack from a cluster's
 first second would thus break the guards of every short or small clean run, such as `Display.early_frame_requests_keep_the_guards`.
 The same holds for a first CPU stall and for a step of the delay.
+
+## Slack for every handover
+
+A trial gave every handover the whole latency budget. The tests of an unlearned blackout, a delay step and a CPU stall of 60 ms then
+had no freeze. A simulated rush hour of 150 players on the reference link missed three guards, so it was reverted:
+
+| | Guard | Default | Trial |
+| --- | --- | --- | --- |
+| Tap latency p99 | 120 ms | 91 | **148** |
+| Pose age p99 | 50 ms | 36 | **136** |
+| Predicted frames | 0.5% | 0 | **12.1** |
+
+A frame that is displayed during a gap must have arrived before it, so its pose is older than the gap plus a round trip. Nothing
+announces a first gap, and handover windows hold over 1% of the frames. With one frame per tick, no policy meets both limits. A second,
+earlier frame of each tick could, but needs a third renderer. Requesting the twin only after the boundary would move the freeze out of
+the measured window without helping the player, so it was not tried.
+
+With the defaults, blackouts of 40 ms and no warm-up, three more simulated cities of 300 players froze 0 of 323 handovers.
+
+Spikes of 210 ms froze handovers in the trial too, and no slack within a tap latency of 200 ms bridges them:
+`KnownIssue.handovers_bridge_recurring_delay_spikes`. [Site selection](site-selection.md) has the attempts for
+`KnownIssue.handovers_of_vehicles_are_not_overdue_with_25_m_of_position_noise`.
