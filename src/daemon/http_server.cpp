@@ -118,6 +118,19 @@ bool is_authorized(const HttpSettings& settings, const Request& request) {
          has_secret(request, settings.secret);
 }
 
+/// The library buffers a body of any size before it finds that no route takes it.
+class RoutedServer : public httplib::Server {
+ public:
+  void add_post_path(const std::string& path) { post_paths_.insert(path); }
+  [[nodiscard]] bool is_body_limited(const Request& request) const {
+    return request.method == "GET" || request.method == "HEAD" ||
+           (request.method == "POST" && post_paths_.contains(request.path));
+  }
+
+ private:
+  std::set<std::string> post_paths_;
+};
+
 }  // namespace
 
 void set_reply(Response& response, int status, const std::string& text) {
@@ -127,6 +140,7 @@ void set_reply(Response& response, int status, const std::string& text) {
 
 void add_post_route(httplib::Server& server, const std::string& path,
                     std::function<void(const Request&, const std::string&, Response&)> handler, std::size_t size_max) {
+  dynamic_cast<RoutedServer&>(server).add_post_path(path);
   server.Post(path, [handler = std::move(handler), size_max](const Request& request, Response& response,
                                                              const httplib::ContentReader& read_content) {
     std::string body;
@@ -147,7 +161,7 @@ void add_post_route(httplib::Server& server, const std::string& path,
 }
 
 /// The library's own accept loop gives a thread to every connection, and reads a header of any size.
-class HttpServer::Implementation : private httplib::Server {
+class HttpServer::Implementation : private RoutedServer {
  public:
   Implementation(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
       : secret_(settings.secret),
@@ -157,13 +171,17 @@ class HttpServer::Implementation : private httplib::Server {
         request_threads_(settings.thread_count) {
     asio::local::connect_pair(stop_reader_, stop_writer_);
     set_exception_handler(handle_exception);
-    set_pre_routing_handler([settings](const Request& request, Response& response) {
-      if (is_authorized(settings, request)) {
-        return HandlerResponse::Unhandled;
+    set_pre_routing_handler([this, settings](const Request& request, Response& response) {
+      if (!is_authorized(settings, request)) {
+        response.set_header("WWW-Authenticate", "Bearer");
+        set_reply(response, 401, "the bearer token is missing or differs from this server's secret");
+        return HandlerResponse::Handled;
       }
-      response.set_header("WWW-Authenticate", "Bearer");
-      set_reply(response, 401, "the bearer token is missing or differs from this server's secret");
-      return HandlerResponse::Handled;
+      if (!is_body_limited(request)) {
+        response.status = 404;
+        return HandlerResponse::Handled;
+      }
+      return HandlerResponse::Unhandled;
     });
     add_routes(*this);
     event_thread_ = std::thread([this] { io_context_.run(); });

@@ -30,7 +30,8 @@ struct HttpSettings {
 
 inline constexpr std::size_t request_body_size_max = 64U << 10U;
 
-/// Adds a POST endpoint whose body has at most size_max bytes, in any transfer and content encoding.
+/// Adds a POST endpoint whose body has at most size_max bytes, in any transfer and content encoding. server is that of
+/// an HttpServer, and path is no pattern.
 void add_post_route(httplib::Server& server, const std::string& path,
                     std::function<void(const httplib::Request&, const std::string& body, httplib::Response&)> handler,
                     std::size_t size_max = request_body_size_max);

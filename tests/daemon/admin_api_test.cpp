@@ -98,6 +98,18 @@ TEST_F(AdminApiTest, the_secret_is_checked_before_the_body_and_the_limit_applies
   EXPECT_EQ(drain_rate, 0);
 }
 
+TEST_F(AdminApiTest, the_body_of_a_request_without_a_route_is_not_read) {
+  httplib::Client client("127.0.0.1", server.get_port());
+  client.set_read_timeout(60s);
+  client.set_bearer_token_auth("secret");
+  // The announced body never arrives, so a server that reads it replies with 400.
+  const httplib::Headers headers{{"Content-Length", "1000"}};
+  EXPECT_EQ(client.Post("/unknown", headers, "", "")->status, 404);
+  EXPECT_EQ(client.Put(admin_paths::start_drain, headers, "", "")->status, 404);
+  EXPECT_EQ(client.Patch(admin_paths::start_drain, headers, "", "")->status, 404);
+  EXPECT_EQ(client.Delete(admin_paths::start_drain, headers)->status, 404);
+}
+
 TEST_F(AdminApiTest, stalled_connections_occupy_no_thread) {
   std::vector<asio::ip::tcp::socket> sockets;
   while (sockets.size() < 2 * waiting_connection_count_max) {
