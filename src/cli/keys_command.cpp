@@ -79,18 +79,22 @@ KeyState retire_unused_key(const ClusterConfig& config, std::uint32_t key_id, in
                     "hand over or recover. If it is compromised, pass --force.",
                     key_id, fmt::join(uses, "\n  ")));
   }
-  limit_token_key(config.keys_directory, key_id, now_unix_s + (issuing_end_unix_s != 0 ? token_lifetime_s : 0));
+  limit_token_key(config.keys_directory, key_id, now_unix_s, issuing_end_unix_s != 0 ? token_lifetime_s : 0);
   remove_expired_keys(config, replies, now_unix_s);
   return std::ranges::count(load_token_keys(config.keys_directory), key_id, &TokenKey::id) > 0 ? KeyState::retired
                                                                                                : KeyState::absent;
 }
 
-void retire_key(const ClusterConfig& config, std::uint32_t key_id, int token_lifetime_s, bool is_forced) {
+void retire_key(const ClusterConfig& config, std::uint32_t key_id, std::optional<int> token_lifetime_s,
+                bool is_forced) {
   KeyState state = KeyState::absent;
   if (is_forced) {
     retire_token_key(config.keys_directory, key_id);
+  } else if (token_lifetime_s &&
+             try_extend_token_key(config.keys_directory, key_id, std::time(nullptr), *token_lifetime_s)) {
+    state = KeyState::retired;
   } else {
-    state = retire_unused_key(config, key_id, token_lifetime_s);
+    state = retire_unused_key(config, key_id, token_lifetime_s.value_or(assumed_token_lifetime_s));
   }
   try {
     reload_edges(config, key_id, state);
@@ -118,7 +122,8 @@ void add_retire_command(CLI::App& keys) {
                                     ->default_val(assumed_token_lifetime_s);
   const CLI::Option* force = retire->add_flag("--force")->description("Remove a compromised key even if it is in use");
   set_config_callback(*retire, [=](const ClusterConfig& config) {
-    retire_key(config, id->as<std::uint32_t>(), lifetime->as<int>(), force->as<bool>());
+    retire_key(config, id->as<std::uint32_t>(), lifetime->empty() ? std::nullopt : std::optional(lifetime->as<int>()),
+               force->as<bool>());
   });
 }
 

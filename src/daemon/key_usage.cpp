@@ -23,7 +23,8 @@ std::vector<std::string> list_key_uses(std::uint32_t key_id, std::int64_t issuin
                                    token.session_id, token.expiry_unix_s - now_unix_s));
       } else if (token.key_id == key_id && status->statistics.instance_count > 0) {
         uses.push_back(
-            fmt::format("site {} has streams of this key, which would end; `drain` moves them", status->site.id));
+            fmt::format("site {} has streams of this key, which would end; `drain` moves those with a renewed token",
+                        status->site.id));
       }
     }
   }

@@ -28,10 +28,12 @@ constexpr std::string_view authority_name = "authority";
 constexpr std::size_t admin_secret_size_min = 32;
 constexpr std::size_t pem_file_size_max = 64U << 10U;
 constexpr std::string_view issuing_end_name = "issuing_end_unix_s";
+constexpr std::string_view retirement_name = "retirement_unix_s";
 constexpr std::string_view token_expiry_max_name = "token_expiry_max_unix_s";
 
 struct StoredTokenKey : TokenKey {
   std::int64_t issuing_end_unix_s = 0;  ///< 0 if the key has never issued tokens. Unused for the first key.
+  std::optional<std::int64_t> retirement_unix_s;
 };
 
 /// Fails if path exists. Only a certificate is readable by other users.
@@ -68,6 +70,9 @@ std::string format_token_keys(const std::vector<StoredTokenKey>& keys) {
     if (&key != &keys.front()) {
       text += fmt::format("{} = {}\n", issuing_end_name, key.issuing_end_unix_s);
     }
+    if (key.retirement_unix_s) {
+      text += fmt::format("{} = {}\n", retirement_name, *key.retirement_unix_s);
+    }
     if (key.token_expiry_max_unix_s) {
       text += fmt::format("{} = {}\n", token_expiry_max_name, *key.token_expiry_max_unix_s);
     }
@@ -93,8 +98,9 @@ std::vector<StoredTokenKey> load_stored_keys(const fs::path& keys_directory) {
     // A key that is not the first stopped issuing no later than the file's last change.
     const std::int64_t modification_unix_s = Descriptor(path, O_RDONLY).get_metadata().st_mtime;
     root.read_tables("key", [&](TomlReader& table) {
-      keys.push_back(
-          {read_token_key(table), table.find_integer(issuing_end_name, 0, UINT32_MAX).value_or(modification_unix_s)});
+      keys.push_back({read_token_key(table),
+                      table.find_integer(issuing_end_name, 0, UINT32_MAX).value_or(modification_unix_s),
+                      table.find_integer(retirement_name, 0, UINT32_MAX)});
     });
     if (keys.empty()) {
       root.throw_error("key", "there must be at least one [[key]] table");
@@ -245,11 +251,29 @@ std::int64_t load_issuing_end_unix_s(const fs::path& keys_directory, std::uint32
   return get_inactive_token_key(keys, key_id)->issuing_end_unix_s;
 }
 
-void limit_token_key(const fs::path& keys_directory, std::uint32_t key_id, std::int64_t token_expiry_max_unix_s) {
+void limit_token_key(const fs::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s,
+                     int token_lifetime_s) {
   update_token_keys(keys_directory, [&](std::vector<StoredTokenKey>& keys) {
-    std::optional<std::int64_t>& limit = get_inactive_token_key(keys, key_id)->token_expiry_max_unix_s;
-    limit = limit.value_or(token_expiry_max_unix_s);
+    StoredTokenKey& key = *get_inactive_token_key(keys, key_id);
+    if (!key.token_expiry_max_unix_s) {
+      key.retirement_unix_s = now_unix_s;
+      key.token_expiry_max_unix_s = now_unix_s + token_lifetime_s;
+    }
   });
+}
+
+bool try_extend_token_key(const fs::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s,
+                          int token_lifetime_s) {
+  bool is_extended = false;
+  update_token_keys(keys_directory, [&](std::vector<StoredTokenKey>& keys) {
+    StoredTokenKey& key = *get_inactive_token_key(keys, key_id);
+    const std::int64_t limit_unix_s = key.retirement_unix_s ? *key.retirement_unix_s + token_lifetime_s : 0;
+    is_extended = key.token_expiry_max_unix_s && limit_unix_s > std::max(now_unix_s, *key.token_expiry_max_unix_s);
+    if (is_extended) {
+      key.token_expiry_max_unix_s = limit_unix_s;
+    }
+  });
+  return is_extended;
 }
 
 void retire_token_key(const fs::path& keys_directory, std::uint32_t key_id) {

@@ -34,9 +34,14 @@ void check_key_can_issue(const std::filesystem::path& keys_directory, std::uint3
 void activate_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s);
 /// Returns when a key other than the issuing one stopped issuing tokens, at the latest, or 0 if it never issued any.
 [[nodiscard]] std::int64_t load_issuing_end_unix_s(const std::filesystem::path& keys_directory, std::uint32_t key_id);
-/// Makes a key other than the issuing one reject tokens that expire later. An existing limit stays.
-void limit_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id,
-                     std::int64_t token_expiry_max_unix_s);
+/// Makes a key other than the issuing one reject tokens that expire after now_unix_s + token_lifetime_s. An existing
+/// limit stays.
+void limit_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id, std::int64_t now_unix_s,
+                     int token_lifetime_s);
+/// Raises a key's limit to token_lifetime_s after it was set. Returns false if the key has no limit or a later one, or
+/// if that time has passed.
+[[nodiscard]] bool try_extend_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id,
+                                        std::int64_t now_unix_s, int token_lifetime_s);
 /// Removes a key other than the issuing one. Call it once the key's tokens have expired.
 void retire_token_key(const std::filesystem::path& keys_directory, std::uint32_t key_id);
 

@@ -48,6 +48,12 @@ class KeyLifecycleTest(ClusterFixture):
         self.run_command("keys", "reload")
 
     def test_a_retired_key_accepts_the_tokens_of_a_late_issuer(self) -> None:
+        self.check_late_issuer([])
+
+    def test_a_repeated_retirement_corrects_too_short_a_lifetime(self) -> None:
+        self.check_late_issuer(["--token-lifetime", "300"], ["--token-lifetime", "86400"])
+
+    def check_late_issuer(self, *retirement_options: list[str]) -> None:
         issuer_directory = self.directory / "issuer"
         shutil.copytree(self.cluster_directory, issuer_directory, ignore=shutil.ignore_patterns("data"))
         self.run_command("keys", "rotate")
@@ -55,7 +61,8 @@ class KeyLifecycleTest(ClusterFixture):
         keys_path = self.cluster_directory / "keys/token_keys.toml"
         keys_path.write_text(re.sub(r"(?<=issuing_end_unix_s = )\d+", str(int(time.time()) - 2 * 86_400),
                                     keys_path.read_text()))
-        self.run_command("keys", "retire", self.old_key_id)
+        for options in retirement_options:
+            self.run_command("keys", "retire", self.old_key_id, *options)
         self.assertIn(f"{self.old_key_id}\tretired", self.run_command("keys", "list"))
         self.assertIn("is retired", self.run_command("keys", "activate", self.old_key_id, expected_statuses=(2,)))
         own_config_path, self.config_path = self.config_path, issuer_directory / "cluster.toml"
