@@ -11,6 +11,9 @@ workers' check of the settings, and one freeze remained. The count is reset only
 one miss of 400 ms keeps the threads for 4,000 hits. A creation that has not blocked counts with its CPU time, which omits preemptions.
 Keeping the threads forever was rejected: two stalls of the machine, days apart, would give a cheap game a thread per session.
 
+Another independent tester (a model) then showed that a game with only two contexts no longer started. The samples now overlap only up to
+`max_sessions`, and one that throws is repeated alone (`the_measurement_needs_only_one_renderer_at_a_time`).
+
 **Tests.** `RendererFactoryTest.a_slow_creation_after_fast_ones_gets_a_thread` and `the_measurement_reuses_no_destroyed_renderer`.
 
 **Cost.** One more creation at the start, four system calls per creation, and threads for such a game's fast creations too.

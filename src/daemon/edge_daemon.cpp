@@ -88,7 +88,8 @@ class EdgeDaemon {
         node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
         admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
-    host_monitor_.get_renderer_factory().measure_creation(game, settings_.get_renderer_settings());
+    host_monitor_.get_renderer_factory().measure_creation(game, settings_.get_renderer_settings(),
+                                                          settings_.max_sessions);
   }
 
   void run() {

@@ -158,13 +158,23 @@ class RendererProxy final : public Renderer {
 RendererFactory::RendererFactory() = default;
 RendererFactory::~RendererFactory() = default;
 
-void RendererFactory::measure_creation(const Game& game, const RendererSettings& settings) {
+void RendererFactory::measure_creation(const Game& game, const RendererSettings& settings,
+                                       std::size_t renderer_count_max) {
   // The first creation is not timed, since it may load the game's assets or reuse an earlier renderer's resources. The
-  // samples live together, so that none reuses another's.
+  // samples live together if possible, so that none reuses another's.
   std::vector<std::unique_ptr<Renderer>> renderers;
   renderers.push_back(game.create_renderer(settings));
   for (int count = 0; count < slow_creation_count_min; ++count) {
-    renderers.push_back(create_timed_renderer(game, settings));
+    if (renderers.size() >= renderer_count_max) {
+      renderers.pop_back();
+    }
+    try {
+      renderers.push_back(create_timed_renderer(game, settings));
+    } catch (...) {
+      // The game may have resources for fewer than renderer_count_max.
+      renderers.clear();
+      renderers.push_back(create_timed_renderer(game, settings));
+    }
   }
 }
 

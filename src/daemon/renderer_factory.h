@@ -21,7 +21,8 @@ class RendererFactory {
   ~RendererFactory();
 
   /// Measures the creation of game's renderers on the calling thread, before any session exists.
-  void measure_creation(const Game& game, const RendererSettings& settings);
+  /// At most three renderers, and at most renderer_count_max, exist at once.
+  void measure_creation(const Game& game, const RendererSettings& settings, std::size_t renderer_count_max);
   /// A renderer with its own thread is not ready until it has been created, and throws a failure of that from
   /// is_ready(). game outlives this object.
   [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings);

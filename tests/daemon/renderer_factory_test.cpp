@@ -17,7 +17,7 @@ namespace {
 class RendererFactoryTest : public testing::Test, protected MarkerGame {
  protected:
   RendererFactoryTest() {
-    factory->measure_creation(*this, {});
+    factory->measure_creation(*this, {}, 100);
     thread_ids.clear();
   }
 
@@ -106,12 +106,26 @@ TEST_F(RendererFactoryTest, a_slow_creation_after_fast_ones_gets_a_thread) {
 TEST_F(RendererFactoryTest, the_measurement_reuses_no_destroyed_renderer) {
   destruction_count = 0;
   create_hook = [&] { EXPECT_EQ(destruction_count, 0); };
-  factory.emplace().measure_creation(*this, {});
+  factory.emplace().measure_creation(*this, {}, 100);
+}
+
+TEST_F(RendererFactoryTest, the_measurement_needs_only_one_renderer_at_a_time) {
+  for (const std::size_t renderer_count_max : {1, 100}) {
+    int creation_count = destruction_count;
+    create_hook = [&] {
+      if (creation_count > destruction_count) {
+        EXPECT_GT(renderer_count_max, 1U);
+        throw std::runtime_error("the only context is in use");
+      }
+      ++creation_count;
+    };
+    EXPECT_NO_THROW(factory.emplace().measure_creation(*this, {}, renderer_count_max));
+  }
 }
 
 TEST_F(RendererFactoryTest, a_slow_first_creation_causes_no_threads) {
   create_hook = [&] { creation_time = {}; };
-  factory.emplace().measure_creation(*this, {});
+  factory.emplace().measure_creation(*this, {}, 100);
   EXPECT_EQ(add_renderer(), std::this_thread::get_id());
 }
 
@@ -127,7 +141,7 @@ TEST_F(RendererFactoryTest, renderers_return_to_the_caller_once_slow_creations_a
 
 TEST_F(RendererFactoryTest, known_issue_the_first_slow_creation_gets_a_thread) {
   creation_time = {};
-  factory.emplace().measure_creation(*this, {});
+  factory.emplace().measure_creation(*this, {}, 100);
   creation_time = 20ms;
   const std::thread::id creator_id = add_renderer();
   EXPECT_KNOWN_FAILURE(EXPECT_NE(creator_id, std::this_thread::get_id()));
