@@ -15,4 +15,4 @@ grows by two round trips. Stepping down without that evidence was rejected: vote
 **Tests.** `Failover.moves_leadership_once_from_behind_a_slow_link`. Two more show that uniformly slow links or disks, or a dead
 follower, cause no transfer.
 
-**Cost and limits.** The transfer suspends new entries for one round trip. A node that has transferred searches again only after 30 s.
+**Cost and limits.** The transfer suspends new entries for one round trip.

@@ -248,6 +248,26 @@ TEST_P(Failover, moves_leadership_once_from_behind_a_slow_link) {
   }
 }
 
+TEST_P(Failover, moves_leadership_again_if_the_same_link_slows_twice) {
+  TestCluster cluster({.voter_count = GetParam()});
+  cluster.run_for(1s);
+  const NodeId slow_id = cluster.get_leader_id();
+  for (const Duration delay : {150ms, 500ms}) {
+    ASSERT_EQ(cluster.get_leader_id(), slow_id);
+    add_delay(cluster, delay,
+              [&](NodeId sender_id, NodeId receiver_id) { return sender_id == slow_id || receiver_id == slow_id; });
+    cluster.run_for(1s + 8 * delay);
+    std::vector<NodeId> ids = cluster.get_node_ids();
+    std::erase(ids, slow_id);
+    EXPECT_TRUE(cluster.wait_for_progress(ids, 50ms));
+    ASSERT_NE(cluster.get_leader_id(), slow_id) << "delay_ms=" << delay / 1ms;
+    cluster.network.added_delays.clear();
+    cluster.run_for(2s);
+    cluster.get_node(cluster.get_leader_id()).consensus->transfer_leadership(cluster.get_time(), slow_id);
+    cluster.run_for(1s);
+  }
+}
+
 TEST_P(Failover, does_not_happen_if_all_links_or_all_disks_are_slow) {
   for (const bool are_links_slow : {true, false}) {
     TestCluster cluster({.voter_count = GetParam()});

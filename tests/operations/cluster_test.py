@@ -121,6 +121,24 @@ class ClusterTest(ClusterFixture):
         input_count = self.get_leader_status()["statistics"]["applied_input_count"]
         wait_until(lambda: self.get_leader_status()["statistics"]["applied_input_count"] > input_count + 10)
 
+    def test_a_moved_learner_is_promoted(self) -> None:
+        self.write_scenario(["a"], "logic_voters = 3")
+        self.create_cluster()
+        self.append_table("logic", 7004, id=4, data_directory="data/logic-4", voter=False)
+        self.start_nodes()
+        self.run_on_leader("member", "add", 4)
+        self.stop_nodes("--node", "logic-4")
+        self.delete_table("id = 4")
+        self.append_table("logic", 7005, id=4, data_directory="data/logic-4")
+        self.start_nodes()
+        self.run_on_leader("member", "add", 4)
+        self.assertRegex(self.run_command("member", "list"), r":7005\s+(voter|leader)")
+
+        # The remaining quorum needs node 4.
+        self.stop_nodes("--node", "logic-1")
+        self.start_load()
+        self.wait_for_players("a")
+
     def test_key_rotation_keeps_sessions_mobile(self) -> None:
         self.write_scenario(["a", "b"])
         self.create_cluster()

@@ -157,7 +157,9 @@ bool RaftLeader::submit_entry(TimePoint now, EntryKind kind, ByteView data) {
 std::optional<std::string> RaftLeader::add_member(TimePoint now, const Member& member) {
   Membership members = context_.log.get_latest_members();
   for (const Member& other : members) {
-    if ((other.id == member.id) != (other.address == member.address)) {
+    // A learner may have moved, and its promotion then records the new address.
+    const bool is_promotion = other.id == member.id && !other.is_voter && member.is_voter;
+    if ((other.id == member.id) != (other.address == member.address) && !is_promotion) {
       return fmt::format("member {} has address {}; remove it first", other.id, other.address);
     }
   }
@@ -261,13 +263,13 @@ void RaftLeader::yield_if_disk_blocked(TimePoint now) {
   }
 }
 
-bool RaftLeader::search_successor(TimePoint now) {
+bool RaftLeader::search_successor(TimePoint now, bool is_in_cooldown) {
   if (context_.log.get_commit_index() < first_index_) {
     // A slow voter is silent until it has stored the new term, and would then answer probes like a healthy one.
     return false;
   }
   const NodeId successor_id = successor_search_.poll(now, [&](NodeId id) { return is_responsive(now, id); });
-  if (successor_id != 0) {
+  if (successor_id != 0 && !is_in_cooldown) {
     start_transfer(now, successor_id);
     return true;
   }

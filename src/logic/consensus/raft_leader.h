@@ -24,7 +24,8 @@ class RaftLeader {
   /// Tells all peers the commit index if it has risen.
   void send_commit_notices();
   /// Transfers leadership if commits are slow and a follower could do better. Returns true if it has found one.
-  bool search_successor(TimePoint now);
+  /// While is_in_cooldown, only RoundTripComparison counts, whose required gain rules out circular transfers.
+  bool search_successor(TimePoint now, bool is_in_cooldown);
   /// Transfers leadership if this node's disk is blocked and the others commit without it.
   void yield_if_disk_blocked(TimePoint now);
   void record_route(TimePoint now, const RouteProbe& probe);

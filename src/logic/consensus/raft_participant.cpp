@@ -212,7 +212,7 @@ void RaftParticipant::flush_outputs(TimePoint now) {
     leader_->send_relay_requests();
     leader_->send_commit_notices();
     leader_->yield_if_disk_blocked(now);
-    if ((now >= search_cooldown_end_ || term_ == transferred_term_) && leader_->search_successor(now)) {
+    if (leader_->search_successor(now, now < search_cooldown_end_ && term_ != transferred_term_)) {
       search_cooldown_end_ = now + search_cooldown;
       transferred_term_ = term_;
     }

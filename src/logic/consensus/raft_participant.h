@@ -54,7 +54,7 @@ class RaftParticipant {
   Nonce vote_request_nonce_ = 0;
   RaftCore core_;
   std::unique_ptr<RaftLeader> leader_;
-  /// The last term in which this node found a successor. In later terms it searches only from search_cooldown_end_ on.
+  /// The last term in which this node found a successor. The cooldown applies only in later terms.
   Term transferred_term_ = 0;
   TimePoint search_cooldown_end_ = distant_past;
   ElectionTimer election_timer_;
