@@ -7,9 +7,11 @@ accepted a truncated log, and lost 20 acknowledged taps.
 
 **Cause.** The record's name held only the cluster id and the node id, which a copy shares.
 
-**Fix.** The name includes a hash of the data directory's path. A node that runs from another directory and returns is refused by its
-generation, like one that has run on another machine.
+**Fix.** The name includes a hash of the data directory's path. A reviewing model showed that this alone loses inputs: a single voter
+that had moved to another directory returned to the first, whose record let it lead without its learner. So a node locks its record, and
+removes the unlocked records of its own ids.
 
-**Test.** `SharedMemoryRecord.is_kept_while_a_copy_of_the_directory_runs_on_the_same_machine`.
+**Test.** `SharedMemoryRecord.is_kept_while_a_copy_of_the_directory_runs_on_the_same_machine` and
+`.is_removed_when_a_stopped_node_continues_in_another_directory`.
 
-**Cost.** None.
+**Limit.** A drill that starts while the live voter is stopped counts as a reboot of that voter's machine.

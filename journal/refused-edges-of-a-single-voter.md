@@ -15,3 +15,5 @@ could stop play, and the log also grows before the first edge connects.
 **Test.** `SoleVoterImage.serves_no_edge_that_saw_lost_commits_through_a_learner_or_after_a_restart`.
 
 **Cost.** 4 bytes per feed message. With a single voter, a lagging learner answers a new connection once it has caught up with the edge.
+After a cold copy, the learners need `--accept-data-loss` too if an edge cannot reach the voter. A reviewing model found that they refused it
+silently, so they now report `lost_commits`.

@@ -20,7 +20,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
           ->description("Create a new cluster. Never use it for a node that has lost its data");
   const CLI::Option* data_loss =
       logic->add_flag("--accept-data-loss")
-          ->description("Let a single voter continue from an old log, such as a cold copy. Use it for one start only");
+          ->description("Let a single voter or its learner continue from an old log. Use it for one start only");
   set_config_callback(*logic, [&context, id, bootstrap, data_loss, extension](const ClusterConfig& config) {
     run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), context.game, extension, data_loss->as<bool>());
   });

@@ -77,8 +77,8 @@ std::string describe_lost_commits(const LogicStatus& status) {
   return edge_count == 0
              ? ""
              : fmt::format(
-                   "this node is the only voter, and refuses edge_count={} edges that have received commits that "
-                   "its log lacks. Put the current data directory and configuration back, or restart once with "
+                   "this node refuses edge_count={} edges that have received commits that the only voter's log lacks. "
+                   "Put the current data directory and configuration back, or restart this node once with "
                    "--accept-data-loss to continue from this log",
                    edge_count);
 }

@@ -20,16 +20,19 @@ bool LostCommitDetector::admit_request(TimePoint now, ConnectionId connection_id
     connection.is_admitted = true;
   } else if (is_sole_voter(members, node_id_)) {
     connection.is_admitted = consensus.has_entry(request.seen_position);
-    // Before that, it may still copy the entry from a learner.
-    if (!connection.is_admitted && consensus.get_status().is_caught_up) {
-      refused_edges_[request.boot_id] = now;
-    }
   } else if (!connection.is_admitted) {
     connection.is_admitted =
         consensus.has_entry(connection.awaited_position) || consensus.has_entry(request.seen_position);
     if (connection.awaited_position.term_tag != request.seen_position.term_tag) {
       connection.awaited_position = request.seen_position;
     }
+  }
+  if (connection.is_admitted) {
+    refused_edges_.erase(request.boot_id);
+  } else if (is_sole_voter(members, node_id_) ? consensus.get_status().is_caught_up
+                                              : consensus.get_applied_position() >= request.seen_position.position) {
+    // Until then, the voter may still copy the entry, and a learner may only lag.
+    refused_edges_[request.boot_id] = now;
   }
   return connection.is_admitted;
 }

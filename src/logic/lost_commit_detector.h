@@ -18,7 +18,6 @@ class LostCommitDetector {
   [[nodiscard]] bool admit_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                    const Consensus& consensus);
   void handle_disconnect(ConnectionId connection_id) { connections_.erase(connection_id); }
-  /// Only the voter counts them.
   [[nodiscard]] std::size_t get_refused_edge_count() const { return refused_edges_.size(); }
 
  private:

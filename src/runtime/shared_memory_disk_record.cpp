@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -55,21 +56,21 @@ int open_private_directory(const fs::path& directory) {
 SharedMemoryDiskRecord::SharedMemoryDiskRecord(const fs::path& data_directory,
                                                std::function<void(const std::string&)> log_warning,
                                                const fs::path& parent_directory)
-    : log_warning_(std::move(log_warning)) {
+    : log_warning_(std::move(log_warning)),
+      record_directory_(parent_directory / fmt::format("twinrender-{}", ::geteuid())) {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> origin_;
-  const fs::path record_directory = parent_directory / fmt::format("twinrender-{}", ::geteuid());
   if (origin_.size() == boot_id_size) {
-    directory_descriptor_ = open_private_directory(record_directory);
+    directory_descriptor_ = open_private_directory(record_directory_);
   }
   if (directory_descriptor_ < 0) {
     log_warning_(fmt::format(
         "the boot id is unreadable, or {} is not a directory of this user with mode 0700; every start of this "
         "node takes the full rejoin gate",
-        record_directory.string()));
+        record_directory_.string()));
     return;
   }
   origin_ += fs::absolute(data_directory).lexically_normal().string() + '\0';
-  remove_orphaned_records(record_directory);
+  remove_orphaned_records(record_directory_);
 }
 
 SharedMemoryDiskRecord::~SharedMemoryDiskRecord() {
@@ -102,6 +103,8 @@ void SharedMemoryDiskRecord::store_contents(const RecordContents& contents) {
   if (file_descriptor_ < 0) {
     file_descriptor_ = ::openat(directory_descriptor_, format_record_name(state, origin_).c_str(),
                                 O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    ::flock(file_descriptor_, LOCK_SH);
+    remove_superseded_records(state);
   }
   Bytes file;
   WireWriter writer(file);
@@ -122,6 +125,21 @@ void SharedMemoryDiskRecord::erase_contents(const DiskState& loaded) {
   if (directory_descriptor_ >= 0 && ::unlinkat(directory_descriptor_, name.c_str(), 0) != 0 && errno != ENOENT) {
     const std::string cause = std::generic_category().message(errno);
     throw DiskError(fmt::format("cannot remove the intact-disk record {}: {}", name, cause));
+  }
+}
+
+/// A stopped node may have moved to this directory, which makes its earlier one old. A running one locks its record.
+void SharedMemoryDiskRecord::remove_superseded_records(const DiskState& state) const {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(record_directory_, error)) {
+    const fs::path name = entry.path().filename();
+    const int descriptor = ::openat(directory_descriptor_, name.c_str(), O_RDONLY | O_CLOEXEC);
+    DiskState recorded;
+    if (::read(descriptor, &recorded, sizeof recorded) == sizeof recorded && recorded.cluster_id == state.cluster_id &&
+        recorded.node_id == state.node_id && ::flock(descriptor, LOCK_EX | LOCK_NB) == 0) {
+      ::unlinkat(directory_descriptor_, name.c_str(), 0);
+    }
+    ::close(descriptor);
   }
 }
 

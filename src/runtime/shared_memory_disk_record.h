@@ -26,8 +26,10 @@ class SharedMemoryDiskRecord final : public IntactDiskRecord {
 
  private:
   void remove_orphaned_records(const std::filesystem::path& record_directory) const;
+  void remove_superseded_records(const DiskState& state) const;
 
   std::function<void(const std::string&)> log_warning_;
+  std::filesystem::path record_directory_;
   /// The boot id and the data directory's path, which lie between the DiskState and the RecordFreshness in the file.
   std::string origin_;
   int directory_descriptor_ = -1;

@@ -342,11 +342,18 @@ TEST_F(SharedMemoryRecord, confirms_only_the_same_directory_with_the_stored_or_a
 }
 
 TEST_F(SharedMemoryRecord, is_kept_while_a_copy_of_the_directory_runs_on_the_same_machine) {
-  open_record().store_contents({state, {.generation = {9, 8}}});
+  SharedMemoryDiskRecord record = open_record();
+  record.store_contents({state, {.generation = {9, 8}}});
   SharedMemoryDiskRecord copy_record(parent_directory, ignore_warning, parent_directory);
   copy_record.erase_contents(state);
   copy_record.store_contents({state, {.generation = {10, 8}}});
   EXPECT_TRUE(is_confirmed(state));
+}
+
+TEST_F(SharedMemoryRecord, is_removed_when_a_stopped_node_continues_in_another_directory) {
+  open_record().store_contents({state, {.generation = {9, 8}}});
+  SharedMemoryDiskRecord(parent_directory, ignore_warning, parent_directory).store_contents({state, {}});
+  EXPECT_FALSE(is_confirmed(state));
 }
 
 TEST_F(SharedMemoryRecord, ignores_a_directory_that_others_can_write) {

@@ -291,8 +291,8 @@ TEST(SoleVoterImage, serves_no_edge_that_saw_lost_commits_through_a_learner_or_a
     voter.crash();
     voter.start();
     cluster.advance_time(5s);
-    EXPECT_EQ(voter.get_node().get_replica_status().refused_edge_count, 2U);
     for (const auto& node : cluster.get_logic_nodes()) {
+      EXPECT_EQ(node->get_node().get_replica_status().refused_edge_count, 2U);
       EXPECT_EQ(node->get_node().get_statistics().feed_snapshot_count, 0U);
     }
   }
