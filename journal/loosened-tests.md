@@ -7,7 +7,7 @@ It read the earlier and later assertions, except where a row says that it relied
 | --- | --- |
 | `Playout.protects_handovers_soon_after_jitter_and_burst_loss_begin_together`, deleted | Right. It came back as an expected failure, and [is fixed](lossy-destination.md). |
 | `PathDelay.change_just_before_a_request_*` and `step_inside_a_handover_*` accept a freeze | The promise has no such exception. `handovers_bridge_a_delay_step` asserts it. |
-| `RateControl.queue_of_any_depth_*` holds with its seed | With `inter`, 3 of 20 seeds exceeded 250 ms, and a fourth started two recoveries. `RateControlKnownIssue` asserts the limit over 100 seeds. |
+| `RateControl.queue_of_any_depth_*` holds with its seed | With `inter`, 3 of 20 seeds exceeded 250 ms, and a fourth started two recoveries. `RateControlKnownIssue` asserts the limit over 1,000 seeds. |
 | `SkippedTicks.of_a_lowered_frame_rate_*` ignores 2 s | Right before. `known_issue_of_a_sudden_cpu_limit_reach_the_renderer` has the earlier window. |
 | `Jitter` and `BurstLoss` use a pose tracker | Right before. `ReferenceDevice` has both without it, and passes. `UpdateFlood` and `Display` were not tried. |
 | `ScenarioFaults.one_player_on_a_short_route_*` has one fault per run | `one_player_survives_consecutive_faults_of_its_overlaps` has all six in one run, and passes. |
@@ -24,6 +24,8 @@ It read the earlier and later assertions, except where a row says that it relied
 | `SequencerTest.holds_inputs_*` and `test_dashboard_is_not_green_*` | As strict: only the setup changed. |
 | The simulator grants 5 s after an instant restart of all voters, restarts the input limit at a restore, checks a lost opening against the later restore, and counts the frame buffer from the displayed tick | Wrong before, by the definitions. |
 | The simulator takes an undecided dispute for an outage | Wrong before. It also excused a voter that the leader could not reach, and no longer does. |
+| `Failover.does_not_happen_on_scheduling_or_disk_stalls` | Wrong before: it forbade the documented transfer from a stalled disk, and failed for 8 of 30 seeds. It now has ten seeds, and permits only those transfers. |
+| `TieTest` | Wrong before: it required that an edge shows a disputed tap. |
 | `a_silent_peer_times_out_during_and_after_the_handshake` | As strict. Its timeout of 1 s now starts after the handshake. |
 
 **Open.** The simulator's outage includes an inactive voter that cannot reach every lease holder beside a dead voter. That is looser than

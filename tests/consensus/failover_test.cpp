@@ -138,7 +138,10 @@ TEST_P(Failover, does_not_happen_on_scheduling_or_disk_stalls) {
     EXPECT_EQ(run_stalls(settings, 400ms, 400ms).term_increase, 0);
     EXPECT_EQ(run_stalls(settings, 1ms, 150ms).term_increase, 0);
     // A leader whose disk alone stalls for 200 ms transfers leadership, but no follower may time out.
-    EXPECT_EQ(run_stalls(settings, 1ms, 400ms).pre_vote_count, 0);
+    const StallResult result = run_stalls(settings, 1ms, 400ms);
+    EXPECT_EQ(result.pre_vote_count, 0);
+    // Each disk remembers a stall for 30 s, and the run takes 105 s.
+    EXPECT_LE(result.term_increase, 4);
   }
 }
 
