@@ -16,8 +16,14 @@ instead of 1.8 bytes of log per second. A first trial kept 5 s and a timeout of 
 **Lost renewals.** A renewal that was lost in a change of leader was repeated only after 2 s, so an outage of the radio that began in
 that time ended an idle session after 118 s. Renewals now come every second, with the same timeout, so one may be lost. That doubles
 an idle session's share of the log to 9 bytes per second. A longer timeout would need a new entry version, and acknowledgements a
-feed record per renewal. Each further renewal that is lost in a row still costs 1 s. The test is
+feed record per renewal. Each further renewal that was lost in a row still cost 1 s. The test is
 `LogicStateTest.session_outlasts_120_seconds_of_silence_after_a_lost_renewal`.
+
+**Acknowledged renewals.** An edge now sends its renewals before its own registration, in one message, and repeats them every 500 ms until the lease
+of such a registration arrives. That needs no new record, and delays a renewal by up to 0.5 s, or 0.9 s on a slow path. A forwarded input had also postponed the
+renewal although it could be lost; now only a committed one does. The margin of one renewal remains for an edge that fails. If an edge can commit nothing for over
+1 s and then fails, while its client falls silent, that time is still lost, since no survivor knows of it. The tests are `RenewalQueueTest` and
+`SlowNodeTest.session_outlasts_120_seconds_of_silence_after_several_lost_renewals`.
 
 **Tests.** `LogicStateTest.session_outlasts_120_seconds_of_silence_that_begin_just_before_a_renewal`, `RefusedClient` and `ReleasedLog`,
 whose entries and hashes come from the libraries of fff7454.

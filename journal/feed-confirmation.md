@@ -29,5 +29,14 @@ unequal hashes after a divergence.
 member and tick, and each message between logic nodes has 32 more bytes. In a tie, frames stop at once instead of after 1 s. Beside a
 dead voter, the feed advances at the pace of the slower of the other two.
 
+On real processes (`benchmark logic --load 0.25 --duration 8`, logs in memory), three alternating runs each gave these times from seal to arrival, in ms. The
+machine was overloaded by other work, with 0 to 11% stolen CPU time, so they show only the order of magnitude. Followers probably pay because they
+read the leader's report only after they have built all updates.
+
+| Feed nodes | p50 before | p50 after | p99 before | p99 after |
+| --- | --- | --- | --- | --- |
+| Followers of 3 voters | 2.6, 5.6, 4.9 | 5.7, 6.3, 7.1 | 9, 21, 32 | 25, 28, 43 |
+| Learners of 5 voters | 6.7, 7.0, 7.3 | 11.1, 9.0, 7.8 | 35, 33, 27 | 52, 27, 30 |
+
 **Limits.** A majority that diverges alike is indistinguishable from a correct one (`DivergenceKnownIssue`). If every report about a
 divergence is lost and the state converges again, the ticks between are sent.

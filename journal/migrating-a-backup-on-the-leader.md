@@ -18,3 +18,7 @@ were still converted in the log. The leader now stages a backup only if its rule
 otherwise converts it again. It activates no rules while a backup is staged, which delays a rollout by up to 60 s after an abandoned
 restore. The tests are `test_a_backup_that_arrives_before_the_first_tick_replays_without_its_rules` and
 `RestoreTest.postpones_a_rollout_so_that_its_entry_has_the_backups_rules`.
+
+**A failover during the transfer.** The next leader converts the backup at another tick, and appended its bytes to its predecessor's. If they
+differed, the checksum refused the restore. It now starts again once the log has discarded those parts, after 10 s. The test is
+`RestoreTest.starts_again_if_the_next_leader_has_converted_the_backup_differently`.

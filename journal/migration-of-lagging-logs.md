@@ -18,5 +18,13 @@ moved the lagging directory away, the migration proceeds.
 **Tests.** `Migration.names_the_log_to_keep_beside_a_lagging_and_an_empty_voter` and
 `Migration.of_the_same_directories_gives_the_same_cluster_id`.
 
-**Cost.** A cluster that an earlier release migrated keeps its random id, so its copy from before the upgrade still needs a
-restart of the edges.
+**Second attempt at the refusal.** `MigrationKnownIssue.proceeds_beside_a_lagging_and_an_empty_voter` and
+`Migration.does_not_replace_the_only_own_log_by_a_newer_foreign_one` differ only in a snapshot's state, which the other log cannot reach. No rule on
+terms, indexes or members passes both. Sessions that both states share would be evidence only after a lag of seconds, and only with players.
+Proceeding would be right whenever the empty disk is the only bad one. It was rejected, since it trades one manual step during a planned stop for the
+loss of a world.
+
+**An earlier release's random id.** A cluster that such a release migrated keeps its id, so its copy from before the upgrade got another, and
+the edges needed a restart. The identity holds the migrated fingerprints, and the derived id is one of them. Nodes now tell them to each starting edge, which
+changes to such an id once more of its feed nodes have it than the present one. The tests are
+`test_running_edges_follow_a_cold_copy_from_before_an_earlier_releases_migration` and `ClusterChoice.follows_most_nodes_to_an_alias_and_back`.

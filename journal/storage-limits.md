@@ -11,7 +11,7 @@ a fault, unless it needs more simultaneous failures than the cluster tolerates. 
 | A single voter's directory waits only 100 ms for the configured learners | Fault, fixed. One machine restored from before the cluster grew, configuration included, led alone and forked the log. Without a record it now waits 500 ms and asks any leader that contacts it. A fork also needs a partition or a cluster without a leader, or a memory snapshot from that time. |
 | Undocumented: one directory from before the restore of a cold copy | Fault, fixed. It replaced the restored history on every voter. Its node now exits if an intact majority lacks its commits, and an intact majority copies only from intact disks. If the other voters reboot at the same time, nothing tells it from the only current disk: three failures. |
 | Foreign data goes unnoticed if the other voters are empty | Three bad disks of three |
-| More than one of three disks, or two of five, are old, empty or corrupt | Beyond the tolerance by definition |
+| More than one of three disks, or two of five, are old, empty or corrupt | Beyond the tolerance by definition: no copy of the commit remains (`DiskLossKnownIssue`) |
 | A single voter cannot detect an old disk or a corrupt last record; `--bootstrap` on its empty disk founds a new cluster | A single voter tolerates no failure |
 | A late learner, or a log whose identity is corrupt everywhere, is replaced by a copy | No loss: the voters hold the log |
 | One dead voter and one rebooted stop commits; a voter that is gone must be started empty | Costs time only, and `status` names the voter |

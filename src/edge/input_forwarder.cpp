@@ -22,13 +22,17 @@ void InputForwarder::handle_batch(TimePoint now, const SessionView& session, con
     update_progress(now, get_committed_sequence(session, batch), context.view->feed_delay);
     forward_inputs(now, session, batch, skipped_count, context);
   }
-  if (now - submit_time_ >= session_renewal_interval) {
+  if (std::exchange(batch_sequence_, session.input_sequence) != session.input_sequence) {
+    renewal_time_ = batch_time_;
+  }
+  batch_time_ = now;
+  if (now - renewal_time_ >= session_renewal_interval) {
     context.exchange.commands.push(RenewCommand{session_id});
-    submit_time_ = now;
+    renewal_time_ = now;
   }
 }
 
-bool InputForwarder::handle_final_inputs(TimePoint now, const SessionView& session, const FinalInputs& inputs,
+bool InputForwarder::handle_final_inputs(const SessionView& session, const FinalInputs& inputs,
                                          WorkerContext& context) {
   const InputBatch& batch = inputs.range.batch;
   InputSequence sequence = batch.confirmed_sequence + inputs.range.skipped_count;
@@ -40,7 +44,7 @@ bool InputForwarder::handle_final_inputs(TimePoint now, const SessionView& sessi
   final_sequence_ = std::max(final_sequence_, get_committed_sequence(session, batch));
   for (auto input = final_inputs_.upper_bound(final_sequence_);
        input != final_inputs_.end() && input->first == final_sequence_ + 1; ++input) {
-    submit_input(now, session, ++final_sequence_, batch.confirmed_sequence, input->second, context);
+    submit_input(session, ++final_sequence_, batch.confirmed_sequence, input->second, context);
   }
   return final_sequence_ >= inputs.last_sequence;
 }
@@ -70,16 +74,15 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
       context.counters.rate_limited_inputs.add(1);
       return;
     }
-    submit_input(now, session, ++forwarded_sequence_, batch.confirmed_sequence, batch.payloads[index], context);
+    submit_input(session, ++forwarded_sequence_, batch.confirmed_sequence, batch.payloads[index], context);
     highest_forwarded_sequence_ = std::max(highest_forwarded_sequence_, forwarded_sequence_);
   }
 }
 
-void InputForwarder::submit_input(TimePoint now, const SessionView& session, InputSequence sequence,
-                                  InputSequence confirmed_sequence, ByteView payload, WorkerContext& context) {
+void InputForwarder::submit_input(const SessionView& session, InputSequence sequence, InputSequence confirmed_sequence,
+                                  ByteView payload, WorkerContext& context) {
   context.exchange.commands.push(InputCommand{session.avatar.id, sequence, confirmed_sequence,
                                               Bytes(payload.begin(), payload.end()), session.incarnation_number});
-  submit_time_ = now;
 }
 
 bool InputForwarder::RateLimiter::try_take_token(TimePoint now) {

@@ -11,14 +11,13 @@ namespace twinrender {
 /// acknowledged, so an input that is lost or over the rate limit arrives again.
 class InputForwarder {
  public:
-  explicit InputForwarder(TimePoint now) : submit_time_(now) {}
+  explicit InputForwarder(TimePoint now) : renewal_time_(now), batch_time_(now) {}
 
   /// session is from context.view, and has the instance that received batch. See InputRange for skipped_count.
   void handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch, std::size_t skipped_count,
                     WorkerContext& context);
   /// Returns true once every input has been forwarded. They cannot arrive again, so the rate limit does not apply.
-  [[nodiscard]] bool handle_final_inputs(TimePoint now, const SessionView& session, const FinalInputs& inputs,
-                                         WorkerContext& context);
+  [[nodiscard]] bool handle_final_inputs(const SessionView& session, const FinalInputs& inputs, WorkerContext& context);
 
  private:
   class RateLimiter {
@@ -35,7 +34,7 @@ class InputForwarder {
   void update_progress(TimePoint now, InputSequence committed_sequence, Duration feed_delay);
   void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, std::size_t skipped_count,
                       WorkerContext& context);
-  void submit_input(TimePoint now, const SessionView& session, InputSequence sequence, InputSequence confirmed_sequence,
+  void submit_input(const SessionView& session, InputSequence sequence, InputSequence confirmed_sequence,
                     ByteView payload, WorkerContext& context);
 
   /// A repeat takes nothing from the client's limit, since the log has lost or delayed the input.
@@ -45,7 +44,12 @@ class InputForwarder {
   std::map<InputSequence, Bytes> final_inputs_;
   /// The last of them that has been forwarded or committed. The log may have lost any earlier transmission.
   InputSequence final_sequence_ = 0;
-  TimePoint submit_time_;
+  /// Of the last renewal, or shortly before the commit of an input. A forwarded input does not count, since it may be
+  /// lost.
+  TimePoint renewal_time_;
+  /// The time of the last batch, and the session's sequence then.
+  TimePoint batch_time_;
+  InputSequence batch_sequence_ = 0;
   InputSequence forwarded_sequence_ = 0;
   InputSequence highest_forwarded_sequence_ = 0;
   InputSequence committed_sequence_ = 0;

@@ -142,7 +142,7 @@ bool RenderInstance::handle_message(TimePoint now, UplinkMessage& message) {
                  [&](const StreamUpdate& update) { is_valid = handle_update(now, update); },
                  [&](const InputBatch& batch) { is_valid = handle_inputs(now, batch); },
                  [&](const InputRange& range) { is_valid = handle_inputs(now, range.batch, range.skipped_count); },
-                 [&](const FinalInputs& inputs) { is_valid = handle_final_inputs(now, inputs); },
+                 [&](const FinalInputs& inputs) { is_valid = handle_final_inputs(inputs); },
                  [&](const PoseHistory& history) {
                    is_valid = history.poses.size() <= pose_history_count_max;
                    if (is_valid && !std::exchange(has_pose_history_, true) && renderer_tick_ == 0) {
@@ -218,14 +218,14 @@ bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch, std::
   return true;
 }
 
-bool RenderInstance::handle_final_inputs(TimePoint now, const FinalInputs& inputs) {
+bool RenderInstance::handle_final_inputs(const FinalInputs& inputs) {
   if (!is_valid_batch(inputs.range.batch)) {
     return false;
   }
   if (const SessionView* session = find_attached_session(); session != nullptr && !record_->has_ended()) {
     // If some inputs never arrive, the end of the lease closes the session.
     record_->should_close_session = true;
-    if (input_forwarder_.handle_final_inputs(now, *session, inputs, context_)) {
+    if (input_forwarder_.handle_final_inputs(*session, inputs, context_)) {
       handle_release({.should_close_session = true});
     }
   }

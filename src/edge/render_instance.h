@@ -54,7 +54,7 @@ class RenderInstance {
   bool handle_update(TimePoint now, const StreamUpdate& update);
   bool handle_resend(TimePoint now, const ResendRequest& resend);
   bool handle_inputs(TimePoint now, const InputBatch& batch, std::size_t skipped_count = 0);
-  bool handle_final_inputs(TimePoint now, const FinalInputs& inputs);
+  bool handle_final_inputs(const FinalInputs& inputs);
   void handle_release(const StreamRelease& release);
   void report_attempt(TimePoint now, AttemptSummary summary);
   void report_freeze(TimePoint now, Freeze freeze);

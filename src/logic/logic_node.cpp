@@ -33,6 +33,8 @@ constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
 constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
 /// While the tier is stalled, a running edge contacts every voter within this time.
 constexpr Duration edge_search_duration = 3s;
+/// A member can announce another address while no entry commits.
+constexpr Duration members_refresh_interval = 100ms;
 constexpr std::size_t commit_latency_count_max = 4096;
 /// The time for which a leader awaits the silent voters of a dispute. It doubles with each transfer.
 constexpr Duration dispute_yield_interval_min = 400ms;
@@ -327,7 +329,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       start_leading(status.term);
     }
     feed_.set_cluster_id(cluster_id_);
-    if (std::exchange(fed_members_index_, status.applied_index) != status.applied_index) {
+    feed_.set_cluster_aliases(consensus_.get_migrated_fingerprints());
+    if (std::exchange(fed_members_index_, status.applied_index) != status.applied_index ||
+        now_ >= members_refresh_time_) {
+      members_refresh_time_ = now_ + members_refresh_interval;
       feed_.set_members(consensus_.list_announced_members());
       feed_.set_position(consensus_.get_applied_entry());
     }
@@ -495,6 +500,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;
   std::uint64_t fed_members_index_ = 0;  ///< The applied index at which feed_ last got the membership.
+  TimePoint members_refresh_time_ = distant_past;
   /// Caches Consensus::resolve_members() for members_.
   std::vector<Member> members_;
   std::vector<Member> resolved_members_;

@@ -51,18 +51,6 @@ struct FeedRequest {
   }
 };
 
-struct FeedPong {
-  Duration ping_time{};
-  TickClockReading clock;
-  Tick applied_tick = 0;
-  /// The request's cluster_id if the node serves that cluster's edges, and otherwise the node's own.
-  std::uint64_t cluster_id = 0;
-
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.ping_time, self.clock, self.applied_tick, self.cluster_id);
-  }
-};
-
 /// A member of the logic tier.
 struct FeedNode {
   std::uint64_t id = 0;
@@ -71,6 +59,22 @@ struct FeedNode {
 
   bool operator==(const FeedNode&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.id, self.address, self.is_voter); }
+};
+
+struct FeedPong {
+  Duration ping_time{};
+  TickClockReading clock;
+  Tick applied_tick = 0;
+  /// The request's cluster_id if the node serves that cluster's edges, and otherwise the node's own.
+  std::uint64_t cluster_id = 0;
+  /// The ids that a copy of this cluster from before its migration can get. Present if the request has no cluster_id.
+  std::vector<std::uint64_t> cluster_aliases;
+  /// Present if they have changed since the last entry. The next may need a moved voter, which awaits the edges.
+  std::vector<FeedNode> members;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.ping_time, self.clock, self.applied_tick, self.cluster_id, self.cluster_aliases, self.members);
+  }
 };
 
 /// The effect of a session's inputs so far. The logic tier and the edges compute it alike.

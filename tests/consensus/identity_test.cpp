@@ -8,6 +8,7 @@
 #include "logic/consensus/storage_format.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -371,21 +372,40 @@ TEST(Migration, voter_that_lags_behind_the_snapshots_copies_the_log) {
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
 }
 
-TEST(Migration, names_the_log_to_keep_beside_a_lagging_and_an_empty_voter) {
-  TestCluster cluster({});
+/// The log of voter 1 ends before the snapshot of newest_log, which is that of voter 3.
+void start_beside_lagging_and_empty_voters(TestCluster& cluster, const Version1Log& newest_log) {
   cluster.assume_history(44);
-  const SimulatedDisk::Files current_files = Version1Log{3, 30, 45}.encode_files(cluster.get_node(3));
   cluster.restart_with_foreign_files(1, Version1Log{2, 5, 10}.encode_files(cluster.get_node(1)));
   cluster.restart_with_files(2, {});
-  cluster.restart_with_foreign_files(3, current_files);
+  cluster.restart_with_foreign_files(3, newest_log.encode_files(cluster.get_node(3)));
   cluster.run_for(2s);
+}
+
+// Only the snapshot's state differs from that of the next test, and voter 1 cannot compute it.
+TEST(MigrationKnownIssue, proceeds_beside_a_lagging_and_an_empty_voter) {
+  TestCluster cluster({});
+  start_beside_lagging_and_empty_voters(cluster, {3, 30, 45});
+  EXPECT_KNOWN_FAILURE(EXPECT_THAT(cluster.get_node(3).refusal, testing::Not(HasSubstr("cannot be compared"))));
+}
+
+TEST(Migration, does_not_replace_the_only_own_log_by_a_newer_foreign_one) {
+  TestCluster cluster({});
+  start_beside_lagging_and_empty_voters(cluster, {3, 30, 45, 2});
+  EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr("cannot be compared"));
+  EXPECT_EQ(cluster.get_node(1).disk.get_files(), (Version1Log{2, 5, 10}.encode_files(cluster.get_node(1))));
+}
+
+TEST(Migration, names_the_log_to_keep_beside_a_lagging_and_an_empty_voter) {
+  TestCluster cluster({});
+  const Version1Log current_log{3, 30, 45};
+  start_beside_lagging_and_empty_voters(cluster, current_log);
   for (const NodeId id : {1, 3}) {
     EXPECT_THAT(cluster.get_node(id).refusal,
                 AllOf(testing::Not(HasSubstr("share no history")), HasSubstr("keep the directories of nodes [3]"),
                       HasSubstr("move those of nodes [1] away")));
   }
   cluster.restart_with_files(1, {});
-  cluster.restart_with_files(3, current_files);
+  cluster.restart_with_files(3, current_log.encode_files(cluster.get_node(3)));
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
 }
 

@@ -114,6 +114,20 @@ TEST_F(LogicStateTest, session_outlasts_120_seconds_of_silence_after_a_lost_rene
   EXPECT_NE(find_session(session_id), nullptr);
 }
 
+TEST(SessionTable, snapshot_of_many_tombstones_and_no_session_takes_less_than_a_second_of_entries) {
+  SessionTable table;
+  for (SessionId id = 1; id <= 20'000; ++id) {
+    table.open(id);
+    table.close(id, 1, 1);
+  }
+  table.start_snapshot();
+  Bytes snapshot;
+  std::size_t part_count = 1;
+  for (; !table.append_snapshot_part(snapshot); ++part_count) {
+  }
+  EXPECT_LT(part_count, ticks_per_second);
+}
+
 TEST_F(LogicStateTest, restore_renews_sessions_and_revives_no_tombstone) {
   apply_empty_entries(110 * ticks_per_second);
   AttachCommand join = make_join(900, 10);

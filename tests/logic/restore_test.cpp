@@ -217,6 +217,20 @@ TEST_F(RestoreTest, survives_a_failover_and_a_restart_between_its_parts) {
   EXPECT_THAT(list_halted_nodes(), IsEmpty());
 }
 
+TEST_F(RestoreTest, starts_again_if_the_next_leader_has_converted_the_backup_differently) {
+  add_sessions();
+  const Backup first_conversion = take_backup(*this);
+  const Backup second_conversion = take_backup(*this);
+  commit_tap();
+  ASSERT_EQ(start_restore(first_conversion), std::nullopt);
+  run_for(60ms);
+  restart_node(find_leader(), game);
+  run_for(6s);
+  ASSERT_EQ(get_status(0).restore_count, 0U);
+  ASSERT_EQ(start_restore(second_conversion), std::nullopt);
+  expect_restored(1);
+}
+
 TEST_F(RestoreTest, requests_to_an_isolated_leader_have_no_effect_after_its_return) {
   const Backup backup = take_backup(*this);
   submit_operator_command(RegisterSiteCommand{{"site"}});

@@ -82,6 +82,19 @@ class RollbackTest(ProcessFixture):
             self.wait_for_service(players)
         self.assert_service_continues(players)
 
+    def test_a_voter_moves_beside_a_dead_one(self) -> None:
+        self.start_cluster()
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(1)
+        self.wait_for_service(players)
+        self.kill_processes(2)
+        self.config_path.write_text(self.config_path.read_text().replace(":12002", ":14002"))
+        time.sleep(LONG_INACTIVITY_S)
+        self.start_node(2)
+        self.wait_until_ready(2, 3)
+        self.wait_for_service(players)
+
     def test_edges_follow_the_successors_of_moved_voters(self) -> None:
         self.start_cluster([1])
         self.kill_processes(1, *self.site_ids)

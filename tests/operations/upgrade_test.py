@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import shutil
 import struct
 import tarfile
 import unittest
@@ -59,6 +60,26 @@ class UpgradeTest(ProcessFixture):
 
     def test_data_of_the_first_release_opens_whole(self) -> None:
         self.check_upgrade(self.extract_release("0.1.0"), ENTITY_COUNTS, CREATURE_LIFETIME_TICK_COUNT_MIN)
+
+    def test_running_edges_follow_a_cold_copy_from_before_an_earlier_releases_migration(self) -> None:
+        self.extract_release("0.1.0")
+        (self.cluster_directory / "data").rename(self.cluster_directory / "copy")
+        with tarfile.open(DATA_DIRECTORY / "migration-7415513.tar.xz") as archive:
+            archive.extractall(self.cluster_directory)
+        names: list[NodeName] = [1, 2, 3, "a", "b"]
+        for name in names:
+            self.start_node(name)
+        self.wait_until_ready(*names)
+        random_cluster_id = self.get_leader_status()["consensus"]["cluster_id"]
+
+        self.kill_processes(1, 2, 3)
+        shutil.rmtree(self.cluster_directory / "data")
+        (self.cluster_directory / "copy").rename(self.cluster_directory / "data")
+        for node_id in (1, 2, 3):
+            self.start_node(node_id)
+        self.wait_until_ready(*names)
+        self.assertNotEqual(self.get_leader_status()["consensus"]["cluster_id"], random_cluster_id)
+        self.wait_for_service(self.start_players())
 
     def test_data_of_the_second_release_opens_whole_except_for_hotspots(self) -> None:
         # This log has state hashes, so a node whose entities differ would halt.

@@ -14,6 +14,18 @@ using testing::Pair;
 
 constexpr TimePoint start_time{1000s};
 
+TEST(ClusterChoice, follows_most_nodes_to_an_alias_and_back) {
+  ClusterChoice choice(3);
+  for (const ConnectionId id : {0, 1, 2}) {
+    choice.handle_answer({}, id, 7, {8});
+  }
+  for (const std::uint64_t cluster_id : {8, 7}) {
+    EXPECT_FALSE(choice.handle_answer({}, 0, cluster_id));
+    EXPECT_TRUE(choice.handle_answer({}, 1, cluster_id));
+    EXPECT_TRUE(choice.handle_answer({}, 2, cluster_id));
+  }
+}
+
 TEST(ClusterChoice, first_answer_from_a_foreign_node_does_not_decide) {
   ClusterChoice choice(3);
   EXPECT_FALSE(choice.handle_answer(start_time, 0, 99));

@@ -144,10 +144,27 @@ TEST_F(SlowNodeTest, commands_stay_on_the_active_node_if_all_paths_are_slow) {
   // The other nodes get pings and repeated registrations, but none of these 100 batches.
   const std::uint64_t message_count = nodes[1]->uplink.message_count + nodes[2]->uplink.message_count;
   for (int index = 0; index < 100; ++index) {
-    client.submit_command(RenewCommand{1});
+    client.submit_command(DetachCommand{2, 1});
     run_edge(10ms);
   }
   EXPECT_LE(nodes[1]->uplink.message_count + nodes[2]->uplink.message_count - message_count, 4 * ping_count_max);
+}
+
+TEST_F(SlowNodeTest, session_outlasts_120_seconds_of_silence_after_several_lost_renewals) {
+  for (int lost_count = 0; lost_count < 4; ++lost_count) {
+    run_edge(100ms);
+    Node& leader = *nodes[find_leader()];
+    leader.is_isolated = true;
+    client.submit_command(RenewCommand{1});
+    client.submit_command(RegisterSiteCommand{{"site"}, boot_id, version->get_tick()});
+    run_edge(500ms);
+    leader.is_isolated = false;
+    run_edge(400ms);
+  }
+  run_edge(119100ms);
+  EXPECT_NE(version->find_session(1), nullptr);
+  run_edge(5s);
+  EXPECT_EQ(version->find_session(1), nullptr);
 }
 
 }  // namespace

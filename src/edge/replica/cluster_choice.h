@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "protocol/environment.h"
 #include "protocol/time.h"
@@ -14,8 +15,9 @@ class ClusterChoice {
  public:
   explicit ClusterChoice(std::size_t feed_node_count) : feed_node_count_(feed_node_count) {}
 
-  /// Records a node's answer. Returns true if the node serves the chosen cluster.
-  bool handle_answer(TimePoint now, ConnectionId connection_id, std::uint64_t cluster_id) {
+  /// Records a node's answer. Returns true if the node serves the chosen cluster. See FeedPong for aliases.
+  bool handle_answer(TimePoint now, ConnectionId connection_id, std::uint64_t cluster_id,
+                     const std::vector<std::uint64_t>& aliases = {}) {
     answers_[connection_id] = cluster_id;
     first_answer_time_ = std::min(first_answer_time_, now);
     if (!cluster_id_) {
@@ -25,7 +27,11 @@ class ClusterChoice {
           std::ranges::none_of(answers_, [&](const auto& other) { return count_answers(other.second) > count; });
       if (2 * count > feed_node_count_ || (is_final && is_most_common)) {
         cluster_id_ = cluster_id;
+        aliases_ = aliases;
       }
+    } else if (const auto alias = std::ranges::find(aliases_, cluster_id);
+               alias != aliases_.end() && count_answers(cluster_id) > count_answers(*cluster_id_)) {
+      std::swap(*alias, *cluster_id_);
     }
     return cluster_id_ == cluster_id;
   }
@@ -50,6 +56,7 @@ class ClusterChoice {
   std::map<ConnectionId, std::uint64_t> answers_;
   TimePoint first_answer_time_ = never;
   std::optional<std::uint64_t> cluster_id_;
+  std::vector<std::uint64_t> aliases_;
 };
 
 }  // namespace twinrender

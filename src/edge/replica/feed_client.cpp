@@ -60,11 +60,14 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
 }
 
 void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong) {
-  if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id)) {
+  if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id, pong.cluster_aliases)) {
     return;
   }
   if (connections_[connection_id]->handle_pong(now, pong)) {
     timing_.update_clock(now, connections_, published_tick_);
+    if (!pong.members.empty() && pong.applied_tick >= published_tick_) {
+      spare_nodes_.set_members(pong.members);
+    }
   } else {
     ++statistics_.malformed_message_count;
   }
@@ -102,7 +105,9 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
       output_.site_lease = update.site_lease;
       output_.site_lease_tick = update.tick;
       const RegisterSiteCommand& owner = update.site_lease->owner;
-      router_.handle_lease(owner.boot_id == settings_.boot_id ? std::optional(owner.request_tick) : std::nullopt);
+      const auto request_tick = owner.boot_id == settings_.boot_id ? std::optional(owner.request_tick) : std::nullopt;
+      router_.handle_lease(request_tick);
+      renewals_.handle_lease(request_tick);
     }
   }
   output_.corrected_tick = std::max(output_.corrected_tick, update.corrected_tick);
@@ -143,6 +148,8 @@ void FeedClient::submit_command(const Command& command) {
   const auto* registration = std::get_if<RegisterSiteCommand>(&command);
   if (registration != nullptr && registration->boot_id == settings_.boot_id) {
     registration_ = *registration;
+  } else if (const auto* renewal = std::get_if<RenewCommand>(&command)) {
+    renewals_.add_renewal(renewal->session_id);
   } else {
     add_to_batch(command);
   }
@@ -176,11 +183,15 @@ void FeedClient::send_requests(TimePoint now) {
     command_target_id = router_.choose_target(now, *default_id);
     if (registration) {
       probe_target_id = router_.route_registration(now, *default_id, registration->request_tick);
-      if (probe_target_id == command_target_id) {
-        add_to_batch(*registration);
-      } else {
-        probe = encode_message(Command(*registration));
-      }
+      const auto add_command = [&](const Command& command) {
+        if (probe_target_id == command_target_id) {
+          add_to_batch(command);
+        } else {
+          WireWriter{probe}(command);
+        }
+      };
+      std::ranges::for_each(renewals_.take_renewals(now, registration->request_tick), add_command);
+      add_command(*registration);
     }
   }
   const Bytes batch = commands_.take_batch(now);

@@ -6,6 +6,7 @@
 #include "edge/replica/command_batcher.h"
 #include "edge/replica/command_router.h"
 #include "edge/replica/feed_node_selector.h"
+#include "edge/replica/renewal_queue.h"
 #include "edge/replica/spare_feed_nodes.h"
 #include "protocol/environment.h"
 
@@ -56,7 +57,8 @@ class FeedClient {
   void handle_disconnect(TimePoint now, ConnectionId connection_id);
   void handle_message(TimePoint now, ConnectionId connection_id, ByteView message);
 
-  /// Queues command for the next batch. It may be lost.
+  /// Queues command for the next batch. It may be lost. A RenewCommand is repeated with this edge's registrations
+  /// instead.
   void submit_command(const Command& command);
   /// Sends the commands that are due in one message and runs the timers. The host calls it every 5 ms or more often.
   void poll(TimePoint now);
@@ -99,6 +101,7 @@ class FeedClient {
   CommandRouter router_{connections_};
   /// This edge's registration, until the next poll routes it.
   std::optional<RegisterSiteCommand> registration_;
+  RenewalQueue renewals_;
   CommandBatcher commands_;
 
   Tick published_tick_ = 0;

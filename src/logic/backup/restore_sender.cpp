@@ -7,17 +7,23 @@ namespace {
 constexpr std::size_t part_size = 32U << 10U;
 constexpr TickCount retry_tick_count = 12;
 
+bool is_prefix(ByteView prefix, ByteView bytes) {
+  return std::ranges::mismatch(prefix, bytes).in1 == prefix.end();
+}
+
 }  // namespace
 
 RestoreSender::RestoreSender(const LogicState& state, RestoreRequest request, Tick backup_tick)
     : state_(state),
       request_(std::move(request)),
       backup_tick_(backup_tick),
-      restore_count_(state.get_restore_buffer().restore_count) {}
+      restore_count_(state.get_restore_buffer().restore_count),
+      has_foreign_parts_(!is_prefix(state.get_restore_buffer().data, request_.backup_file)) {}
 
 std::optional<Command> RestoreSender::take_command() {
   const RestoreBuffer& buffer = state_.get_restore_buffer();
-  const std::size_t offset = buffer.restore_id == request_.restore_id ? buffer.data.size() : 0;
+  has_foreign_parts_ = has_foreign_parts_ && !buffer.data.empty();
+  const std::size_t offset = !has_foreign_parts_ && buffer.restore_id == request_.restore_id ? buffer.data.size() : 0;
   if (std::exchange(committed_size_, offset) == offset && state_.get_tick() < retry_tick_) {
     return std::nullopt;
   }

@@ -27,6 +27,8 @@ class RestoreSender {
   RestoreRequest request_;
   Tick backup_tick_;
   std::uint64_t restore_count_;
+  /// The log holds parts of another file, such as a previous leader's conversion, until RestoreBuffer discards them.
+  bool has_foreign_parts_;
   std::size_t committed_size_ = 0;
   Tick retry_tick_ = 0;
 };

@@ -607,6 +607,10 @@ LogPosition Consensus::get_applied_position() const {
   return implementation_->applier.get_applied_position();
 }
 
+const std::vector<std::uint64_t>& Consensus::get_migrated_fingerprints() const {
+  return implementation_->context.store.get_identity().migrated_fingerprints;
+}
+
 const std::vector<Member>& Consensus::get_members() const {
   const MemoryLog& log = implementation_->context.log;
   return log.get_membership_at(log.get_commit_index()).members;

@@ -152,6 +152,9 @@ class Consensus {
   [[nodiscard]] ConsensusStatus get_status() const;
   [[nodiscard]] ConsensusDiagnostics get_diagnostics(TimePoint now) const;
   [[nodiscard]] LogPosition get_applied_position() const;
+  /// Returns those of the logs of format version 1 from which the cluster descends. Migrating them again gives one as
+  /// its id.
+  [[nodiscard]] const std::vector<std::uint64_t>& get_migrated_fingerprints() const;
   /// Returns the committed membership.
   [[nodiscard]] const std::vector<Member>& get_members() const;
   /// Returns get_members() with the addresses at which to dial them. Those that must not be dialed are empty.

@@ -30,8 +30,12 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
     change_subscription(connection, request.subscription_id);
   }
   if (request.ping_time && is_enabled_) {
-    const FeedPong pong{*request.ping_time, clock_.read(now), std::min(state_.get_tick(), confirmed_tick_),
-                        is_accepted && request.cluster_id != 0 ? request.cluster_id : cluster_id_};
+    const FeedPong pong{*request.ping_time,
+                        clock_.read(now),
+                        std::min(state_.get_tick(), confirmed_tick_),
+                        is_accepted && request.cluster_id != 0 ? request.cluster_id : cluster_id_,
+                        request.cluster_id == 0 ? cluster_aliases_ : std::vector<ClusterId>{},
+                        changed_members_};
     sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
   }
   try_start_stream(now, connection_id, connection);
@@ -54,6 +58,7 @@ void FeedServer::set_members(std::span<const Member> members) {
       nodes.push_back({member.id, member.address, member.is_voter});
     }
   }
+  changed_members_ = nodes;
   builder_.set_members(std::move(nodes));
 }
 
@@ -79,6 +84,7 @@ void FeedServer::handle_disconnect(ConnectionId connection_id) {
 }
 
 void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
+  changed_members_.clear();
   if (events.is_world_replaced) {
     suspend_subscriptions();
   }

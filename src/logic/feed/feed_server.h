@@ -34,6 +34,8 @@ class FeedServer {
   /// other edge gets only pongs.
   [[nodiscard]] bool is_edge_accepted(const FeedRequest& request) const;
   void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
+  /// See FeedPong::cluster_aliases.
+  void set_cluster_aliases(const std::vector<ClusterId>& ids) { cluster_aliases_ = ids; }
   void set_members(std::span<const Member> members);
   /// See FeedUpdate::corrected_tick.
   void set_corrected_tick(Tick tick) { builder_.set_corrected_tick(tick); }
@@ -87,7 +89,9 @@ class FeedServer {
   /// The view_range_cm of each connection that is refused for it.
   std::map<ConnectionId, std::int32_t> refused_view_ranges_cm_;
   ClusterId cluster_id_ = 0;
+  std::vector<ClusterId> cluster_aliases_;
   std::vector<Member> members_;
+  std::vector<FeedNode> changed_members_;  ///< See FeedPong::members.
   bool is_enabled_ = false;
   Tick confirmed_tick_ = tick_max;
   BurstAllowance snapshot_allowance_{tick_period};

@@ -14,7 +14,7 @@ namespace twinrender {
 /// The session timeout is the longest radio outage after which a player resumes, plus the age that its last renewal may
 /// have when the outage begins.
 inline constexpr std::uint64_t session_timeout_entry_count = 122 * ticks_per_second;
-// A renewal has no acknowledgement, and the failure of a logic node or an edge can lose one.
+// An edge that fails loses the renewal that it has not committed yet.
 static_assert((120s + 2 * session_renewal_interval) / 1s * ticks_per_second <= session_timeout_entry_count);
 /// Applies to entries up to version 5.
 inline constexpr std::uint64_t version_5_session_timeout_entry_count = 120 * ticks_per_second;

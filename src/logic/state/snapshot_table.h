@@ -62,7 +62,9 @@ class SnapshotTable : private IdTable<Record> {
   /// Returns true once all parts have been appended. Further calls then append nothing.
   bool append_snapshot_part(Bytes& output) {
     const std::size_t record_count = is_saved_.size() / part_count + 1;
-    const std::size_t size = std::min(early_bytes_.size() - early_offset_, record_count * encoded_size_estimate);
+    // The header can be much larger than the records.
+    const std::size_t size_max = std::max(record_count * encoded_size_estimate, early_bytes_.size() / part_count);
+    const std::size_t size = std::min(early_bytes_.size() - early_offset_, size_max);
     WireWriter{output}.write_raw(early_bytes_.data() + early_offset_, size);
     early_offset_ += size;
     if (early_offset_ < early_bytes_.size()) {
