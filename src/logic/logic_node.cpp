@@ -117,7 +117,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void repeat_peer_trial(const MigrationTrial& trial) {
     if (trial.version > state_.get_rules_version() && trial.version == replica_.get_report().rules_version_max &&
-        trial.state_tick == state_.get_tick() && trial.state_tick != rollout_.get_trial().state_tick) {
+        trial.state_tick == state_.get_tick() && trial.state_tick != rollout_.get_trial().state_tick &&
+        has_voter(consensus_.get_members(), settings_.consensus.node_id)) {
       run_migration_trial();
     }
   }
@@ -338,6 +339,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     if (status.is_caught_up) {
       edge_positions_.clear_reports();
+    }
+    if (status.is_caught_up && replica_.needs_first_trial()) {
+      // No edge depends on this node yet, and the log does not wait for it.
+      std::ignore = replica_.try_migration();
     }
     confirm_states();
     feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());

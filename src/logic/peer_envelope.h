@@ -7,7 +7,7 @@ namespace twinrender {
 
 enum class EnvelopeKind : std::uint8_t { consensus, commands };
 
-/// A migration of a copy of the state of state_tick to the rules of version. Each peer with that state repeats it.
+/// A migration of a copy of the state of state_tick to the rules of version. Each voter with that state repeats it.
 struct MigrationTrial {
   RulesVersion version = 0;
   Tick state_tick = 0;
@@ -21,7 +21,7 @@ struct MigrationTrial {
 
 /// What a node tells its peers about its replica.
 struct ReplicaReport {
-  RulesVersion rules_version_max = 0;  ///< The active version once a trial has failed.
+  RulesVersion rules_version_max = 0;  ///< The active version until a trial has passed.
   Checkpoint checkpoint;               ///< The latest that the node has computed. Its tick is 0 before the first.
   Tick disputed_tick = 0;              ///< Of the last checkpoint about which the node knows a disagreement, or 0.
   Tick fed_tick = 0;                   ///< The confirmed tick if the node has subscribed edges, and otherwise 0.

@@ -64,15 +64,15 @@ std::optional<ReplicaHalt> Replica::check_entry(const TickEntry& entry) {
 }
 
 bool Replica::try_migration() {
-  has_migration_failed_ = !state_.try_migration();
-  return !has_migration_failed_;
+  return has_migration_passed_.emplace(state_.try_migration());
 }
 
 ReplicaReport Replica::get_report() const {
   const Tick disputed_tick = disputes_.get_last_disputed_tick();
   return halt_ ? ReplicaReport{.disputed_tick = disputed_tick}
-               : ReplicaReport{.rules_version_max =
-                                   has_migration_failed_ ? state_.get_rules_version() : state_.get_rules_version_max(),
+               : ReplicaReport{.rules_version_max = has_newer_rules() && has_migration_passed_ != true
+                                                        ? state_.get_rules_version()
+                                                        : state_.get_rules_version_max(),
                                .checkpoint = checkpoints_.get_latest(),
                                .disputed_tick = disputed_tick,
                                .replica_id = replica_id_,

@@ -24,9 +24,10 @@ class Replica {
   bool append_snapshot_part(Bytes& output) { return writer_.append_log_snapshot_part(output, get_verified().tick); }
   void restore_snapshot(ByteView snapshot);
 
-  /// See LogicState::try_migration(). After a failure, the reports withdraw the newest rules.
+  /// See LogicState::try_migration(). The reports name newer rules only while the last trial has passed.
   [[nodiscard]] bool try_migration();
-  [[nodiscard]] bool has_migration_failed() const { return has_migration_failed_; }
+  [[nodiscard]] bool has_migration_failed() const { return has_migration_passed_ == false; }
+  [[nodiscard]] bool needs_first_trial() const { return has_newer_rules() && !has_migration_passed_.has_value(); }
 
   [[nodiscard]] ReplicaReport get_report() const;
   void compare_with_peer(const ReplicaReport& report);
@@ -45,6 +46,9 @@ class Replica {
   [[nodiscard]] const Checkpoint& get_verified() const { return verified_; }
 
  private:
+  [[nodiscard]] bool has_newer_rules() const {
+    return state_.get_rules_version() != 0 && state_.get_rules_version() < state_.get_rules_version_max();
+  }
   [[nodiscard]] std::optional<ReplicaHalt> check_entry(const TickEntry& entry);
 
   std::uint32_t replica_id_;
@@ -56,7 +60,7 @@ class Replica {
   std::optional<LoadLimits> limits_;
   std::optional<ReplicaHalt> halt_;
   std::optional<Bytes> migrated_entry_;
-  bool has_migration_failed_ = false;
+  std::optional<bool> has_migration_passed_;
 };
 
 }  // namespace twinrender

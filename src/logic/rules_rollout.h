@@ -4,8 +4,8 @@
 
 namespace twinrender {
 
-/// Decides when a leader activates newer rules: only directly after a state that every member has migrated in a trial.
-/// See journal/throwing-migration.md.
+/// Decides when a leader activates newer rules: only directly after a state that a majority of the voters has migrated
+/// in a trial. Every member has passed one on an earlier state. See journal/throwing-migration.md.
 class RulesRollout {
  public:
   enum class Step : std::uint8_t {
@@ -31,7 +31,7 @@ class RulesRollout {
   /// Returns this node's last trial.
   [[nodiscard]] const MigrationTrial& get_trial() const { return trial_; }
 
-  [[nodiscard]] Step choose_step(TimePoint now, std::span<const Member> members, const LeaderState& leader) const;
+  [[nodiscard]] Step choose_step(TimePoint now, const std::vector<Member>& members, const LeaderState& leader) const;
 
  private:
   const ReplicaReports& reports_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "logic/scoring_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -97,6 +98,18 @@ TEST_F(ConfirmationDelayTest, is_zero_on_a_follower) {
   make_leader(1);
   kill_node(2);
   EXPECT_EQ(measure_hold_duration(), 0ms);
+}
+
+using ConfirmationKnownIssue = OneWorldTest;
+
+TEST_F(ConfirmationKnownIssue, feed_delay_permits_handovers_if_the_majority_needs_a_voter_60_ms_away) {
+  make_leader(0);
+  nodes[1]->ingress_delay = nodes[1]->egress_delay = 30ms;
+  nodes[1]->uplink.delay = nodes[1]->downlink.delay = 30ms + edge_delay;
+  kill_node(2);
+  run_for(10s);
+  commit_tap();
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(client.get_typical_delay(), 120ms));
 }
 
 TEST_F(OneWorldTest, diverged_leader_halts_alone_and_recovers_with_the_right_build) {

@@ -208,11 +208,11 @@ TEST_F(MigrationTrialTest, one_throwing_follower_prevents_the_activation) {
 }
 
 TEST_F(MigrationTrialTest, is_repeated_if_the_state_has_changed_since) {
-  // The first node that runs a trial loses the leadership before it can commit another entry.
+  // The first node that runs its second trial loses the leadership before it can commit another entry.
   std::optional<std::size_t> isolated_index;
   for (std::size_t index = 0; index < node_count; ++index) {
-    builds[index].on_migration = [&, index](const World& world) {
-      if (!isolated_index) {
+    builds[index].on_migration = [&, index, call_count = 0](const World& world) mutable {
+      if (++call_count == 2 && !isolated_index) {
         isolated_index = index;
         nodes[index]->is_isolated = true;
       }
@@ -234,7 +234,11 @@ TEST_F(MigrationTrialTest, is_repeated_if_the_state_has_changed_since) {
 TEST_F(MigrationTrialTest, has_the_tick_of_the_activation) {
   std::vector<api::Tick> ticks;
   for (std::size_t index = 0; index < node_count; ++index) {
-    builds[index].on_migration = [&](const World& world) { ticks.push_back(world.get_tick()); };
+    builds[index].on_migration = [&, call_count = 0](const World& world) mutable {
+      if (++call_count > 1) {
+        ticks.push_back(world.get_tick());
+      }
+    };
     nodes[index]->egress_delay = 20ms;
   }
   roll_out_builds();
@@ -243,9 +247,11 @@ TEST_F(MigrationTrialTest, has_the_tick_of_the_activation) {
 }
 
 TEST_F(MigrationTrialTest, member_that_fails_in_it_causes_no_frame_gap) {
-  builds[2].on_migration = [&](const World&) {
-    nodes[2]->is_isolated = true;
-    std::ignore = take_longest_gap();
+  builds[2].on_migration = [&, call_count = 0](const World&) mutable {
+    if (++call_count == 2) {
+      nodes[2]->is_isolated = true;
+      std::ignore = take_longest_gap();
+    }
   };
   roll_out_builds();
   ASSERT_TRUE(nodes[2]->is_isolated);
@@ -253,6 +259,18 @@ TEST_F(MigrationTrialTest, member_that_fails_in_it_causes_no_frame_gap) {
   nodes[2]->is_isolated = false;
   restart_node(2, builds[0]);
   run_for(2s);
+  expect_rules_version(2);
+}
+
+TEST_F(MigrationTrialTest, slow_member_does_not_pause_the_log) {
+  builds[2].on_migration = [&](const World&) { nodes[2]->is_paused = nodes[2]->is_isolated = true; };
+  roll_out_builds();
+  std::ignore = take_longest_gap();
+  for (int migration_count = 0; migration_count < 3; ++migration_count) {
+    nodes[2]->is_paused = nodes[2]->is_isolated = false;
+    run_for(1s);
+  }
+  EXPECT_LT(take_longest_gap(), 100ms);
   expect_rules_version(2);
 }
 

@@ -109,8 +109,11 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
 }
 
 bool LogicState::try_migrate_entities(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) {
-  return try_call_rules(entities, "migrate_state", 0,
-                        [&] { rules_.migrate_state(entities, source_version, target_version); });
+  return try_call_rules(entities, "migrate_state", 0, [&] {
+    // Every caller discards the entities after a failure, so they need no undo log.
+    entities.commit_transaction();
+    rules_.migrate_state(entities, source_version, target_version);
+  });
 }
 
 bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {

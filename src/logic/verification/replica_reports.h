@@ -26,11 +26,9 @@ class ReplicaReports {
   /// Returns the oldest version that every member contained at its last report.
   [[nodiscard]] RulesVersion get_common_version_min(std::span<const Member> members) const;
 
-  /// Returns whether every member has reported, and predicate holds for its last report.
-  [[nodiscard]] bool do_all_reports_match(std::span<const Member> members, const auto& predicate) const {
-    return std::ranges::all_of(members, [&](const Member& member) {
-      return last_reports_.contains(member.id) && predicate(last_reports_.at(member.id).report);
-    });
+  /// Returns an empty report if there is none.
+  [[nodiscard]] ReplicaReport get_last_report(NodeId node_id) const {
+    return last_reports_.contains(node_id) ? last_reports_.at(node_id).report : ReplicaReport{};
   }
   [[nodiscard]] bool has_recent_report(TimePoint now, NodeId node_id) const;
   /// Returns the newest tick that another node than own_id has recently reported as applied, or 0.
