@@ -274,6 +274,18 @@ TEST_F(MigrationTrialTest, slow_member_does_not_pause_the_log) {
   expect_rules_version(2);
 }
 
+TEST_F(MigrationTrialTest, known_issue_minority_that_throws_only_for_the_last_state_does_not_halt) {
+  nodes[2]->egress_delay = 40ms;
+  builds[2].on_migration = [call_count = 0](const World& world) mutable {
+    if (++call_count > 1) {
+      throw_error(world);
+    }
+  };
+  roll_out_builds();
+  commit_tap();
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(get_status(2).halt));
+}
+
 TEST_F(MigrationTrialTest, node_that_replays_the_activation_with_a_throwing_build_halts) {
   builds[0].on_migration = throw_error;
   Replica replica(builds[0]);
