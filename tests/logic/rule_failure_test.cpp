@@ -2,6 +2,7 @@
 
 #include "logic/replica.h"
 #include "logic/scoring_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
