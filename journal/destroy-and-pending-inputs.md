@@ -16,13 +16,16 @@ gave it up after 40 repeats, also if nothing could commit.
 - Repeats count only while the feed advances.
 - The instance at first forwarded `FinalInputs` only in order, so each of the three rounds of a reversed backlog delivered one datagram. It now
   stores up to 256 inputs.
-- After an exception, the network thread had ended and nothing sent the close. The destructor now sends it, at the last time that the clock gave.
+- A failed handle still leaves its session open, as a crash does. Closing it was tried and undone: an independent tester (a model) showed that one
+  failure of a decoder then cost the player the avatar, since the application must destroy the handle.
+- A restarted application's close named only its own incarnation, which held nothing until its resumption had committed. It now also carries the state
+  tick of its first reply, and ends a holder that had started by then. Both ticks are the log's, so no clock error can end a successor.
 
-**Limit.** A handle that has not yet requested the session leaves its predecessor's open. `destroy` waits for no reply, so that handle
+**Limit.** A handle that has had no reply leaves its predecessor's session open. `destroy` waits for no reply, so that handle
 knows neither the holder nor the cluster's clock. Its request could only say "close whichever incarnation", and a delayed or replayed copy, or
 the `destroy` of an old handle that never connected, would then end a live successor. A lingering avatar is the lesser harm.
 Inputs are still dropped if no instance is alive at `destroy`.
 
-**Tests.** `InputDelivery.close_*`, `Close.*` and `CApiClusterTest.destroying_a_failed_handle_closes_its_session`. The limit has `KnownIssue.close_before_the_first_request_of_a_restarted_application_ends_the_session`.
+**Tests.** `InputDelivery.close_*`, `Close.*` and `CApiClusterTest.destroying_a_failed_handle_leaves_its_session_resumable`. The limit has `KnownIssue.close_before_the_first_reply_to_a_restarted_application_ends_the_session`.
 
 **Cost.** Each leave takes four more handshakes and about eight more commands, which the log rejects.

@@ -1,11 +1,9 @@
-# Open: handovers from a slow or draining edge
+# Open: handovers from a slow edge
 
 **Found by** the models that tested slow servers and faults.
 
-**Symptom.** Evacuations from an edge that stalls for 60 of every 100 ms freeze. After three failed handovers, a player stays on a draining edge for up to 30 s more.
-Each has a `LimitedServer.known_issue_*` test.
+**Symptom.** Evacuations from an edge that stalls for 60 of every 100 ms freeze. A `LimitedServer.known_issue_*` test shows it.
 
-**Cause.** The source's own gaps exceed the slack before the twin can match. The limit of three attempts in 30 s, which prevents [thrashing](thrashing.md), also counts
-the failures of a drain.
+**Cause.** The source's own gaps exceed the slack before the twin can match.
 
-**Not fixed.** An earlier switch would bypass the gate, and exempting drains would break the limit on attempts. Neither was tried.
+**Not fixed.** An earlier switch would bypass the gate, and was not tried.

@@ -25,5 +25,4 @@ The second design would let one slow neighbor keep players on a starved source. 
 `SourceFailure.a_source_with_a_growing_queue_is_replaced_beside_a_site_with_its_own_queue` against the second design.
 
 **Cost.** Probes that all pass while the queue has drained still start a single attempt. After a failed attempt, a source that really is
-starved is left 0.4 to 0.8 s later. On a radio whose delay varies by more than 45 ms, it is left later or not at all, unless its own queue is four
-times that variation.
+starved is left 0.4 to 0.8 s later. [Jitter looked like a queue too](starved-source-behind-jitter.md).

@@ -6,15 +6,18 @@
 
 **Cause.** The search ranked at most 64 sites, so it could not tell a region's failure from an outage of the radio or the logic tier.
 
-**Fix.** After 400 ms the distant probes and the sweep cover the whole list. Once any site is current, a scope that offers nothing moves on by 64
+**Fix.** After 400 ms five probes per second sample the rest of the list. Once any site is current, a scope that offers nothing moves on by 64
 sites every 130 ms plus a round trip, and returns to the nearest after the farthest. A join moves on only past sites that do not work.
 
 A scope of all sites was rejected, since every player of the region would probe the whole city at once. The first version required a current site
 for each step, and stopped halfway when that site's status expired.
 
-**Open.** The sweep keeps its rate of 100 probes per second, so the only healthy site of 300 takes up to 4 s. A sweep within 1 s would cost each site
-40,000 handshakes in the first second of every logic outage, and each client 650 kbit/s in every tunnel. These are estimates.
+It also spread the distant probes and the sweep over the whole list, in which an independent tester (a model) found two regressions. The sweep's 100 probes
+per second filled an uplink of 256 kbit/s in every outage. Joins on long paths took up to 23 s, since a site's slow first reply counts only after a second probe, and the
+distant probes had become sparse. Both cover 64 sites again, and a slow reply is now probed again at once.
 
-**Tests.** `SiteSearchTest.finds_*`. `SiteSearchKnownIssue` has the open case.
+**Open.** The only healthy site of 300 is found after up to 90 s.
 
-**Cost.** An outage of over 1 s costs each client one probe per site beyond the 64th. In a full city, a waiting recovery probes about three times as often.
+**Tests.** `SiteSearchTest.finds_*`, `joins_beyond_*` and `an_outage_costs_*`. `SiteSearchKnownIssue` has the open case.
+
+**Cost.** Five more probes per client and second in an outage. In a full city, a waiting recovery probes about three times as often.

@@ -130,7 +130,7 @@ typedef enum twinrender_event_type {
   /// reason. The handle has ended. "session_closed": the avatar is gone, and a new handle should have new credentials,
   /// since the old ones open a new session at best. "session_replaced": another handle has resumed the session.
   /// "session_rolled_back": a restore has lost applied inputs or this handle's join, and a new handle with the same
-  /// credentials continues from the restored state.
+  /// credentials continues from the restored state. "join_rejected": GameLogic::open_session has thrown.
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
   /// reason, from the table in docs/integration.md. No new frame has come for 1 s, since the last one or since the
@@ -177,7 +177,8 @@ twinrender_result twinrender_client_connect_with_decoder(const twinrender_settin
                                                          const twinrender_decoder* decoder, twinrender_client** client);
 /// Ends the session and joins the network thread, which first sends the pending inputs and the release. It waits for no
 /// reply, so those inputs are applied at most once; to be sure of them, first wait for pending_input_count to reach 0.
-/// The session stays open if the handle has not yet requested it. client may be null.
+/// The session stays open if no site has answered the handle yet. It also does if the handle has failed, as after a
+/// crash, so that a new handle can resume it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 
 /// Queues an input, which is applied exactly once and in order. If the handle ends before the acknowledgement, the

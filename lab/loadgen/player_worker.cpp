@@ -157,7 +157,11 @@ void PlayerWorker::receive_datagrams() {
 
 std::optional<std::uint32_t> PlayerWorker::find_slot_index(ByteView datagram) const {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-  const std::size_t slot_index = header ? static_cast<std::uint32_t>(header->routing_id) : players_.size();
+  if (!header) {
+    return std::nullopt;
+  }
+  const auto slot_index = static_cast<std::uint32_t>(
+      header->type == DatagramType::downlink ? unmask_routing_id(mask_key_, datagram) : header->routing_id);
   return slot_index < players_.size() ? std::optional<std::uint32_t>(slot_index) : std::nullopt;
 }
 

@@ -83,6 +83,7 @@ class PlayerWorker {
   [[nodiscard]] std::uint64_t count_socket_drops() const;
 
   const PlayerWorkerSettings& settings_;
+  SecretKey mask_key_ = derive_mask_key(settings_.token_key);
   PlayerContext context_;
   /// In order of joining. A slot index is a position in it.
   std::vector<std::size_t> player_indexes_;

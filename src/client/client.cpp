@@ -31,12 +31,13 @@ class Client::Implementation {
       return false;
     }
     for (const Stream* stream : attempts.get_streams()) {
-      if (stream != nullptr && stream->get_routing_id() == header->routing_id) {
+      if (stream != nullptr && stream->get_route().matches_datagram(datagram)) {
         return attempts.handle_stream_datagram(now, stream->get_stream_epoch(), datagram);
       }
     }
     // A released instance's last datagrams are still in flight.
-    return std::ranges::count(recent_routing_ids, header->routing_id) > 0;
+    return std::ranges::any_of(recent_routes,
+                               [&](const auto& route) { return route && route->matches_datagram(datagram); });
   }
 
   bool handle_handshake_reply(TimePoint now, ByteView datagram) {
@@ -59,9 +60,9 @@ class Client::Implementation {
     attempts.handle_reply(now, opened->reply);
     // The source comes last, since the twin may displace it.
     for (const Stream* stream : {attempts.get_twin(), attempts.get_source()}) {
-      if (stream != nullptr && std::ranges::count(recent_routing_ids, stream->get_routing_id()) == 0) {
-        std::shift_left(recent_routing_ids.begin(), recent_routing_ids.end(), 1);
-        recent_routing_ids.back() = stream->get_routing_id();
+      if (stream != nullptr && std::ranges::count(recent_routes, stream->get_route()) == 0) {
+        std::shift_left(recent_routes.begin(), recent_routes.end(), 1);
+        recent_routes.back() = stream->get_route();
       }
     }
     return true;
@@ -91,7 +92,7 @@ class Client::Implementation {
   bool is_video_work_deferred = false;
   TimePoint deadline;
   std::uint64_t rejected_datagram_count = 0;
-  std::array<std::optional<RoutingId>, 4> recent_routing_ids;  ///< Of the latest streams.
+  std::array<std::optional<StreamRoute>, 4> recent_routes;  ///< Of the latest streams.
   HistoryFilter history_filter;
   AttemptStateMachine attempts{context};
   Presenter presenter{context, attempts};

@@ -138,7 +138,7 @@ void EdgeNode::handle_datagram(std::size_t worker_index, TimePoint now, const Ad
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   bool is_valid = false;
   if (header && header->type == DatagramType::uplink) {
-    is_valid = worker.handle_datagram(now, source, *header, datagram);
+    is_valid = worker.handle_datagram(now, source, datagram);
   } else if (header && header->type == DatagramType::handshake_request && worker_index == 0) {
     is_valid = handshake_server_.handle_datagram(now, source, header->routing_id, datagram);
   }

@@ -56,6 +56,7 @@ void RenderWorker::load_site_updates(TimePoint now) {
   context_.view = context_.exchange.get_view();
   for (std::shared_ptr<InstanceRecord>& record : new_records_.take_all()) {
     indexes_[record->identity.get_routing_id(DatagramType::uplink)] = instances_.size();
+    ++mask_key_counts_[record->identity.mask_key];
     instances_.push_back(std::make_unique<RenderInstance>(now, std::move(record), context_));
     queue_.add_instance();
   }
@@ -67,6 +68,9 @@ void RenderWorker::remove_instance(std::size_t index) {
   };
   indexes_[get_key(instances_.size() - 1)] = index;
   indexes_.erase(get_key(index));
+  if (const SecretKey& mask_key = instances_[index]->get_identity().mask_key; --mask_key_counts_[mask_key] == 0) {
+    mask_key_counts_.erase(mask_key);
+  }
   std::swap(instances_[index], instances_.back());
   instances_.pop_back();
   queue_.remove_instance(index);
@@ -77,8 +81,10 @@ void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const
   queue_.prefetch_entries();
   absl::InlinedVector<RoutingId, 32> keys;
   for (const ByteView datagram : datagrams) {
-    if (const std::optional<DatagramHeader> header = parse_datagram_header(datagram)) {
-      indexes_.prefetch(keys.emplace_back(header->routing_id));
+    if (parse_datagram_header(datagram)) {
+      for (const auto& [mask_key, instance_count] : mask_key_counts_) {
+        indexes_.prefetch(keys.emplace_back(unmask_routing_id(mask_key, datagram)));
+      }
     }
   }
   absl::InlinedVector<const RenderInstance*, 32> receivers;
@@ -95,12 +101,14 @@ void RenderWorker::prefetch_receivers(std::span<const ByteView> datagrams) const
   std::ranges::for_each(receivers, &RenderInstance::prefetch_session);
 }
 
-bool RenderWorker::handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header,
-                                   MutableByteView datagram) {
+bool RenderWorker::handle_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
   if (now - update_time_ >= context_.poll_interval / 4) {
     load_site_updates(now);
   }
-  const auto entry = indexes_.find(header.routing_id);
+  auto entry = indexes_.end();
+  for (auto key = mask_key_counts_.begin(); key != mask_key_counts_.end() && entry == indexes_.end(); ++key) {
+    entry = indexes_.find(unmask_routing_id(key->first, datagram));
+  }
   if (entry == indexes_.end()) {
     return false;
   }

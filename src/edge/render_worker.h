@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "edge/frame_queue.h"
@@ -29,7 +31,7 @@ class RenderWorker {
 
   void prefetch_receivers(std::span<const ByteView> datagrams) const;
   /// Returns false if datagram names no instance of this worker or is invalid.
-  bool handle_datagram(TimePoint now, const Address& source, const DatagramHeader& header, MutableByteView datagram);
+  bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   /// See EdgeNode::poll_worker().
   std::size_t poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits);
 
@@ -47,6 +49,8 @@ class RenderWorker {
   std::vector<std::unique_ptr<RenderInstance>> instances_;
   FrameQueue queue_{context_.poll_interval};
   absl::flat_hash_map<RoutingId, std::size_t> indexes_;
+  /// The number of instances with each mask key. There are several only during a rotation of the token key.
+  std::map<SecretKey, std::size_t> mask_key_counts_;
   SendQueueLimit send_queue_limit_;
   TimePoint pacing_time_ = distant_past;  ///< When RenderLimits::frame_count_max last held back a frame.
   TimePoint update_time_ = distant_past;

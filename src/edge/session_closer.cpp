@@ -23,8 +23,16 @@ void SessionCloser::add_request(TimePoint now, SessionId session_id, const Close
 
 void SessionCloser::handle_rejection(const AttachRejection& rejection) {
   const auto pending = pending_closes_.find(rejection.session_id);
-  if (pending != pending_closes_.end() && pending->second.request.incarnation_id == rejection.incarnation_id &&
-      pending->second.submit_count > 0 && rejection.reason != AttemptReason::stale_request) {
+  if (pending == pending_closes_.end() || pending->second.request.incarnation_id != rejection.incarnation_id ||
+      pending->second.submit_count == 0 || rejection.reason == AttemptReason::stale_request) {
+    return;
+  }
+  CloseRequest& request = pending->second.request;
+  const std::optional<ResumeHint>& holder = rejection.resume_hint;
+  if (holder && request.predecessor_tick_max != 0 && rejection.incarnation_end_tick &&
+      *rejection.incarnation_end_tick <= request.predecessor_tick_max) {
+    request = {holder->incarnation_id, holder->highest_epoch};
+  } else {
     pending_closes_.erase(pending);
   }
 }

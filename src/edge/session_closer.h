@@ -13,7 +13,7 @@ class SessionCloser {
  public:
   /// A session has one pending request, that of its latest incarnation, which bounds the commands of one token.
   void add_request(TimePoint now, SessionId session_id, const CloseRequest& request);
-  /// Ends a request whose incarnation no longer holds the session.
+  /// Ends a request whose incarnation does not hold the session, or redirects it to a predecessor that does.
   void handle_rejection(const AttachRejection& rejection);
   /// Call it with each new state, so that an outage of the logic tier uses up no repeats.
   void submit_commands(TimePoint now, FeedClient& feed, BootId boot_id, Tick state_tick);

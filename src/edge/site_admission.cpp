@@ -179,6 +179,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   site_.random.fill(record->identity.nonce);
   record->incarnation_id = request.incarnation_id;
   record->identity.attempt_id = request.attempt_id;
+  record->identity.mask_key = credentials.mask_key;
   record->session_key = credentials.session_key;
   record->token_key_id = credentials.token.key_id;
   record->address = address;

@@ -168,7 +168,7 @@ struct AttachRejection {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
   IncarnationId incarnation_id = 0;  ///< Of the command.
-  /// session_closed, session_replaced if another incarnation holds the session, or stale_request.
+  /// session_closed, join_rejected, session_replaced if another incarnation holds the session, or stale_request.
   AttemptReason reason = AttemptReason::stale_request;
   /// For a join that met another incarnation. Its reason is stale_request.
   std::optional<ResumeHint> resume_hint;

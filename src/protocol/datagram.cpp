@@ -9,6 +9,7 @@ namespace twinrender {
 namespace {
 
 constexpr std::size_t header_size = 10;
+constexpr std::size_t routing_id_offset = header_size - sizeof(RoutingId);
 constexpr std::size_t stream_prefix_size = stream_overhead_size - AesGcm::tag_size;
 
 /// The part of a handshake before its ciphertext.
@@ -75,6 +76,16 @@ std::optional<DatagramHeader> parse_datagram_header(ByteView datagram) {
   const auto header = decode_message<DatagramHeader>(datagram);
   const bool is_known_type = header->type >= DatagramType::handshake_request && header->type <= DatagramType::downlink;
   return is_known_type ? header : std::nullopt;
+}
+
+void toggle_header_mask(const SecretKey& mask_key, MutableByteView datagram) {
+  apply_mask(compute_mask(mask_key, datagram.last<AesGcm::tag_size>()),
+             datagram.first(stream_prefix_size).subspan(routing_id_offset));
+}
+
+RoutingId unmask_routing_id(const SecretKey& mask_key, ByteView datagram) {
+  return *decode_message<RoutingId>(datagram.subspan(routing_id_offset)) ^
+         *decode_message<RoutingId>(compute_mask(mask_key, datagram.last<AesGcm::tag_size>()));
 }
 
 Bytes seal_handshake(DatagramType type, const SessionCredentials& credentials, ByteView plaintext, RandomSource& random,
@@ -144,6 +155,7 @@ StreamCipher::StreamCipher(const SecretKey& session_key, const StreamIdentity& i
                            std::uint64_t first_packet_number)
     : secret_(derive_key(session_key, "twinrender stream", identity.session_id, identity.epoch, identity.worker_index,
                          identity.boot_id, identity.nonce)),
+      mask_key_(identity.mask_key),
       send_header_{send_type, identity.worker_index, identity.get_routing_id(send_type)},
       receive_type_(send_type == DatagramType::uplink ? DatagramType::downlink : DatagramType::uplink),
       next_packet_number_(first_packet_number),
@@ -165,12 +177,14 @@ void StreamCipher::seal(ByteView plaintext, Bytes& output) {
   const MutableByteView datagram = MutableByteView(output).subspan(offset);
   send_key_.cipher.seal(make_stream_nonce(packet_number), datagram.first(stream_prefix_size), plaintext,
                         datagram.subspan(stream_prefix_size));
+  toggle_header_mask(mask_key_, datagram);
 }
 
 std::optional<OpenedDatagram> StreamCipher::open(MutableByteView datagram) {
   if (!parse_datagram_header(datagram)) {
     return std::nullopt;
   }
+  toggle_header_mask(mask_key_, datagram);
   const std::uint64_t packet_number = *decode_message<std::uint64_t>(datagram.subspan(header_size));
   if (!window_.is_acceptable(packet_number)) {
     return std::nullopt;

@@ -20,12 +20,12 @@ enum class DatagramType : std::uint8_t { handshake_request = 1, handshake_reply,
 /// that of its request.
 using RoutingId = std::uint64_t;
 
-/// The clear, authenticated prefix of every datagram. Nothing in it links two streams or handshakes of one session.
+/// The authenticated prefix of every datagram. Nothing in it links two streams or handshakes of one session.
 struct DatagramHeader {
   DatagramType type{};
   /// The edge worker that receives the datagram; 0 in a handshake. The kernel steers by this byte.
   std::uint8_t worker_index = 0;
-  RoutingId routing_id = 0;
+  RoutingId routing_id = 0;  ///< Masked in a stream. See unmask_routing_id().
 
   static void visit_fields(auto& self, auto& visit) { visit(self.type, self.worker_index, self.routing_id); }
 };
@@ -39,6 +39,11 @@ inline constexpr std::uint64_t packets_per_key = std::uint64_t{1} << 23U;
 
 /// Returns nothing if datagram is too short or too long, or has an unknown type. The header is not yet authenticated.
 [[nodiscard]] std::optional<DatagramHeader> parse_datagram_header(ByteView datagram);
+
+/// Masks or unmasks the routing id and the packet number of a stream's datagram, which would otherwise link a client's
+/// addresses. Both functions require a datagram that parse_datagram_header() accepts.
+void toggle_header_mask(const SecretKey& mask_key, MutableByteView datagram);
+[[nodiscard]] RoutingId unmask_routing_id(const SecretKey& mask_key, ByteView datagram);
 
 struct OpenedHandshake {
   SessionCredentials credentials;  ///< With a new ticket, for the receiver's next datagram.
@@ -67,6 +72,7 @@ struct StreamIdentity {
   BootId boot_id = 0;
   std::array<std::uint8_t, 16> nonce{};
   std::uint64_t attempt_id = 0;
+  SecretKey mask_key{};  ///< See SessionCredentials.
 
   /// Each end chooses the id of the datagrams that it receives.
   [[nodiscard]] RoutingId get_routing_id(DatagramType type) const;
@@ -106,6 +112,7 @@ class StreamCipher {
   };
 
   SecretKey secret_;
+  SecretKey mask_key_;
   DatagramHeader send_header_;
   DatagramType receive_type_;
   std::uint64_t next_packet_number_;

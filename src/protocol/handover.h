@@ -56,8 +56,10 @@ enum class AttemptReason : std::uint8_t {
   renderer_failed,
   // Why a completed handover left a server that had asked for its evacuation.
   source_slow,
+  // The end of a join for which GameLogic::open_session() has thrown.
+  join_rejected,
 };
-inline constexpr std::array<std::string_view, 27> attempt_reason_names{"closer_site",
+inline constexpr std::array<std::string_view, 28> attempt_reason_names{"closer_site",
                                                                        "source_draining",
                                                                        "source_silent",
                                                                        "source_lagging",
@@ -83,7 +85,8 @@ inline constexpr std::array<std::string_view, 27> attempt_reason_names{"closer_s
                                                                        "token_expired",
                                                                        "round_trip_too_long",
                                                                        "renderer_failed",
-                                                                       "source_slow"};
+                                                                       "source_slow",
+                                                                       "join_rejected"};
 
 /// Returns "unknown" for a value outside names, which a peer may send.
 template <typename Enum, std::size_t count>

@@ -69,8 +69,13 @@ struct OverflowClaim {
 struct CloseRequest {
   IncarnationId incarnation_id = 0;
   StreamEpoch highest_epoch = 0;
+  /// The first state tick that a client without an open session has seen, or 0. It would have replaced a holder that
+  /// had started by then, so that holder's session ends too.
+  Tick predecessor_tick_max = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.incarnation_id, self.highest_epoch); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.incarnation_id, self.highest_epoch, self.predecessor_tick_max);
+  }
 };
 
 /// A probe if attach is absent.

@@ -33,6 +33,16 @@ SecretKey compute_keyed_hash(const SecretKey& secret, std::uint8_t padding, std:
 
 }  // namespace
 
+SecretKey compute_mask(const SecretKey& secret, std::span<const std::uint8_t, 16> sample) {
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, secret.data(), secret.size());
+  SHA256_Update(&context, sample.data(), sample.size());
+  SecretKey mask{};
+  SHA256_Final(mask.data(), &context);
+  return mask;
+}
+
 SecretKey expand_key(const SecretKey& secret, ByteView info) {
   constexpr std::uint8_t inner_padding = 0x36;
   constexpr std::uint8_t outer_padding = 0x5c;

@@ -20,6 +20,10 @@ namespace twinrender {
   return expand_key(secret, info);
 }
 
+/// Returns the SHA-256 of secret and sample. With an input of one fixed size, that is a pseudorandom function at a
+/// quarter of the cost of expand_key().
+[[nodiscard]] SecretKey compute_mask(const SecretKey& secret, std::span<const std::uint8_t, 16> sample);
+
 /// XORs the first bytes of mask into data, which is no longer than mask.
 inline void apply_mask(const SecretKey& mask, MutableByteView data) {
   std::ranges::transform(data, mask, data.begin(), std::bit_xor<>{});

@@ -32,22 +32,6 @@ ThreadedClient::~ThreadedClient() {
   network_thread_.request_stop();
   socket_->interrupt_wait();
   network_thread_.join();
-  try {
-    close_session();
-  } catch (...) {
-    // The session expires instead.
-    const std::scoped_lock lock(mutex_);
-    failure_ = std::current_exception();
-  }
-}
-
-void ThreadedClient::close_session() {
-  std::unique_lock lock(mutex_);
-  // The clock may have caused the failure. Closing needs only the streams and the input queue, which stay consistent.
-  client_.close(failure_ ? now_ : read_clock());
-  const std::vector<QueuedDatagrams> outbox = std::exchange(outbox_, {});
-  lock.unlock();
-  send_datagrams(outbox);
 }
 
 void ThreadedClient::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
@@ -60,8 +44,9 @@ void ThreadedClient::run_network_thread(const std::stop_token& stop_token) noexc
   try {
     run_locked([&](Client&, TimePoint) { return network_thread_id_ = std::this_thread::get_id(); });
     while (!stop_token.stop_requested()) {
-      receive_datagrams(send_due_datagrams());
+      receive_datagrams(send_due_datagrams(false));
     }
+    send_due_datagrams(true);
   } catch (...) {
     const std::scoped_lock lock(mutex_);
     failure_ = std::current_exception();
@@ -90,19 +75,17 @@ void ThreadedClient::run_video_thread(const std::stop_token& stop_token) noexcep
   }
 }
 
-Duration ThreadedClient::send_due_datagrams() {
+Duration ThreadedClient::send_due_datagrams(bool should_close) {
   std::vector<QueuedDatagrams> outbox;
   const Duration timeout = run_locked([&](Client& client, TimePoint now) {
+    if (should_close) {
+      client.close(now);
+    }
     client.handle_timeout(now);
     outbox.swap(outbox_);
     deadline_ = std::clamp(client.get_deadline(), now, now + sleep_time_max);
     return deadline_ - now;
   });
-  send_datagrams(outbox);
-  return timeout;
-}
-
-void ThreadedClient::send_datagrams(const std::vector<QueuedDatagrams>& outbox) {
   for (const QueuedDatagrams& queued : outbox) {
     for (ByteView data = queued.data; !data.empty();) {
       const ByteView datagram = data.first(std::min(data.size(), queued.segment_size));
@@ -110,6 +93,7 @@ void ThreadedClient::send_datagrams(const std::vector<QueuedDatagrams>& outbox) 
       data = data.subspan(datagram.size());
     }
   }
+  return timeout;
 }
 
 void ThreadedClient::receive_datagrams(Duration timeout) {

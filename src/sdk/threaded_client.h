@@ -10,8 +10,8 @@
 
 namespace twinrender {
 
-/// A Client with a socket and two threads. Only the network thread and the destructor use the socket, and only the
-/// video thread decodes, none of them under the lock.
+/// A Client with a socket and two threads. Only the network thread uses the socket, and only the video thread decodes,
+/// neither of them under the lock.
 class ThreadedClient final : private DatagramSender {
  public:
   using Clock = std::function<TimePoint()>;
@@ -19,7 +19,7 @@ class ThreadedClient final : private DatagramSender {
   /// Without has_video_thread, the caller does the client's video work.
   /// Throws std::system_error if the system refuses a descriptor or a thread.
   ThreadedClient(ClientSettings settings, std::unique_ptr<StreamCodec> codec, Clock clock, bool has_video_thread);
-  /// Closes the session, also after an exception.
+  /// Closes the session.
   ~ThreadedClient() override;
 
   /// Returns operation(client, now), called under the lock. Thread-safe. An exception may leave the client
@@ -59,10 +59,7 @@ class ThreadedClient final : private DatagramSender {
   void run_network_thread(const std::stop_token& stop_token) noexcept;
   void run_video_thread(const std::stop_token& stop_token) noexcept;
   /// Handles the client's timer, sends the outbox, and returns the time until the timer's next expiry.
-  Duration send_due_datagrams();
-  void send_datagrams(const std::vector<QueuedDatagrams>& outbox);
-  /// Requires that the network thread has ended.
-  void close_session();
+  Duration send_due_datagrams(bool should_close);
   void receive_datagrams(Duration timeout);
 
   std::unique_ptr<StreamCodec> codec_;

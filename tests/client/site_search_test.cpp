@@ -42,6 +42,10 @@ class SiteSearchTest : public testing::Test {
                       kind, 5ms);
     for (const TimePoint end_time = now + timeout; now < end_time; now += 5ms) {
       for (const HandshakeReply& reply : std::exchange(replies, {})) {
+        if (now < TimePoint(reply.prefix.send_time) + round_trip) {
+          replies.push_back(reply);
+          continue;
+        }
         search.handle_reply(now, reply);
         last_reply_time = now;
       }
@@ -64,6 +68,7 @@ class SiteSearchTest : public testing::Test {
 
   TimePoint now{100s};
   TimePoint link_return_time;
+  Duration round_trip{};
   /// A search only probes while its source is suspect.
   TimePoint first_choice_time;
   TimePoint last_reply_time;
@@ -204,9 +209,29 @@ TEST_F(SiteSearchTest, finds_the_only_healthy_site_of_a_city) {
   add_sites(300, 1);
   for (std::size_t rank = 64; rank < servers.size(); rank += 13) {
     statuses = {{servers[rank].id, healthy_status}};
-    EXPECT_EQ(search_server(AttemptKind::recovery, {}, 5s), servers[rank].id);
-    EXPECT_EQ(search_server(AttemptKind::join, {}, 6s), servers[rank].id);
+    EXPECT_EQ(search_server(AttemptKind::recovery, {}, 90s), servers[rank].id);
+    EXPECT_EQ(search_server(AttemptKind::join, {}, 90s), servers[rank].id);
   }
+}
+
+TEST_F(SiteSearchTest, joins_beyond_a_silent_district_on_a_long_path) {
+  add_sites(300, 1);
+  round_trip = 100ms;
+  for (const char* server_id : {"5-0", "40-0"}) {
+    statuses = {{server_id, healthy_status}};
+    EXPECT_EQ(search_server(AttemptKind::join, {}, 1500ms), server_id);
+  }
+}
+
+TEST_F(SiteSearchTest, an_outage_costs_at_most_five_probes_per_second_for_the_sites_beyond_the_64th) {
+  const auto count_probes = [&](int added_site_count) {
+    add_sites(added_site_count, 1);
+    statuses.clear();
+    search_server(AttemptKind::recovery, {}, 4s);
+    return std::exchange(probe_count, 0);
+  };
+  const int base_count = count_probes(64);
+  EXPECT_LE(count_probes(236), base_count + 20);
 }
 
 class SiteSearchKnownIssue : public SiteSearchTest {};

@@ -77,7 +77,7 @@ TEST_F(RuleFailure, input_is_acknowledged_without_an_effect) {
 TEST_F(RuleFailure, join_is_refused) {
   const std::uint64_t hash = state.get_hash();
   rules.throwing_function = "open_session";
-  EXPECT_EQ(apply_commands({make_join(2, 10)}).rejections.at(0).value.reason, AttemptReason::session_closed);
+  EXPECT_EQ(apply_commands({make_join(2, 10)}).rejections.at(0).value.reason, AttemptReason::join_rejected);
   EXPECT_EQ(state.get_hash(), hash);
 }
 

@@ -14,7 +14,7 @@ namespace twinrender {
 namespace {
 
 constexpr TokenKey token_key{7, {1, 2, 3}};
-constexpr StreamIdentity identity{0x1122, 3, 2, 9, {5}};
+constexpr StreamIdentity identity{0x1122, 3, 2, 9, {5}, 0, {6}};
 constexpr std::array<std::uint8_t, 3> plaintext{10, 11, 12};
 
 class ConstantRandom final : public RandomSource {
@@ -66,14 +66,14 @@ TEST_F(Datagram, bytes_match_vectors) {
             "e1ba370535c1d2dd2d0c286372a60be9679643dd3e213fd9");
   client = create_client((std::uint64_t{1} << 32U) + 1);
   EXPECT_EQ(format_hex(seal_datagram(client)),
-            "03020500000000000000010000000100000062e3c96dc511cd6ec6dc8ef1cb7ae870db7cfc");
+            "0302a8215dcf902f9814c0d0ad8d151f4eaa62e3c96dc511cd6ec6dc8ef1cb7ae870db7cfc");
   EXPECT_EQ(compute_address_cookie(token_key.secret, {{1}, 80}, 0x1122, 5ns), 0xe9532a57bcfad69dU);
 }
 
 TEST_F(Datagram, header_requires_known_type_and_valid_size) {
   Bytes datagram = seal_datagram(client, Bytes(stream_plaintext_size_max));
   EXPECT_EQ(datagram[worker_index_offset], identity.worker_index);
-  EXPECT_EQ(parse_datagram_header(datagram).value().routing_id, 5U);
+  EXPECT_EQ(unmask_routing_id(identity.mask_key, datagram), 5U);
   EXPECT_FALSE(parse_datagram_header(ByteView(datagram).first(stream_overhead_size - 1)));
   EXPECT_FALSE(parse_datagram_header(Bytes(datagram_size_max + 1, 3)));
   EXPECT_FALSE(parse_datagram_header(Bytes(100, 0)));

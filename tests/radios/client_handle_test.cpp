@@ -44,7 +44,23 @@ TEST(Close, outlasts_the_death_of_the_serving_edge) {
   EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0);
 }
 
-TEST(KnownIssue, close_before_the_first_request_of_a_restarted_application_ends_the_session) {
+TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_the_first_reply) {
+  for (Duration delay = 30ms; delay < 300ms; delay += 30ms) {
+    Scenario scenario = create_riders(1, 3);
+    scenario.link.base_delay_ms = 20;
+    SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
+    cluster.advance_time(2s);
+    SimulatedDevice& first = cluster.get_player("p1");
+    first.suspend(20s);
+    SimulatedDevice& second = cluster.restart_player(first);
+    cluster.advance_time(40ms + delay);
+    second.leave();
+    cluster.advance_time(3s);
+    EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0) << "delay_ms=" << delay / 1ms;
+  }
+}
+
+TEST(KnownIssue, close_before_the_first_reply_to_a_restarted_application_ends_the_session) {
   SimulatedCluster cluster(create_riders(1, 3), get_tiny_game(), {.player_restart_count_max = 1});
   cluster.advance_time(2s);
   SimulatedDevice& first = cluster.get_player("p1");
@@ -146,6 +162,19 @@ TEST(Handover, completes_if_the_credentials_change_during_its_request) {
                                                                     player.get_credentials().token.expiry_unix_s + 1)));
   cluster.run_to_end();
   expect_handovers_without_freeze(cluster.evaluate_run(), 1);
+}
+
+TEST(Join, completes_if_the_round_trip_has_risen_during_its_search) {
+  Scenario scenario = create_street(2, 20);
+  add_player(scenario, 0, 0);
+  scenario.link_events.push_back({.start_s = 2, .end_s = 20, .overrides = {{&LinkParameters::base_delay_ms, 90}}});
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  for (const auto& site : cluster.get_sites()) {
+    site->get_node().start_drain(100);
+  }
+  ASSERT_FALSE(run_until_frame(cluster, 4s));
+  cluster.get_site("s1").get_node().cancel_drain();
+  EXPECT_TRUE(run_until_frame(cluster, 2s));
 }
 
 }  // namespace

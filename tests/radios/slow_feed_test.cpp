@@ -1,4 +1,5 @@
 #include "radio_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -59,6 +60,49 @@ TEST(LogicRestart, a_feed_that_does_not_resume_is_left_within_2_s_of_the_others)
   ASSERT_TRUE(
       cluster.run_until([&] { return cluster.get_site("s2").get_statistics().state_tick > state_tick + 10; }, 3s));
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 2s));
+}
+
+/// Restarts the logic tier, after which the player's edge gets no feed, and calls fail_destination at the first
+/// request. Returns the longest time from the return of s2's feed until another edge serves the player, over the phases
+/// of the probes.
+Duration measure_second_recovery(const std::function<void(SimulatedCluster&, SimulatedEdge&)>& fail_destination) {
+  Duration longest_time{};
+  for (Duration downtime = 1s; downtime < 1400ms; downtime += 50ms) {
+    Scenario scenario = create_street(3, 12);
+    add_player(scenario, 0, 0);
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(3s);
+    for (const auto& node : cluster.get_logic_nodes()) {
+      node->crash();
+      cluster.get_context().network.block(node->get_endpoint(), cluster.get_site("s1").get_endpoint());
+    }
+    cluster.advance_time(downtime);
+    const auto get_state_tick = [&] { return cluster.get_site("s2").get_statistics().state_tick; };
+    std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+    EXPECT_TRUE(cluster.run_until([&, state_tick = get_state_tick()] { return get_state_tick() > state_tick; }, 3s));
+    const Duration start_time = cluster.get_time();
+    SimulatedDevice& player = cluster.get_player("p1");
+    EXPECT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
+    const std::string destination_id(player.get_status().destination_site_id);
+    fail_destination(cluster, cluster.get_site(destination_id));
+    EXPECT_TRUE(cluster.run_until([&] { return player.get_status().serving_site_id != "s1"; }, 3s));
+    EXPECT_NE(player.get_status().serving_site_id, destination_id);
+    longest_time = std::max(longest_time, cluster.get_time() - start_time);
+  }
+  return longest_time;
+}
+
+TEST(LogicRestart, a_feed_that_does_not_resume_leaves_time_for_a_destination_that_dies) {
+  EXPECT_LT(measure_second_recovery([](SimulatedCluster&, SimulatedEdge& edge) { edge.crash(); }), 2s);
+}
+
+TEST(KnownIssue, logic_restart_leaves_time_for_an_attach_that_never_commits) {
+  const Duration recovery_time = measure_second_recovery([](SimulatedCluster& cluster, SimulatedEdge& edge) {
+    for (const auto& node : cluster.get_logic_nodes()) {
+      cluster.get_context().network.block(edge.get_endpoint(), node->get_endpoint());
+    }
+  });
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time, 2s));
 }
 
 TEST(LeaderPauses, thirty_in_a_row_cause_no_ungated_switch) {

@@ -1,4 +1,5 @@
 #include "radio_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -125,6 +126,44 @@ TEST_F(SourceFailure, repeated_radio_outages_move_nobody) {
   }
   cluster.advance_time(1s);
   EXPECT_EQ(log.get_frames().back().stream_epoch, 1);
+}
+
+/// Returns the time from the death of a player's edge, or from the end of a tunnel, until its frames resume.
+Duration measure_recovery_on_uplink(double bandwidth_kbit_per_s, double queue_packets, Duration tunnel_duration) {
+  Scenario scenario = create_street(8, 40);
+  add_player(scenario, 0, 0).taps.clear();
+  scenario.link_events.push_back({.start_s = 1,
+                                  .end_s = 40,
+                                  .overrides = {{&LinkParameters::bandwidth_kbit_per_s, bandwidth_kbit_per_s},
+                                                {&LinkParameters::queue_packets, queue_packets}},
+                                  .direction = LinkDirection::uplink});
+  FrameLog log;
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.history = &log});
+  cluster.advance_time(8s);
+  if (tunnel_duration > Duration{}) {
+    cluster.get_player("p1").cut_radio(tunnel_duration);
+    cluster.advance_time(tunnel_duration);
+  } else {
+    cluster.get_site("s1").crash();
+  }
+  const Duration start_time = cluster.get_time();
+  const auto get_epoch = [&] { return log.get_frames().back().stream_epoch; };
+  std::ignore = cluster.run_until([&, epoch = get_epoch()] { return get_epoch() > epoch; }, 10s);
+  return cluster.get_time() - start_time;
+}
+
+TEST(SlowUplink, recovery_takes_under_2_s) {
+  for (const auto& [bandwidth_kbit_per_s, queue_packets] : {std::pair{128, 10}, {160, 10}, {160, 30}, {160, 100}}) {
+    for (const Duration tunnel_duration : {0s, 7s}) {
+      EXPECT_LT(measure_recovery_on_uplink(bandwidth_kbit_per_s, queue_packets, tunnel_duration), 2s)
+          << "bandwidth_kbit_per_s=" << bandwidth_kbit_per_s << " queue_packets=" << queue_packets;
+    }
+  }
+}
+
+TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s) {
+  const Duration recovery_time = measure_recovery_on_uplink(64, 100, {});
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time, 2s));
 }
 
 }  // namespace

@@ -235,15 +235,15 @@ TEST_F(CApiClusterTest, a_restart_after_many_inputs_numbers_its_own_from_one) {
   expect_resumption(100);
 }
 
-TEST_F(CApiClusterTest, destroying_a_failed_handle_closes_its_session) {
+TEST_F(CApiClusterTest, destroying_a_failed_handle_leaves_its_session_resumable) {
   start_session(0);
   expect_taps_applied(1);
   should_clock_throw = true;
   EXPECT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_ERROR_INTERNAL);
   client.reset();
   should_clock_throw = false;
-  AdminClient admin(config.logic_nodes[0].admin_address, load_admin_secret(config.keys_directory));
-  wait_until([&] { return admin.get_logic_status().statistics.session_count == 0; });
+  connect_client(0);
+  play_until_event(TWINRENDER_EVENT_SESSION_STARTED, "", "session_resumed");
 }
 
 TEST_F(CApiClusterTest, hands_over_between_ipv4_and_ipv6) {

@@ -95,8 +95,10 @@ TEST_F(Authentication, second_client_of_one_token_never_reuses_the_first_ones_no
   cluster.intercept_packet = [&](const Packet& packet) {
     const auto header = packet.channel == Channel::uplink ? parse_datagram_header(packet.data) : std::nullopt;
     if (header && header->type == DatagramType::uplink) {
-      const auto packet_number = decode_message<std::uint64_t>(ByteView(packet.data).subspan(10));
-      EXPECT_TRUE(nonces.emplace(header->routing_id, packet_number.value()).second);
+      Bytes datagram = packet.data;
+      toggle_header_mask(derive_mask_key(ScriptedCluster::token_key), datagram);
+      const auto packet_number = decode_message<std::uint64_t>(ByteView(datagram).subspan(10));
+      EXPECT_TRUE(nonces.emplace(parse_datagram_header(datagram).value().routing_id, packet_number.value()).second);
     }
   };
   for (int start_count = 0; start_count < 2; ++start_count) {

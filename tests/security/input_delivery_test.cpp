@@ -109,5 +109,28 @@ TEST_F(InputDelivery, close_of_a_replaced_client_does_not_affect_its_successor) 
   }
 }
 
+TEST_F(InputDelivery, close_of_a_client_that_never_attached_does_not_affect_a_later_one) {
+  // Only probes and close requests pass, which are smaller than an attach request.
+  std::optional<std::size_t> probe_size;
+  cluster.intercept_packet = [&](Packet& packet) {
+    if (packet.channel == Channel::uplink) {
+      probe_size = probe_size.value_or(packet.data.size());
+      packet.data.resize(*probe_size);
+    }
+  };
+  play_for(100ms);
+  ASSERT_EQ(cluster.get_logic().get_statistics().session_count, 0);
+  cluster.intercept_packet = [](Packet&) {};
+  ScriptedPlayer successor(cluster, 1);
+  cluster.handle_downlink = [&](Packet& packet) { successor.handle_packet(packet); };
+  while (successor.frame_time == distant_past) {
+    cluster.run_step();
+    successor.run_step();
+  }
+  player.get_client().close(cluster.now);
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.get_logic().get_statistics().session_count, 1);
+}
+
 }  // namespace
 }  // namespace twinrender

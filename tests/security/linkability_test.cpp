@@ -1,4 +1,6 @@
 // What a passive observer of a player's datagrams can link.
+#include <set>
+
 #include "protocol/key_derivation.h"
 #include "support/known_issue.h"
 #include "support/simulated_street.h"
@@ -34,13 +36,8 @@ class Linkability : public testing::Test {
 };
 
 TEST_F(Linkability, no_two_sites_see_the_same_8_bytes) {
-  // The type, the worker and the packet number are the same for all players, since each stream counts from 0.
-  constexpr std::size_t packet_number_end = stream_overhead_size - AesGcm::tag_size;
   absl::flat_hash_map<std::uint64_t, std::size_t> site_indexes;
-  for (auto& [time, site_index, data] : datagrams) {
-    if (parse_datagram_header(data).value().type >= DatagramType::uplink) {
-      data.erase(data.begin() + packet_number_end - sizeof(std::uint64_t), data.begin() + packet_number_end);
-    }
+  for (const auto& [time, site_index, data] : datagrams) {
     for (std::size_t offset = worker_index_offset + 1; offset + sizeof(std::uint64_t) <= data.size(); ++offset) {
       const std::uint64_t value = decode_message<std::uint64_t>(ByteView(data).subspan(offset)).value();
       ASSERT_EQ(site_indexes.try_emplace(value, site_index).first->second, site_index)
@@ -67,14 +64,39 @@ TEST_F(Linkability, another_player_sees_no_ticket_again_once_a_reply_has_replace
   EXPECT_TRUE(first_times.contains(encode_message(cluster.get_player("p1").get_credentials().ticket)));
 }
 
-TEST(LinkabilityKnownIssue, a_stream_changes_its_id_with_its_address) {
+TEST(AddressLinkability, no_two_addresses_of_a_stream_see_the_same_6_bytes) {
+  // That is shorter than the part that two close packet numbers share.
+  constexpr std::size_t pattern_size = 6;
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.advance_time(1s);
+  const auto record_patterns = [&] {
+    std::set<Bytes> patterns;
+    cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+      for (ByteView data = datagram.data; data.size() >= pattern_size; data = data.subspan(1)) {
+        patterns.emplace(data.begin(), data.begin() + pattern_size);
+      }
+      return true;
+    });
+    cluster.advance_time(200ms);
+    cluster.set_datagram_filter(nullptr);
+    EXPECT_GT(patterns.size(), 1000U);
+    return patterns;
+  };
+  const std::set<Bytes> previous_patterns = record_patterns();
+  cluster.get_player("p1").change_address();
+  EXPECT_EQ(std::ranges::count_if(record_patterns(),
+                                  [&](const Bytes& pattern) { return previous_patterns.contains(pattern); }),
+            0);
+}
+
+TEST(LinkabilityKnownIssue, another_player_cannot_link_the_addresses_of_a_stream) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  const SecretKey mask_key = issue_credentials(cluster.get_token_key(), 999, 1).mask_key;
   RoutingId routing_id = 0;
   cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
-    if (const DatagramHeader header = parse_datagram_header(datagram.data).value();
-        header.type == DatagramType::uplink) {
-      routing_id = header.routing_id;
+    if (parse_datagram_header(datagram.data).value().type == DatagramType::uplink) {
+      routing_id = unmask_routing_id(mask_key, datagram.data);
     }
     return true;
   });

@@ -76,8 +76,9 @@ class SecurityFixture : public testing::Test {
   OpenStream open_stream(const SessionCredentials& sender, const AttachRequest& request, std::size_t edge_index = 0) {
     const HandshakeReply reply = exchange_request(sender, seal_request(sender, request), client_address, edge_index);
     const auto admission = std::get<Admission>(reply.attach.value().decision);
-    const StreamIdentity identity{sender.token.session_id, request.epoch, admission.worker_index, admission.boot_id,
-                                  admission.nonce};
+    const StreamIdentity identity{sender.token.session_id, request.epoch,   admission.worker_index,
+                                  admission.boot_id,       admission.nonce, admission.attempt_id,
+                                  sender.mask_key};
     return {edge_index, StreamCipher(sender.session_key, identity, DatagramType::uplink)};
   }
 

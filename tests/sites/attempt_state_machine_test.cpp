@@ -53,7 +53,9 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
       server.admission_time = now;
       server.stream_epoch = request.attach->epoch;
       server.cipher = std::make_unique<StreamCipher>(credentials.session_key,
-                                                     StreamIdentity{credentials.token.session_id, server.stream_epoch},
+                                                     StreamIdentity{.session_id = credentials.token.session_id,
+                                                                    .epoch = server.stream_epoch,
+                                                                    .mask_key = credentials.mask_key},
                                                      DatagramType::downlink);
       reply.attach = {server.stream_epoch, Admission{.attempt_id = request.attach->attempt_id}};
     }
@@ -264,6 +266,17 @@ TEST_F(AttemptStateMachineTest, enters_a_slow_site_only_if_the_source_is_distant
   servers["a"].status.lateness_ms = servers["a2"].status.lateness_ms = lateness_max_ms;
   servers["c"].stream_status.should_leave = true;
   EXPECT_LT(run_until_served_by("b"), 2s);
+}
+
+TEST_F(AttemptStateMachineTest, old_penalties_keep_a_player_on_an_edge_that_sheds_load_but_not_on_one_that_drains) {
+  for (const char* server_id : {"a2", "b", "c"}) {
+    context.selector.record_failure(now, server_id, penalty_max);
+  }
+  servers["a"].stream_status.should_leave = true;
+  run_for(12s);
+  EXPECT_THAT(take_results(), IsEmpty());
+  servers["a"].status.unavailability = AttemptReason::draining;
+  EXPECT_LT(run_until_served_by("a2"), 12s);
 }
 
 TEST_F(AttemptStateMachineTest, follows_the_nearest_site_if_every_server_is_slow) {

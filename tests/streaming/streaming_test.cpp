@@ -75,6 +75,25 @@ TEST(InterStream, tries_at_most_one_recovery_per_player_while_its_frames_overflo
   EXPECT_LE(admitted_count, player_count);
 }
 
+TEST(TileStream, leaves_an_edge_that_loses_most_shards_on_a_radio_with_a_varying_delay) {
+  Scenario scenario = create_street(2, 16);
+  scenario.codec_name = "tile";
+  scenario.link.jitter_ms = 40;
+  scenario.frame_scale = 3;
+  constexpr std::size_t player_count = 12;
+  add_players(scenario, player_count, 0, 0);
+  SimulatedCluster cluster(scenario, get_creatures_game(), {});
+  cluster.advance_time(5s);
+  cluster.set_datagram_filter([random = SeededRandom(1)](const RadioDatagram& datagram) mutable {
+    return parse_datagram_header(datagram.data).value().type != DatagramType::downlink || datagram.site_index != 0 ||
+           random.draw_bernoulli(0.2);
+  });
+  cluster.advance_time(2s);
+  for (const auto& player : cluster.get_players()) {
+    EXPECT_EQ(player->get_status().serving_site_id, "s2");
+  }
+}
+
 TEST(InterStream, takes_at_most_1000_bytes_per_frame_on_a_round_trip_of_9_ms) {
   Scenario scenario = create_street(1, 6);
   scenario.link = {.base_delay_ms = 4.5};

@@ -23,6 +23,8 @@ constexpr Duration matching_timeout = get_tick_duration(180);
 constexpr Duration comparison_timeout_min = 2s;
 /// A slower feed cannot deliver a state from which a frame can be predicted.
 constexpr Duration feed_delay_max = get_tick_duration(prediction_tick_count_max);
+/// Bounds what a queue adds to the timeouts of an attempt. A longer one outlasts the address cookie.
+constexpr Duration queueing_delay_max = 3s;
 /// Parity and resends repair up to about this share of lost datagrams.
 constexpr float loss_share_excess_max = 0.12F;
 /// Outlasts the effect of one loss burst.
@@ -53,6 +55,9 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
   if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
     candidate = probing->probe.handle_reply(now, reply);
   }
+  if (drain_probe_.try_confirm_drain(reply)) {
+    context_.selector.reset_backoff(now);
+  }
   if (candidate != nullptr) {
     record_probe_result(now, *candidate, now - TimePoint(reply.prefix.send_time));
     context_.stalls.set_site_stalls(candidate->site.id, reply.status.stalls);
@@ -69,12 +74,19 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
 
 void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& server, Duration round_trip) {
   const SiteStatus& status = *server.status;
+  if (first_state_tick_ == 0 && !status.unavailability) {
+    first_state_tick_ = status.state_tick;
+  }
   if (source_) {
+    // Jitter looks like a queue, and only an attempt tells them apart.
+    const bool has_recent_attempt = now - starvation_attempt_time_ < damping_window;
+    const bool is_trial_due = search_ && search_->is_prolonged(now) && !has_recent_attempt;
     const bool is_queue_free =
-        witness_queues_.record_reply(now, server.site.id, round_trip, context_.link.get_estimate().excess_delay);
+        witness_queues_.record_reply(now, server.site.id, round_trip, context_.link.get_estimate().excess_delay,
+                                     has_recent_attempt ? starvation_attempt_time_ : now);
     // The source's own server shows that the link works, but its state is not that of another feed.
     detector_.record_witness(now, server.site.id != source_->get_site().id ? status.state_tick : Tick{},
-                             context_.timeline.get_current_tick(now), round_trip, is_queue_free);
+                             context_.timeline.get_current_tick(now), round_trip, is_queue_free || is_trial_due);
   }
   context_.add_clock_reading(now, status.clock, server.round_trip);
   context_.timeline.record_state_tick(status.clock, status.state_tick);
@@ -198,6 +210,9 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
         now + step_timeout, plan->departure,
         DestinationProbe(now, context_.selector, plan->site_position, context_.settings.credentials.token.session_id,
                          source_->get_round_trip(), context_.last_handshake_tag)};
+  } else if (const std::optional<std::uint32_t> tag =
+                 drain_probe_.try_start(now, source_->get_status().should_leave, context_.last_handshake_tag)) {
+    send_handshake(now, context_, {.site = source_->get_site(), .tag = *tag}, {});
   }
 }
 
@@ -235,7 +250,8 @@ void AttemptStateMachine::advance_from(TimePoint now, Requesting& state) {
   if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::no_reply);
   } else if (now >= std::max(state.retransmission_time, search_ ? search_->get_queue_end_time() : distant_past)) {
-    state.retransmission_time = now + get_retransmission_interval(now - attempt_->start_time);
+    state.retransmission_time =
+        now + std::max(get_retransmission_interval(now - attempt_->start_time), get_queueing_delay() / 2);
     send_attach_request(now);
   }
 }
@@ -311,6 +327,7 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
                                      get_reach_margin(context_.link.get_estimate(), *candidate, *nearest,
                                                       context_.settings.tuning.latency_budget));
     }
+    starvation_attempt_time_ = health_ == SourceHealth::starved ? now : starvation_attempt_time_;
     start_attempt(now, kind, *candidate);
   } else if (kind == AttemptKind::join && now >= next_join_refusal_time_) {
     if (const std::optional<AttemptReason> reason = search_->find_refusal(now)) {
@@ -320,11 +337,15 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
   }
 }
 
-void AttemptStateMachine::start_attempt(TimePoint now, AttemptKind kind, Candidate destination) {
+void AttemptStateMachine::assign_incarnation_id(TimePoint now) {
   if (highest_stream_epoch_ == 0) {
     context_.incarnation_id =
         create_incarnation_id(context_.timeline.get_current_tick(now), context_.incarnation_id.get_value());
   }
+}
+
+void AttemptStateMachine::start_attempt(TimePoint now, AttemptKind kind, Candidate destination) {
+  assign_incarnation_id(now);
   attempt_ =
       std::make_unique<Attempt>(now, context_, kind, ++highest_stream_epoch_, source_.get(), std::move(destination));
   if (!context_.is_session_open) {
@@ -359,7 +380,8 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
                                 admission.worker_index,
                                 admission.boot_id,
                                 admission.nonce,
-                                admission.attempt_id};
+                                admission.attempt_id,
+                                context_.settings.credentials.mask_key};
   SiteDescriptor site = identify_site(*context_.settings.sites, attempt_->destination.site, admission.site_id);
   attempt_->summary.destination_site_id = site.id;
   attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender, std::move(site),
@@ -421,7 +443,8 @@ Duration AttemptStateMachine::get_replacement_timeout(TimePoint now) const {
   // No status shows a slow path to the leader. Once other sites have had their turn, only a longer wait can succeed.
   const bool should_back_off = late_replacement_count_ == late_replacement_count_max ||
                                context_.selector.get_penalty_end_time(destination.site.id) > now;
-  return step_timeout * (should_back_off ? 1 + late_replacement_count_ : 1) + destination.round_trip + commit_time;
+  return step_timeout * (should_back_off ? 1 + late_replacement_count_ : 1) + destination.round_trip +
+         get_queueing_delay() + commit_time;
 }
 
 bool AttemptStateMachine::is_replacing_source() const {
@@ -449,9 +472,15 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
   return std::nullopt;
 }
 
+Duration AttemptStateMachine::get_queueing_delay() const {
+  return search_ && attempt_ ? std::min(search_->get_queueing_delay(attempt_->destination.tag), queueing_delay_max)
+                             : Duration{};
+}
+
 Duration AttemptStateMachine::get_response_timeout() const {
-  // A source that is only suspect may be silent for the radio, like the destination.
-  return (has_source_failed() ? reply_timeout : step_timeout) + attempt_->destination.round_trip;
+  // The radio may explain a source that is suspect or starved, and then delays the destination too.
+  return (has_source_failed() && health_ != SourceHealth::starved ? reply_timeout : step_timeout) +
+         attempt_->destination.round_trip + get_queueing_delay();
 }
 
 Stream* AttemptStateMachine::get_displayable_twin(TimePoint now) const {
@@ -546,6 +575,7 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   state_ = Idle{};
   search_.reset();
   detector_ = {};
+  drain_probe_ = {};
   health_ = SourceHealth::healthy;
 }
 
@@ -570,17 +600,19 @@ void AttemptStateMachine::close_session(TimePoint now) {
   }
   enter_closed(now, AttemptReason::session_closed, true, messages);
   // The instances may have expired or may not exist yet, and their edges may die before the close commits.
-  if (highest_stream_epoch_ != 0) {
+  if (highest_stream_epoch_ != 0 || first_state_tick_ != 0) {
+    assign_incarnation_id(now);
+    const CloseRequest request{context_.incarnation_id, highest_stream_epoch_,
+                               context_.is_session_open ? Tick{} : first_state_tick_};
     for (SiteDescriptor& site : context_.selector.rank_sites(server_sample_size)) {
-      send_handshake(now, context_, {.site = std::move(site)},
-                     {.close = CloseRequest{context_.incarnation_id, highest_stream_epoch_}});
+      send_handshake(now, context_, {.site = std::move(site)}, {.close = request});
     }
   }
 }
 
 bool AttemptStateMachine::try_expire(TimePoint now, AttemptReason reason) {
   if (reason != AttemptReason::session_closed && reason != AttemptReason::session_replaced &&
-      reason != AttemptReason::session_rolled_back) {
+      reason != AttemptReason::session_rolled_back && reason != AttemptReason::join_rejected) {
     return false;
   }
   enter_closed(now, reason, false, {StreamRelease{}});

@@ -4,6 +4,7 @@
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_reporter.h"
 #include "client/attempts/attempt_state.h"
+#include "client/attempts/drain_probe.h"
 #include "client/attempts/failure_detector.h"
 #include "client/attempts/handover_planner.h"
 #include "client/attempts/preparation_timer.h"
@@ -71,6 +72,8 @@ class AttemptStateMachine {
   /// True while the twin's path loses far more than the source's. Its frames can match by chance, and a switch would
   /// then miss refreshes. Requires a twin.
   [[nodiscard]] bool is_twin_lossy() const;
+  /// Returns how long the latest request of a search waited on its way to the destination and back.
+  [[nodiscard]] Duration get_queueing_delay() const;
   [[nodiscard]] HandoverPhase get_phase() const;
   /// Empty without an attempt.
   [[nodiscard]] std::string_view get_destination_site_id() const;
@@ -96,6 +99,8 @@ class AttemptStateMachine {
 
   [[nodiscard]] SearchCriteria get_search_criteria(TimePoint now) const;
   void start_replacement(TimePoint now);
+  /// It has no effect after the first attach request.
+  void assign_incarnation_id(TimePoint now);
   void start_attempt(TimePoint now, AttemptKind kind, Candidate destination);
   void send_attach_request(TimePoint now);
   void handle_attach_reply(TimePoint now, const AttachReply& reply);
@@ -130,6 +135,7 @@ class AttemptStateMachine {
   AttemptReporter reporter_{[this](const AttemptFinished& attempt) { publish_attempt(attempt); }};
   std::unique_ptr<SiteSearch> search_;
   HandoverPlanner planner_{context_.selector};
+  DrainProbe drain_probe_;
   FailureDetector detector_;
   WitnessQueueMonitor witness_queues_;
   ReplacementBackoff replacement_backoff_;
@@ -140,6 +146,8 @@ class AttemptStateMachine {
   std::optional<SessionCredentials> pending_credentials_;
   /// The twins of this search that had a current feed, but no frame in time.
   int late_replacement_count_ = 0;
+  Tick first_state_tick_ = 0;                         ///< See CloseRequest.
+  TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.
   TimePoint next_join_refusal_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;
 };

@@ -46,6 +46,7 @@ void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick curren
   const auto get_age = [&](Tick tick) { return current_tick - std::min(tick, current_tick); };
   if (is_source_behind_ && state_tick != 0 && 2 * get_age(state_tick) >= get_age(source_state_tick_)) {
     shared_lag_end_time_ = now + shared_lag_duration;
+    lagging_witness_time_ = now;
   }
 }
 
@@ -124,6 +125,7 @@ SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& sour
   if (has_advanced && !is_source_behind_) {
     // The feed has resumed, so a restart of the logic tier excuses a later lag only as a shared one.
     restart_end_time_ = distant_past;
+    lagging_witness_time_.reset();
   }
   if (!is_source_behind_ || (lead_ && source.state_tick >= lead_->witness_state_tick)) {
     lead_.reset();
@@ -152,7 +154,11 @@ TimePoint FailureDetector::get_lag_tolerance_end_time(TimePoint now) const {
   // A feed that has stopped, as in a district's partition, is left sooner than one that is only slow.
   const TimePoint stop_end_time =
       progress_time_ + (now < backlog_end_time_ ? reconnect_spread_max : reconnect_spread_max / 2);
-  return std::max(restart_end_time_, std::min(stop_end_time, rendering_time_ + shared_lag_gap_max));
+  // The client learns of a restart up to one probe interval after the last witness has resumed.
+  const TimePoint restart_end_time = lagging_witness_time_
+                                         ? std::min(restart_end_time_, *lagging_witness_time_ + restart_tolerance)
+                                         : restart_end_time_;
+  return std::max(restart_end_time, std::min(stop_end_time, rendering_time_ + shared_lag_gap_max));
 }
 
 }  // namespace twinrender

@@ -89,6 +89,7 @@ class FailureDetector {
   bool is_starvation_confirmed_ = false;
   std::uint64_t clock_epoch_ = 0;
   TimePoint shared_lag_end_time_ = distant_past;
+  std::optional<TimePoint> lagging_witness_time_;  ///< The latest, during the current lag of the source.
   TimePoint restart_end_time_ = distant_past;
   TimePoint backlog_end_time_ = distant_past;
 };

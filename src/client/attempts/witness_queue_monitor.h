@@ -11,9 +11,10 @@ namespace twinrender {
 /// small replies, and it delays those of every server. A slow server delays only its own.
 class WitnessQueueMonitor {
  public:
-  /// Returns true if no recent reply of site_id has met a queue that is comparable to source_queueing_delay.
+  /// Returns true if no reply of site_id since shortly before start_time has met a queue that is comparable to
+  /// source_queueing_delay.
   [[nodiscard]] bool record_reply(TimePoint now, const std::string& site_id, Duration round_trip,
-                                  Duration source_queueing_delay) {
+                                  Duration source_queueing_delay, TimePoint start_time) {
     std::erase_if(paths_, [&](const auto& entry) { return now - entry.second.reply_time > round_trip_window; });
     Path& path = paths_[site_id];
     // A round trip far below the least shows that the earlier replies were queued.
@@ -23,7 +24,7 @@ class WitnessQueueMonitor {
     }
     path.round_trip_min.add_sample(now, round_trip);
     path.reply_time = now;
-    return now - path.queue_time >= queue_memory;
+    return start_time - path.queue_time >= queue_memory;
   }
 
  private:

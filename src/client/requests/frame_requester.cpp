@@ -5,6 +5,10 @@ namespace {
 
 /// A longer time without an update is a suspension of the application.
 constexpr Duration pause_min = get_tick_duration(4);
+/// A longer silence is no stall or blackout, after which every refresh counts.
+constexpr Duration outage_min = 1s;
+/// An unreachable source gets only enough updates to keep its lease and return, since a recovery needs the uplink.
+constexpr Duration unreachable_source_update_interval = 100ms;
 
 }  // namespace
 
@@ -52,8 +56,19 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   }
   const std::optional<Duration> overdue_time = protection_.overdue_time;
   wake_time_ = std::min(
-      update_time, overdue_time ? resends_.request_resends(now, attempts_.get_streams(), lead, *overdue_time) : never);
+      update_time,
+      overdue_time
+          ? resends_.request_resends(
+                now, std::array{is_source_unreachable(now) ? nullptr : attempts_.get_source(), attempts_.get_twin()},
+                lead, *overdue_time)
+          : never);
   return wake_time_;
+}
+
+bool FrameRequester::is_source_unreachable(TimePoint now) const {
+  const Stream* source = attempts_.get_source();
+  return source == nullptr || now - source->get_activity_time() >
+                                  (attempts_.get_queueing_delay() == Duration{} ? outage_min : reply_timeout);
 }
 
 void FrameRequester::record_gaps(TimePoint now) {
@@ -162,9 +177,11 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.signature_percent = budget.signature_percent;
   }
   for (Stream* stream : attempts_.get_streams()) {
-    if (stream == nullptr) {
+    if (stream == nullptr || (stream == attempts_.get_source() && is_source_unreachable(now) &&
+                              now - source_update_time_ < unreachable_source_update_interval)) {
       continue;
     }
+    source_update_time_ = stream == attempts_.get_source() ? now : source_update_time_;
     update.role = get_role(*stream);
     update.parity_count = update.role == StreamRole::twin ? protection_.twin_parity_count : protection_.parity_count;
     update.render_budget =
@@ -178,7 +195,10 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     if (context_.is_session_open) {
       context_.inputs.fill_update(update);
     }
-    if (update.role < StreamRole::displayed && !stream->get_status().has_pose_history) {
+    // A replacement does not wait for the history, whose repeats would fill a slow uplink.
+    if (update.role < StreamRole::displayed && !stream->get_status().has_pose_history &&
+        (update.role == StreamRole::twin || attempts_.get_queueing_delay() == Duration{} ||
+         std::exchange(pose_history_epoch_, stream->get_stream_epoch()) != stream->get_stream_epoch())) {
       stream->send_message(poses_.get_history());
     }
     stream->send_message(message);

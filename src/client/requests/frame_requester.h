@@ -20,6 +20,7 @@ class FrameRequester {
   void send_input(TimePoint now, InputSequence sequence);
 
  private:
+  [[nodiscard]] bool is_source_unreachable(TimePoint now) const;
   void record_gaps(TimePoint now);
   /// Updates the link's estimate and the byte budget.
   [[nodiscard]] PlayoutConditions update_conditions(TimePoint now);
@@ -32,6 +33,8 @@ class FrameRequester {
   const AttemptStateMachine& attempts_;
   std::uint8_t timeline_id_ = 0;
   std::uint8_t pause_count_ = 0;  ///< Of pauses in the updates, with wraparound.
+  TimePoint source_update_time_ = distant_past;
+  StreamEpoch pose_history_epoch_ = 0;  ///< Of the last replacement that was sent the pose history.
   TimePoint update_time_ = distant_past;
   int unsent_update_count_ = 0;
   TimePoint wake_time_ = never;  ///< The last result of send_requests().

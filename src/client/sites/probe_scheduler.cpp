@@ -1,5 +1,6 @@
 #include "client/sites/probe_scheduler.h"
 
+#include <ranges>
 #include <utility>
 
 namespace twinrender {
@@ -41,6 +42,15 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
   }
 }
 
+void ProbeScheduler::repeat_slow_probes(TimePoint now, std::size_t first_rank, const SendFunction& send) {
+  for (Entry& entry : entries_ | std::views::drop(first_rank)) {
+    if (!entry.candidate.status && entry.slow_reply_time > entry.last_probe_time) {
+      entry.last_probe_time = now;
+      send(entry.candidate);
+    }
+  }
+}
+
 bool ProbeScheduler::try_take_token(TimePoint now) {
   const TimePoint empty_time = std::max(bucket_empty_time_, now - token_count_max * tick_period) + tick_period;
   if (empty_time > now) {
@@ -71,8 +81,12 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
   }
   Candidate& candidate = entry->candidate;
   const Duration round_trip = now - probe_time;
+  // A site's first reply says nothing about a queue.
+  if (entry->round_trip_min != Duration::max()) {
+    entry->queueing_delay = queueing_delay_ = std::max(round_trip - entry->round_trip_min, Duration{});
+  }
   entry->round_trip_min = std::min(entry->round_trip_min, round_trip);
-  queue_end_time_ = now + std::min(round_trip - entry->round_trip_min, status_lifetime);
+  queue_end_time_ = now + std::min(entry->queueing_delay, status_lifetime);
   // A slow reply may have waited at a paused site, so the round trip is measured again.
   if (!candidate.status && round_trip > expected_round_trip_ + silence_timeout &&
       probe_time < entry->slow_reply_time.value_or(never)) {
@@ -89,6 +103,13 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
 
 bool ProbeScheduler::is_reply_pending_after_outage(TimePoint now, std::size_t rank) const {
   return !entries_[rank].candidate.has_fresh_status(now) && now < entries_[rank].outage_reply_deadline;
+}
+
+Duration ProbeScheduler::get_queueing_delay(std::uint32_t tag) const {
+  const auto entry = std::ranges::find(entries_, tag, [](const Entry& other) { return other.candidate.tag; });
+  const Duration delay = entry != entries_.end() ? std::min(entry->queueing_delay, queueing_delay_) : Duration{};
+  // A shorter one is jitter or a blackout, which the timeouts already cover.
+  return delay > silence_timeout ? delay : Duration{};
 }
 
 void ProbeScheduler::expire_statuses() {

@@ -57,6 +57,8 @@ class ProbeScheduler {
   void set_sites(SiteList sites, std::uint32_t& last_tag);
   /// Sends the due probes of the best site_count sites.
   void send_probes(TimePoint now, std::size_t site_count, const SendFunction& send);
+  /// Probes the sites from first_rank on again whose first reply was too slow to count. They get no retransmissions.
+  void repeat_slow_probes(TimePoint now, std::size_t first_rank, const SendFunction& send);
   /// Returns the candidate that sent reply, or null if reply is ignored.
   const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply);
   /// Makes every site's probe due.
@@ -68,6 +70,8 @@ class ProbeScheduler {
   /// Returns when the queue that the latest reply met will have drained. A retransmission before then would only
   /// lengthen it.
   [[nodiscard]] TimePoint get_queue_end_time() const { return queue_end_time_; }
+  /// Returns the delay above the least round trip that both the latest reply and that of the site with tag have met.
+  [[nodiscard]] Duration get_queueing_delay(std::uint32_t tag) const;
   /// True if the site has no fresh status, and has had less than timeout to reply while the link worked.
   [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank, Duration timeout) const;
   /// True if the link has just returned from an outage, and the site's first reply since then may still be in flight.
@@ -87,6 +91,7 @@ class ProbeScheduler {
     /// The send time of the newest probe that has been answered.
     TimePoint answered_probe_time = distant_past;
     Duration round_trip_min = Duration::max();  ///< Of all replies, the ignored ones too.
+    Duration queueing_delay{};
   };
 
   [[nodiscard]] bool try_take_token(TimePoint now);
@@ -96,6 +101,7 @@ class ProbeScheduler {
   std::vector<Entry> entries_;
   /// The bucket holds one token for each tick since then, up to token_count_max.
   TimePoint bucket_empty_time_ = distant_past;
+  Duration queueing_delay_{};  ///< Of the latest reply.
   TimePoint queue_end_time_ = distant_past;
   TimePoint reply_time_ = distant_past;
   /// Of the first reply after status_lifetime without any.

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t scope_size_max = 64;
 /// A sweep of the widest scope leaves time for the recovery within 2 s.
 constexpr Duration sweep_interval = 10ms;
+/// Samples six sites in time for a recovery within 2 s.
+constexpr Duration remote_probe_interval = 200ms;
 
 }  // namespace
 
@@ -65,7 +67,9 @@ void SiteSearch::send_probes(TimePoint now) {
   if (now - ranking_time_ >= status_lifetime) {
     rank_sites(now);
   }
-  scheduler_.send_probes(now, get_scope().size(), [&](const Candidate& candidate) { send_probe(now, candidate); });
+  const ProbeScheduler::SendFunction send = [&](const Candidate& candidate) { send_probe(now, candidate); };
+  scheduler_.send_probes(now, get_scope().size(), send);
+  scheduler_.repeat_slow_probes(now, get_scope().size(), send);
   if (has_current_site(now)) {
     should_repeat_distant_probe_ = distant_probe_count_ > 0;
     distant_probe_time_ = now + selection_interval;
@@ -76,6 +80,7 @@ void SiteSearch::send_probes(TimePoint now) {
     }
     if (is_prolonged(now)) {
       sweep_distant_sites(now);
+      send_remote_probe(now);
     }
   }
   // When a district fails, the wider scope is probed while the source is still only suspect.
@@ -92,19 +97,34 @@ void SiteSearch::send_distant_probe(TimePoint now) {
   if (probe_index == 0) {
     rank_sites(now);
   }
-  const std::size_t site_count = scheduler_.get_site_count();
-  if (site_count > get_scope().size()) {
-    // The multiples of the golden ratio, modulo 1, cover the ranks evenly. The first is the farthest.
-    const double fraction = std::fmod(static_cast<double>(probe_index) * std::numbers::phi, 1.0);
-    const auto offset = static_cast<std::size_t>(fraction * static_cast<double>(site_count - get_scope().size()));
-    send_probe(now, scheduler_.get_candidate(site_count - 1 - offset));
+  send_sampled_probe(now, probe_index, get_scope().size(), get_first_remote_rank());
+}
+
+void SiteSearch::send_remote_probe(TimePoint now) {
+  if (now >= remote_probe_time_ && get_first_remote_rank() < scheduler_.get_site_count()) {
+    remote_probe_time_ = now + remote_probe_interval;
+    send_sampled_probe(now, remote_probe_count_++, get_first_remote_rank(), scheduler_.get_site_count());
   }
+}
+
+void SiteSearch::send_sampled_probe(TimePoint now, std::size_t probe_index, std::size_t first_rank,
+                                    std::size_t end_rank) const {
+  if (end_rank > first_rank) {
+    // The multiples of the golden ratio, modulo 1, are evenly spread.
+    const double fraction = std::fmod(static_cast<double>(probe_index) * std::numbers::phi, 1.0);
+    const auto offset = static_cast<std::size_t>(fraction * static_cast<double>(end_rank - first_rank));
+    send_probe(now, scheduler_.get_candidate(end_rank - 1 - offset));
+  }
+}
+
+std::size_t SiteSearch::get_first_remote_rank() const {
+  return std::min<std::size_t>(scheduler_.get_site_count(), get_scope().size() + scope_size_max - samples_.size());
 }
 
 void SiteSearch::sweep_distant_sites(TimePoint now) {
   sweep_rank_ = std::max(sweep_rank_, get_scope().size());
   sweep_time_ = std::max(sweep_time_, now - 2 * tick_period);
-  for (; sweep_time_ <= now && sweep_rank_ < scheduler_.get_site_count(); sweep_time_ += sweep_interval) {
+  for (; sweep_time_ <= now && sweep_rank_ < get_first_remote_rank(); sweep_time_ += sweep_interval) {
     send_probe(now, scheduler_.get_candidate(sweep_rank_++));
   }
 }

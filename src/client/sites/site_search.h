@@ -57,7 +57,8 @@ class SiteSearch {
   [[nodiscard]] std::optional<AttemptReason> find_refusal(TimePoint now) const;
   /// Returns the claim that a handshake with candidate carries.
   [[nodiscard]] std::optional<OverflowClaim> get_overflow_claim(const Candidate& candidate) const;
-  /// See ProbeScheduler.
+  /// See ProbeScheduler for these two.
+  [[nodiscard]] Duration get_queueing_delay(std::uint32_t tag) const { return scheduler_.get_queueing_delay(tag); }
   [[nodiscard]] TimePoint get_queue_end_time() const { return scheduler_.get_queue_end_time(); }
   /// True once the search has outlasted an ordinary recovery and a leader failover.
   [[nodiscard]] bool is_prolonged(TimePoint now) const { return now - start_time_ >= status_lifetime; }
@@ -89,10 +90,16 @@ class SiteSearch {
   [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, const SearchCriteria& criteria) const;
   /// Returns the nearest draining server with room, which is better than no frames.
   [[nodiscard]] const Candidate* find_draining_server(TimePoint now, const SearchCriteria& criteria) const;
-  /// Probes each site beyond the scope once per search, since send_distant_probe() takes seconds to reach them all.
+  /// Probes the rest of the widest scope once per search, since send_distant_probe() takes seconds to cover it.
   void sweep_distant_sites(TimePoint now);
   /// Probes one site beyond the scope, to tell a district's failure from an outage of the radio or the logic tier.
   void send_distant_probe(TimePoint now);
+  /// Probes one site beyond the widest scope. A sweep of them all would fill a slow uplink in every outage.
+  void send_remote_probe(TimePoint now);
+  /// Successive values of probe_index cover the ranks in [first_rank, end_rank) evenly, and 0 takes the farthest.
+  void send_sampled_probe(TimePoint now, std::size_t probe_index, std::size_t first_rank, std::size_t end_rank) const;
+  /// Returns the rank of the first site beyond the widest scope.
+  [[nodiscard]] std::size_t get_first_remote_rank() const;
   void send_probe(TimePoint now, const Candidate& candidate) const;
   [[nodiscard]] bool can_widen_scope(TimePoint now) const;
   void widen_scope(TimePoint now);
@@ -132,6 +139,8 @@ class SiteSearch {
   TimePoint distant_probe_time_;
   std::size_t distant_probe_count_ = 0;
   bool should_repeat_distant_probe_ = false;  ///< The last one may have found the only current site.
+  std::size_t remote_probe_count_ = 0;
+  TimePoint remote_probe_time_ = distant_past;
   std::size_t sweep_rank_ = 0;
   TimePoint sweep_time_ = distant_past;  ///< Of the next probe of sweep_distant_sites().
   std::map<std::string, Exclusion> exclusions_;

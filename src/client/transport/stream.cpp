@@ -29,7 +29,7 @@ Stream::Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec
       receive_time_(now),
       round_trip_(now, round_trip),
       stream_epoch_(identity.epoch),
-      routing_id_(identity.get_routing_id(DatagramType::downlink)),
+      route_{identity.mask_key, identity.get_routing_id(DatagramType::downlink)},
       site_(std::move(site)) {}
 
 std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, MutableByteView datagram,

@@ -40,6 +40,17 @@ struct StreamObservations {
   std::optional<StreamEnd> end;
 };
 
+/// Recognizes the downlink datagrams of one stream.
+struct StreamRoute {
+  SecretKey mask_key{};
+  RoutingId routing_id = 0;
+
+  [[nodiscard]] bool matches_datagram(ByteView datagram) const {
+    return unmask_routing_id(mask_key, datagram) == routing_id;
+  }
+  bool operator==(const StreamRoute&) const = default;
+};
+
 /// The client's connection to one render instance. It changes no other component.
 class Stream {
  public:
@@ -72,7 +83,7 @@ class Stream {
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
   [[nodiscard]] StreamEpoch get_stream_epoch() const { return stream_epoch_; }
-  [[nodiscard]] RoutingId get_routing_id() const { return routing_id_; }
+  [[nodiscard]] const StreamRoute& get_route() const { return route_; }
   /// Returns 0 if the frame of tick has arrived, or a later one has been decoded.
   [[nodiscard]] std::uint8_t count_missing_shards(Tick tick) const { return frames_.count_missing_shards(tick); }
   /// Returns a message without requests.
@@ -125,7 +136,7 @@ class Stream {
   DownlinkMonitor downlink_;
   Tick newest_tick_ = 0;
   StreamEpoch stream_epoch_;
-  RoutingId routing_id_;
+  StreamRoute route_;
   std::uint32_t site_update_checksum_ = 0;
   std::optional<StreamEnd> end_;
   SiteDescriptor site_;

@@ -225,6 +225,10 @@ void LogicState::apply_command(const AttachCommand& command) {
 std::optional<AttachRejection> LogicState::find_rejection(const AttachCommand& command, const Session* session) const {
   AttachRejection rejection{
       .session_id = command.session_id, .epoch = command.epoch, .incarnation_id = command.incarnation_id};
+  if (session == nullptr && command.join_payload && sessions_.can_open(command.session_id, command.request_tick)) {
+    rejection.reason = AttemptReason::join_rejected;
+    return rejection;
+  }
   if (session == nullptr) {
     rejection.reason = AttemptReason::session_closed;
     rejection.incarnation_end_tick = sessions_.get_closing_tick_max(command.session_id);
@@ -235,9 +239,10 @@ std::optional<AttachRejection> LogicState::find_rejection(const AttachCommand& c
       command.epoch > session->highest_epoch) {
     return std::nullopt;
   }
-  if (!is_current && command.join_payload) {
+  if (!is_current) {
     rejection.resume_hint = {session->incarnation_id, session->highest_epoch};
-  } else if (!is_current) {
+  }
+  if (!is_current && !command.join_payload) {
     rejection.reason = AttemptReason::session_replaced;
     rejection.incarnation_end_tick = session->incarnation_start.get_tick();
   }

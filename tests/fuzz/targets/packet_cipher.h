@@ -28,7 +28,8 @@ class PacketCipher {
                                     admission->worker_index,
                                     admission->boot_id,
                                     admission->nonce,
-                                    admission->attempt_id};
+                                    admission->attempt_id,
+                                    credentials_.mask_key};
       for (const DatagramType type : {DatagramType::uplink, DatagramType::downlink}) {
         streams_.try_emplace(identity.get_routing_id(type), credentials_.session_key, identity);
       }
@@ -74,7 +75,7 @@ class PacketCipher {
   };
 
   StreamCipher* find_cipher(const Packet& packet, bool is_client) {
-    const auto stream = streams_.find(parse_datagram_header(packet.data)->routing_id);
+    const auto stream = streams_.find(unmask_routing_id(credentials_.mask_key, packet.data));
     if (stream == streams_.end()) {
       return nullptr;
     }
