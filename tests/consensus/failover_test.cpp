@@ -231,16 +231,17 @@ void add_delay(TestCluster& cluster, Duration delay, const std::function<bool(No
 
 TEST_P(Failover, moves_leadership_once_from_behind_a_slow_link) {
   for (const Duration delay : {110ms, 250ms, 500ms, 900ms}) {
-    for (const auto& [is_outbound, is_inbound] : {std::pair(true, true), {true, false}, {false, true}}) {
+    for (const auto& directions : {std::pair(true, true), {true, false}, {false, true}}) {
+      const bool is_outbound = directions.first;
+      const bool is_inbound = directions.second;
       SCOPED_TRACE(fmt::format("delay_ms={} is_outbound={} is_inbound={}", delay / 1ms, is_outbound, is_inbound));
       TestCluster cluster({.voter_count = GetParam()});
       cluster.run_for(1s);
       const NodeId slow_id = cluster.get_leader_id();
       const auto term = cluster.get_node(slow_id).consensus->get_status().term;
-      add_delay(cluster, is_outbound && is_inbound ? delay : 2 * delay,
-                [slow_id, is_outbound = is_outbound, is_inbound = is_inbound](NodeId sender_id, NodeId receiver_id) {
-                  return (is_outbound && sender_id == slow_id) || (is_inbound && receiver_id == slow_id);
-                });
+      add_delay(cluster, is_outbound && is_inbound ? delay : 2 * delay, [=](NodeId sender_id, NodeId receiver_id) {
+        return (is_outbound && sender_id == slow_id) || (is_inbound && receiver_id == slow_id);
+      });
       cluster.run_for(1s + 8 * delay);
       std::vector<NodeId> ids = cluster.get_node_ids();
       std::erase(ids, slow_id);
