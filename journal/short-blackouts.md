@@ -14,7 +14,10 @@ reference link one is late about every ten minutes, and the slack would count ag
 | Missed refreshes before | 0.073% | 0.21% | 0.037% |
 | After | **0.047%** | 0 | 0 |
 
-Only some blackouts of 15 ms make a resend late, so the session forgets them in between.
+With 15 ms, 6 of 20 seeds still missed the guard of 0.05%, which the test showed once its own seed did. I first blamed forgetting, but
+keeping the gaps for longer changed nothing: a resend was late only every 30 s, and learning took three. Resends delayed by 22 ms
+now count too if they recur within 10 s, as they do on the reference link only by chance, at one in six minutes. The 20 seeds then miss 0.006% on
+average and at most 0.042%. In 30,000 simulated seconds on the reference link, no frame was predicted.
 
 **Test.** `RadioBlackout.is_learned_even_if_a_resend_almost_bridges_it`.
 

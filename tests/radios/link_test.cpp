@@ -192,7 +192,10 @@ TEST(RadioBlackout, is_learned_even_if_a_resend_almost_bridges_it) {
     scenario.warmup_s = 20;
     scenario.link = {.blackout_ms = blackout_ms, .blackout_period_s = 2.007};
     add_players(scenario, 8, 0, 0);
-    EXPECT_LE(run_scenario(scenario, get_creatures_game()).get_figure("missed_refreshes_percent"), 0.05) << blackout_ms;
+    check_each_seed(scenario, [&] {
+      EXPECT_LE(run_scenario(scenario, get_creatures_game()).get_figure("missed_refreshes_percent"), 0.05)
+          << blackout_ms;
+    });
   }
 }
 

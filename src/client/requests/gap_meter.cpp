@@ -93,11 +93,14 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
     }
     // The slack of a clean link may be less than base_slack.
     const Duration gap_min = base_slack + sent.postponement + 1ms;
-    if (delay < gap_min && arrival.time <= context.timeline.get_arrival_deadline(request.tick)) {
+    const bool is_late = delay >= gap_min || arrival.time > context.timeline.get_arrival_deadline(request.tick);
+    if (!is_late && delay < learned_gap_min + sent.postponement) {
       return {};
     }
     const Duration interval = arrival.time - std::exchange(late_resend_time_, arrival.time);
-    is_resend_recurring_ = interval < episode_duration ? is_resend_recurring_ : interval < recurrence_interval_max;
+    // Most short blackouts leave the resend just in time. So do some chance losses, so such resends must be frequent.
+    const Duration interval_max = is_late ? recurrence_interval_max : clean_interval;
+    is_resend_recurring_ = interval < episode_duration ? is_resend_recurring_ : interval < interval_max;
     return is_resend_recurring_ ? std::max(delay, gap_min) : Duration{};
   }
   return delay;

@@ -35,7 +35,7 @@ class GapMeter {
   StreamEpoch stream_epoch_ = 0;
   Tick measured_tick_ = 0;
   TimePoint stall_start_time_ = never;
-  /// When a resend last arrived later than a clean link's slack allows, and whether an earlier one did soon before.
+  /// When a resend last took nearly all of a clean link's slack or more, and whether an earlier one did soon before.
   TimePoint late_resend_time_ = distant_past;
   bool is_resend_recurring_ = false;
   Gap gap_;
