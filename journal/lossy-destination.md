@@ -40,7 +40,8 @@ long ones.
 `KnownIssue.handovers_onto_a_path_with_long_loss_bursts_do_not_freeze`. Nothing warns of a path to a busy server that is
 lossy for one player alone.
 
-A single rider freezes in 1.6% of the handovers of 2,000 seeds: `KnownIssue.handovers_of_a_single_rider_onto_a_bursty_path_keep_the_p99`.
+A single rider freezes in 0.8 to 1.6% of the handovers, depending on the build, and in 11% with bursts of 10 packets:
+`KnownIssue.handovers_of_a_single_rider_onto_a_bursty_path_keep_the_p99`.
 
 A reviewer (a model) noted that the other loss tests had one seed. On 20, one of 1,200 handovers froze when 5% of loss began suddenly, and none
 in the other conditions. At a constant 5%, six seeds have a pose age p99 of 52 ms against 50, which is now an expected failure in

@@ -91,8 +91,10 @@ TEST(LossyDestination, is_not_switched_to_until_its_path_recovers) {
   EXPECT_EQ(cluster.get_attempts("p1").front().reason, "twin_lossy");
 }
 
-/// Returns the share of frozen handovers to a site that loses 10% in bursts of 5, over seed_count runs.
-double measure_frozen_share_on_bursty_path(std::size_t rider_count, std::uint64_t seed_count) {
+/// Returns the share of frozen handovers to a site that loses 10% in bursts of burst_length packets, over seed_count
+/// runs.
+double measure_frozen_share_on_bursty_path(std::size_t rider_count, std::uint64_t seed_count, double burst_length = 5,
+                                           double completed_share_min = 0.8) {
   double handover_count = 0;
   double frozen_count = 0;
   for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
@@ -102,12 +104,12 @@ double measure_frozen_share_on_bursty_path(std::size_t rider_count, std::uint64_
         {.start_s = 0,
          .end_s = 10,
          .site_indexes = std::vector<std::size_t>{1},
-         .overrides = {{&LinkParameters::loss_percent, 10}, {&LinkParameters::loss_burst_packets, 5}}}};
+         .overrides = {{&LinkParameters::loss_percent, 10}, {&LinkParameters::loss_burst_packets, burst_length}}}};
     const Evaluation evaluation = run_scenario(scenario);
     handover_count += evaluation.get_figure("handover_count").value();
     frozen_count += evaluation.get_figure("frozen_handover_count").value();
   }
-  EXPECT_GT(handover_count, 0.8 * static_cast<double>(rider_count * seed_count));
+  EXPECT_GT(handover_count, completed_share_min * static_cast<double>(rider_count * seed_count));
   return frozen_count / handover_count;
 }
 
@@ -120,9 +122,9 @@ TEST(LossyDestination, with_bursts_rarely_freezes_a_single_rider) {
   EXPECT_LT(measure_frozen_share_on_bursty_path(1, 400), 0.03);
 }
 
-// See the README's known issues. The share is near its limit, so it takes this many seeds to exceed it reliably.
+// See the README's known issues. With bursts of 5, the share is too near 1% to exceed it reliably.
 TEST(KnownIssue, handovers_of_a_single_rider_onto_a_bursty_path_keep_the_p99) {
-  const double frozen_share = measure_frozen_share_on_bursty_path(1, 1200);
+  const double frozen_share = measure_frozen_share_on_bursty_path(1, 300, 10, 0.5);
   EXPECT_KNOWN_FAILURE(EXPECT_LE(frozen_share, 0.01));
 }
 
