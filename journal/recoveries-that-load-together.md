@@ -11,7 +11,10 @@ together. Each discarded twin left its creation in the loader's queue, and the n
 A client that knows no other server with room waits at least 5 s. Limiting an edge's concurrent creations, so that it could drop the
 queued ones, was rejected without a trial: it would serialize loads that only wait for I/O.
 
-**Tests.** `RendererContract.recoveries_that_share_a_loader_keep_their_twins`, and the four `a_recovery_` tests beside it.
+The first version took a penalized server for none. Another independent tester (a model) then waited 24 s at a hung loader, beside a healthy server that had
+once lagged. Now any server with room counts, and one whose preparation has timed out is that search's last choice.
+
+**Tests.** `RendererContract.recoveries_that_share_a_loader_keep_their_twins`, and the `a_recovery_` tests beside it.
 
 **Cost.** A server whose renderer never loads costs a recovery 1.3 s instead of 0.4 s, and two in a row 3.9 s instead of 0.8 s.
 

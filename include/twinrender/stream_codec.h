@@ -84,6 +84,9 @@ class StreamCodec {
   [[nodiscard]] virtual bool is_lossless() const { return true; }
   [[nodiscard]] virtual std::unique_ptr<StreamEncoder> create_encoder() = 0;
   [[nodiscard]] virtual std::unique_ptr<StreamDecoder> create_decoder() = 0;
+  /// False while create_decoder() would wait for a decoder's destruction. A client then requests no further stream. It
+  /// may run on any thread.
+  [[nodiscard]] virtual bool can_create_decoder() const { return true; }
 };
 
 }  // namespace twinrender

@@ -1,5 +1,6 @@
 #include "sdk/application_decoder.h"
 
+#include <atomic>
 #include <future>
 #include <mutex>
 
@@ -9,17 +10,25 @@
 namespace twinrender {
 namespace {
 
+/// A device may have only two hardware decoders.
+constexpr int stream_count_max = 2;
+
 /// Calls twinrender_decoder::destroy on other threads, one call at a time. A stream ends under the handle's lock,
 /// usually in twinrender_client_get_frame(), where a slow call would cost refreshes.
 class DestructionQueue {
  public:
   explicit DestructionQueue(decltype(twinrender_decoder::destroy) destroy) : destroy_(destroy) {}
 
+  /// Call it before twinrender_decoder::create. The stream counts until its destruction has returned.
+  void add_stream() { ++stream_count_; }
+  [[nodiscard]] int get_stream_count() const { return stream_count_; }
+
   void destroy_stream(void* stream) noexcept {
     const std::scoped_lock lock(mutex_);
-    auto task = [destroy = destroy_, stream, previous = last_call_]() mutable {
+    auto task = [this, stream, previous = last_call_]() mutable {
       wait_for_call(std::exchange(previous, {}));
-      destroy(stream);
+      destroy_(stream);
+      --stream_count_;
     };
     try {
       last_call_ = std::async(std::launch::async, task);
@@ -44,6 +53,7 @@ class DestructionQueue {
   }
 
   decltype(twinrender_decoder::destroy) destroy_;
+  std::atomic<int> stream_count_ = 0;
   std::mutex mutex_;
   std::shared_future<void> last_call_;  ///< Its destructor joins the thread, which has waited for the earlier ones.
 };
@@ -79,10 +89,13 @@ class ApplicationCodec final : public StreamCodec {
   [[nodiscard]] bool is_lossless() const override { return callbacks_.is_lossless; }
   std::unique_ptr<StreamEncoder> create_encoder() override { throw InvariantError("a client does not encode"); }
   std::unique_ptr<StreamDecoder> create_decoder() override {
-    // A device may have only two hardware decoders.
-    destructions_.wait_until_empty();
+    if (!can_create_decoder()) {
+      destructions_.wait_until_empty();
+    }
+    destructions_.add_stream();
     return std::make_unique<ApplicationDecoder>(callbacks_, destructions_);
   }
+  [[nodiscard]] bool can_create_decoder() const override { return destructions_.get_stream_count() < stream_count_max; }
 
  private:
   twinrender_decoder callbacks_;

@@ -247,6 +247,19 @@ TEST_F(RendererContract, a_recovery_leaves_a_server_whose_renderer_never_loads) 
   EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 2s));
 }
 
+TEST_F(RendererContract, a_recovery_prefers_a_penalized_server_to_one_whose_renderer_never_loads) {
+  unready_site_ids = {"s3"};
+  Scenario scenario = create_street(3, 12);
+  add_player(scenario, 0, 0);
+  start_cluster(scenario);
+  cluster->advance_time(3s);
+  cluster->get_site("s1").set_throwing_call(GameCall::render);
+  ASSERT_TRUE(cluster->run_until_served_by("p1", "s2", 1s));
+  cluster->get_site("s1").set_throwing_call(std::nullopt);
+  cluster->get_site("s2").crash();
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s1", 2s));
+}
+
 TEST_F(RendererContract, a_recovery_replaces_a_hung_load_on_the_only_server) {
   load_time = 1h;
   crash_after_fast_joins(2, 1);

@@ -9,9 +9,10 @@ namespace {
 struct DecoderTimes {
   Duration creation_time{};
   Duration decode_time{};
+  Duration destruction_time{};
 };
 
-/// Adds the time of each call to the codec's busy time.
+/// Adds the time of each call to the codec's busy time. As in the C API, a creation waits for the destructions.
 class TimedCodec final : public StreamCodec {
  public:
   TimedCodec(std::unique_ptr<StreamCodec> codec, const DecoderTimes& times) : codec_(std::move(codec)), times_(times) {}
@@ -19,15 +20,21 @@ class TimedCodec final : public StreamCodec {
   [[nodiscard]] std::size_t get_encoded_size_max() const override { return codec_->get_encoded_size_max(); }
   std::unique_ptr<StreamEncoder> create_encoder() override { return codec_->create_encoder(); }
   std::unique_ptr<StreamDecoder> create_decoder() override {
-    busy_time_ += times_.creation_time;
+    busy_time_ += std::max(destruction_end_time_ - now_, Duration{}) + times_.creation_time;
     return std::make_unique<TimedDecoder>(*this);
   }
+  [[nodiscard]] bool can_create_decoder() const override { return now_ >= destruction_end_time_; }
+  void set_time(Duration now) { now_ = now; }
   [[nodiscard]] Duration take_busy_time() { return std::exchange(busy_time_, {}); }
 
  private:
   class TimedDecoder final : public StreamDecoder {
    public:
     explicit TimedDecoder(TimedCodec& codec) : codec_(codec), decoder_(codec.codec_->create_decoder()) {}
+    ~TimedDecoder() override {
+      codec_.destruction_end_time_ =
+          std::max(codec_.destruction_end_time_, codec_.now_) + codec_.times_.destruction_time;
+    }
 
     bool decode(const FrameLink& link, ByteView encoded, MutableByteView frame) override {
       codec_.busy_time_ += codec_.times_.decode_time;
@@ -42,10 +49,12 @@ class TimedCodec final : public StreamCodec {
   std::unique_ptr<StreamCodec> codec_;
   DecoderTimes times_;
   Duration busy_time_{};
+  Duration now_{};
+  Duration destruction_end_time_{};
 };
 
-/// Rides through two handovers.
-Evaluation run_with_decoder(const DecoderTimes& times, std::uint64_t seed) {
+/// Rides through two handovers. With should_crash, the first destination crashes at its switch.
+Evaluation run_with_decoder(const DecoderTimes& times, std::uint64_t seed, bool should_crash = false) {
   constexpr Duration poll_interval = 200us;
   Scenario scenario = create_riders(1, 2);
   scenario.seed = seed;
@@ -58,6 +67,11 @@ Evaluation run_with_decoder(const DecoderTimes& times, std::uint64_t seed) {
   Client& client = device.get_client();
   client.defer_video_work();
   while (cluster.get_time() < from_seconds(scenario.duration_s)) {
+    codec->set_time(cluster.get_time());
+    if (should_crash && device.get_status().serving_site_id == "s2") {
+      should_crash = false;
+      cluster.get_site("s2").crash();
+    }
     if (!client.has_video_work()) {
       cluster.advance_time(poll_interval);
       continue;
@@ -94,6 +108,26 @@ TEST(SlowDecoderLimit, a_twin_without_decoder_time_does_not_freeze_the_source) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(run_with_decoder({20ms, 15ms}, seed).get_figure("missed_refresh_count"), 0) << "seed=" << seed;
   }
+}
+
+TEST(SlowDecoderLimit, a_recovery_waits_for_only_one_destruction) {
+  const Evaluation evaluation = run_with_decoder({.destruction_time = 1500ms}, 1, true);
+  EXPECT_EQ(evaluation.get_figure("recovery_count"), 1);
+  EXPECT_TRUE(have_promises_held(evaluation));
+}
+
+TEST(SlowDecoderLimit, a_join_and_a_recovery_await_a_slow_creation) {
+  const Evaluation evaluation = run_with_decoder({.creation_time = 900ms}, 1, true);
+  EXPECT_GE(evaluation.get_figure("recovery_count"), 1);
+  // Such a creation freezes each handover, as the manual says.
+  const std::string verdict = format_verdict_text(evaluation.violations);
+  EXPECT_EQ(verdict.find("VIOLATED: recovery"), std::string::npos) << verdict;
+}
+
+TEST(KnownIssue, a_recovery_during_a_decoder_destruction_of_3_s_takes_at_most_2_s) {
+  const Evaluation evaluation = run_with_decoder({.destruction_time = 3s}, 1, true);
+  EXPECT_EQ(evaluation.get_figure("recovery_count"), 1);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(have_promises_held(evaluation)));
 }
 
 TEST(KnownIssue, handovers_complete_with_a_decoder_that_takes_most_of_a_tick) {

@@ -317,6 +317,10 @@ TEST_F(CApiClusterTest, frames_continue_while_a_decoder_is_destroyed) {
   start_session(0);
   play_until([&] { return state.destroying_count > 0; });
   play_until([&, tick = frame.tick] { return frame.tick > tick + 3 || state.destroyed_count > 0; });
+  // The drain asks for a third decoder, whose creation would block the video thread.
+  const EdgeConfig& source = config.edges[std::string_view(frame.site_id) == "west" ? 0 : 1];
+  AdminClient(source.admin_address, load_admin_secret(config.keys_directory)).start_drain(100);
+  play_until([&, tick = frame.tick] { return frame.tick > tick + 300 || state.destroyed_count > 0; });
   EXPECT_EQ(state.destroyed_count, 0);
   state.release.set_value();
   client.reset();

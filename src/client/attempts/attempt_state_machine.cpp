@@ -197,6 +197,9 @@ void AttemptStateMachine::update_search(TimePoint now) {
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
+  if (!context_.codec.can_create_decoder()) {
+    return;
+  }
   if (search_ && has_source_failed() && replacement_backoff_.has_ended(now)) {
     start_replacement(now);
     return;
@@ -293,10 +296,17 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
 }
 
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
-  if (attempt_->twin->get_status().is_preparing) {
+  const bool is_preparing = attempt_->twin->get_status().is_preparing;
+  if (is_preparing || attempt_->twin->get_decode_queue()->is_creating_decoder()) {
     deadline = std::max(deadline, now + timeout);
-    return preparation_timer_.try_wait(
-        now, !search_ || search_->has_other_server(now, attempt_->destination.site.id, get_search_criteria(now)));
+  }
+  const std::string& site_id = attempt_->destination.site.id;
+  if (is_preparing && !preparation_timer_.try_wait(
+                          now, !search_ || search_->has_other_server(now, site_id, get_search_criteria(now)))) {
+    if (search_) {
+      search_->record_preparation_timeout(now, site_id);
+    }
+    return false;
   }
   return now < deadline;
 }

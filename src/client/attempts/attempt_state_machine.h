@@ -112,7 +112,7 @@ class AttemptStateMachine {
   /// Enters Matching or Replacing.
   void enter_twin_state(TimePoint now);
   /// While the twin's renderer loads or warms up, keeps deadline at least timeout ahead, within PreparationTimer.
-  /// Returns false once the attempt has timed out.
+  /// It also does so while the twin's decoder is created. Returns false once the attempt has timed out.
   [[nodiscard]] bool try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline);
   [[nodiscard]] Duration get_replacement_timeout(TimePoint now) const;
   /// Returns why the twin can never be displayed, in either state.

@@ -203,7 +203,8 @@ SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sam
     }
     const std::uint32_t count = get_spare_count(now, server, criteria);
     // An edge whose clock comes over a slow feed does not know that its state is stale.
-    if (count > 0 && !(has_stale_state(server) && has_current_site(now)) &&
+    if (count > 0 && !preparation_timeout_times_.contains(server.site.id) &&
+        !(has_stale_state(server) && has_current_site(now)) &&
         environment_.selector.get_penalty_end_time(server.site.id) <= now) {
       servers.push_back(&server);
       spare_count += count;
@@ -229,16 +230,18 @@ bool SiteSearch::has_healthy_neighbor(TimePoint now, const Candidate& server, co
 
 const Candidate* SiteSearch::find_least_penalized(TimePoint now, const SearchCriteria& criteria) const {
   const Candidate* least_penalized = nullptr;
-  TimePoint least_end_time = never;
+  std::pair least_times(never, never);
   for (const std::size_t rank : get_scope()) {
     const Candidate& server = scheduler_.get_candidate(rank);
     if (get_spare_count(now, server, criteria) == 0) {
       continue;
     }
-    if (const TimePoint end_time = environment_.selector.get_penalty_end_time(server.site.id);
-        end_time < least_end_time) {
+    const auto timeout = preparation_timeout_times_.find(server.site.id);
+    const std::pair times(timeout != preparation_timeout_times_.end() ? timeout->second : distant_past,
+                          environment_.selector.get_penalty_end_time(server.site.id));
+    if (times < least_times) {
       least_penalized = &server;
-      least_end_time = end_time;
+      least_times = times;
     }
   }
   return least_penalized;
@@ -321,8 +324,7 @@ bool SiteSearch::has_other_server(TimePoint now, std::string_view site_id, const
              get_scope(),
              [&](std::size_t rank) {
                const Candidate& server = scheduler_.get_candidate(rank);
-               return server.site.id != site_id && get_spare_count(now, server, criteria) > 0 &&
-                      environment_.selector.get_penalty_end_time(server.site.id) <= now;
+               return server.site.id != site_id && get_spare_count(now, server, criteria) > 0;
              });
 }
 

@@ -45,11 +45,15 @@ class SiteSearch {
   }
   /// Excludes the site until its refusal may have ceased to hold.
   void record_refusal(TimePoint now, const std::string& site_id, const Refusal& refusal);
+  /// Makes the server this search's last choice, even after those with a longer penalty.
+  void record_preparation_timeout(TimePoint now, const std::string& site_id) {
+    preparation_timeout_times_[site_id] = now;
+  }
 
   /// Returns the server to ask now, or null. Each player picks a site in proportion to its spare capacity, so that all
   /// spread in one round without coordination. Every server of a silent site is assumed to add the same demand.
   [[nodiscard]] const Candidate* choose_site(TimePoint now, const SearchCriteria& criteria);
-  /// True if a server other than site_id has room and no penalty, or if a wider scope may have one.
+  /// True if a server other than site_id has room, or if a wider scope may have one.
   [[nodiscard]] bool has_other_server(TimePoint now, std::string_view site_id, const SearchCriteria& criteria) const;
   /// Returns those of the nearest few sites that have answered, or nothing while another one still may.
   [[nodiscard]] std::optional<std::vector<const Candidate*>> list_nearest_candidates(TimePoint now) const;
@@ -144,6 +148,7 @@ class SiteSearch {
   std::size_t sweep_rank_ = 0;
   TimePoint sweep_time_ = distant_past;  ///< Of the next probe of sweep_distant_sites().
   std::map<std::string, Exclusion> exclusions_;
+  std::map<std::string, TimePoint> preparation_timeout_times_;
   /// Doubles with each lost race for a site's capacity, which shows that others search too.
   std::uint32_t demand_count_min_ = 1;
   bool is_overflowing_ = false;  ///< See OverflowClaim.

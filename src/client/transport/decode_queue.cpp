@@ -112,7 +112,9 @@ void DecodeQueue::decode_next_frame(const UnlockedRunner& run_unlocked) {
   } job{std::move(received_frames_.front()), take_spare_frame()};
   received_frames_.erase(received_frames_.begin());
   --accepted_count_;
+  is_creating_decoder_ = !has_decoder();
   run_unlocked([this, &job] { job.is_decoded = decode_frame(job.frame, job.output); });
+  is_creating_decoder_ = false;
   if (!job.is_decoded) {
     fail_accepted_frames();
     return;

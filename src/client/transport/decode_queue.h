@@ -44,6 +44,8 @@ class DecodeQueue {
   [[nodiscard]] Tick get_next_tick() const { return received_frames_.front().header.tick; }
   /// Must not overlap with decode_next_frame().
   [[nodiscard]] bool has_decoder() const { return decoder_ != nullptr; }
+  /// True during the first decode_next_frame().
+  [[nodiscard]] bool is_creating_decoder() const { return is_creating_decoder_; }
   /// Requires has_work(). Calls must not overlap. The other methods may be called
   /// while run_unlocked runs.
   void decode_next_frame(const UnlockedRunner& run_unlocked);
@@ -68,6 +70,7 @@ class DecodeQueue {
   Tick due_tick_ = std::numeric_limits<Tick>::max();
   Tick decoded_tick_ = 0;
   Tick discarded_tick_ = 0;
+  bool is_creating_decoder_ = false;
   std::unique_ptr<StreamDecoder> decoder_;  ///< decode_frame() uses it without the lock.
 };
 
