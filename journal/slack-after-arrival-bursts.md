@@ -11,6 +11,11 @@
 **Attempt.** Stopping joins too protected the residents in the simulator, but served 30 of 51 players on an edge with room for all, which
 `LoadedSite.does_not_take_the_cost_of_a_join_herd_for_a_peak` forbids. The edge cannot tell the two herds apart before their players act.
 
-**Tests.** `LimitedServer.keeps_slack_from_handovers_after_a_herd_until_it_has_measured_their_play`, and an expected failure for joins. Nothing was measured on real processes.
+**Joins.** A trace showed a second cause: the whole herd was admitted between two load samples, at the residents' cost, and saturated the worker (86 instances, where
+64 fit). Holding later joins at the burst's peak alone left 72, or a peak load of 0.97. Unmeasured joins now get half of the spare supply, or all but the residents' load
+if that is more, so an empty edge still fills at once. Half of the spare capacity instead sent a steady trickle of joins elsewhere at 85% load. Later joins respect the
+burst's peak. One that has found no other site ignores a burst that more than doubled the instances, whose peak is mostly the cost of their start.
 
-**Cost and limits.** A handover may wait up to 20 s longer. A cost that rises beyond every peak of the last 20 s still overloads a full edge.
+**Tests.** `LimitedServer.keeps_slack_from_*` and `.admits_joins_again_once_it_has_measured_the_play_of_a_herd`. Nothing was measured on real processes.
+
+**Cost and limits.** A handover or join may wait up to 40 s longer, or go to another site. A herd can still fill an empty edge at the cost of idle players. A cost that rises beyond every peak of the last 20 s still overloads a full edge.

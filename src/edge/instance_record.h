@@ -28,6 +28,7 @@ struct InstanceRecord {
   std::atomic<bool> should_leave = false;
   std::atomic<bool> should_evacuate = false;
   std::atomic<std::uint8_t> frame_rate_max = ticks_per_second;
+  std::atomic<std::uint8_t> loss_percent = 0;  ///< See StreamUpdate.
   /// Its client still sends updates, but has decoded no new frame for a while.
   std::atomic<bool> is_stalled = false;
   /// Set before the instance ends, if its client has closed the session.

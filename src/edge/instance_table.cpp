@@ -13,6 +13,7 @@ constexpr Duration source_detach_interval = 2s;
 /// The repeats outlast a failover. After them, the session's expiry closes it.
 constexpr Duration close_retry_interval = 250ms;
 constexpr int close_repeat_count_max = 40;
+constexpr std::size_t loss_sample_count_min = 8;
 
 /// An unconditional store would invalidate the worker's cache line.
 template <typename Value>
@@ -278,6 +279,21 @@ std::size_t InstanceTable::limit_frame_rates(const FrameRateLimit& limit,
     limited_count += frame_rate < ticks_per_second ? 1 : 0;
   }
   return limited_count;
+}
+
+double InstanceTable::compute_median_loss_share() const {
+  std::vector<std::uint8_t> percentages;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.reservation && entry.record->is_displayed()) {
+      percentages.push_back(entry.record->loss_percent);
+    }
+  }
+  if (percentages.size() < loss_sample_count_min) {
+    return 0;
+  }
+  const auto median = percentages.begin() + (std::ssize(percentages) - 1) / 2;
+  std::ranges::nth_element(percentages, median);
+  return *median / 100.0;
 }
 
 InstanceCounts InstanceTable::count_by_role() const {

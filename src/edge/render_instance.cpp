@@ -173,6 +173,7 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
     decode_time_ = now;
   }
   record_->is_stalled.store(now - decode_time_ > stall_timeout, std::memory_order_relaxed);
+  record_->loss_percent.store(std::min<std::uint8_t>(update.loss_percent, 100), std::memory_order_relaxed);
   echo_offset_ = add_wrapping(update.send_time, -now.time_since_epoch());
   client_clock_epoch_ = update.clock_epoch;
   frame_rate_ = std::max<std::uint8_t>(update.frame_rate, 1);

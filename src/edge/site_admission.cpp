@@ -230,8 +230,12 @@ void SiteAdmission::record_worker_samples(TimePoint now, const LoadSample& sampl
   }
 }
 
-void SiteAdmission::regulate_load(TimePoint now, const LoadSample& sample) {
+void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   InstanceTable& table = site_.table;
+  congestion_.record_loss(now, table.compute_median_loss_share());
+  sample.host.overflow_byte_count = std::max(
+      sample.host.overflow_byte_count,
+      static_cast<std::uint64_t>(congestion_.get_overflow_share() * static_cast<double>(sample.work.sent_byte_count)));
   record_sample(now, sample);
   for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
     worker_regulators_[index].record_game_calls(
@@ -366,8 +370,8 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
   view.is_slow = !drain_rate_ && health_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();
-  view.is_egress_limited = now - egress_failure_time_ < egress_limit_time;
-  view.is_parity_disabled = now - egress_failure_time_ < egress_failure_memory;
+  view.is_egress_limited = congestion_.should_withhold_repairs() || now - egress_failure_time_ < egress_limit_time;
+  view.is_parity_disabled = view.is_egress_limited || now - egress_failure_time_ < egress_failure_memory;
 }
 
 void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {

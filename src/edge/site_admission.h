@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/admission/admission_policy.h"
+#include "edge/admission/congestion_detector.h"
 #include "edge/admission/frame_rate_limiter.h"
 #include "edge/admission/health_monitor.h"
 #include "edge/admission/lateness_meter.h"
@@ -39,7 +40,7 @@ class SiteAdmission final : public AdmissionHandler {
 
   /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions. If
   /// those cannot leave and frames are late, it lowers frame rates.
-  void regulate_load(TimePoint now, const LoadSample& sample);
+  void regulate_load(TimePoint now, LoadSample sample);
   /// Takes what the clients report.
   [[nodiscard]] LatenessMeter& get_lateness_meter() { return lateness_; }
   void start_drain(double sessions_per_s) { drain_rate_ = sessions_per_s; }
@@ -92,6 +93,7 @@ class SiteAdmission final : public AdmissionHandler {
   AdmissionPolicy policy_;
   HealthMonitor health_;
   LatenessMeter lateness_;
+  CongestionDetector congestion_;
   TimePoint feed_lag_time_ = distant_past;
   FrameRateLimiter frame_rate_limiter_;
   FrameRateLimit frame_rate_limit_;

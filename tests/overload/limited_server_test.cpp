@@ -168,11 +168,19 @@ TEST_F(LimitedServer, keeps_slack_from_handovers_after_a_herd_until_it_has_measu
   EXPECT_LE(peak_load, 0.95);
 }
 
-TEST_F(LimitedServer, known_issue_keeps_slack_from_joins_after_a_herd) {
+TEST_F(LimitedServer, keeps_slack_from_joins_after_a_herd) {
   create_scenario(1, 0.4, 18);
   add_arrivals(300, 0);
   run_costly_herd();
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(peak_load, 0.95));
+  EXPECT_LE(peak_load, 0.95);
+}
+
+TEST_F(LimitedServer, admits_joins_again_once_it_has_measured_the_play_of_a_herd) {
+  create_scenario(1, 0.4, 46);
+  add_arrivals(60, 0);
+  run_costly_herd();
+  finish_run();
+  EXPECT_GE(statistics.instance_count, resident_count * 0.8 / 0.4);
 }
 
 TEST_F(LimitedServer, admits_only_what_its_cpu_quota_allows) {
@@ -389,8 +397,8 @@ TEST_F(LimitedServer, known_issue_handovers_from_a_stalling_server_do_not_freeze
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster->evaluate_run().get_figure("freeze_nothing_excluded_p99_ms"), 0));
 }
 
-TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_congested_path) {
-  create_scenario(1, 0.1);
+TEST_F(LimitedServer, repairs_do_not_multiply_the_load_of_a_congested_path) {
+  create_scenario(1, 0.1, 60);
   const SimulatedEdge& server = run_until_onset();
   const auto count_sent_bytes = [&](Duration duration) {
     const std::uint64_t initial_count = server.get_statistics().sent_byte_count;
@@ -411,7 +419,11 @@ TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_congeste
   cluster->advance_time(4s);
   const double load_ratio = count_sent_bytes(4s) / (4 * bytes_per_s);
   RecordProperty("load_ratio", std::to_string(load_ratio));
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+  EXPECT_LT(load_ratio, 1.5);
+  const double lasting_load_ratio = count_sent_bytes(40s) / (40 * bytes_per_s);
+  RecordProperty("lasting_load_ratio", std::to_string(lasting_load_ratio));
+  EXPECT_LT(lasting_load_ratio, 1.5);
+  RecordProperty("missed_count", std::to_string(cluster->get_player_counters().missed_refresh_count));
 }
 
 TEST_F(LimitedServer, known_issue_one_slow_call_of_a_renderer_does_not_freeze_the_other_sessions) {

@@ -187,6 +187,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.render_budget =
         context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - timing.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
+    update.loss_percent = static_cast<std::uint8_t>(100 * std::min(stream->get_loss_share(), 1.0F));
     update.feedback = {stream->get_feedback()};
     update.unacknowledged_tick_count_max = protection_.unacknowledged_tick_count_max;
     update.stall_report = stream == attempts_.get_source() ? context_.stalls.take_report(now) : std::nullopt;

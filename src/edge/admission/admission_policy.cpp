@@ -73,9 +73,16 @@ std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, 
       static_cast<double>(pool_.get_reservation_count()) >= capacity_.optional_instance_count_max) {
     return 0;
   }
-  const std::size_t limit = std::min(
-      get_limit(get_priority(now, kind, source_pressure, is_overflow_join)),
-      kind == AttemptKind::recovery ? capacity_.recovery_ramp_instance_count_max : capacity_.ramp_instance_count_max);
+  const AdmissionPriority priority = get_priority(now, kind, source_pressure, is_overflow_join);
+  std::size_t limit =
+      std::min(get_limit(priority), kind == AttemptKind::recovery ? capacity_.recovery_ramp_instance_count_max
+                                                                  : capacity_.ramp_instance_count_max);
+  if (kind == AttemptKind::join) {
+    const double join_count_max = priority == AdmissionPriority::overflow_join
+                                      ? capacity_.overflow_join_instance_count_max
+                                      : capacity_.join_instance_count_max;
+    limit = static_cast<std::size_t>(std::min(static_cast<double>(limit), join_count_max));
+  }
   return static_cast<std::uint32_t>(limit - std::min(limit, pool_.get_reservation_count()));
 }
 

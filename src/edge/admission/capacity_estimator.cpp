@@ -105,6 +105,11 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
   if (is_enabled_) {
     estimate.optional_instance_count_max =
         std::min(worker_time_.get_burst_cost_instance_count_max(), cpu_time_.get_burst_cost_instance_count_max());
+    estimate.overflow_join_instance_count_max = std::min(
+        {worker_time_.get_resident_cost_instance_count_max(), cpu_time_.get_resident_cost_instance_count_max(),
+         worker_time_.get_unmeasured_cost_instance_count_max(), cpu_time_.get_unmeasured_cost_instance_count_max()});
+    estimate.join_instance_count_max =
+        std::min(estimate.optional_instance_count_max, estimate.overflow_join_instance_count_max);
   }
   return estimate;
 }

@@ -32,6 +32,9 @@ struct CapacityEstimate {
   std::uint32_t recovery_ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
   /// The same for handovers from a site without pressure, whose players can wait.
   double optional_instance_count_max = std::numeric_limits<double>::infinity();
+  /// The same for joins, whose cost is not yet known, and for those that have found no room on any other site.
+  double join_instance_count_max = std::numeric_limits<double>::infinity();
+  double overflow_join_instance_count_max = std::numeric_limits<double>::infinity();
 };
 
 /// Returns the time of one frame before any has been measured.

@@ -1,5 +1,7 @@
 #include "edge/admission/resource_estimator.h"
 
+#include <cmath>
+
 namespace twinrender {
 namespace {
 
@@ -25,7 +27,9 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, 
       mean_frame_cost_(expected_frame_cost),
       peak_tick_cost_(peak_window),
       burst_peak_tick_cost_(burst_peak_window),
-      lasting_burst_peak_tick_cost_(peak_window) {
+      lasting_burst_peak_tick_cost_(peak_window),
+      resident_burst_peak_tick_cost_(peak_window) {
+  resident_burst_peak_tick_cost_.add_sample(measured_time_, 0);
   lasting_burst_peak_tick_cost_.add_sample(measured_time_, 0);
   burst_peak_tick_cost_.add_sample(measured_time_, 0);
   peak_tick_cost_.add_sample(measured_time_, 0);
@@ -62,8 +66,13 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
   loaded_tick_cost_.add_sample(loaded_tick_cost);
   burst_peak_tick_cost_.add_sample(measured_time_, loaded_tick_cost_.get_value());
   peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst ? 0 : loaded_tick_cost_.get_value());
-  lasting_burst_peak_tick_cost_.add_sample(measured_time_,
-                                           sample.has_arrival_burst ? loaded_tick_cost_.get_value() : 0);
+  const double burst_tick_cost = sample.has_arrival_burst ? loaded_tick_cost_.get_value() : 0;
+  lasting_burst_peak_tick_cost_.add_sample(measured_time_, burst_tick_cost);
+  const double ticks_per_s = static_cast<double>(work.tick_count) / to_seconds(interval);
+  measured_instance_count_.add_sample(ticks_per_s / ticks_per_second);
+  resident_ticks_per_s_ = sample.has_arrival_burst ? resident_ticks_per_s_ : ticks_per_s;
+  resident_burst_peak_tick_cost_.add_sample(measured_time_,
+                                            ticks_per_s < 2 * resident_ticks_per_s_ ? burst_tick_cost : 0);
 }
 
 double ResourceEstimator::get_peak_cost_instance_count_max() const {
@@ -74,6 +83,16 @@ double ResourceEstimator::get_peak_cost_instance_count_max() const {
 
 double ResourceEstimator::get_burst_cost_instance_count_max() const {
   return count_instances(std::min(lasting_burst_peak_tick_cost_.get_value(), get_frame_cost() / low_load_share));
+}
+
+double ResourceEstimator::get_resident_cost_instance_count_max() const {
+  return count_instances(std::min(resident_burst_peak_tick_cost_.get_value(), get_frame_cost() / low_load_share));
+}
+
+double ResourceEstimator::get_unmeasured_cost_instance_count_max() const {
+  const double count_max = get_instance_count_max() / utilization_max_;
+  const double measured_count = measured_instance_count_.get_value();
+  return count_max - std::clamp((count_max - measured_count) / 2, 0.0, measured_count);
 }
 
 double ResourceEstimator::count_instances(double frame_cost) const {

@@ -33,6 +33,11 @@ class ResourceEstimator {
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
   /// At the peak cost of a recent arrival burst, which stands for the peak of those sessions until that is measured.
   [[nodiscard]] double get_burst_cost_instance_count_max() const;
+  /// The same without the bursts that more than doubled the instances, whose peak is mostly the cost of their start.
+  [[nodiscard]] double get_resident_cost_instance_count_max() const;
+  /// The whole supply carries these if the cost doubles for the measured instances or for the others, whichever are
+  /// fewer.
+  [[nodiscard]] double get_unmeasured_cost_instance_count_max() const;
   /// See CapacityEstimate::overload_instance_count_max.
   [[nodiscard]] double get_overload_instance_count_max() const {
     return get_instance_count_max() * std::midpoint(1.0, 1 / utilization_max_);
@@ -65,6 +70,7 @@ class ResourceEstimator {
   double idle_load_ = 0;
   MedianFilter idle_interval_load_{0};
   MedianFilter frame_cost_;
+  MedianFilter measured_instance_count_{0};
   double mean_frame_cost_;
   double averaged_frame_count_ = 0;  ///< The weight of mean_frame_cost_. It decays exponentially.
   /// Each sample is 0 at a low load.
@@ -72,6 +78,8 @@ class ResourceEstimator {
   WindowedExtremum<double, std::greater<>> peak_tick_cost_;
   WindowedExtremum<double, std::greater<>> burst_peak_tick_cost_;
   WindowedExtremum<double, std::greater<>> lasting_burst_peak_tick_cost_;
+  WindowedExtremum<double, std::greater<>> resident_burst_peak_tick_cost_;
+  double resident_ticks_per_s_ = 0;  ///< In the last sample without an arrival burst.
   TimePoint measured_time_;
 };
 

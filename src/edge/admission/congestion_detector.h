@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/time.h"
+
+namespace twinrender {
+
+/// Detects a bottleneck beyond the edge's socket, whose loss the clients take for that of their radios. Their repairs
+/// raise a bottleneck's loss and not a radio's, so a trial without repairs tells the two apart.
+/// See journal/repairs-on-a-congested-path.md.
+class CongestionDetector {
+ public:
+  /// loss_share is that of the median session.
+  void record_loss(TimePoint now, double loss_share);
+
+  [[nodiscard]] bool should_withhold_repairs() const { return trial_end_time_ != never; }
+  /// Returns the share of the sent bytes that count as an overflow of the link. It is 0 except just after a trial.
+  [[nodiscard]] double get_overflow_share() const { return overflow_share_; }
+
+ private:
+  /// The start and the peak of a heavy loss that has not fallen since.
+  TimePoint loss_start_time_ = never;
+  double peak_loss_share_ = 0;
+  TimePoint trial_end_time_ = never;
+  TimePoint next_trial_time_ = distant_past;
+  TimePoint congestion_time_ = distant_past;  ///< The end of the last trial, if it has found a bottleneck.
+  double overflow_share_ = 0;
+};
+
+}  // namespace twinrender
