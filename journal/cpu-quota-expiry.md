@@ -16,3 +16,8 @@ Expiry by age would have made the players test a real quota, which [slow-servers
 
 **Tests.** `CapacityEstimation.discards_an_inferred_quota_of_any_size_at_any_load`, and `TransientLimit.recoveries_are_admitted_after_stalls`,
 of which 11 of 12 failed before.
+
+**Open.** Under a lasting quota, players miss two or three refreshes in a row in 11 of 40 seeds of
+`LimitedServer.halves_the_frame_rate_of_the_fewest_players_under_an_unstated_quota`, so that test depends on its seed. The capacity stays
+constant in one trace; the suspected cause is the stall with which a quota answers a probe. No fix was tried.
+`LimitedServer.known_issue_an_unstated_quota_*` shows it.

@@ -95,7 +95,8 @@ class RunCommandTest : public testing::Test {
     const std::string address = create_loopback_host().address;
     write_text_file(get_path("hosts.csv"),
                     fmt::format("name,address,role\nwest,{0},district\neast,{0},district\n", address));
-    const std::string start_unix_s = std::to_string(ScenarioClock::get_unix_time_us() / 1'000'000 + 6);
+    // On a busy disk, the first syncs of a logic node take several seconds.
+    const std::string start_unix_s = std::to_string(ScenarioClock::get_unix_time_us() / 1'000'000 + 15);
     std::vector<std::unique_ptr<ChildProcess>> runs;
     for (const char* name : {"west", "east"}) {
       runs.push_back(start_program({"run", get_path("scenario.toml"), "--hosts", get_path("hosts.csv"), "--host", name,

@@ -4,6 +4,7 @@
 
 #include "protocol/seeded_random.h"
 #include "simulator/tiny_game.h"
+#include "support/known_issue.h"
 #include "video/stream_codecs.h"
 
 namespace twinrender {
@@ -194,6 +195,17 @@ TEST_F(AttemptStateMachineTest, recovers_if_every_attach_commits_late) {
   }
   servers["a"].is_silent = true;
   run_for(2500ms);
+  EXPECT_NE(attempts.get_source()->get_site().id, "a");
+}
+
+TEST_F(AttemptStateMachineTest, known_issue_recovers_within_2_s_if_every_attach_takes_1_s) {
+  for (const SiteDescriptor& site : sites) {
+    servers[site.id].commit_delay = 1s;
+  }
+  servers["a"].is_silent = true;
+  run_for(2s);
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(attempts.get_source()->get_site().id, "a"));
+  run_for(5s);
   EXPECT_NE(attempts.get_source()->get_site().id, "a");
 }
 

@@ -2,6 +2,7 @@
 #include "radios/radio_fixture.h"
 #include "simulator/forwarding_game.h"
 #include "support/creatures_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -75,7 +76,9 @@ TEST(InterStream, tries_at_most_one_recovery_per_player_while_its_frames_overflo
   EXPECT_LE(admitted_count, player_count);
 }
 
-TEST(TileStream, leaves_an_edge_that_loses_most_shards_on_a_radio_with_a_varying_delay) {
+/// s1 begins to lose most shards on radios with a varying delay, and s2 loses all for neighbor_fault_duration. Returns
+/// the number of players that s2 does not serve 2 s after that.
+std::ptrdiff_t count_players_left_on_lossy_edge(Duration neighbor_fault_duration) {
   Scenario scenario = create_street(2, 16);
   scenario.codec_name = "tile";
   scenario.link.jitter_ms = 40;
@@ -84,14 +87,22 @@ TEST(TileStream, leaves_an_edge_that_loses_most_shards_on_a_radio_with_a_varying
   add_players(scenario, player_count, 0, 0);
   SimulatedCluster cluster(scenario, get_creatures_game(), {});
   cluster.advance_time(5s);
-  cluster.set_datagram_filter([random = SeededRandom(1)](const RadioDatagram& datagram) mutable {
-    return parse_datagram_header(datagram.data).value().type != DatagramType::downlink || datagram.site_index != 0 ||
-           random.draw_bernoulli(0.2);
+  cluster.set_datagram_filter([&, random = SeededRandom(1)](const RadioDatagram& datagram) mutable {
+    return parse_datagram_header(datagram.data).value().type != DatagramType::downlink ||
+           (datagram.site_index == 0 ? random.draw_bernoulli(0.2) : cluster.get_time() >= 5s + neighbor_fault_duration);
   });
-  cluster.advance_time(2s);
-  for (const auto& player : cluster.get_players()) {
-    EXPECT_EQ(player->get_status().serving_site_id, "s2");
-  }
+  cluster.advance_time(neighbor_fault_duration + 2s);
+  return std::ranges::count_if(cluster.get_players(),
+                               [](const auto& player) { return player->get_status().serving_site_id != "s2"; });
+}
+
+TEST(TileStream, leaves_an_edge_that_loses_most_shards_on_a_radio_with_a_varying_delay) {
+  EXPECT_EQ(count_players_left_on_lossy_edge(0s), 0);
+}
+
+TEST(TileStream, known_issue_leaves_such_an_edge_after_a_failed_attempt) {
+  const std::ptrdiff_t player_count = count_players_left_on_lossy_edge(3s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(player_count, 0));
 }
 
 TEST(InterStream, takes_at_most_1000_bytes_per_frame_on_a_round_trip_of_9_ms) {
