@@ -21,7 +21,9 @@ gave it up after 40 repeats, also if nothing could commit.
 - A restarted application's close named only its own incarnation, which held nothing until its resumption had committed. It now also carries the state
   tick of its first reply, and ends a holder that had started by then. Both ticks are the log's, so no clock error can end a successor.
 
-**Limit.** A handle that has had no reply leaves its predecessor's session open. `destroy` waits for no reply, so that handle
+A reviewing model showed that an incompatible handle then ended a live one, so only a handle that an edge has admitted does that.
+
+**Limit.** A handle without an admission leaves its predecessor's session open. `destroy` waits for no reply, so that handle
 knows neither the holder nor the cluster's clock. Its request could only say "close whichever incarnation", and a delayed or replayed copy, or
 the `destroy` of an old handle that never connected, would then end a live successor. A lingering avatar is the lesser harm.
 Inputs are still dropped if no instance is alive at `destroy`.

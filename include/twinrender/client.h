@@ -177,7 +177,7 @@ twinrender_result twinrender_client_connect_with_decoder(const twinrender_settin
                                                          const twinrender_decoder* decoder, twinrender_client** client);
 /// Ends the session and joins the network thread, which first sends the pending inputs and the release. It waits for no
 /// reply, so those inputs are applied at most once; to be sure of them, first wait for pending_input_count to reach 0.
-/// The session stays open if no site has answered the handle yet. It also does if the handle has failed, as after a
+/// The session stays open if no edge has admitted the handle yet. It also does if the handle has failed, as after a
 /// crash, so that a new handle can resume it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 

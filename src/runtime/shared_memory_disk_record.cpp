@@ -8,6 +8,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <map>
 #include <utility>
 
 #include "logic/consensus/disk.h"
@@ -37,6 +38,24 @@ std::string read_record(int directory_descriptor, const std::string& name) {
   contents.resize(std::max<ssize_t>(::read(descriptor, contents.data(), contents.size()), 0));
   ::close(descriptor);
   return contents;
+}
+
+/// Returns the records with the cluster id and node id of state, by name. A running node locks its record.
+std::map<fs::path, DiskState> list_unlocked_records(const fs::path& directory, int directory_descriptor,
+                                                    const DiskState& state) {
+  std::map<fs::path, DiskState> records;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    const fs::path name = entry.path().filename();
+    const int descriptor = ::openat(directory_descriptor, name.c_str(), O_RDONLY | O_CLOEXEC);
+    DiskState recorded;
+    if (::read(descriptor, &recorded, sizeof recorded) == sizeof recorded && recorded.cluster_id == state.cluster_id &&
+        recorded.node_id == state.node_id && ::flock(descriptor, LOCK_EX | LOCK_NB) == 0) {
+      records[name] = recorded;
+    }
+    ::close(descriptor);
+  }
+  return records;
 }
 
 /// Returns -1 unless directory belongs to this user and no other can access it.
@@ -82,6 +101,13 @@ std::optional<RecordContents> SharedMemoryDiskRecord::load_contents(const DiskSt
   const std::string file = read_record(directory_descriptor_, format_record_name(loaded, origin_));
   DiskState recorded;
   if (file.size() < sizeof recorded || !std::string_view(file).substr(sizeof recorded).starts_with(origin_)) {
+    // The record of another directory confirms nothing, but can prove that this one is old.
+    for (const auto& [name, other] : list_unlocked_records(record_directory_, directory_descriptor_, loaded)) {
+      if (std::pair(other.last_entry_term, other.last_entry_index) >
+          std::pair(loaded.last_entry_term, loaded.last_entry_index)) {
+        return RecordContents{other, {}};
+      }
+    }
     return std::nullopt;
   }
   std::memcpy(&recorded, file.data(), sizeof recorded);
@@ -128,18 +154,10 @@ void SharedMemoryDiskRecord::erase_contents(const DiskState& loaded) {
   }
 }
 
-/// A stopped node may have moved to this directory, which makes its earlier one old. A running one locks its record.
+/// A stopped node may have moved to this directory, which makes its earlier one old.
 void SharedMemoryDiskRecord::remove_superseded_records(const DiskState& state) const {
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(record_directory_, error)) {
-    const fs::path name = entry.path().filename();
-    const int descriptor = ::openat(directory_descriptor_, name.c_str(), O_RDONLY | O_CLOEXEC);
-    DiskState recorded;
-    if (::read(descriptor, &recorded, sizeof recorded) == sizeof recorded && recorded.cluster_id == state.cluster_id &&
-        recorded.node_id == state.node_id && ::flock(descriptor, LOCK_EX | LOCK_NB) == 0) {
-      ::unlinkat(directory_descriptor_, name.c_str(), 0);
-    }
-    ::close(descriptor);
+  for (const auto& [name, recorded] : list_unlocked_records(record_directory_, directory_descriptor_, state)) {
+    ::unlinkat(directory_descriptor_, name.c_str(), 0);
   }
 }
 

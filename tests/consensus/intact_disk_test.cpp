@@ -356,6 +356,14 @@ TEST_F(SharedMemoryRecord, is_removed_when_a_stopped_node_continues_in_another_d
   EXPECT_FALSE(is_confirmed(state));
 }
 
+TEST_F(SharedMemoryRecord, of_a_stopped_nodes_other_directory_reveals_an_old_log_and_confirms_nothing) {
+  SharedMemoryDiskRecord(parent_directory, ignore_warning, parent_directory)
+      .store_contents({state, {.generation = {9, 8}}});
+  const DiskState old_state{7, 1, 5, {3, 19}, 4, 99};
+  EXPECT_EQ(open_record().load_contents(old_state).value_or(RecordContents{}).disk_state.last_entry_index, 100);
+  EXPECT_FALSE(open_record().load_contents(state));
+}
+
 TEST_F(SharedMemoryRecord, ignores_a_directory_that_others_can_write) {
   open_record().store_contents({state, {.generation = {9, 8}}});
   fs::permissions(record_directory, fs::perms::all);

@@ -44,8 +44,8 @@ TEST(Close, outlasts_the_death_of_the_serving_edge) {
   EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0);
 }
 
-TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_the_first_reply) {
-  for (Duration delay = 30ms; delay < 300ms; delay += 30ms) {
+TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_its_admission) {
+  for (Duration delay{}; delay < 300ms; delay += 30ms) {
     Scenario scenario = create_riders(1, 3);
     scenario.link.base_delay_ms = 20;
     SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
@@ -53,7 +53,8 @@ TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_the_fi
     SimulatedDevice& first = cluster.get_player("p1");
     first.suspend(20s);
     SimulatedDevice& second = cluster.restart_player(first);
-    cluster.advance_time(40ms + delay);
+    ASSERT_TRUE(cluster.run_until([&] { return second.get_status().phase > HandoverPhase::requested; }, 200ms));
+    cluster.advance_time(delay);
     second.leave();
     cluster.advance_time(3s);
     EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0) << "delay_ms=" << delay / 1ms;

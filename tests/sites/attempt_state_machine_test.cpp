@@ -29,6 +29,12 @@ struct FakeServer {
 /// The player has joined a. Its sibling is a2, b is a close neighbour, and c a distant one.
 class AttemptStateMachineTest : public testing::Test, public DatagramSender {
  protected:
+  explicit AttemptStateMachineTest(Refusal join_refusal) {
+    for (const SiteDescriptor& site : sites) {
+      servers[site.id].refusal = join_refusal;
+    }
+  }
+
   AttemptStateMachineTest() {
     servers["a2"].status.lateness_ms = lateness_max_ms;
     run_for(3s);
@@ -153,6 +159,21 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
                         random};
   AttemptStateMachine attempts{context};
 };
+
+class IncompatibleHandle : public AttemptStateMachineTest {
+ protected:
+  IncompatibleHandle() : AttemptStateMachineTest(Refusal{AttemptReason::incompatible}) {}
+};
+
+TEST_F(IncompatibleHandle, closes_no_other_handles_session) {
+  run_for(1s);
+  requests.clear();
+  attempts.close_session(now);
+  ASSERT_FALSE(requests.empty());
+  for (const auto& [server_id, request] : requests) {
+    EXPECT_EQ(request.close.value_or(CloseRequest{}).predecessor_tick_max, 0U);
+  }
+}
 
 TEST_F(AttemptStateMachineTest, announces_a_handover_half_a_second_before_its_request) {
   position = sites[2].position;

@@ -385,6 +385,7 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
     fail_attempt(now, AttemptReason::stale_request, selection_interval);
     return;
   }
+  was_admitted_ = true;
   const StreamIdentity identity{context_.settings.credentials.token.session_id,
                                 reply.epoch,
                                 admission.worker_index,
@@ -610,10 +611,10 @@ void AttemptStateMachine::close_session(TimePoint now) {
   }
   enter_closed(now, AttemptReason::session_closed, true, messages);
   // The instances may have expired or may not exist yet, and their edges may die before the close commits.
-  if (highest_stream_epoch_ != 0 || first_state_tick_ != 0) {
-    assign_incarnation_id(now);
+  if (highest_stream_epoch_ != 0) {
+    // A handle that every edge has refused, as for its compatibility_id, could not have replaced a predecessor.
     const CloseRequest request{context_.incarnation_id, highest_stream_epoch_,
-                               context_.is_session_open ? Tick{} : first_state_tick_};
+                               was_admitted_ && !context_.is_session_open ? first_state_tick_ : Tick{}};
     for (SiteDescriptor& site : context_.selector.rank_sites(server_sample_size)) {
       send_handshake(now, context_, {.site = std::move(site)}, {.close = request});
     }

@@ -146,6 +146,7 @@ class AttemptStateMachine {
   std::optional<SessionCredentials> pending_credentials_;
   /// The twins of this search that had a current feed, but no frame in time.
   int late_replacement_count_ = 0;
+  bool was_admitted_ = false;
   Tick first_state_tick_ = 0;                         ///< See CloseRequest.
   TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.
   TimePoint next_join_refusal_time_ = distant_past;
