@@ -12,3 +12,8 @@ meets such a restore in the log halts with `missing_rules`. Waiting for silent m
 beside a dead node.
 
 **Tests.** `OldBackupTest` in `tests/logic/restore_test.cpp`.
+
+**Regression.** Once the leader [converted the backup](migrating-a-backup-on-the-leader.md), it compared the members' rules with the
+converted version, so a restore succeeded or failed depending on which node led. A rerun of the tester's script showed it; the unit tests
+bypass the conversion. The check uses the file's version again. The test is
+`test_a_restore_is_refused_if_a_follower_has_dropped_the_backups_rules`.

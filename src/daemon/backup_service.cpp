@@ -61,9 +61,10 @@ bool BackupService::try_stage_restore(const RestoreOptions& options, ByteView fi
   const auto [rules_version, tick] = call_on_event_loop(local_node_, [this] {
     return std::pair(node_.get_replica_status().rules_version, node_.get_statistics().applied_tick);
   });
-  Backup decoded = migrate_backup(decode_backup(file), game_, rules_version, tick);
+  Backup decoded = decode_backup(file);
   const Tick backup_tick = decoded.tick;
-  RestoreRequest request{options.restore_id, options.is_staged, encode_backup(decoded)};
+  RestoreRequest request{options.restore_id, options.is_staged,
+                         encode_backup(migrate_backup(decoded, game_, rules_version, tick))};
   // The event loop may still run the request after a timeout of this call.
   const auto has_settled_rules = std::make_shared<bool>();
   submit_operator_request(
@@ -77,6 +78,7 @@ bool BackupService::try_stage_restore(const RestoreOptions& options, ByteView fi
         const std::optional<std::string> mismatch =
             find_cluster_mismatch(backup, node_.get_consensus().get_status().cluster_id, node_.get_statistics());
         const bool is_completed = node_.get_replica_status().last_restore_id == options.restore_id;
+        // Every member must have the unconverted backup's rules, so that the result does not depend on which one leads.
         return mismatch && !options.allows_other_cluster && !is_completed
                    ? mismatch
                    : requests.stage_restore(Clock::now(), std::move(request), backup);

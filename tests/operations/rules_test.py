@@ -1,5 +1,6 @@
 """A change of the game's rules never forks the world."""
 
+import shutil
 import unittest
 
 from cluster_fixture import wait_until
@@ -89,6 +90,27 @@ class RulesTest(ProcessFixture):
             self.restart_node(node_id, "declared", TEST_MIGRATION_MS=str(600 + 200 * node_id))
         wait_until(lambda: "rules_version=2\n" in self.run_command("status", expected_statuses=(0, 1)))
         self.wait_for_one_world(1, 2, 3)
+
+    def test_a_restore_is_refused_if_a_follower_has_dropped_the_backups_rules(self) -> None:
+        backup_path = self.directory / "world.backup"
+        self.run_command("backup", backup_path)
+        # A new cluster starts with version 2, so no member replays version 1.
+        self.kill_processes(1, 2, 3)
+        for node_id in (1, 2, 3):
+            shutil.rmtree(self.get_data_directory(node_id))
+            self.start_node(node_id, "--bootstrap", TEST_RULES="declared")
+        self.wait_until_ready(1, 2, 3)
+        follower_id = self.get_leader_status()["consensus"]["leader_id"] % 3 + 1
+        self.restart_node(follower_id, "newest")
+        self.wait_until_ready(1, 2, 3)
+        self.wait_for_one_world(1, 2, 3)
+        self.assertIn("rules_version=1, which", self.run_command("restore", backup_path, expected_statuses=(1,)))
+        self.assertEqual(self.get_leader_status()["replica"]["restore_count"], 0)
+
+        self.restart_node(follower_id, "declared")
+        self.wait_until_ready(1, 2, 3)
+        self.wait_for_one_world(1, 2, 3)
+        self.run_command("restore", backup_path)
 
 
 if __name__ == "__main__":
