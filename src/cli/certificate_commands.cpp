@@ -5,6 +5,7 @@
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
 #include "daemon/cluster_admin.h"
+#include "daemon/key_usage.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
 #include "protocol/errors.h"
@@ -16,17 +17,25 @@ namespace {
 std::vector<std::string> list_token_key_errors(const ClusterConfig& config, const EdgeReplies& replies) {
   std::set<std::uint32_t> ids;
   std::set<std::uint32_t> retired_ids;
-  for (const TokenKey& key : load_token_keys(config.keys_directory)) {
+  const std::vector<TokenKey> keys = load_token_keys(config.keys_directory);
+  for (const TokenKey& key : keys) {
     (key.token_expiry_max_unix_s ? retired_ids : ids).insert(key.id);
   }
   std::vector<std::string> errors;
   for (const auto& [status, error] : replies) {
-    if (status && !(std::ranges::is_permutation(status->token_key_ids, ids) &&
-                    std::ranges::is_permutation(status->retired_token_key_ids, retired_ids))) {
+    if (!status) {
+      continue;
+    }
+    std::ranges::copy(list_expiry_limit_errors(*status, keys), std::back_inserter(errors));
+    std::set<std::uint32_t> edge_retired_ids;
+    for (const RetiredTokenKey& key : status->retired_token_keys) {
+      edge_retired_ids.insert(key.id);
+    }
+    if (!std::ranges::is_permutation(status->token_key_ids, ids) || edge_retired_ids != retired_ids) {
       errors.push_back(fmt::format(
-          "{:?} has token_key_ids=[{}] and retired_token_key_ids=[{}], expected [{}] and [{}]: copy token_keys.toml to "
+          "{:?} has token_key_ids=[{}] and retired_token_keys=[{}], expected [{}] and [{}]: copy token_keys.toml to "
           "its machine",
-          status->site.id, fmt::join(status->token_key_ids, ", "), fmt::join(status->retired_token_key_ids, ", "),
+          status->site.id, fmt::join(status->token_key_ids, ", "), fmt::join(edge_retired_ids, ", "),
           fmt::join(ids, ", "), fmt::join(retired_ids, ", ")));
     }
   }

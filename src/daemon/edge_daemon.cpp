@@ -190,10 +190,10 @@ class EdgeDaemon {
     log_.log_event("keys_reloaded", {{"token_key_ids", get_token_key_ids()}});
   }
 
-  [[nodiscard]] std::vector<std::uint32_t> get_token_key_ids(bool is_retired = false) const {
+  [[nodiscard]] std::vector<std::uint32_t> get_token_key_ids() const {
     std::vector<std::uint32_t> ids;
     for (const TokenKey& key : settings_.token_keys) {
-      if (key.token_expiry_max_unix_s.has_value() == is_retired) {
+      if (!key.token_expiry_max_unix_s) {
         ids.push_back(key.id);
       }
     }
@@ -210,8 +210,12 @@ class EdgeDaemon {
                       .cluster_id = node_.get_feed().get_cluster_choice().get_cluster_id().value_or(0),
                       .foreign_feed_nodes = feed_network_.list_foreign_nodes(),
                       .token_key_ids = get_token_key_ids(),
-                      .retired_token_key_ids = get_token_key_ids(true),
                       .last_expiring_tokens = node_.get_last_expiring_tokens()};
+    for (const TokenKey& key : settings_.token_keys) {
+      if (key.token_expiry_max_unix_s) {
+        status.retired_token_keys.push_back({key.id, *key.token_expiry_max_unix_s});
+      }
+    }
     std::erase_if(status.last_expiring_tokens, [this](const SessionToken& token) {
       return token.expiry_unix_s <= get_unix_time<std::chrono::seconds>() && !node_.has_instance_of_key(token.key_id);
     });

@@ -31,4 +31,19 @@ std::vector<std::string> list_key_uses(std::uint32_t key_id, std::int64_t issuin
   return uses;
 }
 
+std::vector<std::string> list_expiry_limit_errors(const EdgeStatus& status, std::span<const TokenKey> keys) {
+  std::vector<std::string> errors;
+  for (const auto& [id, limit_unix_s] : status.retired_token_keys) {
+    const auto key = std::ranges::find(keys, id, &TokenKey::id);
+    const std::int64_t expected_unix_s =
+        key != keys.end() ? key->token_expiry_max_unix_s.value_or(limit_unix_s) : limit_unix_s;
+    if (limit_unix_s != expected_unix_s) {
+      errors.push_back(
+          fmt::format("{} has token_expiry_max_unix_s={} for key {}, expected {}: copy token_keys.toml to its machine",
+                      status.site.id, limit_unix_s, id, expected_unix_s));
+    }
+  }
+  return errors;
+}
+
 }  // namespace twinrender

@@ -11,4 +11,8 @@ namespace twinrender {
                                                      int token_lifetime_s, const EdgeReplies& replies,
                                                      std::int64_t now_unix_s);
 
+/// Returns one line for each retired key of the edge whose token_expiry_max_unix_s differs from that in keys.
+[[nodiscard]] std::vector<std::string> list_expiry_limit_errors(const EdgeStatus& status,
+                                                                std::span<const TokenKey> keys);
+
 }  // namespace twinrender

@@ -56,6 +56,11 @@ inline constexpr std::array<int, 10> freeze_bucket_bounds_ms{0, 15, 20, 35, 70, 
 using FreezeCounts = std::array<std::uint64_t, freeze_bucket_bounds_ms.size() + 1>;
 using NamedCounts = std::map<std::string, std::uint64_t>;
 
+struct RetiredTokenKey {
+  std::uint32_t id = 0;
+  std::int64_t token_expiry_max_unix_s = 0;  ///< See TokenKey.
+};
+
 struct EdgeStatus {
   SiteDescriptor site;
   std::string cluster_name;
@@ -72,7 +77,7 @@ struct EdgeStatus {
   /// The cluster of each feed node that has another one.
   std::map<NodeId, ClusterId> foreign_feed_nodes;
   std::vector<std::uint32_t> token_key_ids;
-  std::vector<std::uint32_t> retired_token_key_ids;  ///< See TokenKey::token_expiry_max_unix_s.
+  std::vector<RetiredTokenKey> retired_token_keys;
   /// For each token key, the token that expires last of those that clients have presented. An expired one remains
   /// only while a stream uses its key.
   std::vector<SessionToken> last_expiring_tokens;

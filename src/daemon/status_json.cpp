@@ -159,9 +159,10 @@ TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draini
                        retransmitted_frame_count, sent_byte_count, rejected_datagram_count, rate_limited_input_count,
                        renderer_failure_count, admitted_count, refused_count, feed)
 TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
+TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,
                        conditions, statistics, dropped_datagram_count, connected_feed_node_ids, token_key_ids,
-                       retired_token_key_ids, last_expiring_tokens, recent_attempts, handover_freeze_counts,
+                       retired_token_keys, last_expiring_tokens, recent_attempts, handover_freeze_counts,
                        missed_refresh_counts, recovery_counts)
 
 std::string format_json(const nlohmann::json& json) {

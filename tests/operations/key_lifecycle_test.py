@@ -47,20 +47,36 @@ class KeyLifecycleTest(ClusterFixture):
         shutil.copy(operator_directory / "keys/token_keys.toml", self.cluster_directory / "keys")
         self.run_command("keys", "reload")
 
+    def test_key_commands_fail_for_an_edge_that_keeps_another_expiry_limit(self) -> None:
+        self.run_command("keys", "rotate")
+        self.backdate_activation()
+        retire = ("keys", "retire", self.old_key_id, "--token-lifetime")
+        self.run_command(*retire, 300)
+        operator_directory = self.directory / "operator"
+        shutil.copytree(self.cluster_directory, operator_directory, ignore=shutil.ignore_patterns("data"))
+        self.config_path = operator_directory / "cluster.toml"
+        self.assertIn("token_expiry_max_unix_s", self.run_command(*retire, 86_400, expected_statuses=(1,)))
+        self.assertIn("token_expiry_max_unix_s", self.run_command("keys", "reload", expected_statuses=(1,)))
+        shutil.copy(operator_directory / "keys/token_keys.toml", self.cluster_directory / "keys")
+        self.run_command("keys", "reload")
+
     def test_a_retired_key_accepts_the_tokens_of_a_late_issuer(self) -> None:
         self.check_late_issuer([])
 
     def test_a_repeated_retirement_corrects_too_short_a_lifetime(self) -> None:
         self.check_late_issuer(["--token-lifetime", "300"], ["--token-lifetime", "86400"])
 
+    def backdate_activation(self) -> None:
+        keys_path = self.cluster_directory / "keys/token_keys.toml"
+        keys_path.write_text(re.sub(r"(?<=issuing_end_unix_s = )\d+", str(int(time.time()) - 2 * 86_400),
+                                    keys_path.read_text()))
+
     def check_late_issuer(self, *retirement_options: list[str]) -> None:
         issuer_directory = self.directory / "issuer"
         shutil.copytree(self.cluster_directory, issuer_directory, ignore=shutil.ignore_patterns("data"))
         self.run_command("keys", "rotate")
         # The activation was two days ago, and the issuer still has the old file.
-        keys_path = self.cluster_directory / "keys/token_keys.toml"
-        keys_path.write_text(re.sub(r"(?<=issuing_end_unix_s = )\d+", str(int(time.time()) - 2 * 86_400),
-                                    keys_path.read_text()))
+        self.backdate_activation()
         for options in retirement_options:
             self.run_command("keys", "retire", self.old_key_id, *options)
         self.assertIn(f"{self.old_key_id}\tretired", self.run_command("keys", "list"))
