@@ -18,6 +18,9 @@ trial does not repeat it. A node that replays an activation with a defective bui
 A first version waited for every member's trial of the last state. An independent tester (a model) showed that one learner with a quarter of a core then
 froze the players at each retry, and the rules never activated. Now a minority whose build differs from the leader's, and throws only for the last state, halts.
 
+An independent tester (a model) showed that learners then kept the result of their start, and halted once the voters were corrected. A member now repeats its trial
+when a peer reports a later one that failed. That stalls its own feed for one trial, and the leader does not wait for the result.
+
 Skipping a failed migration on every replica would not do: a corrected build would replay the same entry differently. Logging the migrated
 entities would exceed an entry's size.
 

@@ -123,6 +123,17 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
+  /// A member that skipped a peer's failed trial may have the same defect, and must report it too.
+  void repeat_failed_trial(const ReplicaReport& report) {
+    const MigrationTrial& trial = report.migration_trial;
+    if (!sequencer_ && !trial.has_passed && trial.version > state_.get_rules_version() &&
+        report.rules_version_max == state_.get_rules_version() &&
+        trial.version == replica_.get_report().rules_version_max && trial.state_tick <= state_.get_tick() &&
+        trial.state_tick > rollout_.get_trial().state_tick) {
+      run_migration_trial();
+    }
+  }
+
   void broadcast_report() {
     for (const Member& member : get_resolved_members()) {
       if (member.id != settings_.consensus.node_id) {
@@ -228,6 +239,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     if (is_same_cluster) {
       repeat_peer_trial(message->report.migration_trial);
+      repeat_failed_trial(message->report);
     }
   }
 
@@ -342,7 +354,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     if (status.is_caught_up && replica_.needs_first_trial()) {
       // No edge depends on this node yet, and the log does not wait for it.
-      std::ignore = replica_.try_migration();
+      if (!replica_.try_migration()) {
+        // Reports the failure to the peers.
+        rollout_.start_trial(now_, state_.get_rules_version_max(), state_.get_tick());
+      }
     }
     confirm_states();
     feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());

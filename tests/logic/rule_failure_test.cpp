@@ -232,6 +232,24 @@ TEST_F(MigrationTrialTest, is_repeated_if_the_state_has_changed_since) {
   expect_rules_version(1);
 }
 
+TEST_F(MigrationTrialTest, is_repeated_by_a_member_that_skipped_a_failed_one) {
+  bool should_throw = false;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    builds[index].on_migration = [&](const World& world) {
+      if (should_throw) {
+        throw_error(world);
+      }
+    };
+    should_throw = index == node_count - 1;
+    restart_node(index, builds[index]);
+    run_for(2s);
+  }
+  for (std::size_t index = 0; index < node_count; ++index) {
+    EXPECT_TRUE(index == find_leader() || get_status(index).has_migration_failed) << "index=" << index;
+  }
+  expect_rules_version(1);
+}
+
 TEST_F(MigrationTrialTest, has_the_tick_of_the_activation) {
   std::vector<api::Tick> ticks;
   for (std::size_t index = 0; index < node_count; ++index) {
