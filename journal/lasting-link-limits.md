@@ -43,3 +43,6 @@ The herd on a shaped link ends with 108 to 118 instances in 10 seeds, against a 
 
 **Cost and limits.** The edge keeps 13 sessions instead of 18. After a dip, joins and handovers take up to about 10 s longer to fill an edge whose residents have left.
 A peak that coincides with a test of the link still costs refreshes: 211 of seed 4's 351.
+
+**Regression.** A reviewing model found that a lone edge then refused joins for 5 to 8 s after a dip. A join without another site now
+discards the measurement, as a recovery does (`PastLinkDip.delays_no_join_on_the_only_edge`).

@@ -54,7 +54,7 @@ void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
     return;
   }
   policy_.claim_headroom(now, kind);
-  if (kind == AttemptKind::recovery && estimator_.retest_inferred_limits()) {
+  if (estimator_.retest_inferred_limits()) {
     frame_rate_limiter_ = {};
   }
 }

@@ -146,5 +146,22 @@ TEST_P(TransientLimit, service_returns_after_an_unstated_quota) {
   expect_full_service();
 }
 
+TEST(PastLinkDip, delays_no_join_on_the_only_edge) {
+  Scenario scenario = create_street(1, 30);
+  add_players(scenario, player_count, 0, 0);
+  add_player(scenario, 0, 0).waypoints.front().time_s = 16;
+  SimulatedCluster cluster(scenario, get_tiny_game(), ClusterOptions{.state_check_interval = 60});
+  cluster.advance_time(3s);
+  SimulatedEdge& server = cluster.get_site("s1");
+  const std::uint64_t byte_count = server.get_statistics().sent_byte_count;
+  cluster.advance_time(1s);
+  server.get_host().set_link_speed(static_cast<double>(server.get_statistics().sent_byte_count - byte_count) / 2,
+                                   false);
+  cluster.advance_time(11s);
+  server.get_host().set_link_speed(SimulatedHost::unlimited, false);
+  cluster.advance_time(3s);
+  EXPECT_EQ(count_served_players(cluster, "s1"), player_count + 1);
+}
+
 }  // namespace
 }  // namespace twinrender

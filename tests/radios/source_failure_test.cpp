@@ -166,5 +166,23 @@ TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s) {
   EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time, 2s));
 }
 
+TEST(LossyRadio, outages_of_over_1_s_replace_no_healthy_source) {
+  Scenario scenario = create_street(2, 80);
+  scenario.link.loss_percent = 10;
+  add_players(scenario, 12, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  for (int outage_index = 0; outage_index < 12; ++outage_index) {
+    cluster.advance_time(5s);
+    for (const auto& player : cluster.get_players()) {
+      player->cut_radio(1500ms + outage_index * 27ms);
+    }
+  }
+  cluster.advance_time(5s);
+  for (const ScenarioPlayer& player : scenario.players) {
+    EXPECT_EQ(std::ranges::count(cluster.get_attempts(player.id), AttemptKind::recovery, &HandoverRecord::kind), 0)
+        << player.id;
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -77,6 +77,8 @@ class AttemptStateMachine {
   [[nodiscard]] HandoverPhase get_phase() const;
   /// Empty without an attempt.
   [[nodiscard]] std::string_view get_destination_site_id() const;
+  /// Returns whether another site has answered during the source's silence, and no attempt has started yet.
+  [[nodiscard]] bool is_source_awaited() const { return source_ && !attempt_ && detector_.has_witness(); }
 
  private:
   void apply_pending_credentials();

@@ -56,6 +56,7 @@ class FailureDetector {
   [[nodiscard]] bool is_lag_shared(TimePoint now) const {
     return now < std::max(shared_lag_end_time_, backlog_end_time_);
   }
+  [[nodiscard]] bool has_witness() const { return witness_time_.has_value(); }
 
  private:
   /// A witness's state that the source has not reached.

@@ -66,6 +66,10 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
 }
 
 bool FrameRequester::is_source_unreachable(TimePoint now) const {
+  // After a radio outage, a healthy source must answer before it is replaced, even if some updates are lost.
+  if (attempts_.is_source_awaited() && attempts_.get_queueing_delay() == Duration{}) {
+    return false;
+  }
   const Stream* source = attempts_.get_source();
   return source == nullptr || now - source->get_activity_time() >
                                   (attempts_.get_queueing_delay() == Duration{} ? outage_min : reply_timeout);
