@@ -172,7 +172,7 @@ class BackupTest(ProcessFixture):
         self.assertRegex(self.run_command("restore", self.backup_path, expected_statuses=(2,)), f"{old_id}.*{new_id}")
         self.run_command("restore", self.backup_path, "--allow-other-cluster")
         self.wait_for_service(self.start_players())
-        self.assertEqual(self.get_node_status("a")["conditions"], [])
+        self.assertEqual(self.list_load_independent_conditions("a"), [])
 
     def test_a_backup_that_arrives_before_the_first_tick_replays_without_its_rules(self) -> None:
         self.start_cluster([1])

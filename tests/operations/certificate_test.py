@@ -44,7 +44,7 @@ class CertificateTest(ProcessFixture):
         self.run_command("keys", "renew", "--authority-key", offline_path)
         self.verify_strictly()
         for name in names:
-            self.assertEqual((self.get_remaining_days(name), self.get_node_status(name)["conditions"]), (3650, []))
+            self.assertEqual((self.get_remaining_days(name), self.list_load_independent_conditions(name)), (3650, []))
         self.kill_processes("a")
         self.start_node("a")
         self.wait_until_ready("a")

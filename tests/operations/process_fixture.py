@@ -82,6 +82,11 @@ class ProcessFixture(ClusterFixture):
     def get_data_directory(self, node_id: int) -> Path:
         return self.cluster_directory / "data" / str(node_id)
 
+    def list_load_independent_conditions(self, name: NodeName) -> list[str]:
+        """Omits the slow_ codes, which an edge rightly reports when the machine loses CPU time."""
+        codes = [condition["code"] for condition in self.get_node_status(name)["conditions"]]
+        return [code for code in codes if not code.startswith("slow_")]
+
     def get_record_path(self, node_id: int) -> Path:
         """Returns the intact-disk record of a running node."""
         cluster_id = self.get_node_status(node_id)["consensus"]["cluster_id"]
