@@ -71,8 +71,7 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
       }
     }
     if (!node.can_write() || node.is_isolated() || node.is_diverged() || node.is_disputed() ||
-        (!reaches_all_voters &&
-         (node.get_disk_contents() != DiskContents::intact || (node.was_inactive() && !reaches_lease_holders(node))))) {
+        (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
       partners[index] = 0;
     }
   }
@@ -86,16 +85,6 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
     }
   }
   return false;
-}
-
-bool OutageMonitor::reaches_lease_holders(SimulatedLogicNode& node) const {
-  const auto is_reachable = [&](BootId boot_id) {
-    return std::ranges::any_of(edges_, [&](const auto& edge) {
-      return edge->is_responsive() && edge->get_node().get_boot_id() == boot_id &&
-             context_.network.can_exchange(node.get_endpoint(), edge->get_endpoint());
-    });
-  };
-  return node.is_running() && std::ranges::all_of(node.get_node().list_lease_holders(), is_reachable);
 }
 
 bool OutageMonitor::has_failed(const SimulatedEdge& edge) const {

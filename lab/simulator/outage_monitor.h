@@ -10,8 +10,7 @@ namespace twinrender {
 ///
 /// A quorum is a majority of usable voters that can all exchange messages. A voter is usable if it runs, is not paused,
 /// can write and holds this cluster's world. After a power loss or a loss of data it must also have caught up, or
-/// reach every other voter, as the rejoin gate requires. After a long inactivity, it must do the same or reach
-/// every edge process that held a lease before. Whether the quorum elects a leader is irrelevant.
+/// reach every other voter, as the rejoin gate requires. Whether the quorum elects a leader is irrelevant.
 class OutageMonitor {
  public:
   struct QuorumLoss {
@@ -41,7 +40,6 @@ class OutageMonitor {
  private:
   [[nodiscard]] bool has_quorum(VoterSet voters) const;
   [[nodiscard]] bool is_voter(const SimulatedLogicNode& node) const;
-  [[nodiscard]] bool reaches_lease_holders(SimulatedLogicNode& node) const;
   [[nodiscard]] bool has_failed(const SimulatedEdge& edge) const;
 
   SimulationContext& context_;

@@ -7,9 +7,6 @@ namespace {
 
 /// Within this many entries, a diverged node must halt or the dispute must stop the log.
 constexpr std::uint64_t diverged_entry_count_max = 2 * ticks_per_second;
-/// The documented limits. A stop counts from the last update of the record.
-constexpr Duration confirmed_inactivity_max = 2500ms;
-constexpr Duration record_age_max = 200ms;
 
 }  // namespace
 
@@ -48,10 +45,6 @@ void SimulatedLogicNode::crash_on_expected_error(const auto& action) {
 
 ConsensusStatus SimulatedLogicNode::get_status() {
   return node_ ? node_->get_consensus().get_status() : ConsensusStatus{};
-}
-
-bool SimulatedLogicNode::was_inactive() const {
-  return was_inactive_ || read_clock() - activity_time_ > confirmed_inactivity_max;
 }
 
 void SimulatedLogicNode::set_disk_stalled(bool is_stalled) {
@@ -160,7 +153,6 @@ void SimulatedLogicNode::handle_crash() {
   observed_status_ = {};
   has_unnoticed_lost_time_ = false;
   check_recorded_wall_clock();
-  activity_time_ -= record_age_max;
   crash_observer_();
 }
 
@@ -183,9 +175,6 @@ void SimulatedLogicNode::finish_event() {
   ++event_count_;
   set_timer(std::min(node_->get_deadline(), disk_.get_deadline()));
   const ConsensusStatus status = get_status();
-  // An event for the feed alone does not make the node notice its inactivity.
-  was_inactive_ = was_inactive() && (!status.is_caught_up || observed_status_.is_caught_up);
-  activity_time_ = read_clock();
   const ConsensusStatus previous = std::exchange(observed_status_, status);
   if (status.is_ready_leader != previous.is_ready_leader || status.is_caught_up != previous.is_caught_up) {
     get_context().trace.log("{}: term={} is_ready_leader={} is_caught_up={} applied_index={}", get_name(), status.term,

@@ -77,8 +77,6 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   void step_wall_clock(Duration step) override;
   [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
   [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
-  /// Returns whether the node has not caught up since a long pause or stop.
-  [[nodiscard]] bool was_inactive() const;
   /// Returns whether the node found a log at its last start.
   [[nodiscard]] bool has_stored_log() const { return has_stored_log_; }
   /// Makes every write take longer than an election timeout.
@@ -130,8 +128,6 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   SimulatedDisk disk_;
   SimulatedIntactDiskRecord disk_record_;
   DiskContents disk_contents_ = DiskContents::unproven;
-  TimePoint activity_time_;  ///< When the node last ran.
-  bool was_inactive_ = false;
   bool has_stored_log_ = false;
   /// These two describe the time since the process started.
   bool has_wall_clock_stepped_ = false;

@@ -666,10 +666,6 @@ const SiteList& LogicNode::get_sites() const {
   return implementation_->state_.get_sites();
 }
 
-std::vector<BootId> LogicNode::list_lease_holders() const {
-  return implementation_->state_.list_lease_holders();
-}
-
 const SessionTable& LogicNode::get_sessions() const {
   return implementation_->state_.get_sessions();
 }

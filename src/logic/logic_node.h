@@ -71,8 +71,6 @@ class LogicNode {
   [[nodiscard]] ReplicaStatus get_replica_status() const;
   [[nodiscard]] Consensus& get_consensus();
   [[nodiscard]] const SiteList& get_sites() const;
-  /// Returns the edges that held their site's lease at the applied tick.
-  [[nodiscard]] std::vector<BootId> list_lease_holders() const;
   [[nodiscard]] const SessionTable& get_sessions() const;
   [[nodiscard]] LogicStatistics get_statistics() const;
   /// Returns the times from sealing to commit of the entries that this node sealed since the last call. It retains a

@@ -4,6 +4,7 @@
 #include "consensus/test_cluster.h"
 #include "logic/consensus/log_store.h"
 #include "logic/consensus/lost_time_detector.h"
+#include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
 #include "support/known_issue.h"
@@ -102,7 +103,7 @@ TEST(Fork, empty_voter_does_not_choose_between_two_histories) {
 /// Reverts the first voters with their records and running clocks, after commits that the last voter lacks. It isolates
 /// the other holders of those commits.
 void revert_minority(TestCluster& cluster, Duration age) {
-  const NodeId voter_count = cluster.get_node_ids().size();
+  const NodeId voter_count = get_voters(cluster.get_node(1).settings.seed_members).size();
   cluster.run_for(2s);
   cluster.isolate_node(voter_count);
   std::map<NodeId, std::pair<SimulatedDisk::Files, SimulatedIntactDiskRecord>> images;
@@ -122,6 +123,19 @@ TEST(RevertedVoter, with_running_clocks_awaits_the_other_holders_of_its_commits)
   for (const NodeId voter_count : {3, 5}) {
     TestCluster cluster({.voter_count = voter_count, .keeps_records = true});
     revert_minority(cluster, snapshot_age);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_leader_id(), 0);
+    cluster.network = {};
+    EXPECT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 1s));
+  }
+}
+
+TEST(RevertedVoter, awaits_the_other_holders_of_commits_that_only_a_learner_reports) {
+  for (const Duration age : {Duration(1s), snapshot_age}) {
+    TestCluster cluster({.learner_count = 1, .keeps_records = true});
+    revert_minority(cluster, age);
+    // The learner's reply arrives before the one that completes the majority.
+    cluster.network.added_delays[{3, 1}] = 10ms;
     cluster.run_for(3s);
     EXPECT_EQ(cluster.get_leader_id(), 0);
     cluster.network = {};

@@ -61,6 +61,19 @@ TEST_F(OutageMonitorTest, voter_with_an_intact_disk_counts_from_its_restart) {
   EXPECT_TRUE(run_for_one_second().empty());
 }
 
+TEST_F(OutageMonitorTest, voter_counts_from_the_end_of_a_long_pause_although_an_edge_has_died) {
+  run_for_one_second();
+  get_voter(0).crash();
+  get_voter(1).pause();
+  cluster.get_sites().back()->crash();
+  cluster.advance_time(3s);
+  get_voter(1).resume();
+
+  const auto& losses = run_for_one_second();
+  ASSERT_EQ(losses.size(), 1);
+  EXPECT_LE(losses[0].end_time, 4s);
+}
+
 TEST_F(OutageMonitorTest, restart_of_all_voters_between_two_samples_is_an_outage_of_zero_length) {
   cluster.advance_time(13ms);
   std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);

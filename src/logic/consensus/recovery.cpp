@@ -136,15 +136,17 @@ bool Recovery::advance_phase(TimePoint now) {
       adopt_identity(now, *result);
     }
   }
-  if (gate_ && context_.store.is_identity_durable()) {
+  if (gate_ && !copier_ && context_.store.is_identity_durable()) {
     if (const std::optional<RejoinGate::Result> result = gate_->try_pass(now);
         result && (result->permits_voting() || now >= promotion_deadline_)) {
       gate_.reset();
       adopt_gate_result(now, *result);
+    } else if (const auto copy = gate_->find_preliminary_copy()) {
+      start_copy(now, copy->first, copy->second);
     }
   }
   if (copier_ && copier_->get_state() != LogCopier::State::running) {
-    if (std::exchange(is_copy_required_, false) && copier_->get_state() == LogCopier::State::failed) {
+    if ((std::exchange(is_copy_required_, false) && copier_->get_state() == LogCopier::State::failed) || gate_) {
       gate_.emplace(now, context_);
     }
     if (copier_->get_state() == LogCopier::State::finished) {

@@ -64,6 +64,9 @@ void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& 
     return;
   }
   const bool is_new_start = previous == replies_.end() || previous->second.start_id != reply.start_id;
+  if (is_new_start || previous->second.last_position != reply.last_position) {
+    growth_time_ = std::max(growth_time_, TimePoint(reply.request_time));
+  }
   term_ = std::max(term_, term);
   replies_[sender_id] = reply;
   // A leader that lacks this node's committed entries is deposed, or check_committed_position() will refuse this log.
@@ -215,10 +218,38 @@ bool RejoinGate::has_current_record(NodeId id) const {
 
 bool RejoinGate::is_confirmed_by_edges() const {
   const std::optional<LogPosition> acknowledged = context_.acknowledged_position;
-  return acknowledged && context_.has_valid_record() && std::ranges::any_of(replies_, [&](const auto& reply) {
-           return (reply.first == context_.settings.node_id || has_current_record(reply.first)) &&
-                  reply.second.last_position >= *acknowledged;
-         });
+  if (!acknowledged || !context_.has_valid_record()) {
+    return false;
+  }
+  const std::optional<NodeId> holder_id =
+      find_best_voter([this](NodeId id) { return id == context_.settings.node_id || has_current_record(id); });
+  return holder_id && replies_.at(*holder_id).last_position >= *acknowledged;
+}
+
+std::optional<NodeId> RejoinGate::find_best_voter(const std::function<bool(NodeId)>& is_eligible) const {
+  std::optional<NodeId> best_id;
+  for (const Member& voter : get_required_voters(seed_members_, get_best_reply().second)) {
+    if (is_eligible(voter.id) && (!best_id || replies_.at(voter.id).get_rank() > replies_.at(*best_id).get_rank())) {
+      best_id = voter.id;
+    }
+  }
+  return best_id;
+}
+
+std::optional<std::pair<NodeId, LogPosition>> RejoinGate::find_preliminary_copy() const {
+  const auto has_record = std::bind_front(&RejoinGate::has_current_record, this);
+  if (!context_.lost_time_detector.get_inactivity_end_time() || !has_record(context_.settings.node_id) ||
+      !has_voter_majority(get_required_voters(seed_members_, get_best_reply().second), has_record)) {
+    return std::nullopt;
+  }
+  const NodeId holder_id = find_best_voter(has_record).value();
+  const PositionReply& holder = replies_.at(holder_id);
+  // Copies of a growing log would restart the gate without end.
+  if (holder.last_position <= context_.log.get_last_position() || is_contradicted(holder_id) ||
+      lacks_committed_entries(holder) || TimePoint(holder.request_time) < growth_time_ + optional_reply_timeout) {
+    return std::nullopt;
+  }
+  return std::pair(holder_id, holder.last_position);
 }
 
 bool RejoinGate::has_intact_disk(NodeId id) const {
@@ -229,7 +260,9 @@ bool RejoinGate::has_intact_disk(NodeId id) const {
 
 bool RejoinGate::has_intact_majority() const {
   // Some intact voter holds every commit, so a later one disproves the records, as after two equal losses of time.
-  const LogIndex intact_index = get_best_reply(true).second.last_position.index;
+  // A learner's log does not count, since it need not hold the last commits.
+  const std::optional<NodeId> holder_id = find_best_voter(std::bind_front(&RejoinGate::has_intact_disk, this));
+  const LogIndex intact_index = holder_id ? replies_.at(*holder_id).last_position.index : 0;
   const auto has_later_commit = [&](const auto& peer) {
     return peer.second > intact_index && !context_.fork_detector.is_forked(peer.first);
   };

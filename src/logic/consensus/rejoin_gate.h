@@ -19,7 +19,7 @@ namespace twinrender {
 /// majority of intact voters, one of which holds every committed entry, to know when it has caught up.
 ///
 /// After a long inactivity, a node may have returned to a memory snapshot. Its disk counts as intact again once the
-/// edges have reported that they acknowledged nothing beyond the logs that it has found.
+/// edges have reported that they acknowledged nothing beyond the voters' logs that it has found.
 ///
 /// A disk counts as intact only if its record has the latest generation that the voters know. Every other passage
 /// therefore ends by telling a majority of the other voters a generation, so that any later majority includes one.
@@ -64,12 +64,17 @@ class RejoinGate {
   /// A recovery position of 0 means that all voters are empty and that this node should bootstrap.
   /// Throws InputError if this log has a committed entry that a majority with intact disks never had.
   [[nodiscard]] std::optional<Result> try_pass(TimePoint now);
+  /// Returns the source and the target of a copy that must precede the edges' reports after a long inactivity, since
+  /// only the latest state tells which edges hold a lease. The copy outdates the replies, so a new gate must follow it.
+  [[nodiscard]] std::optional<std::pair<NodeId, LogPosition>> find_preliminary_copy() const;
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
  private:
   /// Returns the reply with the most up-to-date log, this node's own included.
   [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply(bool prefers_intact_disk = false) const;
+  /// Returns the eligible voter with the most up-to-date log. is_eligible must be false for one that has not replied.
+  [[nodiscard]] std::optional<NodeId> find_best_voter(const std::function<bool(NodeId)>& is_eligible) const;
   [[nodiscard]] GatePassage get_passage(bool awaits_optional_replies) const;
   [[nodiscard]] bool can_bootstrap() const;
   [[nodiscard]] Membership get_other_voters() const;
@@ -103,6 +108,8 @@ class RejoinGate {
   std::uint64_t round_ = 0;
   TimePoint start_time_;
   TimePoint next_request_time_;
+  /// The latest request time of a reply that showed a new last position.
+  TimePoint growth_time_ = distant_past;
   Term term_;
   std::map<NodeId, PositionReply> replies_;
   /// From each peer's last reply, also to a request that only checks the clocks.

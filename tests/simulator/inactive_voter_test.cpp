@@ -1,0 +1,44 @@
+// A voter that returns after a long pause or stop, when another one is dead.
+#include "support/known_issue.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+bool wait_for_commits(SimulatedCluster& cluster, Duration timeout) {
+  cluster.advance_time(100ms);
+  const Tick tick = cluster.get_applied_tick();
+  return cluster.run_until([&] { return cluster.get_applied_tick() > tick; }, timeout - 100ms);
+}
+
+TEST(InactiveVoter, awaits_no_edge_whose_lease_ended_during_its_inactivity) {
+  for (const bool is_paused : {false, true}) {
+    SimulatedCluster cluster(create_handover_scenario(), get_tiny_game(),
+                             {.snapshot_interval_entry_count = is_paused ? 1000U : 30U});
+    cluster.advance_time(1s);
+    SimulatedLogicNode& voter = *cluster.get_logic_nodes()[0];
+    is_paused ? voter.pause() : voter.crash();
+    cluster.get_sites()[1]->crash();
+    cluster.get_sites()[1]->start();
+    cluster.get_sites()[2]->crash();
+    cluster.advance_time(4s);
+    cluster.get_logic_nodes()[1]->crash();
+    is_paused ? voter.resume() : voter.start();
+    EXPECT_TRUE(wait_for_commits(cluster, 2s)) << "is_paused=" << is_paused;
+  }
+}
+
+TEST(InactiveVoterKnownIssue, play_continues_although_an_edge_died_with_the_quorum) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_logic_nodes()[0]->crash();
+  cluster.get_logic_nodes()[1]->crash();
+  cluster.get_sites()[2]->crash();
+  cluster.advance_time(3s);
+  cluster.get_logic_nodes()[0]->start();
+  cluster.run_to_end();
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(have_promises_held(cluster.evaluate_run())));
+}
+
+}  // namespace
+}  // namespace twinrender
