@@ -181,6 +181,37 @@ TEST(RevertedVoter, copies_the_commits_of_a_holder_that_has_rebooted) {
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
 }
 
+TEST(RevertedVoter, is_not_confirmed_by_a_voter_that_lost_as_much_time_just_before) {
+  constexpr Duration lost_time = 300ms;
+  // The phases span the interval at which voters measure each other's clocks.
+  for (Duration phase = 0ms; phase < 1s; phase += 250ms) {
+    TestCluster cluster({.keeps_records = true});
+    const auto rewind_clock = [&](NodeId id) {
+      cluster.get_node(id).lost_time += lost_time;
+      cluster.get_node(id).wall_clock_offset += lost_time;
+    };
+    cluster.run_for(2s + phase);
+    const NodeId holder_id = cluster.get_leader_id();
+    const NodeId lagging_id = holder_id % 3 + 1;
+    const NodeId reverted_id = lagging_id % 3 + 1;
+    rewind_clock(lagging_id);
+    cluster.start_node(lagging_id);
+    ASSERT_TRUE(cluster.wait_for_progress({lagging_id}, 1s));
+    cluster.isolate_node(lagging_id);
+    TestCluster::Node& node = cluster.get_node(reverted_id);
+    const auto [files, record] = std::pair(node.disk.get_files(), node.record);
+    cluster.run_for(lost_time);
+    cluster.network = {};
+    cluster.isolate_node(holder_id);
+    rewind_clock(reverted_id);
+    node.record = record;
+    cluster.are_edges_reachable = false;
+    cluster.restart_with_files(reverted_id, files);
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.get_leader_id(), 0);
+  }
+}
+
 TEST(RevertedVoter, remains_unconfirmed_after_a_restart) {
   TestCluster cluster({.keeps_records = true});
   revert_minority(cluster, snapshot_age);

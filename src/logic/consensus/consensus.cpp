@@ -28,7 +28,8 @@ struct ForeignPeer {
 
 /// A node in Raft exchanges generations and clock readings with every voter this often.
 constexpr Duration gossip_interval = 1s;
-/// For one gossip_interval after a change of the membership, so that a lost exchange is soon repeated.
+/// For one gossip_interval after a change of the membership or of a generation, so that a lost exchange is soon
+/// repeated.
 constexpr Duration new_member_gossip_interval = 50ms;
 /// Bounds a peer's write latency, and the round trip of a reply that counts as recent.
 constexpr Duration reply_latency_max = 1s;
@@ -151,13 +152,14 @@ class Consensus::Implementation {
       context.channel.record_announced_address(sender_id, message.sender_address);
     }
     if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
-      context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
-      record_reply_latency(now, sender_id, *reply);
-      resolve_suspicion();
       if (reply->last_position > context.log.get_last_position()) {
         context.reported_voters = reply->members;
       }
       learn_generations(now, reply->known_generations);
+      context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
+      record_reply_latency(now, sender_id, *reply);
+      resolve_suspicion();
+      context.update_record();
     }
     if (const auto* position_request = std::get_if<PositionRequest>(&message.body)) {
       answer_position_request(now, sender_id, message.send_time, *position_request);
@@ -311,7 +313,7 @@ class Consensus::Implementation {
     if (const LogIndex index = context.log.get_membership_at(context.log.get_last_index()).index;
         std::exchange(membership_index_, index) != index) {
       gossip_time_ = now;
-      membership_time_ = now;
+      offset_request_time_ = now;
       if (context.has_participated) {
         context.channel.forget_addresses_of_non_members();
       }
@@ -424,7 +426,14 @@ class Consensus::Implementation {
   }
 
   void learn_generations(TimePoint now, const GenerationTable& generations) {
+    const GenerationTable previous = context.known_generations;
     context.add_generations(generations);
+    for (const auto& [id, generation] : previous) {
+      // A loss of time leads to a new generation, and the old offset would hide an equal loss of this clock.
+      if (generation < find_generation(context.known_generations, id) && context.lost_time_detector.erase_offset(id)) {
+        gossip_time_ = offset_request_time_ = now;
+      }
+    }
     context.update_record();
     if (recovery.get_gate_passage() != GatePassage::waiting && recovery.can_vote() &&
         context.generation < find_generation(context.known_generations, context.settings.node_id)) {
@@ -440,7 +449,7 @@ class Consensus::Implementation {
     context.reply_latencies.retain_voters(context.log.get_latest_members());
     for (const Member& voter : get_voters(context.log.get_latest_members())) {
       if (voter.id != context.settings.node_id) {
-        if (now < membership_time_ + gossip_interval && !detector.has_offset(voter.id)) {
+        if (now < offset_request_time_ + gossip_interval && !detector.has_offset(voter.id)) {
           gossip_time_ = std::min(gossip_time_, now + new_member_gossip_interval);
         }
         context.channel.send_message(voter.id,
@@ -480,7 +489,7 @@ class Consensus::Implementation {
   OutdatedAppendQueue outdated_appends_;
   TimePoint gossip_time_ = distant_past;
   LogIndex membership_index_ = 0;
-  TimePoint membership_time_ = distant_past;
+  TimePoint offset_request_time_ = distant_past;
 };
 
 Consensus::Consensus(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,

@@ -88,8 +88,7 @@ void LostTimeDetector::handle_reply(TimePoint now, NodeId sender_id, Duration se
 void LostTimeDetector::resolve_suspicion(NodeId node_id, const Membership& members) {
   const auto is_counted = [&](NodeId id) { return id == node_id || suspicion_.value().refuting_ids.contains(id); };
   if (suspicion_ && has_voter_majority(members, is_counted)) {
-    std::erase_if(offsets_.peers,
-                  [id = suspicion_->jumped_peer_id](const PeerClockOffset& peer) { return peer.node_id == id; });
+    erase_offset(suspicion_->jumped_peer_id);
     suspicion_.reset();
   }
 }
@@ -102,6 +101,10 @@ void LostTimeDetector::accept_lost_time() {
 
 bool LostTimeDetector::has_offset(NodeId id) const {
   return std::ranges::count(offsets_.peers, id, &PeerClockOffset::node_id) > 0;
+}
+
+bool LostTimeDetector::erase_offset(NodeId id) {
+  return std::erase_if(offsets_.peers, [id](const PeerClockOffset& peer) { return peer.node_id == id; }) > 0;
 }
 
 void LostTimeDetector::retain_voters(const Membership& members) {

@@ -44,6 +44,8 @@ class LostTimeDetector {
   /// Ends a suspicion that was not refuted, after the full rejoin gate.
   void accept_lost_time();
   void retain_voters(const Membership& members);
+  /// Returns false if id had no offset.
+  bool erase_offset(NodeId id);
 
   [[nodiscard]] bool is_suspect() const { return suspicion_.has_value(); }
   /// These two require is_suspect().
