@@ -31,6 +31,12 @@ class FaultInjector {
     has_promotion_faults_ = true;
   }
 
+  /// Makes commits take longer than a tick also between the faults, so that followers count acknowledgements.
+  void enable_distant_voters() {
+    ingress_delay_ = 20ms;
+    end_faults();
+  }
+
   /// Returns whether all nodes apply new entries within 5 s after the last fault.
   bool run_scenario() {
     for (int step = 0; step < 80; ++step) {
@@ -240,7 +246,7 @@ class FaultInjector {
       node.disk.set_latency(1ms, 4ms);
       node.disk.set_full(false);
       node.disk.set_blocked(false);
-      node.ingress = {};
+      node.ingress = {.delay = ingress_delay_};
       if (node.has_foreign_data) {
         cluster_.restart_with_files(id, {});
       } else if (!node.consensus || node.consensus->get_status().is_halted) {
@@ -254,6 +260,7 @@ class FaultInjector {
   std::size_t rollback_count_max_;
   NodeId extra_id_;
   bool has_promotion_faults_ = false;
+  Duration ingress_delay_{};
   std::set<NodeId> rolled_back_ids_;
   std::map<NodeId, SimulatedDisk::Files> old_files_;
 };
@@ -290,6 +297,14 @@ TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress_with_relayed_lear
   for (const std::uint64_t seed : get_seed_range(50)) {
     EXPECT_EQ(find_failure(seed, GetParam(), ConsensusBug::none, 2), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
+  }
+}
+
+TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress_with_distant_voters) {
+  for (const std::uint64_t seed : get_seed_range(50)) {
+    FaultInjector injector(seed, GetParam(), ConsensusBug::none);
+    injector.enable_distant_voters();
+    EXPECT_EQ(find_failure(injector), "") << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }
 }
 

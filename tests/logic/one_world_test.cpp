@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "logic/scoring_cluster.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -21,12 +20,16 @@ class OneWorldTest : public ScoringCluster {
     }
     ASSERT_EQ(find_leader(), index);
   }
+
+  void restart_feed_node_with_undeclared_game() {
+    restart_node(0, undeclared_game);
+    run_for(12s);
+    ASSERT_EQ(client.get_active_connection(), 0U);
+  }
 };
 
 TEST_F(OneWorldTest, undeclared_change_halts_the_feeding_follower) {
-  restart_node(0, undeclared_game);
-  run_for(12s);
-  ASSERT_EQ(client.get_active_connection(), 0U);
+  restart_feed_node_with_undeclared_game();
   ASSERT_THAT(list_halted_nodes(), IsEmpty());
   commit_tap();
   run_for(1s);
@@ -39,16 +42,13 @@ TEST_F(OneWorldTest, undeclared_change_halts_the_feeding_follower) {
 }
 
 TEST_F(OneWorldTest, edge_never_gets_a_diverged_replicas_world) {
-  restart_node(0, undeclared_game);
-  run_for(12s);
-  ASSERT_EQ(client.get_active_connection(), 0U);
+  restart_feed_node_with_undeclared_game();
   commit_tap();
   EXPECT_EQ(get_score(), 2U);
 }
 
 TEST_F(OneWorldTest, edge_never_gets_a_diverged_leaders_world) {
-  restart_node(0, undeclared_game);
-  run_for(12s);
+  restart_feed_node_with_undeclared_game();
   make_leader(0);
   ASSERT_EQ(client.get_active_connection(), 0U);
   commit_tap();
@@ -100,17 +100,33 @@ TEST_F(ConfirmationDelayTest, is_zero_on_a_follower) {
   EXPECT_EQ(measure_hold_duration(), 0ms);
 }
 
-using ConfirmationKnownIssue = OneWorldTest;
+/// The parameter is the round trip in ms to node 1, which every majority needs.
+class DistantVoterTest : public OneWorldTest, public testing::WithParamInterface<int> {
+ protected:
+  void require_distant_voter() {
+    const Duration delay = GetParam() * 500us;
+    make_leader(0);
+    nodes[1]->ingress_delay = nodes[1]->egress_delay = delay;
+    nodes[1]->uplink.delay = nodes[1]->downlink.delay = delay + edge_delay;
+    kill_node(2);
+    run_for(10s);
+  }
+};
 
-TEST_F(ConfirmationKnownIssue, feed_delay_permits_handovers_if_the_majority_needs_a_voter_60_ms_away) {
-  make_leader(0);
-  nodes[1]->ingress_delay = nodes[1]->egress_delay = 30ms;
-  nodes[1]->uplink.delay = nodes[1]->downlink.delay = 30ms + edge_delay;
-  kill_node(2);
-  run_for(10s);
+TEST_P(DistantVoterTest, feed_delay_permits_handovers) {
+  require_distant_voter();
   commit_tap();
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(client.get_typical_delay(), 120ms));
+  EXPECT_LT(client.get_typical_delay(), 120ms);
 }
+
+TEST_P(DistantVoterTest, edge_never_gets_a_diverged_leaders_world) {
+  restart_feed_node_with_undeclared_game();
+  require_distant_voter();
+  EXPECT_FALSE(try_commit_tap(1));
+  EXPECT_EQ(get_score(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTrip, DistantVoterTest, testing::Values(60, 90), testing::PrintToStringParamName());
 
 TEST_F(OneWorldTest, diverged_leader_halts_alone_and_recovers_with_the_right_build) {
   restart_node(1, undeclared_game);

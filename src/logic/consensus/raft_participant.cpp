@@ -40,28 +40,32 @@ RaftParticipant::RaftParticipant(TimePoint now, ConsensusContext& context, bool 
 void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
   const Term term = message.term;
   std::visit(
-      Overloaded{[&](AppendRequest& request) { handle_append_request(now, sender_id, term, request); },
-                 [&](AppendReply& reply) {
-                   if (leader_) {
-                     leader_->handle_reply(now, sender_id, term, reply);
-                   }
-                 },
-                 [&](CommitNotice& notice) {
-                   if (term == term_) {
-                     announced_position_ = std::max(announced_position_, notice.position);
-                     apply_commit_notice();
-                   }
-                 },
-                 [&](RelayRequest& request) { relay_entries(sender_id, term, request); },
-                 [&](RelayedAppendRequest& relayed) {
-                   if (relayed.leader_id != context_.settings.node_id) {
-                     handle_append_request(now, relayed.leader_id, term, relayed.request);
-                   }
-                 },
-                 [&](RouteProbe& probe) { handle_route_probe(now, probe); },
-                 [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
-                 [&](VoteReply& reply) { handle_vote_reply(now, sender_id, term, reply); },
-                 [&](TransferRequest& request) { core_.receive_message(now, sender_id, term, request); }, [](auto&) {}},
+      Overloaded{
+          [&](AppendRequest& request) { handle_append_request(now, sender_id, term, request); },
+          [&](AppendReply& reply) {
+            if (leader_) {
+              leader_->handle_reply(now, sender_id, term, reply);
+            } else {
+              acknowledgements_.record_acknowledgement(sender_id, term, reply);
+            }
+          },
+          [&](PositionReply& reply) { acknowledgements_.record_generations(sender_id, reply.known_generations); },
+          [&](CommitNotice& notice) {
+            if (term == term_) {
+              announced_position_ = std::max(announced_position_, notice.position);
+              apply_commit_notice();
+            }
+          },
+          [&](RelayRequest& request) { relay_entries(sender_id, term, request); },
+          [&](RelayedAppendRequest& relayed) {
+            if (relayed.leader_id != context_.settings.node_id) {
+              handle_append_request(now, relayed.leader_id, term, relayed.request);
+            }
+          },
+          [&](RouteProbe& probe) { handle_route_probe(now, probe); },
+          [&](VoteRequest& request) { handle_vote_request(now, sender_id, term, request); },
+          [&](VoteReply& reply) { handle_vote_reply(now, sender_id, term, reply); },
+          [&](TransferRequest& request) { core_.receive_message(now, sender_id, term, request); }, [](auto&) {}},
       message.body);
   if (!std::holds_alternative<AppendReply>(message.body) || has_voter(context_.log.get_latest_members(), sender_id)) {
     confirmed_index_ = context_.log.get_last_index();
@@ -211,11 +215,16 @@ void RaftParticipant::flush_outputs(TimePoint now) {
   if (leader_) {
     leader_->send_relay_requests();
     leader_->send_commit_notices();
+    if (leader_->is_membership_settled()) {
+      acknowledgements_.acknowledge_as_leader(confirmed_index_);
+    }
     leader_->yield_if_disk_blocked(now);
     if (leader_->search_successor(now, now < search_cooldown_end_ && term_ != transferred_term_)) {
       search_cooldown_end_ = now + search_cooldown;
       transferred_term_ = term_;
     }
+  } else if (is_voter()) {
+    acknowledgements_.acknowledge_as_follower(leader_id_);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "logic/consensus/acknowledgement_exchange.h"
 #include "logic/consensus/election_timer.h"
 #include "logic/consensus/raft_leader.h"
 
@@ -66,6 +67,7 @@ class RaftParticipant {
   LogPosition announced_position_;
   std::optional<CopySource> copy_source_;
   LogIndex confirmed_index_;
+  AcknowledgementExchange acknowledgements_{context_};
 };
 
 }  // namespace twinrender
