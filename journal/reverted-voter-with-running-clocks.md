@@ -31,8 +31,8 @@ and every scheduling delay exceeds it. And commits that only unreachable edges r
 holder then keeps its log and [reports the fork](fork-detection.md).
 
 A commit that no edge has received has no witness either. The cluster replaces it, and its holders exit with 2. That loses no
-acknowledged input, unless a holder reaches an edge between that edge's report and the election. The simulator reports it as a halt, so far
-for one seed, in which the learners held every entry but the last.
+acknowledged input, unless a holder reaches an edge between that edge's report and the election. The simulator reports it as a halt.
+[Two](young-memory-snapshots.md) later [fixes](learner-confirmed-a-reverted-voter.md) narrow both remainders.
 
 **Tests.** `RevertedVoter.*` and `InactiveVoter.*` in `tests/consensus/rollback_test.cpp`, `tests/operations/rollback_test.py`, and the
 simulator's rollback with running clocks.

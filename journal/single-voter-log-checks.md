@@ -17,6 +17,8 @@ A request now names the cluster of its position.
 has the same bytes as a stale copy.
 
 **Remainder.** Without a record or a witness, a restored disk image has the bytes of a power cut at the image's time. Refusing it would end
-unattended reboots.
+unattended reboots. Awaiting the edges does not help either: the run in which an edge joins after the image, acknowledges an input and dies before
+the rollback gives the voter the same disk and the same messages as the power cut. No refusal could bring the inputs back, since the rollback has
+destroyed the only voter's copy. A configured learner is awaited, and keeps its log.
 
 **Tests.** `SoleVoterDisk.*` and `SoleVoter.*` in `tests/consensus/rollback_test.cpp`, and `tests/operations/rollback_test.py`.

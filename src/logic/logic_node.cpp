@@ -163,6 +163,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     return edge_positions_.find_latest_position(start_time, lease_holders);
   }
 
+  [[nodiscard]] LogPosition get_latest_edge_position() const override { return edge_positions_.get_latest_position(); }
+
   [[nodiscard]] LoadLimits get_applied_limits() const {
     return replica_.get_limits().value_or(
         LoadLimits{.entry_size = initial_size_limit_factor * settings_.entry_size_limit_min});
@@ -274,7 +276,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (!feed_.is_edge_accepted(*request)) {
       return;
     }
-    if (!consensus_.get_status().is_caught_up) {
+    if (consensus_.get_status().needs_edge_positions) {
       edge_positions_.record_request(now_, *request, cluster_id_);
     }
     if (!is_refused) {
@@ -349,7 +351,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       feed_.set_members(consensus_.list_announced_members());
       feed_.set_position(consensus_.get_applied_entry());
     }
-    if (status.is_caught_up) {
+    if (!status.needs_edge_positions) {
       edge_positions_.clear_reports();
     }
     if (status.is_caught_up && replica_.needs_first_trial()) {
@@ -481,10 +483,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   [[nodiscard]] TimePoint get_seal_deadline() const {
-    // While its clock is suspect, consensus_ would refuse the entry, and the commands would wait for their repetition.
-    return sequencer_ && !consensus_.get_status().is_clock_suspect
-               ? clock_.get_clock().get_seal_time(last_sealed_tick_ + 1)
-               : never;
+    // While it is suspended, consensus_ would refuse the entry, and the commands would wait for their repetition.
+    return sequencer_ && !consensus_.get_status().is_suspended ? clock_.get_clock().get_seal_time(last_sealed_tick_ + 1)
+                                                               : never;
   }
 
   [[nodiscard]] const std::vector<Member>& get_resolved_members() {
@@ -531,7 +532,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   /// Each peer's ReplicaReport::replica_id at its last reply to this process.
   std::map<NodeId, std::uint32_t> live_replica_ids_;
   FeedServer feed_;
-  EdgePositions edge_positions_;  ///< Only until the node has caught up.
+  EdgePositions edge_positions_;  ///< Only while consensus_ needs them.
   LostCommitDetector lost_commits_{settings_.consensus};
   CatchUpPacer pacer_;
   LogicStatistics statistics_;

@@ -212,6 +212,39 @@ TEST(RevertedVoter, is_not_confirmed_by_a_voter_that_lost_as_much_time_just_befo
   }
 }
 
+// A running process cannot be copied, so the edges report commits that no node has.
+TEST(RevertedVoter, commits_nothing_after_a_short_pause_if_an_edge_reports_a_later_commit) {
+  for (const bool is_leader : {false, true}) {
+    TestCluster cluster({.keeps_records = true});
+    cluster.reports_edge_position = true;
+    cluster.run_for(2s);
+    const NodeId leader_id = cluster.get_leader_id();
+    const NodeId follower_id = leader_id % 3 + 1;
+    cluster.pause_node(is_leader ? leader_id : follower_id, 1s);
+    cluster.stop_node(is_leader ? follower_id : leader_id);
+    cluster.run_for(500ms);
+    cluster.acknowledged_position.index += 30;
+    const Consensus& lagging = *cluster.get_node(follower_id % 3 + 1).consensus;
+    const LogIndex last_index = lagging.get_status().last_index;
+    cluster.run_for(3s);
+    EXPECT_EQ(lagging.get_status().last_index, last_index);
+    EXPECT_EQ(cluster.get_leader_id(), 0);
+  }
+}
+
+TEST(PausedVoter, resumes_beside_a_dead_voter_and_silent_edges) {
+  TestCluster cluster({.keeps_records = true});
+  cluster.are_edges_reachable = false;
+  cluster.run_for(2s);
+  cluster.stop_node(3);
+  for (const bool is_leader : {false, true}) {
+    ASSERT_TRUE(cluster.wait_for_progress({1, 2}, 1s));
+    cluster.pause_node(is_leader ? cluster.get_leader_id() : 3 - cluster.get_leader_id(), 1s);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.wait_for_progress({1, 2}, 600ms));
+  }
+}
+
 TEST(RevertedVoter, remains_unconfirmed_after_a_restart) {
   TestCluster cluster({.keeps_records = true});
   revert_minority(cluster, snapshot_age);
@@ -402,7 +435,7 @@ TEST(SoleVoter, resumes_after_a_long_inactivity_beside_a_dead_learner_and_silent
   EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
 }
 
-TEST(RollbackKnownIssue, young_memory_snapshot_with_running_clocks_awaits_the_other_holders) {
+TEST(RollbackKnownIssue, young_memory_snapshot_without_a_witness_awaits_the_other_holders) {
   TestCluster cluster({.keeps_records = true});
   revert_minority(cluster, 1s);
   for (const NodeId id : {1, 2, 3}) {
@@ -410,7 +443,7 @@ TEST(RollbackKnownIssue, young_memory_snapshot_with_running_clocks_awaits_the_ot
     cluster.get_node(id).history_size_at_start = 0;
   }
   cluster.run_for(1s);
-  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(cluster.is_caught_up(1)));
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_leader_id(), 0));
 }
 
 TEST(RollbackKnownIssue, holder_of_commits_that_no_edge_received_rejoins) {

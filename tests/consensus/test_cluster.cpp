@@ -82,7 +82,7 @@ void TestCluster::Node::apply_entry(TimePoint now, ByteView entry) {
   state_hash = extend_hash(state_hash, entry_number);
   if (applied_count == cluster.history_.size()) {
     cluster.history_.push_back({state_hash, entry_number});
-    cluster.acknowledged_position_ = consensus ? consensus->get_applied_position() : cluster.acknowledged_position_;
+    cluster.acknowledged_position = consensus ? consensus->get_applied_position() : cluster.acknowledged_position;
   }
   const HistoryItem& expected = cluster.history_.at(applied_count++);
   if (expected.state_hash != state_hash || entry.size() != cluster.settings_.entry_size) {

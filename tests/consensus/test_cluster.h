@@ -68,7 +68,10 @@ class TestCluster {
     [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot,
                                                     std::span<const ByteView> entries) const override;
     [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint /*start_time*/) const override {
-      return cluster.are_edges_reachable ? std::optional(cluster.acknowledged_position_) : std::nullopt;
+      return cluster.are_edges_reachable ? std::optional(cluster.acknowledged_position) : std::nullopt;
+    }
+    [[nodiscard]] LogPosition get_latest_edge_position() const override {
+      return cluster.reports_edge_position ? cluster.acknowledged_position : LogPosition{};
     }
     [[nodiscard]] Duration get_total_apply_time() const override {
       return apply_time_per_entry * static_cast<std::int64_t>(applied_count);
@@ -143,8 +146,11 @@ class TestCluster {
   [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
 
   NetworkConditions network;
-  /// Whether each node can learn the latest position that any node has applied.
+  LogPosition acknowledged_position;  ///< The latest that any node has applied.
+  /// Whether each node can learn acknowledged_position.
   bool are_edges_reachable = true;
+  /// Whether a ResumptionCheck learns it too. That would hide a defect of the rejoin gate.
+  bool reports_edge_position = false;
   std::mt19937_64 random;
 
  private:
@@ -164,7 +170,6 @@ class TestCluster {
   TimePoint next_tick_time_ = now_;
   std::map<NodeId, Node> nodes_;
   std::vector<HistoryItem> history_;
-  LogPosition acknowledged_position_;
   std::uint64_t submitted_count_ = 0;
   std::uint64_t sent_byte_count_ = 0;
 };

@@ -1,4 +1,4 @@
-// A voter that returns after a long pause or stop, when another one is dead.
+// A voter that returns after a pause, a stop or a revert, when another one is dead.
 #include "support/known_issue.h"
 #include "support/simulated_street.h"
 
@@ -26,6 +26,27 @@ TEST(InactiveVoter, awaits_no_edge_whose_lease_ended_during_its_inactivity) {
     is_paused ? voter.resume() : voter.start();
     EXPECT_TRUE(wait_for_commits(cluster, 2s)) << "is_paused=" << is_paused;
   }
+}
+
+TEST(RevertedVoter, loses_no_input_with_a_young_snapshot_if_an_edge_reports_it) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(2s);
+  SimulatedLogicNode& holder = *cluster.find_leader();
+  SimulatedLogicNode& lagging = *cluster.get_logic_nodes()[holder.get_id() % 3];
+  SimulatedLogicNode& reverted = *cluster.get_logic_nodes()[lagging.get_id() % 3];
+  lagging.isolate();
+  const MachineImage image = reverted.save_machine();
+  cluster.advance_time(1500ms);
+  holder.isolate();
+  cluster.get_sites()[2]->crash();
+  reverted.replace_disk(image.files, DiskContents::unproven);
+  reverted.restore_record(image.record);
+  reverted.start();
+  lagging.reconnect();
+  EXPECT_FALSE(wait_for_commits(cluster, 2s));
+  holder.reconnect();
+  cluster.run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
 }
 
 TEST(InactiveVoterKnownIssue, play_continues_although_an_edge_died_with_the_quorum) {

@@ -11,6 +11,7 @@
 #include "logic/consensus/outdated_append_queue.h"
 #include "logic/consensus/raft_participant.h"
 #include "logic/consensus/recovery.h"
+#include "logic/consensus/resumption_check.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -37,6 +38,8 @@ constexpr Duration reply_latency_max = 1s;
 constexpr Duration suspension_timeout = 200ms;
 /// An idle node runs and updates its record this often, so that LostTimeDetector can tell it from a paused one.
 constexpr Duration activity_interval = 200ms;
+/// A longer time between two calls starts a ResumptionCheck.
+constexpr Duration unchecked_pause_max = activity_interval + LostTimeDetector::tolerance;
 /// A node that a majority contradicts replies as an empty one for this long before it stops, so that the others' rejoin
 /// gates need not wait for it.
 constexpr Duration fork_exit_delay = 500ms;
@@ -69,6 +72,11 @@ class Consensus::Implementation {
   /// Begins every call that can change state.
   void start_call(TimePoint now) {
     context.channel.set_time(now);
+    if (now > std::exchange(call_time_, now) + unchecked_pause_max) {
+      resumption_check.emplace(now);
+      gossip_time_ = now;
+      advance_resumption_check(now);
+    }
     if (context.lost_time_detector.update_activity_time(now) && context.store.get_identity().cluster_id != 0) {
       // The node has appended nothing since, so it has no entries to discard.
       participant.reset();
@@ -158,6 +166,9 @@ class Consensus::Implementation {
       learn_generations(now, reply->known_generations);
       context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
       record_reply_latency(now, sender_id, *reply);
+      if (resumption_check) {
+        resumption_check->handle_reply(sender_id, *reply);
+      }
       resolve_suspicion();
       context.update_record();
     }
@@ -176,6 +187,9 @@ class Consensus::Implementation {
       }
     } else if (is_in_raft()) {
       handle_raft_message(now, sender_id, message);
+    } else if (is_leader_suspended() && message.term > context.store.get_term() &&
+               !std::holds_alternative<VoteRequest>(message.body)) {
+      participant.reset();
     } else if (!participant && !applier.is_halted()) {
       recovery.handle_message(now, sender_id, message);
     }
@@ -233,6 +247,9 @@ class Consensus::Implementation {
     if (message.generation.number != 0 && message.generation < find_generation(context.known_generations, sender_id)) {
       return;
     }
+    if (resumption_check && !is_vote_permitted(*resumption_check, message)) {
+      return;
+    }
     if (std::holds_alternative<VoteRequest>(message.body) && get_voters(context.log.get_latest_members()).size() > 3) {
       // Only a majority of the other voters must know a generation, and it is the candidate that counts the votes.
       context.channel.send_message(sender_id, context.make_position_request(0));
@@ -279,11 +296,13 @@ class Consensus::Implementation {
       return std::min(applier.get_deadline(), participant.value().get_deadline());
     }
     return std::min({applier.get_deadline(), participant ? get_suspension_deadline() : recovery.get_deadline(),
-                     context.lost_time_detector.is_suspect() ? gossip_time_ : never});
+                     needs_replies() ? gossip_time_ : never});
   }
 
   /// A suspicion of lost time suspends the participant, as if its process were paused.
-  [[nodiscard]] bool is_in_raft() const { return participant && !context.lost_time_detector.is_suspect(); }
+  [[nodiscard]] bool is_in_raft() const {
+    return participant && !context.lost_time_detector.is_suspect() && !is_leader_suspended();
+  }
 
   /// Ends every call that can change state. Messages leave before the state machine runs, since peers wait for them.
   void finish_call(TimePoint now) {
@@ -291,6 +310,7 @@ class Consensus::Implementation {
     if (applier.is_halted()) {
       return;
     }
+    advance_resumption_check(now);
     if (is_in_raft() && participant.value().must_stop()) {
       if (const auto& source = participant.value().get_copy_source()) {
         recovery.start_copy(now, source->id, source->target);
@@ -350,12 +370,48 @@ class Consensus::Implementation {
   ConsensusContext context;
   Recovery recovery;
   std::optional<RaftParticipant> participant;
+  std::optional<ResumptionCheck> resumption_check;
   EntryApplier applier;
   std::uint64_t malformed_message_count = 0;
   bool has_recent_reply = false;  ///< The result of Consensus::handle_message().
   std::map<NodeId, ForeignPeer> foreign_peers;
 
  private:
+  /// Returns whether the node leads and awaits the result of resumption_check. A suspicion of lost time has priority.
+  [[nodiscard]] bool is_leader_suspended() const {
+    return resumption_check && participant && participant->get_leader() != nullptr &&
+           !context.lost_time_detector.is_suspect();
+  }
+
+  [[nodiscard]] bool needs_replies() const {
+    return context.lost_time_detector.is_suspect() ||
+           (participant && resumption_check && resumption_check->is_waiting());
+  }
+
+  /// Returns false for a VoteRequest or a VoteReply that would elect a leader against check.
+  [[nodiscard]] bool is_vote_permitted(const ResumptionCheck& check, const PeerMessage& message) const {
+    if (const auto* request = std::get_if<VoteRequest>(&message.body)) {
+      return check.permits_leader(request->last_position);
+    }
+    return !std::holds_alternative<VoteReply>(message.body) || check.permits_leader(context.log.get_last_position());
+  }
+
+  void advance_resumption_check(TimePoint now) {
+    if (!resumption_check) {
+      return;
+    }
+    resumption_check->evaluate_reports(now, context, state_machine_);
+    if (resumption_check->permits_leader(context.log.get_last_position())) {
+      // Until there is a leader, a late report still counts.
+      if (resumption_check->have_all_voters_replied() || (participant && participant->get_leader_id() != 0)) {
+        resumption_check.reset();
+      }
+    } else if (!resumption_check->is_waiting() && is_leader_suspended()) {
+      // The next participant starts as a follower.
+      participant.reset();
+    }
+  }
+
   /// For a node that may lack promises that were made under its id.
   void return_to_gate(TimePoint now) {
     if (participant) {
@@ -422,7 +478,8 @@ class Consensus::Implementation {
   }
 
   [[nodiscard]] TimePoint get_suspension_deadline() const {
-    return context.lost_time_detector.get_suspicion_time() + suspension_timeout;
+    const LostTimeDetector& detector = context.lost_time_detector;
+    return detector.is_suspect() ? detector.get_suspicion_time() + suspension_timeout : never;
   }
 
   void learn_generations(TimePoint now, const GenerationTable& generations) {
@@ -444,7 +501,7 @@ class Consensus::Implementation {
 
   void send_gossip(TimePoint now) {
     LostTimeDetector& detector = context.lost_time_detector;
-    gossip_time_ = now + (detector.is_suspect() ? RejoinGate::request_interval : gossip_interval);
+    gossip_time_ = now + (needs_replies() ? RejoinGate::request_interval : gossip_interval);
     detector.retain_voters(context.log.get_latest_members());
     context.reply_latencies.retain_voters(context.log.get_latest_members());
     for (const Member& voter : get_voters(context.log.get_latest_members())) {
@@ -483,6 +540,7 @@ class Consensus::Implementation {
 
   const ReplicatedStateMachine& state_machine_;
   TimePoint start_time_;
+  TimePoint call_time_ = distant_past;
   TimePoint activity_deadline_ = distant_past;
   TimePoint fork_exit_time_ = never;
   bool is_applying_ = false;
@@ -583,17 +641,20 @@ ConsensusStatus Consensus::get_status() const {
   const Implementation& node = *implementation_;
   const LogPosition applied_position = node.applier.get_applied_position();
   const RaftLeader* leader = node.get_ready_leader();
+  const bool is_caught_up = node.participant && applied_position >= node.recovery.get_recovery_position();
   return {.term = node.context.store.get_term(),
           .leader_id = node.participant ? node.participant->get_leader_id() : 0,
           .is_ready_leader = leader != nullptr,
-          .is_caught_up = node.participant && applied_position >= node.recovery.get_recovery_position(),
+          .is_caught_up = is_caught_up,
           .applied_index = applied_position.index,
           .last_index = node.context.log.get_last_index(),
           .malformed_message_count = node.malformed_message_count,
           .cluster_id = node.context.store.get_identity().cluster_id,
           .is_halted = node.applier.is_halted(),
           .is_membership_settled = leader != nullptr && leader->is_membership_settled(),
-          .is_clock_suspect = node.context.lost_time_detector.is_suspect()};
+          .is_clock_suspect = node.context.lost_time_detector.is_suspect(),
+          .is_suspended = node.participant && !node.is_in_raft(),
+          .needs_edge_positions = !is_caught_up || node.resumption_check};
 }
 
 ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {

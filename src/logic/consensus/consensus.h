@@ -51,6 +51,8 @@ class ReplicatedStateMachine {
   /// Returns a position after which no entry has been acknowledged to a client, if all who may have acknowledged one
   /// have reported to this node at or after start_time.
   [[nodiscard]] virtual std::optional<LogPosition> find_acknowledged_position(TimePoint start_time) const = 0;
+  /// Returns the latest position that any edge has reported while ConsensusStatus::needs_edge_positions was set.
+  [[nodiscard]] virtual LogPosition get_latest_edge_position() const = 0;
 };
 
 struct ConsensusSettings {
@@ -88,6 +90,9 @@ struct ConsensusStatus {
   bool is_membership_settled = false;
   /// The monotonic clock may have lost time. See LostTimeDetector.
   bool is_clock_suspect = false;
+  /// The node accepts no entry until it has ruled out a return to a memory snapshot.
+  bool is_suspended = false;
+  bool needs_edge_positions = false;
 };
 
 /// What let a node through the rejoin gate.

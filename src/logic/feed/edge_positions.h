@@ -19,9 +19,10 @@ class EdgePositions {
   [[nodiscard]] std::optional<LogPosition> find_latest_position(TimePoint start_time,
                                                                 std::span<const BootId> required_ids) const {
     const auto has_reported = [&](BootId id) { return reports_.contains(id) && reports_.at(id).time >= start_time; };
-    if (!std::ranges::all_of(required_ids, has_reported)) {
-      return std::nullopt;
-    }
+    return std::ranges::all_of(required_ids, has_reported) ? std::optional(get_latest_position()) : std::nullopt;
+  }
+
+  [[nodiscard]] LogPosition get_latest_position() const {
     LogPosition position;
     for (const auto& [id, report] : reports_) {
       position = std::max(position, report.position);

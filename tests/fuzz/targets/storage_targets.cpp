@@ -32,6 +32,7 @@ class ParsingStateMachine final : public ReplicatedStateMachine, public PeerSend
   [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot, std::span<const ByteView> entries) const override {
     return snapshot.size() + entries.size();
   }
+  [[nodiscard]] LogPosition get_latest_edge_position() const override { return {}; }
   [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint /*start_time*/) const override {
     return std::nullopt;
   }

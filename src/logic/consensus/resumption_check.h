@@ -1,0 +1,32 @@
+#pragma once
+
+#include "logic/consensus/consensus_context.h"
+
+namespace twinrender {
+
+/// A start or a short pause may hide a return to a memory snapshot. Until this node has every commit that the other
+/// voters and the edges report, it must neither lead nor elect a leader that lacks one. Without such a return, Raft
+/// elects no such leader anyway. Unlike RejoinGate, the check awaits silent nodes only until a timeout.
+class ResumptionCheck {
+ public:
+  explicit ResumptionCheck(TimePoint now) : start_time_(now) {}
+
+  void handle_reply(NodeId sender_id, const PositionReply& reply);
+  /// Updates the results below.
+  void evaluate_reports(TimePoint now, const ConsensusContext& context, const ReplicatedStateMachine& state_machine);
+
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  [[nodiscard]] bool have_all_voters_replied() const { return have_all_voters_replied_; }
+  /// Returns whether a node whose log ends at last_position may lead.
+  [[nodiscard]] bool permits_leader(LogPosition last_position) const;
+
+ private:
+  TimePoint start_time_;
+  std::map<NodeId, LogIndex> commit_indexes_;  ///< From the replies to requests since start_time_.
+  bool is_waiting_ = true;
+  bool have_all_voters_replied_ = false;
+  LogIndex voter_commit_index_ = 0;
+  LogPosition edge_position_;
+};
+
+}  // namespace twinrender
