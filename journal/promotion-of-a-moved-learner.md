@@ -9,3 +9,6 @@
 **Fix.** A promotion may carry a new address, which it records. It still needs the learner's replies, and an address that no other member has.
 
 **Test.** `test_a_moved_learner_is_promoted`.
+
+A tester (a model) then noticed that a promotion also recorded a mistyped address. A new address must now be the one that the learner
+has announced (`Membership.promotion_is_refused_with_an_address_that_the_learner_does_not_have`).

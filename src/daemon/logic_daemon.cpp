@@ -102,9 +102,14 @@ class LogicDaemon {
     log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
     set_realtime_priority(config_.realtime_priority, log_);
     wait_for_signal();
-    while (!local_node_.io_context.stopped()) {
-      arm_timer();
-      local_node_.io_context.run_one();
+    try {
+      while (!local_node_.io_context.stopped()) {
+        arm_timer();
+        local_node_.io_context.run_one();
+      }
+    } catch (const std::exception& error) {
+      log_.log_event("failed", {{"cause", error.what()}});
+      throw;
     }
     log_.log_event("stopped");
   }

@@ -89,7 +89,7 @@ SharedMemoryDiskRecord::SharedMemoryDiskRecord(const fs::path& data_directory,
     return;
   }
   origin_ += fs::absolute(data_directory).lexically_normal().string() + '\0';
-  remove_orphaned_records(record_directory_);
+  remove_orphaned_records();
 }
 
 SharedMemoryDiskRecord::~SharedMemoryDiskRecord() {
@@ -161,9 +161,9 @@ void SharedMemoryDiskRecord::remove_superseded_records(const DiskState& state) c
   }
 }
 
-void SharedMemoryDiskRecord::remove_orphaned_records(const fs::path& record_directory) const {
+void SharedMemoryDiskRecord::remove_orphaned_records() const {
   std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(record_directory, error)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(record_directory_, error)) {
     const std::string contents = read_record(directory_descriptor_, entry.path().filename());
     if (contents.size() > path_offset && !fs::exists(&contents[path_offset], error) && !error) {
       ::unlinkat(directory_descriptor_, entry.path().filename().c_str(), 0);

@@ -25,7 +25,7 @@ class SharedMemoryDiskRecord final : public IntactDiskRecord {
   void erase_contents(const DiskState& loaded) override;
 
  private:
-  void remove_orphaned_records(const std::filesystem::path& record_directory) const;
+  void remove_orphaned_records() const;
   void remove_superseded_records(const DiskState& state) const;
 
   std::function<void(const std::string&)> log_warning_;

@@ -19,6 +19,13 @@ TEST(Membership, new_learner_with_an_empty_disk_joins_once_added) {
   EXPECT_TRUE(cluster.wait_for_progress({9}, 200ms));
 }
 
+TEST(Membership, promotion_is_refused_with_an_address_that_the_learner_does_not_have) {
+  TestCluster cluster({.learner_count = 1});
+  cluster.run_for(2s);
+  EXPECT_FALSE(cluster.add_member({4, "logic-44:1", true}, 1s));
+  EXPECT_TRUE(cluster.add_member(TestCluster::make_member(4, true), 1s));
+}
+
 TEST(Membership, empty_learner_rejoins_while_a_voter_is_down) {
   TestCluster cluster({.learner_count = 1});
   cluster.run_for(3s);

@@ -139,7 +139,7 @@ class RollbackTest(ProcessFixture):
         (self.cluster_directory / "copy" / "1").rename(self.get_data_directory(1))
         for _ in range(2):
             self.assertEqual(self.start_node(1).wait(TIMEOUT_S), 2)
-            self.assertIn("its data directory is a copy", self.get_log_path(1).read_text())
+            self.assertRegex(self.get_log_path(1).read_text(), '"event":"failed",.*its data directory is a copy')
         self.start_node(1, "--accept-data-loss")
         self.wait_until_ready(1)
 

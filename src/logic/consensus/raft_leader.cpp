@@ -188,6 +188,11 @@ std::optional<std::string> RaftLeader::promote_member(TimePoint now, const Membe
       core_.get_match_index(member.id) + promotion_lag_max < context_.log.get_commit_index()) {
     return std::nullopt;
   }
+  const Membership announced_members = context_.channel.resolve_announced_addresses(members);
+  if (const std::string& address = find_member(announced_members, member.id)->address;
+      member.address != address && member.address != find_member(members, member.id)->address) {
+    return fmt::format("member {} has address {}, not {}", member.id, address, member.address);
+  }
   if (!can_peer_vote_[member.id]) {
     context_.channel.send_message(member.id, PromotionNotice{});
     return std::nullopt;
