@@ -14,7 +14,6 @@ has provably forgotten something, and a learner that holds this commit need not 
 
 **Cost.** After such a proven revert, play waits for the other holder, as it does without learners.
 
-**Remainder.** A fork now needs a revert of whose commits no edge and no learner has received any (`RollbackKnownIssue.holder_*`). In seed
-13001213, a dispute had stopped the ticks, and the only lost commit was a barrier. The reverted voter cannot tell that run from a pause. The holder
-cannot prove in general that its commits were never acknowledged, since the reverted voter may have fed them to an edge that has died. It could
-for barriers alone. That was not built: it needs the only path that lowers a commit index, and saves one manual restart.
+**Remainder.** A fork now needs a revert of whose commits no edge and no learner has received any, and they must be
+[more than barriers](fork-of-barriers.md) (`RollbackKnownIssue.holder_*`). The reverted voter cannot tell that run from a pause. The holder
+cannot prove that its commits were never acknowledged, since the reverted voter may have fed them to an edge that has died.

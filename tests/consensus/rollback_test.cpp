@@ -102,7 +102,7 @@ TEST(Fork, empty_voter_does_not_choose_between_two_histories) {
 
 /// Reverts the first voters with their records and running clocks, after commits that the last voter lacks. It isolates
 /// the other holders of those commits.
-void revert_minority(TestCluster& cluster, Duration age) {
+void revert_minority(TestCluster& cluster, Duration age, const std::function<void()>& run_after_snapshot = [] {}) {
   const NodeId voter_count = get_voters(cluster.get_node(1).settings.seed_members).size();
   cluster.run_for(2s);
   cluster.isolate_node(voter_count);
@@ -110,6 +110,7 @@ void revert_minority(TestCluster& cluster, Duration age) {
   for (NodeId id = 1; id <= voter_count / 2; ++id) {
     images.try_emplace(id, cluster.get_node(id).disk.get_files(), cluster.get_node(id).record);
   }
+  run_after_snapshot();
   cluster.run_for(age);
   cluster.network = {};
   for (const auto& [id, image] : images) {
@@ -292,6 +293,41 @@ TEST(Fork, only_holder_of_lost_commits_keeps_them_through_restarts) {
     EXPECT_THAT(std::exchange(holder.refusal, {}), HasSubstr("the log has forked"));
     EXPECT_EQ(load_last_position(holder.disk.get_files()), last_position);
     cluster.start_node(2);
+  }
+}
+
+TEST(Fork, holder_rejoins_only_if_its_lost_commits_are_barriers) {
+  for (const bool has_lost_commands : {false, true}) {
+    TestCluster cluster({.snapshot_interval_entry_count = 3000, .keeps_records = true});
+    for (const NodeId id : {1, 2, 3}) {
+      // The entries that such a node applies count as not acknowledged.
+      cluster.get_node(id).has_foreign_data = true;
+    }
+    revert_minority(cluster, snapshot_age, [&] {
+      cluster.submits_entries = has_lost_commands;
+      cluster.run_for(1s);
+      cluster.submits_entries = false;
+      cluster.get_node(cluster.get_leader_id()).consensus->transfer_leadership(cluster.get_time());
+    });
+    cluster.submits_entries = true;
+    cluster.run_for(2s);
+    ASSERT_NE(cluster.get_leader_id(), 0);
+    const LogIndex index = cluster.get_node(3).consensus->get_status().applied_index;
+    const TestCluster::Node& holder = cluster.get_node(2);
+    const LogIndex holder_index = holder.consensus->get_status().last_index;
+    cluster.network = {};
+    cluster.run_for(3s);
+    if (has_lost_commands) {
+      EXPECT_THAT(holder.refusal, HasSubstr("the log has forked"));
+      EXPECT_EQ(load_last_position(holder.disk.get_files()).index, holder_index - 1);
+    } else {
+      ASSERT_TRUE(cluster.is_caught_up(2)) << holder.refusal;
+      cluster.start_node(2);
+      cluster.get_node(2).history_size_at_start = 0;
+      cluster.run_for(1s);
+      ASSERT_TRUE(cluster.is_caught_up(2)) << holder.refusal;
+      EXPECT_GT(holder.consensus->get_status().applied_index, index);
+    }
   }
 }
 

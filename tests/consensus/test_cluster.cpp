@@ -345,7 +345,7 @@ void TestCluster::run_node_event(Node& node) {
 
 void TestCluster::submit_entries() {
   for (auto& [id, node] : nodes_) {
-    if (node.consensus && node.resume_time <= now_ && node.consensus->get_status().is_ready_leader) {
+    if (submits_entries && node.consensus && node.resume_time <= now_ && node.consensus->get_status().is_ready_leader) {
       Bytes entry = encode_message(++submitted_count_);
       entry.resize(settings_.entry_size);
       node.consensus->submit_entry(node.read_clock(), std::move(entry));

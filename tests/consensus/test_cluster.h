@@ -151,6 +151,7 @@ class TestCluster {
   bool are_edges_reachable = true;
   /// Whether a ResumptionCheck learns it too. That would hide a defect of the rejoin gate.
   bool reports_edge_position = false;
+  bool submits_entries = true;
   std::mt19937_64 random;
 
  private:

@@ -433,8 +433,31 @@ class Consensus::Implementation {
     return state_machine_.find_acknowledged_position(*end_time + RejoinGate::contact_timeout);
   }
 
+  /// Barriers hold no input and change no state, so a fork that consists of them needs no operator. The node takes the
+  /// gate as with an old disk, and detects the fork again if it includes other entries.
+  bool try_discard_trailing_barriers(TimePoint now) {
+    const MemoryLog& log = context.log;
+    LogIndex index = log.get_last_index();
+    while (index > std::max(log.get_snapshot_position().index, log.get_base_index() + 1) &&
+           log.get_entry(index).kind == EntryKind::barrier) {
+      --index;
+    }
+    if (index >= log.get_commit_index() || applier.is_halted()) {
+      return false;
+    }
+    participant.reset();
+    context.covers_record = false;
+    context.erase_record();
+    context.store.truncate_log(index);
+    applier.rewind_to(index);
+    context.fork_detector.clear_peers();
+    start_time_ = now;
+    recovery.restart_gate(now);
+    return true;
+  }
+
   void stop_if_forked(TimePoint now) {
-    if (fork_exit_time_ == never && context.fork_detector.is_majority_forked()) {
+    if (fork_exit_time_ == never && context.fork_detector.is_majority_forked() && !try_discard_trailing_barriers(now)) {
       fork_exit_time_ = now + fork_exit_delay;
       applier.halt();
       participant.reset();
@@ -539,7 +562,7 @@ class Consensus::Implementation {
   }
 
   const ReplicatedStateMachine& state_machine_;
-  TimePoint start_time_;
+  TimePoint start_time_;  ///< Earlier requests described another log.
   TimePoint call_time_ = distant_past;
   TimePoint activity_deadline_ = distant_past;
   TimePoint fork_exit_time_ = never;

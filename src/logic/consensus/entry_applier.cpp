@@ -40,6 +40,13 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
   postponed_index_ = deadline_ != never ? last_index : 0;
 }
 
+void EntryApplier::rewind_to(LogIndex index) {
+  if (partial_snapshot_ && partial_snapshot_->description.position.index > index) {
+    partial_snapshot_->is_obsolete = true;
+  }
+  applied_position_ = std::min(applied_position_, context_.log.get_position(index));
+}
+
 bool EntryApplier::advance_snapshot(TimePoint now) {
   const LogIndex applied_index = applied_position_.index;
   if (!partial_snapshot_ && is_snapshot_due()) {
@@ -51,6 +58,10 @@ bool EntryApplier::advance_snapshot(TimePoint now) {
   }
   if (!partial_snapshot_ || std::exchange(partial_snapshot_->last_part_index, applied_index) == applied_index ||
       !state_machine_.append_snapshot_part(partial_snapshot_->builder.get_output()) || is_halted_) {
+    return false;
+  }
+  if (partial_snapshot_->is_obsolete) {
+    partial_snapshot_.reset();
     return false;
   }
   const LogIndex index = partial_snapshot_->description.position.index;

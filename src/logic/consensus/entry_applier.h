@@ -20,6 +20,8 @@ class EntryApplier {
   /// that has passed the snapshot to the store.
   bool advance_snapshot(TimePoint now);
 
+  /// Lowers the applied position to index, after which the log has only barriers.
+  void rewind_to(LogIndex index);
   /// Permanent. It takes effect at once, also from inside the state machine.
   void halt() { is_halted_ = true; }
   [[nodiscard]] bool is_halted() const { return is_halted_; }
@@ -33,6 +35,8 @@ class EntryApplier {
     SnapshotView description;  ///< Without the state.
     SnapshotFileBuilder builder{description};
     LogIndex last_part_index = 0;
+    /// Its position has left the log. The state machine cannot abandon it, so it is finished and not stored.
+    bool is_obsolete = false;
   };
 
   [[nodiscard]] bool is_snapshot_due() const;

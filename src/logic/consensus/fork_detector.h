@@ -31,6 +31,7 @@ class ForkDetector {
   void add_forked_peer(TimePoint now, NodeId peer_id, bool is_voter);
   /// Removes the peers that have been silent for long.
   void expire_peers(TimePoint now);
+  void clear_peers() { forked_peers_.clear(); }
 
   [[nodiscard]] bool is_forked(NodeId peer_id) const { return forked_peers_.contains(peer_id); }
   [[nodiscard]] std::vector<NodeId> list_forked_peers() const;

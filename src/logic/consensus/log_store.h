@@ -60,7 +60,7 @@ class LogStore {
   void advance_commit_index(LogIndex index) { log_.advance_commit_index(index); }
   /// Removes the entries from index on, and appends entry there.
   void put_entry(LogIndex index, const EntryView& entry);
-  /// Removes the entries after index, which is above the base index and not below the commit index.
+  /// Removes the entries after index, which is above the base index. Of those, only barriers may be committed.
   void truncate_log(LogIndex index);
   /// snapshot describes encoded_snapshot. See MemoryLog::compact_to() for trailing_count.
   void put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapshot, std::size_t trailing_count);
