@@ -9,10 +9,12 @@ namespace {
 
 class DecodeQueueTest : public testing::Test {
  protected:
-  /// Encodes ticks 1 to 3, each referencing the one before. Every sample of a frame equals its tick.
-  DecodeQueueTest() {
+  DecodeQueueTest() { encode_frames(1, 3); }
+
+  /// Each frame but the first references the one before. Every sample of a frame equals its tick.
+  void encode_frames(api::Tick first_tick, api::Tick last_tick) {
     const std::unique_ptr<StreamEncoder> encoder = codec->create_encoder();
-    for (api::Tick tick = 1; tick <= 3; ++tick) {
+    for (api::Tick tick = first_tick; tick <= last_tick; ++tick) {
       Bytes payload(codec->get_encoded_size_max());
       const auto [link, size] = encoder->encode({tick, {}, Bytes(format.get_frame_size(), tick), {}}, payload);
       payload.resize(size);
@@ -33,7 +35,7 @@ class DecodeQueueTest : public testing::Test {
 
   /// Returns a sample of the newest picture, or 0.
   [[nodiscard]] int get_newest_sample() const {
-    const DecodedFramePointer frame = queue.find_frame(1, 3);
+    const DecodedFramePointer frame = queue.find_frame(1, frames.rbegin()->first);
     return frame ? frame->pixels.back() : 0;
   }
 
@@ -88,6 +90,33 @@ TEST_F(DecodeQueueTest, fails_the_acknowledged_frames_behind_a_malformed_one) {
   EXPECT_EQ(get_newest_sample(), 1);
   EXPECT_EQ(queue.get_feedback().decoded_tick, 1U);
   EXPECT_EQ(queue.get_feedback().failed_tick, 3U);
+}
+
+TEST_F(DecodeQueueTest, a_shared_decoder_changes_streams_only_at_a_later_keyframe) {
+  receive_frame(1);
+  auto borrower = std::make_shared<DecodeQueue>(*codec, format.get_frame_size());
+  queue.lend_decoder(borrower);
+  encode_frames(4, 5);
+  for (const Tick tick : {1, 4, 5}) {
+    borrower->add_frame(frames.at(tick));
+    borrower->decode_through(tick);
+  }
+  EXPECT_EQ(borrower->get_feedback().failed_tick, 1U);
+  ASSERT_EQ(borrower->get_frames().size(), 2U);
+  EXPECT_EQ(borrower->get_frames().back()->pixels.back(), 5);
+
+  frames.at(2).header.tick = 6;
+  receive_frame(2);
+  EXPECT_EQ(queue.get_feedback().failed_tick, 0U);
+  borrower.reset();
+  queue.decode_through(8);
+  EXPECT_EQ(queue.get_feedback().failed_tick, 6U);
+  EXPECT_EQ(get_newest_sample(), 1);
+  encode_frames(7, 8);
+  receive_frame(7);
+  queue.expire_through(6);
+  receive_frame(8);
+  EXPECT_EQ(get_newest_sample(), 8);
 }
 
 }  // namespace

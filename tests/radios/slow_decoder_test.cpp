@@ -110,12 +110,6 @@ TEST(SlowDecoderLimit, a_twin_without_decoder_time_does_not_freeze_the_source) {
   }
 }
 
-TEST(SlowDecoderLimit, a_recovery_waits_for_only_one_destruction) {
-  const Evaluation evaluation = run_with_decoder({.destruction_time = 1500ms}, 1, true);
-  EXPECT_EQ(evaluation.get_figure("recovery_count"), 1);
-  EXPECT_TRUE(have_promises_held(evaluation));
-}
-
 TEST(SlowDecoderLimit, a_join_and_a_recovery_await_a_slow_creation) {
   const Evaluation evaluation = run_with_decoder({.creation_time = 900ms}, 1, true);
   EXPECT_GE(evaluation.get_figure("recovery_count"), 1);
@@ -124,10 +118,13 @@ TEST(SlowDecoderLimit, a_join_and_a_recovery_await_a_slow_creation) {
   EXPECT_EQ(verdict.find("VIOLATED: recovery"), std::string::npos) << verdict;
 }
 
-TEST(KnownIssue, a_recovery_during_a_decoder_destruction_of_3_s_takes_at_most_2_s) {
-  const Evaluation evaluation = run_with_decoder({.destruction_time = 3s}, 1, true);
-  EXPECT_EQ(evaluation.get_figure("recovery_count"), 1);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(have_promises_held(evaluation)));
+TEST(SlowDecoderLimit, a_recovery_does_not_wait_for_a_destruction) {
+  for (const Duration destruction_time : {1500ms, 3000ms, 60'000ms}) {
+    const Evaluation evaluation = run_with_decoder({.destruction_time = destruction_time}, 1, true);
+    EXPECT_EQ(evaluation.get_figure("recovery_count"), 1);
+    EXPECT_LT(evaluation.get_figure("recovery_max_ms"), 500);
+    EXPECT_TRUE(have_promises_held(evaluation));
+  }
 }
 
 TEST(KnownIssue, handovers_complete_with_a_decoder_that_takes_most_of_a_tick) {

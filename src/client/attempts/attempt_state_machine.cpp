@@ -197,7 +197,8 @@ void AttemptStateMachine::update_search(TimePoint now) {
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
-  if (!context_.codec.can_create_decoder()) {
+  // The replacement of a failed source can borrow its decoder.
+  if (!context_.codec.can_create_decoder() && (!source_ || !has_source_failed())) {
     return;
   }
   if (search_ && has_source_failed() && replacement_backoff_.has_ended(now)) {

@@ -105,6 +105,13 @@ VideoStep Presenter::run_work(TimePoint now, const UnlockedRunner& run_unlocked)
     compare_pending_pair(run_unlocked);
   } else if (const Stream* undecoded = find_stream_to_decode(now)) {
     std::shared_ptr<DecodeQueue> queue = undecoded->get_decode_queue();
+    // A recovery must not wait for the destruction of an earlier stream's decoder.
+    if (Stream* source = attempts_.get_source(); source != nullptr && !queue->has_decoder() &&
+                                                 attempts_.is_replacing_source() &&
+                                                 !context_.codec.can_create_decoder()) {
+      source->get_decode_queue()->lend_decoder(queue);
+      source->handle_decoder_progress();
+    }
     const VideoStep step = queue->has_decoder() ? VideoStep::decode : VideoStep::first_decode;
     queue->decode_next_frame(run_unlocked);
     for (Stream* stream : attempts_.get_streams()) {

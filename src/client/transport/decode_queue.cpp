@@ -38,6 +38,11 @@ void DecodeQueue::fail_accepted_frames() {
   references_.record_failure(decoded_tick_);
 }
 
+void DecodeQueue::lend_decoder(const std::shared_ptr<DecodeQueue>& borrower) {
+  borrower->decoder_ = decoder_;
+  decoder_borrower_ = borrower;
+}
+
 void DecodeQueue::expire_through(Tick tick) {
   references_.expire_through(tick);
   accept_frames();
@@ -93,15 +98,21 @@ DecodedFramePointer DecodeQueue::find_frame(Tick first_tick, Tick last_tick) con
 bool DecodeQueue::decode_frame(ReceivedFrame& frame, std::shared_ptr<DecodedFrame>& output) {
   prefetch_span(frame.get_image());
   if (!decoder_) {
-    decoder_ = codec_.create_decoder();
+    decoder_ = std::make_shared<DecoderState>(DecoderState{codec_.create_decoder()});
   }
+  const FrameLink link = frame.header.get_link();
+  const bool has_foreign_state = decoder_->last_tick != submitted_tick_;
+  if (has_foreign_state && (link.reference_tick != 0 || link.tick <= decoder_->last_tick)) {
+    return false;
+  }
+  decoder_->last_tick = submitted_tick_ = link.tick;
   if (!output) {
     output = std::make_shared<DecodedFrame>(DecodedFrame{.pixels = AlignedBytes(frame_size_)});
   }
   output->header = frame.header;
   output->receive_time = frame.receive_time;
   output->signature = std::move(frame.signature);
-  return decoder_->decode(frame.header.get_link(), frame.get_image(), output->pixels);
+  return decoder_->decoder->decode(link, frame.get_image(), output->pixels);
 }
 
 void DecodeQueue::decode_next_frame(const UnlockedRunner& run_unlocked) {

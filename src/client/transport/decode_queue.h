@@ -38,7 +38,7 @@ class DecodeQueue {
   }
 
   [[nodiscard]] bool has_work() const {
-    return accepted_count_ > 0 && received_frames_.front().header.tick <= due_tick_;
+    return accepted_count_ > 0 && received_frames_.front().header.tick <= due_tick_ && decoder_borrower_.expired();
   }
   /// Requires has_work().
   [[nodiscard]] Tick get_next_tick() const { return received_frames_.front().header.tick; }
@@ -46,11 +46,20 @@ class DecodeQueue {
   [[nodiscard]] bool has_decoder() const { return decoder_ != nullptr; }
   /// True during the first decode_next_frame().
   [[nodiscard]] bool is_creating_decoder() const { return is_creating_decoder_; }
+  /// Shares the decoder with borrower, which has none. This queue decodes nothing while borrower exists. Each
+  /// queue starts or resumes at a later keyframe, so the decoder sees one stream. Must not overlap with
+  /// decode_next_frame().
+  void lend_decoder(const std::shared_ptr<DecodeQueue>& borrower);
   /// Requires has_work(). Calls must not overlap. The other methods may be called
   /// while run_unlocked runs.
   void decode_next_frame(const UnlockedRunner& run_unlocked);
 
  private:
+  struct DecoderState {
+    std::unique_ptr<StreamDecoder> decoder;
+    Tick last_tick = 0;  ///< Of the last frame that any queue has passed to it.
+  };
+
   void accept_frames();
   /// The decoder has rejected a frame or has fallen too far behind, so the stream needs a keyframe.
   void fail_accepted_frames();
@@ -69,9 +78,11 @@ class DecodeQueue {
   std::vector<DecodedFramePointer> spare_frames_;
   Tick due_tick_ = std::numeric_limits<Tick>::max();
   Tick decoded_tick_ = 0;
+  Tick submitted_tick_ = 0;  ///< Of the last frame that this queue has passed to the decoder.
   Tick discarded_tick_ = 0;
   bool is_creating_decoder_ = false;
-  std::unique_ptr<StreamDecoder> decoder_;  ///< decode_frame() uses it without the lock.
+  std::shared_ptr<DecoderState> decoder_;  ///< decode_frame() uses it without the lock.
+  std::weak_ptr<const DecodeQueue> decoder_borrower_;
 };
 
 }  // namespace twinrender
