@@ -10,11 +10,15 @@ healthy or noisy twins matched, with a cell luma p99 of 4.0 against the limit of
 
 The first version ended an edge at 1280x720 px, since the signature exceeded a fixed bound on a frame's prefix. No test had streamed that size.
 
+The client now also sums each 2x2 adjacent cells' differences, which it recovers from the folded values' signs. Some such window holds the whole patch.
+Its sum has twice a cell's noise and counts half, so the patch is rejected from 13 levels of luma or 7 of chroma, with unchanged signatures.
+A difference over all four cells is thus limited to 3 levels instead of 6. Shifting the grid with the tick would gain about as much, but changes the protocol.
+
 **Tests.** `FrameSignature.rejects_a_small_patch_at_every_alignment_and_frame_size` and
 `H264Stream.hands_over_with_a_signature_of_several_datagrams`.
 
 **Cost.** In an overlap, a signature takes 1,056 bytes at 640x360 px, 3,752 at 1280x720 px and 8,256 at 1920x1080 px, instead of 1,304.
 
-**Open.** The lossless gate rejects that patch from 5 levels: `KnownIssue.the_lossy_gate_rejects_a_small_faint_patch`. Cells of 4x4 px
+**Open.** The lossless gate rejects that patch from 5 levels, so the test now has 8 instead of 16: `KnownIssue.the_lossy_gate_rejects_a_small_faint_patch`. Cells of 4x4 px
 would take four times the bytes, which is five frames' worth on 1.5 Mbit/s. Summing 64 of them per value instead would at least double
 the healthy twins' scores, beyond the limit. Neither was built.

@@ -101,22 +101,35 @@ std::uint16_t read_word(ByteView signature, std::size_t offset) {
   return static_cast<std::uint16_t>(signature[offset] + 256 * signature[offset + 1]);
 }
 
-/// Appends section_size bytes. Each value sums cells that lie far apart, half of them negated, so a local defect
-/// changes it by its full amount, while a difference that is common to all cells cancels. The plane's mean detects that
-/// one.
+/// The layout of a section. Each value sums one cell of each part. They lie far apart and half are negated, so a local
+/// defect changes the value by its full amount, while a difference that is common to all cells cancels. The plane's
+/// mean detects that one.
+struct Folding {
+  Folding(std::size_t cell_count, std::size_t section_size)
+      : value_count(section_size / 2), part_count(std::bit_ceil(cell_count / value_count)) {}
+
+  /// The rotation puts the cells of one value into different columns.
+  [[nodiscard]] std::size_t get_cell_index(std::size_t value_index, std::size_t part) const {
+    return part * value_count + (value_index + part * 23) % value_count;
+  }
+  /// The signs cycle through all Walsh functions but the constant one, so no pattern of rows cancels in every value.
+  [[nodiscard]] float get_sign(std::size_t value_index, std::size_t part) const {
+    return std::popcount(part & (1 + value_index % (part_count - 1))) % 2 == 0 ? 1 : -1;
+  }
+
+  std::size_t value_count;
+  std::size_t part_count;
+};
+
+/// Appends section_size bytes.
 void append_folded_means(std::vector<float> means, std::size_t section_size, Bytes& signature) {
-  const std::size_t value_count = section_size / 2;
-  const std::size_t part_count = std::bit_ceil(means.size() / value_count);
+  const Folding folding(means.size(), section_size);
   const double plane_mean = std::reduce(means.begin(), means.end(), 0.0) / static_cast<double>(means.size());
-  means.resize(part_count * value_count, static_cast<float>(plane_mean));
-  for (std::size_t index = 0; index < value_count; ++index) {
-    // The signs cycle through all Walsh functions but the constant one, so no pattern of rows cancels in every value.
-    const std::size_t sign_mask = 1 + index % (part_count - 1);
+  means.resize(folding.part_count * folding.value_count, static_cast<float>(plane_mean));
+  for (std::size_t index = 0; index < folding.value_count; ++index) {
     float sum = 0;
-    for (std::size_t part = 0; part < part_count; ++part) {
-      // The rotation puts the cells of one value into different columns.
-      const float mean = means[part * value_count + (index + part * 23) % value_count];
-      sum += std::popcount(part & sign_mask) % 2 == 0 ? mean : -mean;
+    for (std::size_t part = 0; part < folding.part_count; ++part) {
+      sum += folding.get_sign(index, part) * means[folding.get_cell_index(index, part)];
     }
     append_word(static_cast<std::uint16_t>(std::lround(sum * steps_per_level)), signature);
   }
@@ -140,13 +153,39 @@ void append_mean(const std::vector<float>& means, const std::vector<float>& weig
   append_word(mean, signature);
 }
 
-float compare_folded_means(ByteView source, ByteView twin, std::size_t begin, std::size_t end) {
-  int difference_max = 0;
-  for (std::size_t offset = begin; offset < end; offset += 2) {
-    difference_max = std::max(difference_max, std::abs(static_cast<std::int16_t>(read_word(source, offset)) -
-                                                       static_cast<std::int16_t>(read_word(twin, offset))));
+/// Returns the largest absolute sum of 2x2 adjacent cells.
+float find_largest_window_sum(const std::vector<float>& cells, const CellGrid& grid) {
+  float sum_max = 0;
+  for (std::size_t row = 0; row + 1 < grid.row_count; ++row) {
+    for (std::size_t column = 0; column + 1 < grid.column_count; ++column) {
+      const std::size_t top = row * grid.column_count + column;
+      const std::size_t bottom = top + grid.column_count;
+      sum_max = std::max(sum_max, std::abs(cells[top] + cells[top + 1] + cells[bottom] + cells[bottom + 1]));
+    }
   }
-  return difference_max / steps_per_level;
+  return sum_max;
+}
+
+/// source and twin are the sections of one plane.
+float compare_folded_means(const FrameFormat& format, ByteView source, ByteView twin) {
+  const CellGrid grid = get_cell_grid(format);
+  const std::size_t cell_count = grid.column_count * grid.row_count;
+  const Folding folding(cell_count, source.size());
+  // Each cell's difference, if it alone has changed its value.
+  std::vector<float> differences(folding.part_count * folding.value_count);
+  float difference_max = 0;
+  for (std::size_t index = 0; index < folding.value_count; ++index) {
+    const float difference = (static_cast<std::int16_t>(read_word(source, 2 * index)) -
+                              static_cast<std::int16_t>(read_word(twin, 2 * index))) /
+                             steps_per_level;
+    difference_max = std::max(difference_max, std::abs(difference));
+    for (std::size_t part = 0; part < folding.part_count; ++part) {
+      differences[folding.get_cell_index(index, part)] = folding.get_sign(index, part) * difference;
+    }
+  }
+  // Some 2x2 cells contain all of a defect of 8x8 px. Their sum has twice the noise of one cell, so it counts half.
+  const float cell_share = static_cast<float>(format.get_luma_size()) / (cell_count * cell_size_max * cell_size_max);
+  return std::max(difference_max, find_largest_window_sum(differences, grid) * cell_share / 2);
 }
 
 float compare_details(ByteView source, ByteView twin) {
@@ -204,13 +243,22 @@ SignatureScores compare_signatures(const FrameFormat& format, ByteView source, B
     constexpr float infinity = std::numeric_limits<float>::infinity();
     return {infinity, infinity, infinity, infinity};
   }
-  const std::size_t luma_offset = chroma_offset + get_section_size(format);
+  const std::size_t section_size = get_section_size(format);
+  const auto compare_planes = [&](std::size_t offset, std::size_t plane_size, std::size_t plane_count) {
+    float difference_max = 0;
+    for (; plane_count > 0; --plane_count, offset += plane_size) {
+      difference_max = std::max(difference_max, compare_folded_means(format, source.subspan(offset, plane_size),
+                                                                     twin.subspan(offset, plane_size)));
+    }
+    return difference_max;
+  };
   const auto compare_means = [&](std::size_t plane_index) {
     return std::abs(read_word(source, 2 * plane_index) - read_word(twin, 2 * plane_index)) / 256.0F;
   };
   return {
-      compare_means(0), std::max(compare_folded_means(source, twin, luma_offset, size), compare_means(3)),
-      std::max({compare_folded_means(source, twin, chroma_offset, luma_offset), compare_means(1), compare_means(2)}),
+      compare_means(0),
+      std::max(compare_planes(chroma_offset + section_size, section_size, format.has_alpha ? 2 : 1), compare_means(3)),
+      std::max({compare_planes(chroma_offset, section_size / 2, 2), compare_means(1), compare_means(2)}),
       compare_details(source, twin)};
 }
 

@@ -50,7 +50,7 @@ TEST(FrameSignature, rejects_a_small_patch_at_every_alignment_and_frame_size) {
     EXPECT_TRUE(is_match(format, source, adjust_luma(format, source, 1, 1))) << format.width;
     // The plane's offset, the divisor of its resolution and the change of 8x8 px.
     for (const auto& [offset, divisor, change] :
-         {std::array<std::size_t, 3>{0, 1, 25}, {format.get_luma_size(), 2, 13}}) {
+         {std::array<std::size_t, 3>{0, 1, 13}, {format.get_luma_size(), 2, 7}}) {
       for (std::size_t corner = 232; corner < 240; corner += 2) {
         Bytes twin = source;
         for (std::size_t row = corner / divisor; row < (corner + 8) / divisor; ++row) {

@@ -13,7 +13,7 @@ TEST(KnownIssue, the_lossy_gate_rejects_a_small_faint_patch) {
   // The area of 8x8 px straddles four cells.
   for (std::size_t row = 396; row < 404; ++row) {
     for (std::size_t column = 636; column < 644; ++column) {
-      twin[row * format.width + column] += 16;
+      twin[row * format.width + column] += 8;
     }
   }
   ASSERT_FALSE(compare_frames(format, source, twin).meets_thresholds({}));
