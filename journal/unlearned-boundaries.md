@@ -37,6 +37,10 @@ announces a first gap, and handover windows hold over 1% of the frames. With one
 earlier frame of each tick could, but needs a third renderer. Requesting the twin only after the boundary would move the freeze out of
 the measured window without helping the player, so it was not tried.
 
+The same bound decides the other cases. A stall of both edges sends no frame, and a step of the one-way delay from 3 to 30 ms delivers none for 27 ms.
+A pose age of 50 ms leaves about 25 ms of slack, so either misses a refresh, whatever the client does afterwards. Only a stall's cause can be removed.
+A lower priority during a logic node's start would remove one, but was not built: a process without capabilities cannot raise its priority again.
+
 With the defaults, blackouts of 40 ms and no warm-up, three more simulated cities of 300 players froze 0 of 323 handovers.
 
 Spikes of 210 ms froze handovers in the trial too, and no slack within a tap latency of 200 ms bridges them:
