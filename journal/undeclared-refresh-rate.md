@@ -16,6 +16,11 @@ refresh in a row that comes a quarter of an interval early, the due times do not
 A reviewing model broke the first version, which had neither rule. One early refresh stopped the lock, so jitter of 4 ms lost 11% of the frames.
 After 1 s at 120 Hz the meter never returned to 60 Hz, which halved `freeze_ns`, and an imprecise measurement left the phase unlocked for seconds.
 
-**Tests.** `UndeclaredRate.displays_every_tick_that_the_display_can_show` (9 of its 12 pairs failed before) and `RefreshMeterTest`.
+Another independent tester (a model) saw 55 to 57 frames per second with jitter of 5 ms. Two refreshes then differ by up to 10 ms, over half an
+interval, so the lock slipped by a refresh and the meter adopted a wrong rate. The lock now finds the refresh from the mean phase, and the meter discards a sum
+whose refreshes' count fits their time. Two early refreshes in a row still repeat a tick.
+
+**Tests.** `PresentationTimelineTest.display_jitter_of_5_ms_rarely_repeats_or_skips_a_tick`,
+`UndeclaredRate.displays_every_tick_that_the_display_can_show` (9 of its 12 pairs failed before) and `RefreshMeterTest`.
 
 **Cost.** For 1 s after a return to the declared rate, `freeze_ns` can be too low.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace twinrender {
 namespace {
 
@@ -71,6 +73,24 @@ TEST_F(PresentationTimelineTest, a_frame_is_due_before_an_early_request_for_it) 
   latch_time = 65ms;
   run_refreshes(10, tick_period);
   EXPECT_LE(timeline.get_arrival_deadline(timeline.get_due_tick(now + latch_time)), now + 1ms);
+}
+
+TEST_F(PresentationTimelineTest, display_jitter_of_5_ms_rarely_repeats_or_skips_a_tick) {
+  run_refreshes(10, tick_period);
+  std::mt19937 random(1);
+  std::uniform_int_distribution<int> jitter_us(-5000, 5000);
+  Tick tick = timeline.get_due_tick(now + latch_time - tick_period);
+  int error_count = 0;
+  for (int index = 0; index < 36'000; ++index, now += tick_period) {
+    const TimePoint call_time = now + jitter_us(random) * 1us;
+    timeline.add_clock_reading(call_time, {1, call_time.time_since_epoch()}, {});
+    timeline.handle_refresh(call_time, call_time + latch_time, false);
+    const Tick expected_tick = tick + 1;
+    tick = timeline.get_due_tick(call_time + latch_time);
+    error_count += tick == expected_tick ? 0 : 1;
+  }
+  // Two early refreshes in a row look like a rising rate, and repeat a tick.
+  EXPECT_LT(error_count, 100);
 }
 
 }  // namespace

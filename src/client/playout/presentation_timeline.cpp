@@ -15,6 +15,8 @@ constexpr Duration delay_max = 200ms;
 constexpr Duration latch_time_max = 1s;
 /// Keeps a small rise of the required delay from needing state lag.
 constexpr Duration delay_headroom = 3ms;
+/// The display's mean phase covers about this many refreshes.
+constexpr int phase_sample_count = 8;
 
 std::int64_t divide_down(Duration dividend, Duration divisor) {
   return dividend / divisor - (dividend % divisor < Duration{} ? 1 : 0);
@@ -86,10 +88,15 @@ void PresentationTimeline::handle_refresh(TimePoint now, TimePoint display_time,
 }
 
 void PresentationTimeline::lock_phase(TimePoint display_time) {
+  const bool has_rate_changed = refreshes_.take_change();
+  // The offset counts from the mean phase, since the last display time's jitter would add to this one's.
+  anchor_due_time_ -= has_rate_changed ? Duration{} : phase_jitter_;
   const Duration offset = display_time - anchor_due_time_;
   // After a rate change the nearest refresh may have passed without a tick, so the due times move only later.
-  const Duration advance_max = refreshes_.take_change() ? display_time_tolerance : get_refresh_interval() / 2;
-  anchor_due_time_ += offset - get_refresh_interval() * divide_down(offset + advance_max, get_refresh_interval());
+  const Duration advance_max = has_rate_changed ? display_time_tolerance : get_refresh_interval() / 2;
+  const Duration shift = offset - get_refresh_interval() * divide_down(offset + advance_max, get_refresh_interval());
+  anchor_due_time_ += shift;
+  phase_jitter_ = has_rate_changed ? Duration{} : shift - shift / phase_sample_count;
 }
 
 Duration PresentationTimeline::get_delay() const {

@@ -76,6 +76,7 @@ class PresentationTimeline {
   Duration last_latch_time_{};  ///< Of the last refresh alone.
   Tick anchor_tick_ = 0;
   TimePoint anchor_due_time_;
+  Duration phase_jitter_{};  ///< The offset of anchor_due_time_ from the display's mean phase.
   std::uint8_t id_ = 0;
   std::uint64_t correction_count_ = 0;
 };

@@ -55,6 +55,11 @@ void RefreshMeter::record_refresh(TimePoint display_time) {
   }
   phase_drift_.add_refresh(interval, (interval + interval_ / 2) % interval_ - interval_ / 2);
   early_drift_.add_refresh(interval, std::max(interval_ - interval, -early_drift_.error));
+  // Jitter of over half an interval looks like an omitted refresh, although the refreshes' count fits their time.
+  if (std::chrono::abs(phase_drift_.error) > interval_ &&
+      std::chrono::abs(phase_drift_.elapsed_time - phase_drift_.refresh_count * interval_) < interval_) {
+    phase_drift_ = {};
+  }
   for (const Drift& drift : {early_drift_, phase_drift_}) {
     if (std::chrono::abs(drift.error) > interval_) {
       adopt_interval(std::clamp(drift.elapsed_time / drift.refresh_count, interval_min, interval_max));
