@@ -13,6 +13,7 @@ The first version ended an edge at 1280x720 px, since the signature exceeded a f
 The client now also sums each 2x2 adjacent cells' differences, which it recovers from the folded values' signs. Some such window holds the whole patch.
 Its sum has twice a cell's noise and counts half, so the patch is rejected from 13 levels of luma or 7 of chroma, with unchanged signatures.
 A difference over all four cells is thus limited to 3 levels instead of 6. Shifting the grid with the tick would gain about as much, but changes the protocol.
+In `lossy_gate_experiment 5 5000 6`, all 36 healthy or noisy twins matched, with a cell luma p99 of 4.1, and none of the 108 defective ones.
 
 **Tests.** `FrameSignature.rejects_a_small_patch_at_every_alignment_and_frame_size` and
 `H264Stream.hands_over_with_a_signature_of_several_datagrams`.

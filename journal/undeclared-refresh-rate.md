@@ -18,7 +18,7 @@ After 1 s at 120 Hz the meter never returned to 60 Hz, which halved `freeze_ns`,
 
 Another independent tester (a model) saw 55 to 57 frames per second with jitter of 5 ms. Two refreshes then differ by up to 10 ms, over half an
 interval, so the lock slipped by a refresh and the meter adopted a wrong rate. The lock now finds the refresh from the mean phase, and the meter discards a sum
-whose refreshes' count fits their time. Two early refreshes in a row still repeat a tick.
+whose refreshes' count fits their time. Two early refreshes in a row still repeat a tick: under 100 of 36,000 refreshes have a wrong tick, against 3,726.
 
 **Tests.** `PresentationTimelineTest.display_jitter_of_5_ms_rarely_repeats_or_skips_a_tick`,
 `UndeclaredRate.displays_every_tick_that_the_display_can_show` (9 of its 12 pairs failed before) and `RefreshMeterTest`.
