@@ -21,3 +21,26 @@ of which 11 of 12 failed before.
 `LimitedServer.halves_the_frame_rate_of_the_fewest_players_under_an_unstated_quota`, so that test depends on its seed. The capacity stays
 constant in one trace; the suspected cause is the stall with which a quota answers a probe. No fix was tried.
 `LimitedServer.known_issue_an_unstated_quota_*` shows it.
+
+## Under CPU contention
+
+**Found by** the model that reran the tester's case on a busy machine: 32 of 50 recoveries took over 2 s, and up to 10.6 s. In the simulator, stalls of
+2 to 20 ms in every 30 to 170 ms kept a false quota, with its low frame rates, in 22 of 24 cases.
+
+**Cause.** A step demands 10% more than the quota. It failed if it lost 4% of that load, or met any stall above the last pause's, and three
+had to succeed in a row.
+
+**Fix.** A step that receives too little without a stall is repeated with 5% more. After three pauses with a stall of 9 ms, or for a recovery without room, a retest demands twice
+the quota for 0.3 s and ignores short stalls. That time overlaps at most four periods of 100 ms, so a real quota grants at most 1.33 times itself, and 1.4 times disproves it.
+
+| Alternative | Result |
+| --- | --- |
+| Discard the quota at each recovery without room | Not built: recoveries would overfill a real quota |
+| Retest for every such recovery, with the backoff | Residents of a real quota missed 0.18 to 0.25% in 114 s |
+| No such retest after two steps that stalled although their pauses did not (chosen) | 0 to 0.011% |
+
+**Tests.** `TransientLimit.*_under_cpu_contention`, `LimitedServer.protects_its_residents_while_recoveries_keep_testing_a_cpu_quota` and
+`CapacityEstimation.discards_an_inferred_quota_although_other_processes_take_a_part_of_the_probe`.
+
+**Cost and limits.** With a real quota and contention, each retest costs the residents about 5 refreshes. The retests for contention and those for recoveries each
+back off for 10, 40 and then 160 s, so the end of such a quota can be found that late. A quota that has only risen by 40% is discarded too, and is measured again at the next overload.

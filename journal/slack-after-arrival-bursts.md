@@ -19,3 +19,5 @@ burst's peak. One that has found no other site ignores a burst that more than do
 **Tests.** `LimitedServer.keeps_slack_from_*` and `.admits_joins_again_once_it_has_measured_the_play_of_a_herd`. Nothing was measured on real processes.
 
 **Cost and limits.** A handover or join may wait up to 40 s longer, or go to another site. A herd can still fill an empty edge at the cost of idle players. A cost that rises beyond every peak of the last 20 s still overloads a full edge.
+
+`LimitedServer.known_issue_keeps_slack_from_a_herd_of_joins_while_empty` shows the empty edge: a peak load of 1.16. The attempt above is the only one.

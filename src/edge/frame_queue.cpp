@@ -103,7 +103,7 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
     }
   }
   next_poll_time_ = has_pending_frame ? now + poll_interval_ : never;
-  stall_time_ = now - poll_time > tick_period ? now : stall_time_;
+  stall_time_ = now - poll_time > backlog_wait_time ? now : stall_time_;
   if (has_backlog) {
     // The slack covers a short backlog, unless a send queue or a quota's stall takes a part of it.
     const Duration tolerated_time = expected_delay > Duration{} ? Duration{} : tick_period;

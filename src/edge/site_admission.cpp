@@ -54,7 +54,12 @@ void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
     return;
   }
   policy_.claim_headroom(now, kind);
-  if (estimator_.retest_inferred_limits()) {
+  if (kind == AttemptKind::recovery) {
+    estimator_.request_quota_retest();
+  }
+  // A failed test of the link costs every resident frames, so a join does not repeat it.
+  const bool is_recurring = std::isfinite(estimator_.get_link_speed().get_recurring_bytes_per_s());
+  if ((kind == AttemptKind::recovery || !is_recurring) && estimator_.try_discard_link_speed()) {
     frame_rate_limiter_ = {};
   }
 }

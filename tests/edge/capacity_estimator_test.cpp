@@ -15,8 +15,7 @@ class CapacityEstimation : public testing::Test {
     const std::uint64_t frame_count = session_count * ticks_per_sample;
     const auto busy_time = std::chrono::duration_cast<Duration>(frame_cost * frame_count + sample_interval * idle_load);
     for (auto remaining_count = duration / sample_interval; remaining_count > 0; --remaining_count) {
-      host.probe_time =
-          std::chrono::round<Duration>(sample_interval * (is_probe_served ? estimator.get_probe_load() : 0));
+      host.probe_time = std::chrono::round<Duration>(sample_interval * served_probe_share * estimator.get_probe_load());
       host.cpu_time = busy_time + host.probe_time;
       estimator.record_sample({sample_interval,
                                {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size},
@@ -33,7 +32,7 @@ class CapacityEstimation : public testing::Test {
 
   CapacityEstimator estimator{EdgeSettings{.max_sessions = 5000, .utilization_max = 0.95}, GameProfile{}};
   HostSample host;
-  bool is_probe_served = false;
+  double served_probe_share = 0;
   std::uint64_t missed_tick_count = 0;
 };
 
@@ -126,14 +125,14 @@ TEST_F(CapacityEstimation, infers_an_unstated_cpu_limit_from_late_frames_and_rai
   missed_tick_count = 0;
   record_load(10s, 40, 100us);
   EXPECT_EQ(get_capacity(), 47U);
-  is_probe_served = true;
+  served_probe_share = 1;
   record_load(10s, 40, 100us);
   EXPECT_GE(get_capacity(), 2 * 40 * 0.95);
   EXPECT_EQ(estimator.get_probe_load(), 0);
 }
 
 TEST_F(CapacityEstimation, discards_an_inferred_quota_of_any_size_at_any_load) {
-  is_probe_served = true;
+  served_probe_share = 1;
   for (const std::uint64_t session_count : {0, 200, 550}) {
     estimator = {EdgeSettings{.max_sessions = 5000, .worker_count = 8}, GameProfile{}};
     missed_tick_count = 30;
@@ -143,6 +142,16 @@ TEST_F(CapacityEstimation, discards_an_inferred_quota_of_any_size_at_any_load) {
     record_load(3s, session_count, 100us);
     EXPECT_GT(get_capacity(), 1150U) << "session_count=" << session_count;
   }
+}
+
+TEST_F(CapacityEstimation, discards_an_inferred_quota_although_other_processes_take_a_part_of_the_probe) {
+  served_probe_share = 0.85;
+  missed_tick_count = 30;
+  record_load(1s, 50, 100us);
+  ASSERT_TRUE(estimator.has_inferred_quota());
+  missed_tick_count = 0;
+  record_load(4s, 0, 100us);
+  EXPECT_FALSE(estimator.has_inferred_quota());
 }
 
 TEST_F(CapacityEstimation, infers_the_link_speed_from_the_bytes_that_the_kernel_accepts) {

@@ -43,9 +43,15 @@ TEST_F(CongestionDetection, ignores_the_falling_loss_after_an_outage) {
 }
 
 TEST_F(CongestionDetection, counts_the_remaining_loss_as_an_overflow_only_briefly) {
-  record_losses(2s, 0.8, 0.1);
+  record_losses(3s, 0.8, 0.1);
   record_losses(60s, 0.1, 0.1);
   EXPECT_EQ(overflow_time, 2s);
+}
+
+TEST_F(CongestionDetection, counts_no_overflow_if_the_loss_ends_during_the_trial) {
+  record_losses(2s, 0.8, 0.1);
+  record_losses(60s, 0.1, 0.1);
+  EXPECT_EQ(overflow_time, 0s);
 }
 
 }  // namespace

@@ -109,6 +109,61 @@ class LimitedServer : public testing::Test {
     }
   }
 
+  double count_sent_bytes(Duration duration) {
+    const SimulatedEdge& server = cluster->get_site("s1");
+    const std::uint64_t initial_count = server.get_statistics().sent_byte_count;
+    cluster->advance_time(duration);
+    return static_cast<double>(server.get_statistics().sent_byte_count - initial_count);
+  }
+
+  /// Starts a policer beyond s1's socket that passes 90% of its traffic. Returns that traffic in bytes per second.
+  double congest_path() {
+    run_until_onset();
+    const double bytes_per_s = count_sent_bytes(1s);
+    cluster->set_datagram_filter(
+        [this, bytes_per_s, busy_end_time = Duration{}](const RadioDatagram& datagram) mutable {
+          const Duration start_time = std::max(busy_end_time, cluster->get_time());
+          if (datagram.direction == LinkDirection::downlink && start_time < cluster->get_time() + 20ms) {
+            busy_end_time = start_time + from_seconds(static_cast<double>(datagram.data.size()) / (0.9 * bytes_per_s));
+            return true;
+          }
+          return datagram.direction == LinkDirection::uplink;
+        });
+    return bytes_per_s;
+  }
+
+  /// Most players lose 80% of their downlink for 2 s, fade_count times, and otherwise 5%. Returns s1's least capacity.
+  std::uint32_t run_radio_fades(int fade_count) {
+    create_scenario(1, 0.1, 30);
+    const SimulatedEdge& server = run_until_onset();
+    const Duration end_time = onset_time + fade_count * 3500ms;
+    cluster->set_datagram_filter(
+        [this, end_time, random = SeededRandom(scenario.seed)](const RadioDatagram& datagram) mutable {
+          const bool is_fading = cluster->get_time() < end_time && (cluster->get_time() - onset_time) % 3500ms < 2s;
+          return datagram.direction == LinkDirection::uplink || datagram.player_index >= 3 * resident_count / 4 ||
+                 random.draw_uniform(0, 1) > (is_fading ? 0.8 : 0.05);
+        });
+    std::uint32_t capacity_min = server.get_statistics().capacity;
+    for (; cluster->get_time() < end_time + 5s; cluster->advance_time(100ms)) {
+      capacity_min = std::min(capacity_min, server.get_statistics().capacity);
+    }
+    RecordProperty("capacity_min", std::to_string(capacity_min));
+    return capacity_min;
+  }
+
+  /// Limits the link to 35% of the traffic, and returns how often s1 then ends all frame rate limits.
+  int count_link_floods() {
+    limit_link(false, 0.35);
+    cluster->advance_time(12s);
+    int flood_count = 0;
+    for (bool was_limited = true; cluster->get_time() < 39s; cluster->advance_time(20ms)) {
+      const bool is_limited = cluster->get_site("s1").get_statistics().limited_instance_count > 0;
+      flood_count += std::exchange(was_limited, is_limited) && !is_limited ? 1 : 0;
+    }
+    RecordProperty("flood_count", flood_count);
+    return flood_count;
+  }
+
   void finish_run() {
     cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
     statistics = cluster->get_site("s1").get_statistics();
@@ -119,6 +174,10 @@ class LimitedServer : public testing::Test {
 
   void check_residents_are_unaffected() {
     finish_run();
+    check_missed_refreshes_of_residents();
+  }
+
+  void check_missed_refreshes_of_residents() {
     double missed_percent = 0;
     for (std::size_t index = 0; index < resident_count; ++index) {
       const GapRecorder::Player& player = gaps.players.at(index);
@@ -151,6 +210,11 @@ class LimitedServer : public testing::Test {
   double peak_load = 0;
 };
 
+class SeededLimitedServer : public LimitedServer, public testing::WithParamInterface<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededLimitedServer,
+                         testing::Values(1, 14300000, 14300001, 14300002, 14300003, 14300004));
+
 TEST_F(LimitedServer, protects_its_residents_from_a_herd) {
   create_scenario(1, 0.6, 10);
   add_arrivals(300, 0);
@@ -173,6 +237,15 @@ TEST_F(LimitedServer, keeps_slack_from_joins_after_a_herd) {
   add_arrivals(300, 0);
   run_costly_herd();
   EXPECT_LE(peak_load, 0.95);
+}
+
+TEST_F(LimitedServer, known_issue_keeps_slack_from_a_herd_of_joins_while_empty) {
+  create_scenario(1, 0.4, 18);
+  scenario.players.clear();
+  add_arrivals(300, 0);
+  run_costly_herd();
+  RecordProperty("peak_load", std::to_string(peak_load));
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(peak_load, 0.95));
 }
 
 TEST_F(LimitedServer, admits_joins_again_once_it_has_measured_the_play_of_a_herd) {
@@ -223,6 +296,21 @@ TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_link_limit) {
   EXPECT_LE(cluster->get_player_counters().completed_handover_count, 2 * resident_count);
 }
 
+TEST_F(LimitedServer, a_waiting_join_floods_a_lasting_link_limit_at_most_once) {
+  create_scenario(1, 0.1, 40);
+  add_player(scenario, 0, 0).waypoints.front().time_s = 15;
+  EXPECT_LE(count_link_floods(), 1);
+}
+
+TEST_F(LimitedServer, known_issue_a_waiting_recovery_floods_a_lasting_link_limit_at_most_once) {
+  create_scenario(2, 0.1, 40);
+  scenario.sites[1].max_sessions = 1;
+  add_player(scenario, street_site_spacing_m, street_site_spacing_m);
+  scenario.faults = {{.at_s = 15, .action = FaultAction::kill, .target = FaultTarget::edge_site, .target_index = 1}};
+  const int flood_count = count_link_floods();
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(flood_count, 1));
+}
+
 TEST_F(LimitedServer, admits_only_what_fits_single_workers) {
   scenario = create_street(1, 6);
   scenario.sites[0].worker_count = 3;
@@ -269,6 +357,25 @@ TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_cpu_limit) {
   run_until_onset().get_host().set_cpu_quota(0.15);
   check_residents_are_unaffected();
   EXPECT_LE(cluster->get_player_counters().completed_handover_count, 2 * resident_count);
+}
+
+TEST_F(LimitedServer, protects_its_residents_while_recoveries_keep_testing_a_cpu_quota) {
+  create_scenario(2, 0.25, 120);
+  scenario.sites[1].max_sessions = 31;
+  add_players(scenario, 30, street_site_spacing_m, street_site_spacing_m);
+  SimulatedEdge& server = run_until_onset();
+  server.get_host().set_cpu_quota(0.3);
+  // A cost peak reveals the quota.
+  const double frame_cost_s = 0.25 / (resident_count * ticks_per_second);
+  server.set_frame_cost(from_seconds(2 * frame_cost_s));
+  cluster->advance_time(800ms);
+  server.set_frame_cost(from_seconds(frame_cost_s));
+  cluster->advance_time(3s);
+  cluster->get_site("s2").crash();
+  cluster->advance_time(110s);
+  EXPECT_EQ(server.get_statistics().capacity_limit, "cpu");
+  EXPECT_LE(server.get_statistics().instance_count, resident_count * 0.3 / 0.25);
+  check_missed_refreshes_of_residents();
 }
 
 TEST_F(LimitedServer, is_evacuated_while_it_stalls_and_returns_afterwards) {
@@ -334,22 +441,22 @@ TEST_F(LimitedServer, halves_the_frame_rate_of_the_fewest_players_on_a_shared_co
   check_degradation(0.3, 2);
 }
 
-TEST_F(LimitedServer, halves_the_frame_rate_of_the_fewest_players_under_an_unstated_quota) {
+TEST_P(SeededLimitedServer, halves_the_frame_rate_of_the_fewest_players_under_an_unstated_quota) {
   create_scenario(1, 1.33 * 0.3);
+  scenario.seed = GetParam();
   run_until_onset().get_host().set_cpu_quota(0.3);
   check_degradation(0.2, 2);
 }
 
-TEST_F(LimitedServer, known_issue_an_unstated_quota_costs_no_two_refreshes_in_a_row_with_any_seed) {
-  create_scenario(1, 1.33 * 0.3);
-  bool has_gap = false;
-  for (scenario.seed = 1; scenario.seed <= 100 && !has_gap; ++scenario.seed) {
-    gaps.players.clear();
-    run_until_onset().get_host().set_cpu_quota(0.3);
-    finish_run();
-    has_gap = std::ranges::any_of(gaps.players,
-                                  [](const auto& player) { return player.second.consecutive_missed_count_max >= 2; });
-  }
+TEST_F(LimitedServer, known_issue_an_overestimated_quota_costs_no_two_refreshes_in_a_row) {
+  create_scenario(1, 1.33 * 0.3, 30);
+  SimulatedHost& host = run_until_onset().get_host();
+  host.set_cpu_quota(0.3);
+  cluster->advance_time(2s);
+  host.set_cpu_quota(0.28);
+  finish_run();
+  const bool has_gap = std::ranges::any_of(
+      gaps.players, [](const auto& player) { return player.second.consecutive_missed_count_max >= 2; });
   EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_gap));
 }
 
@@ -412,23 +519,7 @@ TEST_F(LimitedServer, known_issue_handovers_from_a_stalling_server_do_not_freeze
 
 TEST_F(LimitedServer, repairs_do_not_multiply_the_load_of_a_congested_path) {
   create_scenario(1, 0.1, 60);
-  const SimulatedEdge& server = run_until_onset();
-  const auto count_sent_bytes = [&](Duration duration) {
-    const std::uint64_t initial_count = server.get_statistics().sent_byte_count;
-    cluster->advance_time(duration);
-    return static_cast<double>(server.get_statistics().sent_byte_count - initial_count);
-  };
-  const double bytes_per_s = count_sent_bytes(1s);
-  // A policer beyond the server's socket passes 90% of that traffic.
-  Duration busy_end_time{};
-  cluster->set_datagram_filter([&](const RadioDatagram& datagram) {
-    const Duration start_time = std::max(busy_end_time, cluster->get_time());
-    if (datagram.direction == LinkDirection::downlink && start_time < cluster->get_time() + 20ms) {
-      busy_end_time = start_time + from_seconds(static_cast<double>(datagram.data.size()) / (0.9 * bytes_per_s));
-      return true;
-    }
-    return datagram.direction == LinkDirection::uplink;
-  });
+  const double bytes_per_s = congest_path();
   cluster->advance_time(4s);
   const double load_ratio = count_sent_bytes(4s) / (4 * bytes_per_s);
   RecordProperty("load_ratio", std::to_string(load_ratio));
@@ -437,6 +528,39 @@ TEST_F(LimitedServer, repairs_do_not_multiply_the_load_of_a_congested_path) {
   RecordProperty("lasting_load_ratio", std::to_string(lasting_load_ratio));
   EXPECT_LT(lasting_load_ratio, 1.5);
   RecordProperty("missed_count", std::to_string(cluster->get_player_counters().missed_refresh_count));
+}
+
+TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_with_few_sessions) {
+  scenario = create_street(1, 60);
+  add_players(scenario, 6, 0, 0);
+  const double bytes_per_s = congest_path();
+  cluster->advance_time(4s);
+  const double load_ratio = count_sent_bytes(20s) / (20 * bytes_per_s);
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+}
+
+TEST_F(LimitedServer, keeps_its_capacity_after_a_radio_fade) {
+  EXPECT_GT(run_radio_fades(1), 4 * resident_count);
+}
+
+TEST_F(LimitedServer, keeps_its_capacity_after_consecutive_radio_fades) {
+  EXPECT_GT(run_radio_fades(5), 4 * resident_count);
+}
+
+TEST_F(LimitedServer, known_issue_a_cpu_limit_of_the_destination_does_not_freeze_a_handover) {
+  scenario = create_street(2, 14);
+  add_players(scenario, 2, street_site_spacing_m, street_site_spacing_m);
+  add_players(scenario, 8, 80, 290);
+  scenario.faults = {{.at_s = to_seconds(onset_time),
+                      .action = FaultAction::limit_cpu,
+                      .target = FaultTarget::edge_site,
+                      .target_index = 1,
+                      .cpu_percent = 90}};
+  run_until_onset();
+  cluster->advance_time(10s);
+  const double freeze_ms = record_figure(cluster->evaluate_run(), "freeze_nothing_excluded_p99_ms");
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(freeze_ms, 0));
 }
 
 TEST_F(LimitedServer, known_issue_one_slow_call_of_a_renderer_does_not_freeze_the_other_sessions) {

@@ -46,8 +46,26 @@ class TransientLimit : public testing::TestWithParam<std::tuple<int, int, int>> 
     }
   }
 
+  void limit_cpu_quota() {
+    const auto [worker_count, percent, duration_s] = GetParam();
+    SimulatedHost& host = get_server().get_host();
+    host.set_cpu_quota(host.get_core_usage() * percent / 100);
+    cluster->advance_time(duration_s * 4s);
+    host.set_cpu_quota(SimulatedHost::unlimited);
+  }
+
+  /// With has_cpu_contention, s1 meanwhile loses about a tenth of its time in stalls that the clients' slack covers.
+  void advance_time(Duration duration) {
+    const Duration end_time = cluster->get_time() + duration;
+    while (has_cpu_contention && cluster->get_time() < end_time) {
+      get_server().stall(from_seconds(random.draw_uniform(0.002, 0.02)));
+      cluster->advance_time(std::min(from_seconds(random.draw_uniform(0.03, 0.17)), end_time - cluster->get_time()));
+    }
+    cluster->advance_time(end_time - cluster->get_time());
+  }
+
   void expect_full_service() {
-    cluster->advance_time(return_time_max - 1s);
+    advance_time(return_time_max - 1s);
     const std::uint64_t frame_count = cluster->get_player_counters().frame_count;
     cluster->advance_time(1s);
     const EdgeStatistics statistics = get_server().get_statistics();
@@ -57,15 +75,17 @@ class TransientLimit : public testing::TestWithParam<std::tuple<int, int, int>> 
   }
 
   void expect_recoveries() {
-    cluster->advance_time(1s);
+    advance_time(1s);
     RecordProperty("recovery_count", std::to_string(count_served_players(*cluster, "s2")));
     cluster->get_site("s2").crash();
-    cluster->advance_time(2s);
+    advance_time(2s);
     EXPECT_EQ(count_served_players(*cluster, "s1"), player_count);
   }
 
   std::optional<SimulatedCluster> cluster;
   EdgeStatistics initial;
+  bool has_cpu_contention = false;
+  SeededRandom random{1};
 };
 
 INSTANTIATE_TEST_SUITE_P(Faults, TransientLimit,
@@ -124,28 +144,6 @@ TEST(PastLinkDip, a_crowd_recovers_within_2_s_right_after_the_dip) {
   EXPECT_EQ(recovery.served_count, player_count + crowd_size);
 }
 
-TEST_P(TransientLimit, service_returns_after_stalls) {
-  start_cluster(1, get_tiny_game(), 0.7);
-  stall_periodically();
-  expect_full_service();
-}
-
-TEST_P(TransientLimit, recoveries_are_admitted_after_stalls) {
-  start_cluster(2, get_tiny_game(), 0.4);
-  stall_periodically();
-  expect_recoveries();
-}
-
-TEST_P(TransientLimit, service_returns_after_an_unstated_quota) {
-  const auto [worker_count, percent, duration_s] = GetParam();
-  start_cluster(1, get_tiny_game(), 0.7);
-  SimulatedHost& host = get_server().get_host();
-  host.set_cpu_quota(host.get_core_usage() * percent / 100);
-  cluster->advance_time(duration_s * 4s);
-  host.set_cpu_quota(SimulatedHost::unlimited);
-  expect_full_service();
-}
-
 TEST(PastLinkDip, delays_no_join_on_the_only_edge) {
   Scenario scenario = create_street(1, 30);
   add_players(scenario, player_count, 0, 0);
@@ -161,6 +159,44 @@ TEST(PastLinkDip, delays_no_join_on_the_only_edge) {
   server.get_host().set_link_speed(SimulatedHost::unlimited, false);
   cluster.advance_time(3s);
   EXPECT_EQ(count_served_players(cluster, "s1"), player_count + 1);
+}
+
+TEST_P(TransientLimit, service_returns_after_stalls) {
+  start_cluster(1, get_tiny_game(), 0.7);
+  stall_periodically();
+  expect_full_service();
+}
+
+TEST_P(TransientLimit, recoveries_are_admitted_after_stalls) {
+  start_cluster(2, get_tiny_game(), 0.4);
+  stall_periodically();
+  expect_recoveries();
+}
+
+TEST_P(TransientLimit, service_returns_after_stalls_under_cpu_contention) {
+  start_cluster(1, get_tiny_game(), 0.6);
+  stall_periodically();
+  has_cpu_contention = true;
+  expect_full_service();
+}
+
+TEST_P(TransientLimit, recoveries_are_admitted_after_stalls_under_cpu_contention) {
+  start_cluster(2, get_tiny_game(), 0.4);
+  stall_periodically();
+  has_cpu_contention = true;
+  expect_recoveries();
+}
+
+TEST_P(TransientLimit, service_returns_after_an_unstated_quota) {
+  start_cluster(1, get_tiny_game(), 0.7);
+  limit_cpu_quota();
+  expect_full_service();
+}
+
+TEST_P(TransientLimit, recoveries_are_admitted_after_an_unstated_quota) {
+  start_cluster(2, get_tiny_game(), 0.4);
+  limit_cpu_quota();
+  expect_recoveries();
 }
 
 }  // namespace

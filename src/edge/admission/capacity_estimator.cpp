@@ -48,8 +48,7 @@ void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_l
                        std::min(host.link_bytes_per_s, link_speed_.get_bytes_per_s()));
 }
 
-bool CapacityEstimator::retest_inferred_limits() {
-  quota_detector_.reset_backoff();
+bool CapacityEstimator::try_discard_link_speed() {
   return link_speed_.try_discard_measurement() && get_estimate().limit_name == "egress";
 }
 

@@ -47,9 +47,9 @@ class CapacityEstimator {
 
   /// has_heavy_loss is that of HealthMonitor.
   void record_sample(const LoadSample& sample, bool has_heavy_loss);
-  /// Stops relying on old measurements of the link's speed and the CPU quota. A recovery has found no room. Returns
-  /// true if the link's speed limited the capacity and was discarded.
-  bool retest_inferred_limits();
+  /// Returns true if the link's measured speed limited the capacity and was discarded.
+  bool try_discard_link_speed();
+  void request_quota_retest() { quota_detector_.request_retest(); }
   [[nodiscard]] CapacityEstimate get_estimate() const;
   /// Returns the instances that one worker carries at the mean cost of all.
   [[nodiscard]] double get_instances_per_worker() const {

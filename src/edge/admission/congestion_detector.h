@@ -5,8 +5,8 @@
 namespace twinrender {
 
 /// Detects a bottleneck beyond the edge's socket, whose loss the clients take for that of their radios. Their repairs
-/// raise a bottleneck's loss and not a radio's, so a trial without repairs tells the two apart.
-/// See journal/repairs-on-a-congested-path.md.
+/// raise a bottleneck's loss and not a radio's, so only a bottleneck's loss falls in a trial without repairs and then
+/// returns. See journal/repairs-on-a-congested-path.md.
 class CongestionDetector {
  public:
   /// loss_share is that of the median session.
@@ -22,7 +22,11 @@ class CongestionDetector {
   double peak_loss_share_ = 0;
   TimePoint trial_end_time_ = never;
   TimePoint next_trial_time_ = distant_past;
-  TimePoint congestion_time_ = distant_past;  ///< The end of the last trial, if it has found a bottleneck.
+  TimePoint congestion_time_ = distant_past;  ///< When the last trial found a bottleneck, if it did.
+  /// A loss above this share before confirmation_end_time_ starts the second trial.
+  double returned_loss_share_ = 0;
+  TimePoint confirmation_end_time_ = distant_past;
+  bool is_second_trial_ = false;
   double overflow_share_ = 0;
 };
 
