@@ -242,5 +242,17 @@ TEST_F(SiteSearchKnownIssue, finds_the_only_healthy_site_of_a_city_within_2_s) {
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(search_server(AttemptKind::recovery, {}, 2s), "250-0"));
 }
 
+TEST_F(SiteSearchKnownIssue, finds_the_only_healthy_site_at_any_rank_within_5_s_or_6_s_for_a_join) {
+  add_sites(300, 1);
+  for (const auto& [kind, timeout] : {std::pair{AttemptKind::recovery, 5s}, {AttemptKind::join, 6s}}) {
+    int late_count = 0;
+    for (std::size_t rank = 64; rank < servers.size(); rank += 13) {
+      statuses = {{servers[rank].id, healthy_status}};
+      late_count += search_server(kind, {}, timeout) != servers[rank].id ? 1 : 0;
+    }
+    EXPECT_KNOWN_FAILURE(EXPECT_EQ(late_count, 0));
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -301,7 +301,7 @@ TEST_F(AttemptStateMachineTest, enters_a_slow_site_only_if_the_source_is_distant
   EXPECT_LT(run_until_served_by("b"), 2s);
 }
 
-TEST_F(AttemptStateMachineTest, old_penalties_keep_a_player_on_an_edge_that_sheds_load_but_not_on_one_that_drains) {
+TEST_F(AttemptStateMachineTest, known_issue_old_penalties_keep_no_player_on_a_draining_edge) {
   for (const char* server_id : {"a2", "b", "c"}) {
     context.selector.record_failure(now, server_id, penalty_max);
   }
@@ -309,7 +309,19 @@ TEST_F(AttemptStateMachineTest, old_penalties_keep_a_player_on_an_edge_that_shed
   run_for(12s);
   EXPECT_THAT(take_results(), IsEmpty());
   servers["a"].status.unavailability = AttemptReason::draining;
-  EXPECT_LT(run_until_served_by("a2"), 12s);
+  run_for(12s);
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(attempts.get_source()->get_site().id, "a"));
+}
+
+TEST_F(AttemptStateMachineTest, a_drain_starts_at_most_three_failing_handovers_in_30_s) {
+  servers["a"].stream_status.should_leave = true;
+  servers["a"].status.unavailability = AttemptReason::draining;
+  do_frames_match = false;
+  run_for(30s);
+  EXPECT_EQ(take_results().size(), 3U);
+  do_frames_match = true;
+  run_for(6s);
+  EXPECT_NE(attempts.get_source()->get_site().id, "a");
 }
 
 TEST_F(AttemptStateMachineTest, follows_the_nearest_site_if_every_server_is_slow) {

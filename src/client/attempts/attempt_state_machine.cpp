@@ -55,9 +55,6 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
   if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
     candidate = probing->probe.handle_reply(now, reply);
   }
-  if (drain_probe_.try_confirm_drain(reply)) {
-    context_.selector.reset_backoff(now);
-  }
   if (candidate != nullptr) {
     record_probe_result(now, *candidate, now - TimePoint(reply.prefix.send_time));
     context_.stalls.set_site_stalls(candidate->site.id, reply.status.stalls);
@@ -214,9 +211,6 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
         now + step_timeout, plan->departure,
         DestinationProbe(now, context_.selector, plan->site_position, context_.settings.credentials.token.session_id,
                          source_->get_round_trip(), context_.last_handshake_tag)};
-  } else if (const std::optional<std::uint32_t> tag =
-                 drain_probe_.try_start(now, source_->get_status().should_leave, context_.last_handshake_tag)) {
-    send_handshake(now, context_, {.site = source_->get_site(), .tag = *tag}, {});
   }
 }
 
@@ -587,7 +581,6 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   state_ = Idle{};
   search_.reset();
   detector_ = {};
-  drain_probe_ = {};
   health_ = SourceHealth::healthy;
 }
 

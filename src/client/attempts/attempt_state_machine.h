@@ -4,7 +4,6 @@
 #include "client/attempts/attempt.h"
 #include "client/attempts/attempt_reporter.h"
 #include "client/attempts/attempt_state.h"
-#include "client/attempts/drain_probe.h"
 #include "client/attempts/failure_detector.h"
 #include "client/attempts/handover_planner.h"
 #include "client/attempts/preparation_timer.h"
@@ -137,7 +136,6 @@ class AttemptStateMachine {
   AttemptReporter reporter_{[this](const AttemptFinished& attempt) { publish_attempt(attempt); }};
   std::unique_ptr<SiteSearch> search_;
   HandoverPlanner planner_{context_.selector};
-  DrainProbe drain_probe_;
   FailureDetector detector_;
   WitnessQueueMonitor witness_queues_;
   ReplacementBackoff replacement_backoff_;

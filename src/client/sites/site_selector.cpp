@@ -146,13 +146,6 @@ void SiteSelector::record_failure(TimePoint now, const std::string& server_id, D
   limiter_.record_failure(now);
 }
 
-void SiteSelector::reset_backoff(TimePoint now) {
-  limiter_ = {};
-  if (!propose_handover(now, Departure::forced)) {
-    history_.end_penalties(now);
-  }
-}
-
 TimePoint SiteSelector::get_penalty_end_time(const std::string& server_id) const {
   const ServerRecord* record = history_.find_record(server_id);
   return record != nullptr ? record->penalty_end_time : distant_past;

@@ -67,8 +67,6 @@ class SiteSelector {
   void record_failure(TimePoint now, const std::string& server_id, Duration penalty_min = failure_penalty);
   /// See SitePenalty. The server is not proposed before its penalty, plus jitter, has passed.
   void add_penalty(TimePoint now, const std::string& server_id, Duration penalty_min);
-  /// Restarts the limit on attempts, and ends all penalties if a forced departure has no other destination.
-  void reset_backoff(TimePoint now);
   [[nodiscard]] TimePoint get_penalty_end_time(const std::string& server_id) const;
   [[nodiscard]] AttemptLimiter& get_limiter() { return limiter_; }
 
