@@ -20,7 +20,7 @@ and no resend requests. Behind a queue, a replacement gets the history once.
 | Without fewer updates, with which no tunnel ended | 1.3 s | 0.8 s |
 | With repeated histories | 2.5 s | 1.8 s |
 
-**Open.** The probes of an outage take about 70 kbit/s by themselves, so a recovery at 64 kbit/s may still not end.
+Short queues needed [a second fix](retransmissions-on-a-slow-uplink.md).
 
 **Tests.** `SlowUplink.recovery_takes_under_2_s`, `Join.completes_if_the_round_trip_has_risen_during_its_search` and `KnownIssue.recovery_on_an_uplink_*`.
 

@@ -16,7 +16,8 @@ It also spread the distant probes and the sweep over the whole list, in which an
 per second filled an uplink of 256 kbit/s in every outage. Joins on long paths took up to 23 s, since a site's slow first reply counts only after a second probe, and the
 distant probes had become sparse. Both cover 64 sites again, and a slow reply is now probed again at once.
 
-**Open.** The only healthy site of 300 is found after up to 90 s.
+**Open.** The only healthy site of 300 is found after up to 90 s. The first version's 5 s take 60 probes per second, or 140 kbit/s, and a client that
+hears nothing cannot learn whether its uplink carries them.
 
 **Tests.** `SiteSearchTest.finds_*`, `joins_beyond_*` and `an_outage_costs_*`. `SiteSearchKnownIssue` has the open case.
 

@@ -129,8 +129,8 @@ TEST_F(SourceFailure, repeated_radio_outages_move_nobody) {
 }
 
 /// Returns the time from the death of a player's edge, or from the end of a tunnel, until its frames resume.
-Duration measure_recovery_on_uplink(double bandwidth_kbit_per_s, double queue_packets, Duration tunnel_duration) {
-  Scenario scenario = create_street(8, 40);
+Duration measure_recovery_on_uplink(double bandwidth_kbit_per_s, double queue_packets, Duration tunnel_duration,
+                                    Scenario scenario = create_street(8, 40)) {
   add_player(scenario, 0, 0).taps.clear();
   scenario.link_events.push_back({.start_s = 1,
                                   .end_s = 40,
@@ -161,8 +161,32 @@ TEST(SlowUplink, recovery_takes_under_2_s) {
   }
 }
 
-TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s) {
-  const Duration recovery_time = measure_recovery_on_uplink(64, 100, {});
+TEST(SlowUplink, recovery_takes_under_2_s_with_any_queue_and_round_trip) {
+  Scenario scenario = create_street(8, 40);
+  for (const double bandwidth_kbit_per_s : {96, 128, 200}) {
+    for (const double queue_packets : {3, 5, 100}) {
+      for (const double delay_ms : {4, 30}) {
+        ++scenario.seed;
+        scenario.link.base_delay_ms = delay_ms;
+        EXPECT_LT(measure_recovery_on_uplink(bandwidth_kbit_per_s, queue_packets, {}, scenario), 2s)
+            << "seed=" << scenario.seed;
+      }
+    }
+  }
+}
+
+TEST(SlowUplink, recovery_among_70_sites_takes_under_2_s) {
+  Scenario scenario = create_street(70, 40);
+  scenario.link.base_delay_ms = 30;
+  EXPECT_LT(measure_recovery_on_uplink(128, 100, {}, scenario), 2s);
+}
+
+TEST(SlowUplink, recovery_from_a_crash_takes_under_2_s_at_64_kbit_per_s) {
+  EXPECT_LT(measure_recovery_on_uplink(64, 100, {}), 2s);
+}
+
+TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_tunnel) {
+  const Duration recovery_time = measure_recovery_on_uplink(64, 100, 7s);
   EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time, 2s));
 }
 

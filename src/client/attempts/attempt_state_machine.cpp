@@ -27,6 +27,8 @@ constexpr Duration feed_delay_max = get_tick_duration(prediction_tick_count_max)
 constexpr Duration queueing_delay_max = 3s;
 /// Parity and resends repair up to about this share of lost datagrams.
 constexpr float loss_share_excess_max = 0.12F;
+/// Below this, a few retransmissions get a request through, and more would only fill a slow uplink.
+constexpr float heavy_loss_share = 0.15F;
 /// Outlasts the effect of one loss burst.
 constexpr Duration lossy_twin_timeout = 1s;
 /// Outlasts a 200 ms stall of a virtual machine. A replacement is requested earlier, so that it is ready by then.
@@ -177,6 +179,7 @@ void AttemptStateMachine::update_search(TimePoint now) {
   if (health_ == SourceHealth::healthy || !context_.selector.has_position()) {
     search_.reset();
     late_replacement_count_ = 0;
+    silent_replacement_count_ = 0;
     if (source_) {
       context_.exclude_unlisted_sites(source_->get_site().id);
     }
@@ -186,11 +189,18 @@ void AttemptStateMachine::update_search(TimePoint now) {
     search_ = std::make_unique<SiteSearch>(now, create_search_environment(context_),
                                            source_ ? AttemptKind::recovery : AttemptKind::join,
                                            source_ ? std::min(source_->get_round_trip(), long_round_trip) : Duration{});
+    if (should_limit_retransmissions()) {
+      search_->limit_retransmission_rate(now);
+    }
   }
   if (search_->is_prolonged(now)) {
     context_.include_unlisted_sites();
   }
   search_->send_probes(now);
+}
+
+bool AttemptStateMachine::should_limit_retransmissions() const {
+  return search_ && source_ && source_->get_loss_share() < heavy_loss_share;
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
@@ -248,8 +258,10 @@ void AttemptStateMachine::advance_from(TimePoint now, Requesting& state) {
   if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::no_reply);
   } else if (now >= std::max(state.retransmission_time, search_ ? search_->get_queue_end_time() : distant_past)) {
+    const Duration wait_time = now - attempt_->start_time;
+    const Duration backoff = should_limit_retransmissions() ? wait_time - attempt_->destination.round_trip : Duration{};
     state.retransmission_time =
-        now + std::max(get_retransmission_interval(now - attempt_->start_time), get_queueing_delay() / 2);
+        now + std::max({get_retransmission_interval(wait_time), backoff, get_queueing_delay() / 2});
     send_attach_request(now);
   }
 }
@@ -484,14 +496,21 @@ Duration AttemptStateMachine::get_queueing_delay() const {
 }
 
 Duration AttemptStateMachine::get_response_timeout() const {
-  // The radio may explain a source that is suspect or starved, and then delays the destination too.
-  return (has_source_failed() && health_ != SourceHealth::starved ? reply_timeout : step_timeout) +
-         attempt_->destination.round_trip + get_queueing_delay();
+  // The radio may explain a source that is suspect or starved, and then delays the destination too. With each silent
+  // replacement, a slow uplink becomes the likelier cause.
+  const Duration timeout = has_source_failed() && health_ != SourceHealth::starved
+                               ? std::min(reply_timeout * (1 + silent_replacement_count_), step_timeout)
+                               : step_timeout;
+  return timeout + attempt_->destination.round_trip + get_queueing_delay();
+}
+
+bool AttemptStateMachine::is_source_lost(TimePoint now) const {
+  return health_ == SourceHealth::silent &&
+         (!source_ || source_->get_end() || now - source_->get_receive_time() >= ungated_switch_silence_min);
 }
 
 Stream* AttemptStateMachine::get_displayable_twin(TimePoint now) const {
-  const bool may_source_return = source_ && health_ == SourceHealth::silent && !source_->get_end() &&
-                                 now - source_->get_receive_time() < ungated_switch_silence_min;
+  const bool may_source_return = health_ == SourceHealth::silent && !is_source_lost(now);
   return may_source_return ? nullptr : get_twin();
 }
 
@@ -540,6 +559,9 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   reporter_.report_failure({attempt->start_time, summary});
   if (!attempt->twin || !is_display_paused(now)) {
     record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
+  }
+  if (search_ && source_ && (reason == AttemptReason::no_reply || reason == AttemptReason::twin_silent)) {
+    ++silent_replacement_count_;
   }
   const bool is_starvation_doubtful = health_ == SourceHealth::starved && !refusal_delay;
   if (is_starvation_doubtful || (health_ > SourceHealth::silent && reason == AttemptReason::twin_late)) {

@@ -78,12 +78,16 @@ class AttemptStateMachine {
   [[nodiscard]] std::string_view get_destination_site_id() const;
   /// Returns whether another site has answered during the source's silence, and no attempt has started yet.
   [[nodiscard]] bool is_source_awaited() const { return source_ && !attempt_ && detector_.has_witness(); }
+  /// True without a source, or once it has failed by a silence that no stall explains.
+  [[nodiscard]] bool is_source_lost(TimePoint now) const;
 
  private:
   void apply_pending_credentials();
   void assess_source(TimePoint now);
   /// Keeps a search running exactly while the source is not healthy.
   void update_search(TimePoint now);
+  /// True during the search for a source's replacement, unless the link was losing many datagrams.
+  [[nodiscard]] bool should_limit_retransmissions() const;
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
   [[nodiscard]] bool is_display_paused(TimePoint now) const;
   void record_probe_result(TimePoint now, const Candidate& server, Duration round_trip);
@@ -146,6 +150,8 @@ class AttemptStateMachine {
   std::optional<SessionCredentials> pending_credentials_;
   /// The twins of this search that had a current feed, but no frame in time.
   int late_replacement_count_ = 0;
+  /// The attempts of this search whose destination fell silent.
+  int silent_replacement_count_ = 0;
   bool was_admitted_ = false;
   Tick first_state_tick_ = 0;                         ///< See CloseRequest.
   TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.

@@ -71,8 +71,9 @@ bool FrameRequester::is_source_unreachable(TimePoint now) const {
     return false;
   }
   const Stream* source = attempts_.get_source();
-  return source == nullptr || now - source->get_activity_time() >
-                                  (attempts_.get_queueing_delay() == Duration{} ? outage_min : reply_timeout);
+  return source == nullptr || attempts_.is_source_lost(now) ||
+         now - source->get_activity_time() >
+             (attempts_.get_queueing_delay() == Duration{} ? outage_min : reply_timeout);
 }
 
 void FrameRequester::record_gaps(TimePoint now) {
@@ -200,12 +201,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     if (context_.is_session_open) {
       context_.inputs.fill_update(update);
     }
-    // A replacement does not wait for the history, whose repeats would fill a slow uplink.
-    if (update.role < StreamRole::displayed && !stream->get_status().has_pose_history &&
-        (update.role == StreamRole::twin || attempts_.get_queueing_delay() == Duration{} ||
-         std::exchange(pose_history_epoch_, stream->get_stream_epoch()) != stream->get_stream_epoch())) {
-      stream->send_message(poses_.get_history());
-    }
+    send_pose_history(now, *stream);
     stream->send_message(message);
     if (context_.is_session_open && stream == attempts_.get_source()) {
       if (const std::optional<InputRange> range = context_.inputs.create_next_range(update.inputs)) {
@@ -218,6 +214,25 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
       stream->send_message(repetition);
     }
   }
+}
+
+void FrameRequester::send_pose_history(TimePoint now, Stream& stream) {
+  const StreamRole role = get_role(stream);
+  const StreamStatus& status = stream.get_status();
+  if (role >= StreamRole::displayed || status.has_pose_history) {
+    return;
+  }
+  // A replacement does not wait for the history, whose repeats would fill a slow uplink. A join's is nearly empty.
+  if (role == StreamRole::replacement &&
+      (attempts_.get_source() != nullptr || attempts_.get_queueing_delay() > Duration{})) {
+    const bool is_lost = status.is_preparing && TimePoint(status.echoed_time) >= pose_history_time_;
+    if (stream.get_stream_epoch() <= pose_history_epoch_ && !is_lost) {
+      return;
+    }
+    pose_history_epoch_ = std::max(pose_history_epoch_, stream.get_stream_epoch());
+    pose_history_time_ = now;
+  }
+  stream.send_message(poses_.get_history());
 }
 
 void FrameRequester::send_input(TimePoint now, InputSequence sequence) {

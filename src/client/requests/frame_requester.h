@@ -27,6 +27,8 @@ class FrameRequester {
   /// Returns the request for ClientContext::requested_tick.
   [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestTiming& timing);
   void send_updates(TimePoint now, const RequestTiming& timing);
+  /// It has no effect unless stream needs the history now.
+  void send_pose_history(TimePoint now, Stream& stream);
   [[nodiscard]] StreamRole get_role(const Stream& stream) const;
 
   ClientContext& context_;
@@ -34,7 +36,9 @@ class FrameRequester {
   std::uint8_t timeline_id_ = 0;
   std::uint8_t pause_count_ = 0;  ///< Of pauses in the updates, with wraparound.
   TimePoint source_update_time_ = distant_past;
-  StreamEpoch pose_history_epoch_ = 0;  ///< Of the last replacement that was sent the pose history.
+  /// The last replacement that was sent the pose history, and when.
+  StreamEpoch pose_history_epoch_ = 0;
+  TimePoint pose_history_time_;
   TimePoint update_time_ = distant_past;
   int unsent_update_count_ = 0;
   TimePoint wake_time_ = never;  ///< The last result of send_requests().

@@ -4,6 +4,17 @@
 #include <utility>
 
 namespace twinrender {
+namespace {
+
+/// The bucket of limit_retransmission_rate(). It passes 24 kbit/s.
+constexpr Duration limited_token_interval = 100ms;
+constexpr int limited_token_count_max = 3;
+/// A longer silence of all sites is an outage.
+constexpr Duration loss_burst_duration_max = 1500ms;
+/// The path may have become longer instead, which must leave time to find a distant site within 2 s.
+constexpr Duration congestion_duration_max = 1s;
+
+}  // namespace
 
 void ProbeScheduler::set_sites(SiteList sites, std::uint32_t& last_tag) {
   std::vector<Entry> entries;
@@ -36,7 +47,9 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
     if (!try_take_token(now)) {
       break;
     }
-    entry->retransmission_time = now + get_retransmission_interval(now - *entry->first_probe_time);
+    const TimePoint start_time = std::max(
+        *entry->first_probe_time, is_rate_limited_ && is_loss_burst_likely(now) ? reply_deadline_ : distant_past);
+    entry->retransmission_time = now + get_retransmission_interval(now - start_time);
     entry->last_probe_time = now;
     send(entry->candidate);
   }
@@ -51,8 +64,15 @@ void ProbeScheduler::repeat_slow_probes(TimePoint now, std::size_t first_rank, c
   }
 }
 
+bool ProbeScheduler::is_loss_burst_likely(TimePoint now) const {
+  return now >= reply_deadline_ && now - reply_deadline_ < loss_burst_duration_max;
+}
+
 bool ProbeScheduler::try_take_token(TimePoint now) {
-  const TimePoint empty_time = std::max(bucket_empty_time_, now - token_count_max * tick_period) + tick_period;
+  const bool is_limited = is_rate_limited_ && !is_loss_burst_likely(now);
+  const Duration token_interval = is_limited ? limited_token_interval : tick_period;
+  const int token_count = is_limited ? limited_token_count_max : token_count_max;
+  const TimePoint empty_time = std::max(bucket_empty_time_, now - token_count * token_interval) + token_interval;
   if (empty_time > now) {
     return false;
   }
@@ -73,14 +93,16 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
       other.retransmission_time =
           std::min(other.retransmission_time, now + expected_round_trip_ + retransmission_interval);
       if (other.first_probe_time.value_or(never) <= probe_time - reply_timeout) {
-        // A probe from before the answered one may have been lost in the outage.
-        other.retransmission_time = other.last_probe_time < probe_time ? now : other.retransmission_time;
+        // A probe that was sent no later than the answered one may have been lost in the outage.
+        other.retransmission_time = other.last_probe_time <= probe_time ? now : other.retransmission_time;
+        bucket_empty_time_ = is_rate_limited_ ? distant_past : bucket_empty_time_;
         other.outage_reply_deadline = now + std::min(now - probe_time, long_round_trip) + silence_timeout;
       }
     }
   }
   Candidate& candidate = entry->candidate;
   const Duration round_trip = now - probe_time;
+  record_round_trip(now, round_trip);
   // A site's first reply says nothing about a queue.
   if (entry->round_trip_min != Duration::max()) {
     entry->queueing_delay = queueing_delay_ = std::max(round_trip - entry->round_trip_min, Duration{});
@@ -99,6 +121,17 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
   entry->answered_probe_time = probe_time;
   entry->first_probe_time.reset();
   return &candidate;
+}
+
+void ProbeScheduler::record_round_trip(TimePoint now, Duration round_trip) {
+  reply_deadline_ = now + status_lifetime + expected_round_trip_ + reply_timeout;
+  const Duration previous_excess = std::exchange(excess_round_trip_, round_trip - expected_round_trip_);
+  if (const Duration delay = std::min(previous_excess, excess_round_trip_);
+      is_rate_limited_ && delay > silence_timeout) {
+    congestion_end_time_ = std::min(now + delay + silence_timeout, link_return_time_ + congestion_duration_max);
+  } else {
+    congestion_end_time_ = distant_past;
+  }
 }
 
 bool ProbeScheduler::is_reply_pending_after_outage(TimePoint now, std::size_t rank) const {
@@ -120,9 +153,9 @@ void ProbeScheduler::expire_statuses() {
 
 bool ProbeScheduler::is_reply_pending(TimePoint now, std::size_t rank, Duration timeout) const {
   const Entry& entry = entries_[rank];
-  const TimePoint start_time =
-      std::max({entry.first_probe_time.value_or(now), entry.slow_reply_time.value_or(distant_past), link_return_time_});
-  return !entry.candidate.has_fresh_status(now) && now - start_time < timeout;
+  const TimePoint start_time = std::max({entry.first_probe_time.value_or(now) + expected_round_trip_,
+                                         entry.slow_reply_time.value_or(distant_past), link_return_time_});
+  return !entry.candidate.has_fresh_status(now) && (now - start_time < timeout || is_congested(now));
 }
 
 }  // namespace twinrender

@@ -61,6 +61,12 @@ class ProbeScheduler {
   void repeat_slow_probes(TimePoint now, std::size_t first_rank, const SendFunction& send);
   /// Returns the candidate that sent reply, or null if reply is ignored.
   const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply);
+  /// Limits retransmissions to what a slow uplink carries, for a link on which silence is unlikely to be random loss.
+  /// The limit is suspended while a lack of any reply may be a loss burst.
+  void limit_retransmission_rate(TimePoint now) {
+    is_rate_limited_ = true;
+    reply_deadline_ = now + expected_round_trip_ + long_round_trip;
+  }
   /// Makes every site's probe due.
   void expire_statuses();
 
@@ -70,6 +76,8 @@ class ProbeScheduler {
   /// Returns when the queue that the latest reply met will have drained. A retransmission before then would only
   /// lengthen it.
   [[nodiscard]] TimePoint get_queue_end_time() const { return queue_end_time_; }
+  /// True while the last two replies suggest a queue on the uplink, which more probes would lengthen.
+  [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
   /// Returns the delay above the least round trip that both the latest reply and that of the site with tag have met.
   [[nodiscard]] Duration get_queueing_delay(std::uint32_t tag) const;
   /// True if the site has no fresh status, and has had less than timeout to reply while the link worked.
@@ -94,15 +102,21 @@ class ProbeScheduler {
     Duration queueing_delay{};
   };
 
+  void record_round_trip(TimePoint now, Duration round_trip);
+  [[nodiscard]] bool is_loss_burst_likely(TimePoint now) const;
   [[nodiscard]] bool try_take_token(TimePoint now);
 
   Duration expected_round_trip_;
   Duration refresh_interval_;
   std::vector<Entry> entries_;
-  /// The bucket holds one token for each tick since then, up to token_count_max.
+  bool is_rate_limited_ = false;
+  TimePoint reply_deadline_;  ///< By then, a slow link without loss delivers another reply.
+  /// The bucket holds the tokens that it has gained since then.
   TimePoint bucket_empty_time_ = distant_past;
   Duration queueing_delay_{};  ///< Of the latest reply.
   TimePoint queue_end_time_ = distant_past;
+  Duration excess_round_trip_{};  ///< Of the latest reply, above expected_round_trip_.
+  TimePoint congestion_end_time_ = distant_past;
   TimePoint reply_time_ = distant_past;
   /// Of the first reply after status_lifetime without any.
   TimePoint link_return_time_ = distant_past;

@@ -73,7 +73,7 @@ void SiteSearch::send_probes(TimePoint now) {
   if (has_current_site(now)) {
     should_repeat_distant_probe_ = distant_probe_count_ > 0;
     distant_probe_time_ = now + selection_interval;
-  } else {
+  } else if (!scheduler_.is_congested(now)) {
     if (now >= distant_probe_time_) {
       distant_probe_time_ = now + selection_interval;
       send_distant_probe(now);

@@ -43,6 +43,8 @@ class SiteSearch {
   const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply) {
     return scheduler_.handle_reply(now, reply);
   }
+  /// See ProbeScheduler.
+  void limit_retransmission_rate(TimePoint now) { scheduler_.limit_retransmission_rate(now); }
   /// Excludes the site until its refusal may have ceased to hold.
   void record_refusal(TimePoint now, const std::string& site_id, const Refusal& refusal);
   /// Makes the server this search's last choice, even after those with a longer penalty.
