@@ -22,8 +22,10 @@ gave it up after 40 repeats, also if nothing could commit.
   tick of its first reply, and ends a holder that had started by then. Both ticks are the log's, so no clock error can end a successor.
 
 A reviewing model showed that an incompatible handle then ended a live one, so only a handle that an edge has admitted does that.
+That left the session open for two more round trips. One close now carries an attach request that cannot open a session. If the edge admits it or finds
+only its epoch stale, the handle is compatible, and the cookie's age gives the tick. A new field would have changed the protocol's version.
 
-**Limit.** A handle without an admission leaves its predecessor's session open. `destroy` waits for no reply, so that handle
+**Limit.** A handle without a reply leaves its predecessor's session open. `destroy` waits for no reply, so that handle
 knows neither the holder nor the cluster's clock. Its request could only say "close whichever incarnation", and a delayed or replayed copy, or
 the `destroy` of an old handle that never connected, would then end a live successor. A lingering avatar is the lesser harm.
 Inputs are still dropped if no instance is alive at `destroy`.

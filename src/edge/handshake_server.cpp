@@ -85,14 +85,13 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (request->renewal_cookie && is_cookie_valid(now, source, token.session_id, *request->renewal_cookie)) {
       add_renewal(now, token.session_id);
     }
-    if (request->close) {
-      session_closer_.add_request(now, token.session_id, *request->close);
-    }
     if (request->rollback_missed_count) {
       restore_freezes_.add_report(now, token.session_id, *request->rollback_missed_count);
     }
+    std::optional<Duration> cookie_age;
     if (request->attach && is_cookie_valid(now, source, token.session_id, request->attach->cookie)) {
       const StreamEpoch epoch = request->attach->epoch;
+      cookie_age = now - TimePoint(request->attach->cookie.issue_time);
       reply.attach = {epoch,
                       handler_.decide_attach(now, credentials, source, std::move(*request->attach), is_overflow_join)};
       if (auto* admission = std::get_if<Admission>(&reply.attach->decision);
@@ -102,6 +101,13 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     }
     reply.status = handler_.get_site_status(now, is_overflow_join);
     reply.status.history_id = history_id_;
+    if (request->close) {
+      if (const auto* refusal = reply.attach ? std::get_if<Refusal>(&reply.attach->decision) : nullptr;
+          cookie_age && (refusal == nullptr || refusal->reason == AttemptReason::stale_request)) {
+        request->close->predecessor_tick_max = subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age));
+      }
+      session_closer_.add_request(now, token.session_id, *request->close);
+    }
     const Duration issue_time = now.time_since_epoch();
     reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token.session_id, issue_time)};
   }

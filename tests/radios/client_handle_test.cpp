@@ -44,20 +44,38 @@ TEST(Close, outlasts_the_death_of_the_serving_edge) {
   EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0);
 }
 
+/// Restarts an application on a round trip of 40 ms, and closes it after wait_for_close returns. Returns whether the
+/// session has ended 3 s later.
+bool try_close_after_restart(const std::function<void(SimulatedCluster&, SimulatedDevice&)>& wait_for_close) {
+  Scenario scenario = create_riders(1, 3);
+  scenario.link.base_delay_ms = 20;
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
+  cluster.advance_time(2s);
+  SimulatedDevice& first = cluster.get_player("p1");
+  first.suspend(20s);
+  SimulatedDevice& second = cluster.restart_player(first);
+  wait_for_close(cluster, second);
+  second.leave();
+  cluster.advance_time(3s);
+  return cluster.find_leader()->get_node().get_statistics().session_count == 0;
+}
+
+TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_the_first_reply) {
+  for (Duration delay = 30ms; delay < 300ms; delay += 30ms) {
+    EXPECT_TRUE(try_close_after_restart([&](SimulatedCluster& cluster, SimulatedDevice&) {
+      cluster.advance_time(40ms + delay);
+    })) << "delay_ms="
+        << delay / 1ms;
+  }
+}
+
 TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_its_admission) {
   for (Duration delay{}; delay < 300ms; delay += 30ms) {
-    Scenario scenario = create_riders(1, 3);
-    scenario.link.base_delay_ms = 20;
-    SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
-    cluster.advance_time(2s);
-    SimulatedDevice& first = cluster.get_player("p1");
-    first.suspend(20s);
-    SimulatedDevice& second = cluster.restart_player(first);
-    ASSERT_TRUE(cluster.run_until([&] { return second.get_status().phase > HandoverPhase::requested; }, 200ms));
-    cluster.advance_time(delay);
-    second.leave();
-    cluster.advance_time(3s);
-    EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 0) << "delay_ms=" << delay / 1ms;
+    EXPECT_TRUE(try_close_after_restart([&](SimulatedCluster& cluster, SimulatedDevice& device) {
+      ASSERT_TRUE(cluster.run_until([&] { return device.get_status().phase > HandoverPhase::requested; }, 200ms));
+      cluster.advance_time(delay);
+    })) << "delay_ms="
+        << delay / 1ms;
   }
 }
 

@@ -625,6 +625,7 @@ void AttemptStateMachine::close_session(TimePoint now) {
   if (messages.empty()) {
     messages.emplace_back(StreamRelease{.should_close_session = true});
   }
+  const std::string asked_site_id = was_admitted_ ? std::string{} : send_close_with_attach(now);
   enter_closed(now, AttemptReason::session_closed, true, messages);
   // The instances may have expired or may not exist yet, and their edges may die before the close commits.
   if (highest_stream_epoch_ != 0) {
@@ -632,9 +633,27 @@ void AttemptStateMachine::close_session(TimePoint now) {
     const CloseRequest request{context_.incarnation_id, highest_stream_epoch_,
                                was_admitted_ && !context_.is_session_open ? first_state_tick_ : Tick{}};
     for (SiteDescriptor& site : context_.selector.rank_sites(server_sample_size)) {
-      send_handshake(now, context_, {.site = std::move(site)}, {.close = request});
+      if (site.id != asked_site_id) {
+        send_handshake(now, context_, {.site = std::move(site)}, {.close = request});
+      }
     }
   }
+}
+
+std::string AttemptStateMachine::send_close_with_attach(TimePoint now) {
+  const Candidate* server = search_ ? search_->find_least_penalized(now, {}) : nullptr;
+  if (server == nullptr) {
+    return {};
+  }
+  assign_incarnation_id(now);
+  const AttachRequest attach{.cookie = server->status->cookie,
+                             .epoch = ++highest_stream_epoch_,
+                             .kind = AttemptKind::join,
+                             .compatibility_id = context_.settings.compatibility_id,
+                             .incarnation_id = context_.incarnation_id};
+  send_handshake(now, context_, *server,
+                 {.attach = attach, .close = CloseRequest{attach.incarnation_id, attach.epoch}});
+  return server->site.id;
 }
 
 bool AttemptStateMachine::try_expire(TimePoint now, AttemptReason reason) {

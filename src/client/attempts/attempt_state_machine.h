@@ -130,6 +130,9 @@ class AttemptStateMachine {
   /// Reports every unfinished attempt, sends last_messages to the streams and enters Closed.
   void enter_closed(TimePoint now, AttemptReason reason, bool is_abandoned,
                     const std::vector<UplinkMessage>& last_messages);
+  /// Lets a server with room decide whether this client, which no edge has admitted, closes a predecessor's session.
+  /// Returns its id, or an empty one.
+  std::string send_close_with_attach(TimePoint now);
   void publish_attempt(const AttemptFinished& attempt);
 
   ClientContext& context_;

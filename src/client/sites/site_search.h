@@ -55,6 +55,8 @@ class SiteSearch {
   /// Returns the server to ask now, or null. Each player picks a site in proportion to its spare capacity, so that all
   /// spread in one round without coordination. Every server of a silent site is assumed to add the same demand.
   [[nodiscard]] const Candidate* choose_site(TimePoint now, const SearchCriteria& criteria);
+  /// Returns null if no server in the scope has room.
+  [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, const SearchCriteria& criteria) const;
   /// True if a server other than site_id has room, or if a wider scope may have one.
   [[nodiscard]] bool has_other_server(TimePoint now, std::string_view site_id, const SearchCriteria& criteria) const;
   /// Returns those of the nearest few sites that have answered, or nothing while another one still may.
@@ -93,7 +95,6 @@ class SiteSearch {
   [[nodiscard]] SiteOffer get_offer(TimePoint now, const SiteSample& sample, const SearchCriteria& criteria) const;
   /// True if a site in the scope offers a server that get_lateness_penalty_m() ranks ahead of server.
   [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const;
-  [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, const SearchCriteria& criteria) const;
   /// Returns the nearest draining server with room, which is better than no frames.
   [[nodiscard]] const Candidate* find_draining_server(TimePoint now, const SearchCriteria& criteria) const;
   /// Probes the rest of the widest scope once per search, since send_distant_probe() takes seconds to cover it.
