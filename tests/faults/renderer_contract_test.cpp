@@ -235,10 +235,10 @@ TEST_F(RendererContract, a_recovery_awaits_a_longer_load_than_that_of_the_join) 
   EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 1300ms));
 }
 
-TEST_F(RendererContract, a_recovery_doubles_its_timeout_for_the_second_server) {
+TEST_F(RendererContract, a_recovery_keeps_its_first_twin_through_a_load_of_2_s) {
   load_time = 2s;
   crash_after_fast_joins(4, 1);
-  EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 4s));
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2400ms));
 }
 
 TEST_F(RendererContract, a_recovery_leaves_a_server_whose_renderer_never_loads) {
@@ -268,18 +268,54 @@ TEST_F(RendererContract, a_recovery_replaces_a_hung_load_on_the_only_server) {
   EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 5s));
 }
 
-TEST_F(RendererContract, known_issue_a_recovery_passes_two_servers_whose_renderers_never_load_within_2_s) {
+TEST_F(RendererContract, a_recovery_passes_two_servers_whose_renderers_never_load_within_2_s) {
   unready_site_ids = {"s2", "s3"};
-  crash_after_fast_joins(4, 1);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(cluster->run_until_served_by("p1", "s4", 2s)));
-  EXPECT_TRUE(cluster->run_until_served_by("p1", "s4", 3s));
+  for (const std::size_t player_count : {1, 8}) {
+    crash_after_fast_joins(4, player_count);
+    EXPECT_TRUE(cluster->run_until_served_by("p1", "s4", 2s)) << "player_count=" << player_count;
+  }
 }
 
-TEST_F(RendererContract, known_issue_a_recovery_awaits_a_load_of_1500_ms_after_a_fast_join) {
+TEST_F(RendererContract, a_recovery_passes_three_such_servers_and_releases_their_instances) {
+  unready_site_ids = {"s2", "s3", "s4"};
+  crash_after_fast_joins(5, 1);
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s5", 2s));
+  cluster->advance_time(200ms);
+  for (const std::string& site_id : unready_site_ids) {
+    EXPECT_EQ(cluster->get_site(site_id).get_statistics().instance_count, 0U) << site_id;
+  }
+  cluster->run_to_end();
+  EXPECT_TRUE(have_promises_held(cluster->evaluate_run()));
+}
+
+TEST_F(RendererContract, known_issue_a_recovery_passes_four_such_servers_within_2_s) {
+  unready_site_ids = {"s2", "s3", "s4", "s5"};
+  crash_after_fast_joins(6, 1);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(cluster->run_until_served_by("p1", "s6", 2s)));
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s6", 3s));
+}
+
+TEST_F(RendererContract, a_recovery_awaits_a_load_of_1500_ms_after_a_fast_join) {
   load_time = 1500ms;
-  crash_after_fast_joins(3, 1);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2s)));
-  EXPECT_TRUE(cluster->run_until_served_by("p1", "s3", 2s));
+  for (const std::size_t site_count : {3, 6}) {
+    crash_after_fast_joins(site_count, 1);
+    EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2s));
+    cluster->run_to_end();
+    EXPECT_EQ(std::ranges::count(list_outcomes(AttemptKind::recovery), AttemptOutcome::completed), 1);
+    EXPECT_TRUE(have_promises_held(cluster->evaluate_run()));
+  }
+}
+
+TEST_F(RendererContract, a_recovery_with_two_loading_twins_survives_the_death_of_either) {
+  load_time = 1s;
+  for (const auto& [dead_site_id, live_site_id] : {std::pair{"s2", "s3"}, {"s3", "s2"}}) {
+    crash_after_fast_joins(3, 1);
+    cluster->advance_time(900ms);
+    cluster->get_site(dead_site_id).crash();
+    EXPECT_TRUE(cluster->run_until_served_by("p1", live_site_id, 1s));
+    cluster->run_to_end();
+    EXPECT_TRUE(have_promises_held(cluster->evaluate_run()));
+  }
 }
 
 TEST_F(RendererContract, a_warm_up_that_outlasts_the_gate_timeout_cancels_no_handover) {
