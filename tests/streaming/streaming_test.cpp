@@ -76,6 +76,21 @@ TEST(InterStream, tries_at_most_one_recovery_per_player_while_its_frames_overflo
   EXPECT_LE(admitted_count, player_count);
 }
 
+TEST(TileStream, frames_that_overflow_the_queue_of_the_radio_move_nobody) {
+  Scenario scenario = create_street(4, 18);
+  scenario.codec_name = "tile";
+  scenario.frame_scale = 3;
+  add_players(scenario, 3, 0, 0);
+  scenario.link_events.push_back(
+      {.start_s = 3,
+       .end_s = 15,
+       .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 500}, {&LinkParameters::queue_packets, 3}},
+       .direction = LinkDirection::downlink});
+  for (scenario.seed = 14'200'001; scenario.seed <= 14'200'002; ++scenario.seed) {
+    EXPECT_EQ(run_scenario(scenario, get_creatures_game()).get_figure("ungated_switch_count"), 0);
+  }
+}
+
 /// s1 begins to lose most shards on radios with a varying delay, and s2 loses all for neighbor_fault_duration. Returns
 /// the number of players that s2 does not serve 2 s after that.
 std::ptrdiff_t count_players_left_on_lossy_edge(Duration neighbor_fault_duration) {

@@ -24,6 +24,8 @@ struct Attempt {
   TimePoint start_time;
   AttemptSummary summary;
   TwinComparison comparison;
+  /// The twin's timely frames since the source was last healthy.
+  int timely_frame_count = 0;
   /// Set at admission.
   std::unique_ptr<Stream> twin;
 };

@@ -18,6 +18,8 @@ using namespace attempt_state;
 /// lets a fourth site succeed within 2 s.
 constexpr Duration step_timeout = 450ms;
 constexpr int late_replacement_count_max = 3;
+/// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
+constexpr int starvation_frame_count_min = 4;
 /// Bounds the renderers that one recovery creates in vain.
 constexpr int hedge_count_max = 3;
 /// Players who recover together load slowly, and hedges add to that load. This leaves time for two within 2 s.
@@ -108,8 +110,12 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     return stream_epoch != 0 && stream_epoch <= highest_stream_epoch_;
   }
   const bool had_renderer_failed = has_renderer_failed(*stream);
+  const Tick decoded_tick = stream->get_feedback().decoded_tick;
   if (!context_.handle_datagram(now, *stream, datagram)) {
     return false;
+  }
+  if (stream == twin && get_timely_tick(context_.timeline, *twin) > decoded_tick) {
+    record_twin_frame(now);
   }
   if (!had_renderer_failed && has_renderer_failed(*stream)) {
     if (stream == source_.get() || is_replacing_source()) {
@@ -129,6 +135,14 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     resume_retained_attempt(now);
   }
   return true;
+}
+
+void AttemptStateMachine::record_twin_frame(TimePoint now) {
+  attempt_->timely_frame_count = health_ == SourceHealth::healthy ? 0 : attempt_->timely_frame_count + 1;
+  if (auto* replacing = std::get_if<Replacing>(&state_); replacing != nullptr && health_ == SourceHealth::starved &&
+                                                         attempt_->timely_frame_count <= starvation_frame_count_min) {
+    replacing->deadline = std::max(replacing->deadline, now + step_timeout);
+  }
 }
 
 void AttemptStateMachine::advance_state(TimePoint now) {
@@ -585,7 +599,9 @@ bool AttemptStateMachine::is_source_lost(TimePoint now) const {
 
 Stream* AttemptStateMachine::get_displayable_twin(TimePoint now) const {
   const bool may_source_return = health_ == SourceHealth::silent && !is_source_lost(now);
-  return may_source_return ? nullptr : get_twin();
+  const bool may_radio_starve =
+      health_ == SourceHealth::starved && attempt_ && attempt_->timely_frame_count < starvation_frame_count_min;
+  return may_source_return || may_radio_starve ? nullptr : get_twin();
 }
 
 bool AttemptStateMachine::is_twin_lossy() const {
@@ -636,6 +652,10 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   }
   if (search_ && source_ && (reason == AttemptReason::no_reply || reason == AttemptReason::twin_silent)) {
     ++silent_replacement_count_;
+  }
+  // A twin with several frames shows no queue on the radio, so it does not postpone the next attempt.
+  if (attempt->start_time == starvation_attempt_time_ && attempt->timely_frame_count > 1) {
+    starvation_attempt_time_ = distant_past;
   }
   const bool is_starvation_doubtful = health_ == SourceHealth::starved && !refusal_delay;
   if (is_starvation_doubtful || (health_ > SourceHealth::silent && reason == AttemptReason::twin_late)) {

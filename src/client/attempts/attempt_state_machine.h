@@ -89,6 +89,8 @@ class AttemptStateMachine {
  private:
   void apply_pending_credentials();
   void assess_source(TimePoint now);
+  /// Call it for each timely frame of the twin.
+  void record_twin_frame(TimePoint now);
   /// Keeps a search running exactly while the source is not healthy.
   void update_search(TimePoint now);
   /// True during the search for a source's replacement, unless the link was losing many datagrams.

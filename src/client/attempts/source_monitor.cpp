@@ -6,15 +6,14 @@ namespace {
 /// Bounds the time for which a source may have nothing to send, and separately the time between two paced datagrams.
 constexpr Duration idle_time_max = get_tick_duration(prediction_tick_count_max);
 
-/// Returns the newest decoded tick, or 0 if its frame arrived later than any supported round trip explains.
+}  // namespace
+
 Tick get_timely_tick(const PresentationTimeline& timeline, const Stream& source) {
   const Tick tick = source.get_feedback().decoded_tick;
   const std::optional<FrameArrival> arrival = source.find_arrival(tick);
   return arrival && arrival->time > timeline.get_arrival_deadline(tick) + long_round_trip + silence_timeout ? Tick{}
                                                                                                             : tick;
 }
-
-}  // namespace
 
 Tick get_status_tick(TimePoint now, const PresentationTimeline& timeline, const StreamStatus& status) {
   // The site's clock is late if its feed is slow, and the echoed time is early if the uplink is.

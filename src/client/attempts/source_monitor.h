@@ -6,6 +6,8 @@
 
 namespace twinrender {
 
+/// Returns the newest decoded tick, or 0 if its frame arrived later than any supported round trip explains.
+[[nodiscard]] Tick get_timely_tick(const PresentationTimeline& timeline, const Stream& source);
 /// Returns the tick that the leader was sealing when status was sent.
 [[nodiscard]] Tick get_status_tick(TimePoint now, const PresentationTimeline& timeline, const StreamStatus& status);
 /// Returns the result of FailureDetector::assess_health() for source.
