@@ -190,6 +190,26 @@ TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_
   EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time, 2s));
 }
 
+TEST(DeadSource, gets_10_updates_per_second_while_no_site_has_room) {
+  Scenario scenario = create_street(2, 10);
+  scenario.sites[1].max_sessions = 1;
+  add_player(scenario, 0, 0).taps.clear();
+  add_player(scenario, 300, 300);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3s);
+  cluster.get_site("s1").crash();
+  cluster.advance_time(2s);
+  int datagram_count = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    datagram_count +=
+        datagram.site_index == 0 && parse_datagram_header(datagram.data).value().type == DatagramType::uplink ? 1 : 0;
+    return true;
+  });
+  cluster.advance_time(1s);
+  ASSERT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s1");
+  EXPECT_LE(datagram_count, 15) << "each input adds a datagram";
+}
+
 TEST(LossyRadio, outages_of_over_1_s_replace_no_healthy_source) {
   Scenario scenario = create_street(2, 80);
   scenario.link.loss_percent = 10;

@@ -81,8 +81,10 @@ class AttemptStateMachine {
   [[nodiscard]] HandoverPhase get_phase() const;
   /// Empty without an attempt.
   [[nodiscard]] std::string_view get_destination_site_id() const;
-  /// Returns whether another site has answered during the source's silence, and no attempt has started yet.
-  [[nodiscard]] bool is_source_awaited() const { return source_ && !attempt_ && detector_.has_witness(); }
+  /// Returns whether another site has answered during the source's silence, and the source has not failed yet.
+  [[nodiscard]] bool is_source_awaited() const {
+    return health_ == SourceHealth::suspect && !attempt_ && detector_.has_witness();
+  }
   /// True without a source, or once it has failed by a silence that no stall explains.
   [[nodiscard]] bool is_source_lost(TimePoint now) const;
 
