@@ -196,6 +196,15 @@ TEST_F(RendererContract, a_join_leaves_a_server_whose_renderer_never_loads) {
   EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2s));
 }
 
+TEST_F(RendererContract, a_join_returns_to_a_slow_loader_beside_a_failing_server) {
+  load_time = 1200ms;
+  Scenario scenario = create_street(2, 12);
+  add_player(scenario, 0, 0);
+  start_cluster(scenario);
+  cluster->get_site("s2").set_throwing_call(GameCall::create_renderer);
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s1", 3s));
+}
+
 TEST_F(RendererContract, a_handover_to_a_server_whose_renderer_never_loads_is_cancelled) {
   unready_site_ids = {"s2"};
   Scenario scenario = create_street(2, 40);

@@ -668,6 +668,8 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   }
   if (search_ && refusal_delay && summary.kind != AttemptKind::handover) {
     search_->record_refusal(now, summary.destination_site_id, {reason, *refusal_delay});
+  } else if (search_ && !refusal_delay) {
+    search_->record_failure(now, attempt->destination.site.id);
   }
 }
 

@@ -51,6 +51,12 @@ class SiteSearch {
   void record_preparation_timeout(TimePoint now, const std::string& site_id) {
     preparation_timeout_times_[site_id] = now;
   }
+  /// Ranks the server after those whose preparation has timed out, so that they get another turn.
+  void record_failure(TimePoint now, const std::string& site_id) {
+    if (!preparation_timeout_times_.empty()) {
+      record_preparation_timeout(now, site_id);
+    }
+  }
   [[nodiscard]] bool has_preparation_timed_out(const std::string& site_id) const {
     return preparation_timeout_times_.contains(site_id);
   }
