@@ -41,6 +41,10 @@ The same bound decides the other cases. A stall of both edges sends no frame, an
 A pose age of 50 ms leaves about 25 ms of slack, so either misses a refresh, whatever the client does afterwards. Only a stall's cause can be removed.
 A lower priority during a logic node's start would remove one, but was not built: a process without capabilities cannot raise its priority again.
 
+With 120 players, six logic restarts and all processes on two cores of a saturated machine, 55 to 126 of about 470 handovers froze, the worst mostly just after a start.
+A profile found no single step to remove. A start's first 0.6 s take about 130 ms of CPU time: half in the kernel, 30% in libcrypto, and 12% in the
+dynamic loader and Highway's timer calibration.
+
 With the defaults, blackouts of 40 ms and no warm-up, three more simulated cities of 300 players froze 0 of 323 handovers.
 
 Spikes of 210 ms froze handovers in the trial too, and no slack within a tap latency of 200 ms bridges them:
