@@ -41,13 +41,11 @@ class RequestStream final : public httplib::Stream {
     return !received_.empty() || wait_for_event(POLLIN, socket_timeout);
   }
   [[nodiscard]] bool is_writable() const override { return wait_for_event(POLLOUT, write_timeout_); }
+  /// The library reads a line, such as a chunk's size, in single bytes, and buffers it without a limit.
   ssize_t read(char* data, std::size_t size) override {
-    if (received_.empty()) {
-      return is_readable() ? recv(descriptor_, data, size, MSG_DONTWAIT) : -1;
-    }
-    const std::size_t copied_size = received_.copy(data, size);
-    received_.remove_prefix(copied_size);
-    return static_cast<ssize_t>(copied_size);
+    const ssize_t result = receive_bytes(data, size);
+    line_size_ = size == 1 && result == 1 && *data != '\n' ? line_size_ + 1 : 0;
+    return line_size_ > request_header_size_max ? -1 : result;
   }
   ssize_t write(const char* data, std::size_t size) override {
     return is_writable() ? send(descriptor_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL) : -1;
@@ -58,6 +56,15 @@ class RequestStream final : public httplib::Stream {
   [[nodiscard]] int socket() const override { return descriptor_; }
 
  private:
+  ssize_t receive_bytes(char* data, std::size_t size) {
+    if (received_.empty()) {
+      return is_readable() ? recv(descriptor_, data, size, MSG_DONTWAIT) : -1;
+    }
+    const std::size_t copied_size = received_.copy(data, size);
+    received_.remove_prefix(copied_size);
+    return static_cast<ssize_t>(copied_size);
+  }
+
   [[nodiscard]] bool wait_for_event(std::int16_t event, Duration timeout) const {
     std::array<pollfd, 2> requests{{{.fd = descriptor_, .events = event}, {.fd = stop_descriptor_, .events = POLLIN}}};
     return TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), timeout / 1ms)) > 0 && requests[1].revents == 0;
@@ -66,6 +73,7 @@ class RequestStream final : public httplib::Stream {
   int descriptor_;
   int stop_descriptor_;
   std::string_view received_;
+  std::size_t line_size_ = 0;
   Duration write_timeout_ = socket_timeout;
 };
 

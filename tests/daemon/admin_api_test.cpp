@@ -120,6 +120,20 @@ TEST_F(AdminApiTest, stalled_connections_occupy_no_thread) {
   EXPECT_EQ(read_until_closed(sockets.back()), "");
 }
 
+TEST_F(AdminApiTest, a_chunk_size_line_is_not_read_beyond_the_header_limit) {
+  const auto post_chunk = [this](std::size_t zero_count) {
+    asio::ip::tcp::socket socket =
+        send_text(fmt::format("POST {} HTTP/1.1\r\nAuthorization: Bearer secret\r\nTransfer-Encoding: chunked\r\n\r\n"
+                              "{}15\r\n{{\"sessions_per_s\": 5}}\r\n0\r\n\r\n",
+                              admin_paths::start_drain, std::string(zero_count, '0')));
+    return read_until_closed(socket);
+  };
+  post_chunk(request_header_size_max);
+  EXPECT_EQ(drain_rate, 0);
+  EXPECT_THAT(post_chunk(100), HasSubstr("200 OK"));
+  EXPECT_EQ(drain_rate, 5);
+}
+
 TEST_F(AdminApiTest, a_header_is_not_read_beyond_its_limit) {
   std::string header = "GET /healthz HTTP/1.1\r\n";
   while (header.size() < request_header_size_max - 100) {
