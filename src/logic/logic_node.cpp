@@ -39,6 +39,8 @@ constexpr std::size_t commit_latency_count_max = 4096;
 /// The time for which a leader awaits the silent voters of a dispute. It doubles with each transfer.
 constexpr Duration dispute_yield_interval_min = 400ms;
 constexpr Duration dispute_yield_interval_max = 5s;
+/// Half of the age at which a dispute stops the log.
+constexpr TickCount dispute_lag_max = ticks_per_second / 2;
 
 }  // namespace
 
@@ -472,9 +474,13 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   /// The next voter may reach one that this leader cannot, and whose hash would decide the dispute.
   void yield_in_dispute(const std::vector<Member>& members) {
     std::vector<Member> voters = get_voters(members);
-    const bool has_silent_voter =
-        std::erase_if(voters, [this](const Member& voter) { return !reports_.has_recent_report(now_, voter.id); }) > 0;
-    if (has_silent_voter && voters.size() > 1 && now_ >= dispute_yield_time_) {
+    // A voter behind a one-way partition reports, but gets neither the disputed entries nor a transfer request.
+    const auto is_unreached = [this](const Member& voter) {
+      return !reports_.has_recent_report(now_, voter.id) ||
+             reports_.get_last_report(voter.id).applied_state.tick + dispute_lag_max < state_.get_tick();
+    };
+    const bool has_unreached_voter = std::erase_if(voters, is_unreached) > 0;
+    if (has_unreached_voter && voters.size() > 1 && now_ >= dispute_yield_time_) {
       const auto next = std::ranges::upper_bound(voters, settings_.consensus.node_id, {}, &Member::id);
       consensus_.transfer_leadership(now_, next == voters.end() ? voters.front().id : next->id);
       dispute_yield_time_ = now_ + dispute_yield_interval_;

@@ -218,12 +218,17 @@ TEST_F(TieTest, third_hash_decides_nothing) {
   EXPECT_EQ(get_score(), 2U);
 }
 
-TEST_F(OneWorldTest, voter_that_only_a_follower_reaches_decides_a_dispute) {
+/// The parameter tells whether the leader receives the messages of the voter that it cannot reach.
+class PartialPartitionTest : public OneWorldTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsOneWay, PartialPartitionTest, testing::Bool());
+
+TEST_P(PartialPartitionTest, voter_that_only_a_follower_reaches_decides_a_dispute) {
   restart_node(1, undeclared_game);
   run_for(1s);
   make_leader(1);
   nodes[1]->unreachable_id = 3;
-  nodes[2]->unreachable_id = 2;
+  nodes[2]->unreachable_id = GetParam() ? 0 : 2;
   run_for(500ms);
   commit_tap();
   run_for(3s);
