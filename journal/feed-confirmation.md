@@ -41,5 +41,8 @@ read the leader's report only after they have built all updates.
 **Limits.** An independent tester (a model) found that handovers stop if the majority needs a voter with a round trip of 60 ms, since the feed's delay
 then exceeds 120 ms; see [distant-voters.md](distant-voters.md) for the fix.
 
-A majority that diverges alike is indistinguishable from a correct one (`DivergenceKnownIssue`). If every report about a
-divergence is lost and the state converges again, the ticks between are sent.
+A majority that diverges alike is indistinguishable from a correct one (`DivergenceKnownIssue`).
+
+At first, a later confirmation also released a tick whose reports were all lost, although a divergence can be transient. The edges now skip such a tick
+with a snapshot (`StateConfirmationTest.rejects_a_state_whose_reports_are_all_lost`). One equal hash and no other suffices before a confirmed tick:
+with a majority for each, a node that reaches only the leader would send a snapshot whenever the leader confirms two ticks at once.

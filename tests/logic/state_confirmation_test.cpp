@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
-
 namespace twinrender {
 namespace {
 
@@ -56,17 +54,18 @@ TEST_F(StateConfirmationTest, rejects_a_contradicted_state_before_a_confirmed_on
     confirmation.add_own_state({tick, 77});
   }
   add_states({2}, {10, 78});
+  add_states({2}, {11, 77});
   add_states({2, 3}, {12, 77});
   EXPECT_EQ(compute_confirmed_tick(), 12U);
   EXPECT_EQ(confirmation.get_rejected_tick(), 10U);
 }
 
-TEST_F(StateConfirmationTest, known_issue_rejects_a_state_whose_reports_are_all_lost) {
+TEST_F(StateConfirmationTest, rejects_a_state_whose_reports_are_all_lost) {
   confirmation.add_own_state({10, 78});
   confirmation.add_own_state({11, 77});
   add_states({2, 3}, {11, 77});
   ASSERT_EQ(compute_confirmed_tick(), 11U);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(confirmation.get_rejected_tick(), 10U));
+  EXPECT_EQ(confirmation.get_rejected_tick(), 10U);
 }
 
 TEST_F(StateConfirmationTest, rejects_the_unconfirmed_states_before_a_snapshot) {

@@ -40,7 +40,7 @@ void StateConfirmation::add_hash(NodeId node_id, Checkpoint state) {
 }
 
 void StateConfirmation::compare_states(const std::vector<Member>& members) {
-  Tick contradicted_tick = 0;
+  Tick suspect_tick = 0;
   for (auto entry = hashes_.begin(); entry != hashes_.end() && entry->first <= own_tick_; ++entry) {
     const NodeHashes& hashes = entry->second;
     const auto own = hashes.find(own_id_);
@@ -50,9 +50,11 @@ void StateConfirmation::compare_states(const std::vector<Member>& members) {
     const auto has_equal_hash = [&](NodeId id) { return hashes.contains(id) && hashes.at(id) == own->second; };
     if (has_equal_hash(majority_id) || has_voter_majority(members, has_equal_hash)) {
       confirmed_state_ = {entry->first, own->second};
-      rejected_tick_ = std::max(rejected_tick_, contradicted_tick);
-    } else if (std::ranges::any_of(hashes, [&](const auto& other) { return other.second != own->second; })) {
-      contradicted_tick = entry->first;
+      rejected_tick_ = std::max(rejected_tick_, suspect_tick);
+    } else if (hashes.size() == 1 ||
+               std::ranges::any_of(hashes, [&](const auto& other) { return other.second != own->second; })) {
+      // A divergence can be transient, so a later confirmation covers only a state that a peer has too.
+      suspect_tick = entry->first;
     }
   }
   hashes_.erase(hashes_.begin(), hashes_.upper_bound(confirmed_state_.tick));
