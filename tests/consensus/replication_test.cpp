@@ -106,6 +106,17 @@ TEST_F(RelayTest, all_learners_follow_a_new_leader) {
   EXPECT_GE(cluster.get_history_size() - history_size, 40U);
 }
 
+TEST(Snapshot, of_many_parts_finishes_within_few_expensive_entries) {
+  TestCluster cluster({});
+  TestCluster::Node& node = cluster.get_node(3);
+  node.apply_time_per_entry = 80ms;
+  ASSERT_TRUE(cluster.run_until([&] { return node.remaining_part_count > 0; }, 10s));
+  node.remaining_part_count = 96;
+  const Duration start_apply_time = node.get_total_apply_time();
+  ASSERT_TRUE(cluster.run_until([&] { return node.remaining_part_count == 0; }, 10s));
+  EXPECT_LT(node.get_total_apply_time() - start_apply_time, 600ms);
+}
+
 TEST(Snapshot, bounds_the_time_that_a_restart_spends_on_expensive_entries) {
   TestCluster cluster({.snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count});
   TestCluster::Node& node = cluster.get_node(3);

@@ -14,6 +14,8 @@ constexpr std::size_t segment_count_spread = 8;
 /// So do expensive entries. The members' limits differ, like their phases.
 constexpr Duration apply_time_limit = 1s;
 constexpr Duration apply_time_step = 50ms;
+/// A restart also replays the entries that are applied during a snapshot, so expensive ones make it finish earlier.
+constexpr Duration apply_time_per_part = 5ms;
 constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
 
 }  // namespace
@@ -55,9 +57,10 @@ bool EntryApplier::advance_snapshot(TimePoint now) {
     partial_snapshot_ = PartialSnapshot{{.position = applied_position_,
                                          .membership = context_.log.get_membership_at(applied_index),
                                          .term_starts = {term_starts.begin(), term_starts.end()}}};
+    partial_snapshot_->last_part_apply_time = snapshot_apply_time_;
   }
   if (!partial_snapshot_ || std::exchange(partial_snapshot_->last_part_index, applied_index) == applied_index ||
-      !state_machine_.append_snapshot_part(partial_snapshot_->builder.get_output()) || is_halted_) {
+      !append_due_parts(*partial_snapshot_) || is_halted_) {
     return false;
   }
   if (partial_snapshot_->is_obsolete) {
@@ -72,6 +75,17 @@ bool EntryApplier::advance_snapshot(TimePoint now) {
   context_.store.put_snapshot(partial_snapshot_->description, partial_snapshot_->builder.finish_file(), trailing_count);
   partial_snapshot_.reset();
   return true;
+}
+
+bool EntryApplier::append_due_parts(PartialSnapshot& snapshot) {
+  const Duration total_apply_time = state_machine_.get_total_apply_time();
+  const Duration apply_time = total_apply_time - std::exchange(snapshot.last_part_apply_time, total_apply_time);
+  for (std::int64_t count = std::max<std::int64_t>(apply_time / apply_time_per_part, 1); count > 0; --count) {
+    if (state_machine_.append_snapshot_part(snapshot.builder.get_output())) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// Serializing the state slows a node, so each member has its own phase within the interval.

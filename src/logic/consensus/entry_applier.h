@@ -16,7 +16,7 @@ class EntryApplier {
   /// lengthen the event loop's turn by that amount, and a restarted node with many peers would miss Raft's timeouts.
   void apply_entries(TimePoint now, LogIndex last_index);
   void handle_timeout() { postponed_index_ = 0; }
-  /// Starts a snapshot if one is due, or adds one part if an entry has been applied since the last. Returns true if
+  /// Starts a snapshot if one is due, or adds parts if an entry has been applied since the last. Returns true if
   /// that has passed the snapshot to the store.
   bool advance_snapshot(TimePoint now);
 
@@ -37,8 +37,11 @@ class EntryApplier {
     LogIndex last_part_index = 0;
     /// Its position has left the log. The state machine cannot abandon it, so it is finished and not stored.
     bool is_obsolete = false;
+    Duration last_part_apply_time{};  ///< The state machine's total.
   };
 
+  /// Returns true after the last part.
+  [[nodiscard]] bool append_due_parts(PartialSnapshot& snapshot);
   [[nodiscard]] bool is_snapshot_due() const;
 
   ConsensusContext& context_;
