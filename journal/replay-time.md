@@ -10,6 +10,13 @@ s.
 **Fix.** A node measures the time that its replica spends on entries, and starts a snapshot after 1 to 1.35 s of it,
 depending on its rank.
 
-**Tests.** `Snapshot.bounds_the_time_that_a_restart_spends_on_expensive_entries`.
+That still exceeded 5 s in about one of four runs. A restart also replays the entries during an unfinished snapshot, which took one part per entry, and
+after an outage all periodic timers fire in the same few entries. A snapshot now gets one part per 5 ms of applying. A lack of idle cores prevented a valid
+repetition of the original case. With rules that sleep for 14 ms per tick, six restarts stopped frames for 1.3 to 1.7 s instead of 2.0 to 3.4 s
+(about 4% and 28% stolen CPU time).
+
+Bounding each batch of a replay by time was rejected on paper: a restarted leader could then win the election while it still replays.
+
+**Tests.** `Snapshot.bounds_the_time_that_a_restart_spends_on_expensive_entries` and `.of_many_parts_finishes_within_few_expensive_entries`.
 
 **Cost.** A node that applies entries for over 13% of its time takes more snapshots: one every 1.3 to 1.8 s at 75%.

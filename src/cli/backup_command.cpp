@@ -1,6 +1,8 @@
 // The commands backup and restore.
 #include <absl/cleanup/cleanup.h>
 
+#include <future>
+
 #include "cli/config_option.h"
 #include "cli/interrupt_notice.h"
 #include "cli/timeout_option.h"
@@ -16,6 +18,8 @@ namespace twinrender {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration keepalive_interval = 500ms;
 
 void check_new_file(const fs::path& path) {
   if (fs::exists(fs::symlink_status(path))) {
@@ -90,6 +94,20 @@ void save_replaced_world(const ClusterAdmin& admin, const fs::path& path, bool s
                          timeout);
 }
 
+/// Stages the file on a new leader, while the log retains the parts that earlier leaders have sent.
+void restage_restore(const AdminClient& client, std::uint64_t restore_id, bool allows_other_cluster, ByteView file) {
+  std::future<void> staging =
+      std::async(std::launch::async, [&] { client.stage_restore(restore_id, allows_other_cluster, file); });
+  while (staging.wait_for(keepalive_interval) != std::future_status::ready) {
+    try {
+      client.continue_restore(restore_id);
+    } catch (const AdminError&) {
+      continue;  // The leader refuses it until the file is staged.
+    }
+  }
+  staging.get();
+}
+
 /// Returns the tick at which the world was replaced.
 Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_cluster, Duration timeout) {
   const std::uint64_t restore_id = SystemRandom().draw<std::uint64_t>() | 1U;
@@ -97,11 +115,20 @@ Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_
   std::optional<std::uint64_t> staged_term;
   LogicStatus leader;
   const auto send_request = [&](const AdminClient& client) {
-    if (staged_term != leader.consensus.term) {
+    if (!staged_term) {
       client.stage_restore(restore_id, allows_other_cluster, file);
       staged_term = leader.consensus.term;
     }
-    client.continue_restore(restore_id);
+    try {
+      if (staged_term != leader.consensus.term) {
+        restage_restore(client, restore_id, allows_other_cluster, file);
+        staged_term = leader.consensus.term;
+      }
+      client.continue_restore(restore_id);
+    } catch (const NodeUnavailableError& error) {
+      // A large restore takes minutes, and its last entry blocks every node.
+      fmt::print(stderr, "{}; retrying\n", error.what());
+    }
   };
   const auto is_done = [&](const LogicStatus& status) {
     leader = status;
@@ -124,7 +151,8 @@ Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_
 }
 
 void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::path& save_path,
-                    bool allows_other_cluster, Duration timeout) {
+                    bool allows_other_cluster, const CLI::Option* timeout_option) {
+  const Duration timeout = get_timeout(timeout_option);
   std::ifstream stream = open_input_file(path, backup_size_max);
   const Bytes file(std::istreambuf_iterator<char>(stream), {});
   const Backup backup = decode_backup(file);
@@ -138,7 +166,9 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
   if (const Tick earlier_tick = leader.replica.replaced_world_tick; earlier_tick != 0) {
     save_replaced_world(admin, choose_replaced_path(path, earlier_tick), false, timeout, earlier_tick);
   }
-  const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout);
+  const Duration transfer_time =
+      from_seconds(timeout_option->empty() ? static_cast<double>(file.size()) / restore_rate_min : 0);
+  const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout + transfer_time);
   try {
     save_replaced_world(admin, save_path.empty() ? choose_replaced_path(path, tick) : save_path, false, timeout, tick);
   } catch (const std::runtime_error& error) {
@@ -181,9 +211,10 @@ void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
       restore->add_flag("--allow-other-cluster")
           ->description("Accept another cluster's backup although this world is not empty");
   const CLI::Option* timeout = add_timeout_option(*restore, 300);
+  restore->get_option("--timeout")->description("Fail after this time; the default grows by 5 s per MB of the backup");
   set_config_callback(*restore, [=](const ClusterConfig& config) {
     restore_backup(ClusterAdmin(config), path->as<std::string>(), save_path->as<std::string>(),
-                   allows_other_cluster->as<bool>(), get_timeout(timeout));
+                   allows_other_cluster->as<bool>(), timeout);
   });
 }
 

@@ -43,13 +43,22 @@ std::string AdminClient::send_request(const std::string& path, std::optional<std
   client.set_write_timeout(timeout_);
   client.set_tcp_nodelay(true);
   client.set_bearer_token_auth(secret_);
-  httplib::Result result = body ? client.Post(path, body->data(), body->size(), content_type) : client.Get(path);
+  // The library would copy a whole body after it has connected, which can outlast the server's timeout for the header.
+  const auto write_body = [text = body.value_or("")](std::size_t offset, std::size_t size, httplib::DataSink& sink) {
+    return sink.write(text.data() + offset, size);
+  };
+  httplib::Result result = body ? client.Post(path, body->size(), write_body, content_type) : client.Get(path);
   if (!result) {
-    throw AdminError(fmt::format("{} is unreachable: {}", address_,
-                                 result.error() == httplib::Error::Read ? "no reply" : "cannot connect"));
+    throw NodeUnavailableError(fmt::format("{} is unreachable: {}", address_,
+                                           result.error() == httplib::Error::Read ? "no reply" : "cannot connect"));
   }
   if (result->status != 200) {
-    throw AdminError(fmt::format("{} refused {} with status {}: {}", address_, path, result->status, result->body));
+    const std::string text =
+        fmt::format("{} refused {} with status {}: {}", address_, path, result->status, result->body);
+    if (result->status == 503) {
+      throw NodeUnavailableError(text);
+    }
+    throw AdminError(text);
   }
   return std::move(result->body);
 }
@@ -95,7 +104,9 @@ Bytes AdminClient::fetch_backup(const char* path) const {
 }
 
 void AdminClient::stage_restore(std::uint64_t restore_id, bool allows_other_cluster, ByteView file) const {
-  std::ignore = AdminClient(address_, secret_, timeout_ + backup_timeout)
+  // The leader decodes and converts the whole backup before it replies.
+  const Duration conversion_timeout = 500ms * (std::ssize(file) / 1'000'000);
+  std::ignore = AdminClient(address_, secret_, timeout_ + backup_timeout + conversion_timeout)
                     .send_request(fmt::format("{}?restore_id={}&allow_other_cluster={}&staged=true",
                                               admin_paths::restore, restore_id, allows_other_cluster),
                                   std::string_view(reinterpret_cast<const char*>(file.data()), file.size()),

@@ -13,6 +13,12 @@ class AdminError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The node did not answer, or its event loop was busy. A later request may succeed.
+class NodeUnavailableError : public AdminError {
+ public:
+  using AdminError::AdminError;
+};
+
 /// A client of one node's admin API. Each call blocks on a connection of its own, so the object is thread-safe.
 /// Every function except is_ready() throws AdminError.
 class AdminClient {

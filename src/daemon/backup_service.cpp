@@ -65,6 +65,8 @@ bool BackupService::try_stage_restore(const RestoreOptions& options, ByteView fi
   const Tick backup_tick = decoded.tick;
   RestoreRequest request{options.restore_id, options.is_staged,
                          encode_backup(migrate_backup(decoded, game_, rules_version, tick))};
+  // Freeing a large snapshot on the event loop would outlast the election timeout.
+  decoded.snapshot = Bytes();
   // The event loop may still run the request after a timeout of this call.
   const auto has_settled_rules = std::make_shared<bool>();
   submit_operator_request(

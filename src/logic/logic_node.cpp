@@ -89,6 +89,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   bool append_snapshot_part(Bytes& output) override { return replica_.append_snapshot_part(output); }
 
+  /// A snapshot copies the received parts of a restore at once, which for a large backup outlasts the election timeout.
+  [[nodiscard]] bool should_postpone_snapshot() const override { return !state_.get_restore_buffer().data.empty(); }
+
   void restore_snapshot(ByteView snapshot) override {
     feed_.suspend_subscriptions();
     replica_.restore_snapshot(snapshot);

@@ -49,7 +49,13 @@ std::optional<std::string> OperatorRequests::stage_restore(TimePoint now, Restor
 
 bool OperatorRequests::continue_restore(std::uint64_t restore_id, TimePoint deadline) {
   if (!is_staged(restore_id)) {
-    return state_.get_restore_buffer().last_restore_id == restore_id;
+    const RestoreBuffer& buffer = state_.get_restore_buffer();
+    if (buffer.restore_id == restore_id && !buffer.data.empty()) {
+      PendingCommand& keepalive = commands_.emplace_back();
+      keepalive.command = RestorePartCommand{restore_id, buffer.restore_count, buffer.data.size(), RestoreStep::append};
+      keepalive.deadline = deadline;
+    }
+    return buffer.last_restore_id == restore_id;
   }
   restore_deadline_ = std::max(restore_deadline_, deadline);
   return true;

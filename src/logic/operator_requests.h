@@ -21,6 +21,7 @@ class OperatorRequests {
   /// Prepares a restore, which proceeds only after continue_restore(). Returns the reason if that is not possible.
   [[nodiscard]] std::optional<std::string> stage_restore(TimePoint now, RestoreRequest request, const Backup& backup);
   /// Lets the restore proceed until deadline. Returns false if it is neither staged nor the last that the log applied.
+  /// It then keeps the parts that an earlier leader has sent from expiring, since staging can take longer.
   [[nodiscard]] bool continue_restore(std::uint64_t restore_id, TimePoint deadline);
   [[nodiscard]] bool has_staged_restore() const { return restore_.has_value(); }
   /// Returns the commands for an entry that is sealed at now.

@@ -2,6 +2,7 @@
 
 #include "edge/instance_table.h"
 #include "logic/backup/backup_migration.h"
+#include "logic/consensus/storage_format.h"
 #include "logic/scoring_cluster.h"
 
 namespace twinrender {
@@ -51,6 +52,19 @@ class RestoreTest : public ScoringCluster {
     EXPECT_EQ(get_status(0).restore_count, restore_id);
     EXPECT_EQ(get_score(), score);
     EXPECT_THAT(list_halted_nodes(), IsEmpty());
+  }
+
+  void run_restore_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; run_for(500ms)) {
+      continue_restore();
+    }
+  }
+
+  /// Its 300 parts take 5 s. Decoders ignore the trailing bytes.
+  Backup take_padded_backup() {
+    Backup backup = take_backup(*this);
+    backup.snapshot.resize(std::size_t{300} << 15U);
+    return backup;
   }
 
   /// Makes a backup take several log entries.
@@ -229,6 +243,40 @@ TEST_F(RestoreTest, starts_again_if_the_next_leader_has_converted_the_backup_dif
   ASSERT_EQ(get_status(0).restore_count, 0U);
   ASSERT_EQ(start_restore(second_conversion), std::nullopt);
   expect_restored(1);
+}
+
+TEST_F(RestoreTest, keeps_its_parts_while_the_next_leader_stages_the_backup) {
+  const Backup backup = take_padded_backup();
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_restore_for(3s);
+  restart_node(find_leader(), game);
+  run_for(1s);
+  run_restore_for(15s);
+  ASSERT_EQ(get_status(0).restore_count, 0U);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_restore_for(3s);
+  EXPECT_NE(get_status(0).last_restore_tick, 0U);
+}
+
+TEST_F(RestoreTest, keeps_its_parts_out_of_the_periodic_snapshots) {
+  ASSERT_EQ(start_restore(take_padded_backup()), std::nullopt);
+  run_restore_for(4s);
+  ASSERT_EQ(get_status(0).restore_count, 0U);
+  const Bytes snapshot = nodes[0]->disk.read_file(snapshot_file_name);
+  EXPECT_LT(snapshot.size(), 10'000U);
+  run_restore_for(3s);
+  EXPECT_TRUE(nodes[0]->disk.read_file(snapshot_file_name) != snapshot);
+}
+
+TEST_F(RestoreTest, reaches_the_rate_that_the_default_timeout_assumes_between_distant_voters) {
+  const Backup backup = take_padded_backup();
+  for (const auto& node : nodes) {
+    node->egress_delay = 45ms;
+  }
+  run_for(3s);
+  ASSERT_EQ(start_restore(backup), std::nullopt);
+  run_restore_for(from_seconds(static_cast<double>(backup.snapshot.size()) / restore_rate_min));
+  EXPECT_NE(get_status(0).last_restore_tick, 0U);
 }
 
 TEST_F(RestoreTest, requests_to_an_isolated_leader_have_no_effect_after_its_return) {

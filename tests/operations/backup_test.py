@@ -10,6 +10,7 @@ from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from cluster_fixture import TIMEOUT_S, open_url, wait_until
+from known_issue import expect_known_failure
 from process_fixture import ADMIN_PORT_OFFSET, ProcessFixture
 
 
@@ -24,14 +25,15 @@ class BackupTest(ProcessFixture):
     def wait_for_restore_start(self) -> None:
         wait_until(lambda: any("restore_started" in path.read_text() for path in self.directory.glob("?.log")))
 
-    def run_restore_through_proxy(self, before_request: Callable[[str], object]) -> str:
-        """Expects the command to fail. before_request receives the path of each of its requests to node 1."""
+    def run_restore_through_proxy(self, before_request: Callable[[str], object], expected_status: int = 1) -> str:
+        """before_request receives the path of each request to node 1, and drops the request by returning True."""
         admin_address = f"{self.host}:{self.get_port(1) + ADMIN_PORT_OFFSET}"
 
         class ForwardingHandler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                before_request(self.path)
+                if before_request(self.path):
+                    return
                 reply = open_url(urllib.request.Request(f"http://{admin_address}{self.path}", body or None,
                                                         dict(self.headers), method=self.command))
                 self.send_response_only(200)
@@ -45,7 +47,8 @@ class BackupTest(ProcessFixture):
         self.addCleanup(proxy.shutdown)
         config_path = self.config_path.with_name("proxy.toml")
         config_path.write_text(self.config_path.read_text().replace(admin_address, f"{self.host}:{proxy.server_port}"))
-        return self.run_program("restore", self.backup_path, "--config", config_path, expected_statuses=(1,))
+        return self.run_program("restore", self.backup_path, "--config", config_path,
+                                expected_statuses=(expected_status,))
 
     def test_a_restore_replaces_the_world_and_can_be_undone(self) -> None:
         self.start_cluster()
@@ -94,6 +97,30 @@ class BackupTest(ProcessFixture):
         self.assertEqual(restore.wait(TIMEOUT_S), 0)
         self.assertEqual(self.get_leader_status()["replica"]["restore_count"], 1)
         self.wait_for_service(self.start_players())
+
+    def test_a_restore_survives_unanswered_requests(self) -> None:
+        self.start_cluster([1])
+        self.run_command("backup", self.backup_path)
+        drops = iter([True] * 3)
+        output = self.run_restore_through_proxy(lambda path: path == "/restore/continue" and next(drops, False), 0)
+        self.assertEqual(list(drops), [])
+        self.assertIn("is restored at tick", output)
+
+    def test_known_issue_a_backup_of_a_drill_counts_as_that_of_another_cluster(self) -> None:
+        self.start_cluster([1])
+        players = self.start_players()
+        self.wait_for_sessions(2)
+        self.kill_processes(players, 1)
+        live_config = self.config_path.read_text()
+        self.config_path.write_text('cluster_name = "drill"\n' + re.sub("cluster_name.*\n", "", live_config))
+        self.start_node(1)
+        self.run_command("backup", self.backup_path)
+        self.kill_processes(1)
+        self.config_path.write_text(live_config)
+        self.start_node(1)
+        output = self.run_command("restore", self.backup_path, expected_statuses=(0, 2))
+        with expect_known_failure():
+            self.assertIn("--allow-other-cluster", output)
 
     def test_an_interrupted_restore_has_an_unknown_outcome_and_loses_no_world(self) -> None:
         self.start_cluster([1])

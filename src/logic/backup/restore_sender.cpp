@@ -1,5 +1,7 @@
 #include "logic/backup/restore_sender.h"
 
+#include <cstring>
+
 namespace twinrender {
 namespace {
 
@@ -8,7 +10,8 @@ constexpr std::size_t part_size = 32U << 10U;
 constexpr TickCount retry_tick_count = 12;
 
 bool is_prefix(ByteView prefix, ByteView bytes) {
-  return std::ranges::mismatch(prefix, bytes).in1 == prefix.end();
+  return prefix.size() <= bytes.size() &&
+         (prefix.empty() || std::memcmp(prefix.data(), bytes.data(), prefix.size()) == 0);
 }
 
 }  // namespace

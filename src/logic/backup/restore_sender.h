@@ -4,6 +4,9 @@
 
 namespace twinrender {
 
+/// In bytes per second. The leader sends one part per commit, and a commit may take a round trip of 100 ms and a sync.
+inline constexpr double restore_rate_min = 200'000;
+
 struct RestoreRequest {
   /// Random and nonzero. A repeated request with the same value restores only once.
   std::uint64_t restore_id = 0;

@@ -43,6 +43,8 @@ class ReplicatedStateMachine {
   /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
+  /// True while the state holds much temporary data. Only the log's size and replay time then make a snapshot due.
+  [[nodiscard]] virtual bool should_postpone_snapshot() const { return false; }
   /// Returns the processing time that this process has spent on entries, as far as a replay would spend it again.
   [[nodiscard]] virtual Duration get_total_apply_time() const { return {}; }
   /// Returns the hash of a separate state that starts from snapshot, which may be empty, and applies entries.

@@ -100,7 +100,8 @@ bool EntryApplier::is_snapshot_due() const {
   const std::size_t rank = std::ranges::find(members, context_.settings.node_id, &Member::id) - members.begin();
   const std::uint64_t interval = context_.settings.snapshot_interval_entry_count;
   const std::uint64_t phase = interval / members.size() * rank;
-  return (index + phase) / interval > (snapshot_index + phase) / interval ||
+  const bool has_interval_ended = (index + phase) / interval > (snapshot_index + phase) / interval;
+  return (has_interval_ended && !state_machine_.should_postpone_snapshot()) ||
          state_machine_.get_total_apply_time() - snapshot_apply_time_ >=
              apply_time_limit + apply_time_step * static_cast<int>(rank % segment_count_spread) ||
          context_.store.get_segment_count_since_snapshot() >= segment_count_limit + rank % segment_count_spread;
