@@ -45,15 +45,19 @@ TEST(SlowFeed, permits_joins_and_recoveries_if_every_site_has_one) {
   }
 }
 
+void crash_tier_and_block_first_feed(SimulatedCluster& cluster) {
+  for (const auto& node : cluster.get_logic_nodes()) {
+    node->crash();
+    cluster.get_context().network.block(node->get_endpoint(), cluster.get_site("s1").get_endpoint());
+  }
+}
+
 TEST(LogicRestart, a_feed_that_does_not_resume_is_left_within_2_s_of_the_others) {
   Scenario scenario = create_street(2, 12);
   add_player(scenario, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.advance_time(3s);
-  for (const auto& node : cluster.get_logic_nodes()) {
-    node->crash();
-    cluster.get_context().network.block(node->get_endpoint(), cluster.get_site("s1").get_endpoint());
-  }
+  crash_tier_and_block_first_feed(cluster);
   cluster.advance_time(1s);
   const Tick state_tick = cluster.get_applied_tick();
   std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
@@ -72,10 +76,7 @@ Duration measure_second_recovery(const std::function<void(SimulatedCluster&, Sim
     add_player(scenario, 0, 0);
     SimulatedCluster cluster(scenario, get_tiny_game());
     cluster.advance_time(3s);
-    for (const auto& node : cluster.get_logic_nodes()) {
-      node->crash();
-      cluster.get_context().network.block(node->get_endpoint(), cluster.get_site("s1").get_endpoint());
-    }
+    crash_tier_and_block_first_feed(cluster);
     cluster.advance_time(downtime);
     const auto get_state_tick = [&] { return cluster.get_site("s2").get_statistics().state_tick; };
     std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);

@@ -115,11 +115,16 @@ TEST(ColdCopy, gives_clients_no_directory_without_their_edge) {
   }
 }
 
-TEST(RolledBackSession, is_reported_after_the_restored_log_has_discarded_a_later_tombstone) {
-  Scenario scenario = create_street(1, 100);
+/// p2 joins after 7 s.
+Scenario create_late_join_scenario(double duration_s) {
+  Scenario scenario = create_street(1, duration_s);
   add_players(scenario, 2, 0, 20);
   scenario.players[1].waypoints.front().time_s = 7;
-  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  return scenario;
+}
+
+TEST(RolledBackSession, is_reported_after_the_restored_log_has_discarded_a_later_tombstone) {
+  SimulatedCluster cluster(create_late_join_scenario(100), get_tiny_game());
   cluster.advance_time(1s);
   cluster.get_player("p1").suspend(10s);
   cluster.advance_time(500ms);
@@ -136,10 +141,7 @@ TEST(RolledBackSession, is_reported_after_the_restored_log_has_discarded_a_later
 
 /// p2 joins after the copy, and is suspended until the restored log has discarded p1's later tombstone.
 std::optional<AttemptReason> get_end_reason_after_cold_copy(bool should_restart_edge) {
-  Scenario scenario = create_street(1, 100);
-  add_players(scenario, 2, 0, 20);
-  scenario.players[1].waypoints.front().time_s = 7;
-  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  SimulatedCluster cluster(create_late_join_scenario(100), get_tiny_game());
   cluster.advance_time(1s);
   cluster.get_player("p1").suspend(10s);
   cluster.advance_time(500ms);
@@ -174,10 +176,7 @@ TEST(RolledBackSession, is_reported_after_a_cold_copy_that_no_edge_reveals) {
 
 /// Only the first restore loses p2's join, and each later backup is of a later tick.
 TEST(RolledBackSession, is_reported_after_three_missed_restores) {
-  Scenario scenario = create_street(1, 130);
-  add_players(scenario, 2, 0, 20);
-  scenario.players[1].waypoints.front().time_s = 7;
-  SimulatedCluster cluster(std::move(scenario), get_tiny_game());
+  SimulatedCluster cluster(create_late_join_scenario(130), get_tiny_game());
   cluster.advance_time(1s);
   cluster.get_player("p1").suspend(30s);
   cluster.advance_time(500ms);
