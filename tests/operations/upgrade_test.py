@@ -10,6 +10,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+from cluster_fixture import wait_until
 from process_fixture import NodeName, ProcessFixture
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
@@ -58,6 +59,14 @@ class UpgradeTest(ProcessFixture):
         self.assertEqual(len(cluster_ids), 1)
         self.assertNotIn(0, cluster_ids)
 
+    def check_data_and_backup(self, release: str) -> None:
+        """The log's state hashes cover the entities."""
+        self.check_upgrade(self.extract_release(release), (), 0)
+        self.kill_processes("a", "b")  # Their players would join the restored world.
+        self.run_on_leader("restore", self.cluster_directory / "world.backup")
+        # The backup precedes the sessions that the log added.
+        wait_until(lambda: self.get_leader_status()["statistics"]["session_count"] == 2)
+
     def test_data_of_the_first_release_opens_whole(self) -> None:
         self.check_upgrade(self.extract_release("0.1.0"), ENTITY_COUNTS, CREATURE_LIFETIME_TICK_COUNT_MIN)
 
@@ -96,6 +105,15 @@ class UpgradeTest(ProcessFixture):
         self.assertEqual(self.get_statistic(1, "session_count"), 10)
         log = b"".join(path.read_bytes() for path in self.get_data_directory(1).glob("log-*"))
         self.assertEqual((b"TWRB" in log, HOTSPOT_CENTER in log), (True, False))
+
+    def test_data_and_backup_of_version_0_3_0_open_whole(self) -> None:
+        self.check_data_and_backup("fff7454")
+
+    def test_data_and_backup_of_version_0_4_0_open_whole(self) -> None:
+        self.check_data_and_backup("ee202fd")
+
+    def test_data_and_backup_of_version_0_5_0_open_whole(self) -> None:
+        self.check_data_and_backup("e2e1d90")
 
 
 if __name__ == "__main__":
