@@ -4,12 +4,14 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <future>
@@ -25,17 +27,16 @@ constexpr std::streamoff log_tail_size_max = 16'384;
 [[noreturn]] void execute_in_child(char* const* arguments, const char* log_path,
                                    const std::function<bool()>& prepare_child) {
   const int log_descriptor = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644);
-  if (log_descriptor >= 0 && dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0) {
+  if (log_descriptor >= 0 && dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0 &&
+      prepare_child()) {
     closefrom(STDERR_FILENO + 1);
-    if (prepare_child()) {
-      execv(arguments[0], arguments);
-    }
+    execv(arguments[0], arguments);
   }
   _exit(exec_failure_status);
 }
 
 /// posix_spawn cannot run prepare_child. fork would copy the page tables of a large scenario for each of hundreds of
-/// nodes, and would return before prepare_child has taken effect.
+/// nodes.
 [[gnu::noinline]] pid_t fork_and_execute(char* const* arguments, const char* log_path,
                                          const std::function<bool()>& prepare_child) {
   const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions,clang-analyzer-security.insecureAPI.vfork): see above
@@ -61,7 +62,18 @@ pid_t spawn_process(std::vector<std::string> command, const std::filesystem::pat
                     const std::function<bool()>& prepare_child) {
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& argument) { return argument.data(); });
-  return fork_and_execute(arguments.data(), log_path.c_str(), prepare_child);
+  std::array<int, 2> pipe_descriptors{};
+  if (pipe2(pipe_descriptors.data(), O_CLOEXEC) != 0) {
+    return -1;
+  }
+  const pid_t pid = fork_and_execute(arguments.data(), log_path.c_str(), prepare_child);
+  // ThreadSanitizer's vfork does not suspend the parent. The pipe hangs up once prepare_child has taken effect.
+  close(pipe_descriptors[1]);
+  pollfd reader{.fd = pipe_descriptors[0]};
+  while (pid > 0 && poll(&reader, 1, -1) < 0 && errno == EINTR) {
+  }
+  close(reader.fd);
+  return pid;
 }
 
 ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& log_path) {
