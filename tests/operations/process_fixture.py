@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -78,6 +79,15 @@ class ProcessFixture(ClusterFixture):
             self.processes[name].kill()
         for name in names:
             self.processes[name].wait(TIMEOUT_S)
+
+    def take_cold_copy(self, *node_ids: int) -> None:
+        # A new node writes this file in the background.
+        wait_until(lambda: all((self.get_data_directory(node_id) / "node-identity").exists() for node_id in node_ids))
+        self.kill_processes(*node_ids)
+        shutil.copytree(self.cluster_directory / "data", self.cluster_directory / "copy")
+        for node_id in node_ids:
+            self.start_node(node_id)
+        self.wait_until_ready(*node_ids)
 
     def get_data_directory(self, node_id: int) -> Path:
         return self.cluster_directory / "data" / str(node_id)

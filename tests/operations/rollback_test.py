@@ -14,15 +14,6 @@ ORIGIN_STAMP_SIZE = 12
 
 
 class RollbackTest(ProcessFixture):
-    def take_cold_copy(self, *node_ids: int) -> None:
-        # A new node writes this file in the background.
-        wait_until(lambda: all((self.get_data_directory(node_id) / "node-identity").exists() for node_id in node_ids))
-        self.kill_processes(*node_ids)
-        shutil.copytree(self.cluster_directory / "data", self.cluster_directory / "copy")
-        for node_id in node_ids:
-            self.start_node(node_id)
-        self.wait_until_ready(*node_ids)
-
     def start_copy(self, config: str, *node_ids: int) -> Path:
         """Starts nodes on the cold copy, with admin ports of their own. Returns the path of their configuration."""
         path = self.cluster_directory / "copy.toml"

@@ -1,0 +1,86 @@
+"""Known issues of membership changes, alone and with cold copies."""
+
+import shutil
+import unittest
+
+from cluster_fixture import wait_until
+from known_issue import expect_known_failure
+from process_fixture import ProcessFixture
+
+
+class MembershipKnownIssueTest(ProcessFixture):
+    def restore_cold_copy(self, *node_ids: int) -> None:
+        for node_id in node_ids:
+            shutil.rmtree(self.get_data_directory(node_id))
+            (self.cluster_directory / "copy" / str(node_id)).rename(self.get_data_directory(node_id))
+
+    def list_member_ids(self, node_id: int) -> list[int]:
+        return [member["id"] for member in self.get_node_status(node_id)["members"]]
+
+    def test_known_issue_a_later_learner_does_not_undo_the_restore_of_a_cold_copy(self) -> None:
+        # A single voter awaits its learner's reply, so the order of the starts does not affect the result.
+        self.start_cluster([1])
+        self.take_cold_copy(1)
+        players = self.start_players()
+        wait_until(lambda: self.get_statistic(1, "session_count") == 2)
+        self.write_config([1, 9])
+        self.config_path.write_text(self.config_path.read_text().replace("id = 9\n", "id = 9\nvoter = false\n"))
+        self.start_node(9)
+        self.run_on_leader("member", "add", 9)
+        wait_until(lambda: any(f"{self.host}:{self.get_port(9)}".encode() in path.read_bytes()
+                               for path in self.get_data_directory(9).glob("log-*")))  # Its membership entry is stored.
+        self.kill_processes(players, *self.site_ids, 1, 9)
+        self.restore_cold_copy(1)
+        for node_id in (9, 1):
+            self.start_node(node_id, "--accept-data-loss")
+        self.wait_until_ready(1)
+        member_ids, session_count = self.list_member_ids(1), self.get_statistic(1, "session_count")
+        with expect_known_failure():
+            self.assertEqual((member_ids, session_count), ([1], 0))
+
+    def test_known_issue_remedy_for_a_voter_that_only_a_cold_copy_lists(self) -> None:
+        self.start_cluster()
+        self.take_cold_copy(1, 2, 3)
+        self.run_on_leader("member", "remove", 3)
+        self.kill_processes(*self.site_ids, 1, 2, 3)
+        self.write_config([1, 2])
+        self.restore_cold_copy(1, 2)
+        for node_id in (1, 2):
+            self.start_node(node_id)
+        [message] = wait_until(lambda: [condition["message"] for condition in self.get_node_status(1)["conditions"]
+                                        if "waits for voter 3" in condition["message"]])
+        with expect_known_failure():
+            self.assertNotIn("delete it from this node's configuration", message)
+
+    def test_known_issue_remedy_for_a_node_that_awaits_member_add(self) -> None:
+        self.start_cluster()
+        self.write_config([1, 2, 3, 4])
+        self.start_node(4)
+        wait_until(lambda: self.list_member_ids(4) == [1, 2, 3])
+        codes = wait_until(lambda: {"lagging", "no_membership"} & set(self.list_load_independent_conditions(4)))
+        with expect_known_failure():
+            self.assertIn("no_membership", codes)
+
+    def test_known_issue_remedy_for_the_former_address_of_a_moved_voter(self) -> None:
+        self.start_cluster()
+        self.kill_processes(3)
+        self.config_path.write_text(self.config_path.read_text().replace(":12003", ":14003"))
+        self.start_node(3)
+        self.wait_until_ready(1, 2, 3)
+        self.write_config([1, 2, 3, 4])
+        config = self.config_path.read_text()
+        self.config_path.write_text(config.replace(":12003", ":14003").replace(":12004", ":12003"))
+        self.start_node(4)
+
+        def try_add_member() -> list[str]:
+            """Returns no lines after an unrelated error, as during an election."""
+            output = self.run_command("member", "add", 4, expected_statuses=(0, 1, 2))
+            return output.splitlines() if "error:" not in output or ":12003" in output else []
+
+        output = "\n".join(wait_until(try_add_member))
+        with expect_known_failure():
+            self.assertNotIn("remove it first", output)
+
+
+if __name__ == "__main__":
+    unittest.main()
