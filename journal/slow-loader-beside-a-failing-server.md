@@ -10,4 +10,7 @@
 
 **Test.** `RendererContract.a_join_returns_to_a_slow_loader_beside_a_failing_server`.
 
-**Cost.** None. A join still repeats a load of over 1 s.
+**Cost.** None.
+
+**Not fixed.** Beside another edge, a join still repeats a load of over 1 s. With a load of 1.2 s it takes 2.3 s:
+`RendererContract.known_issue_a_join_beside_another_edge_loads_once_within_2_s`.

@@ -205,6 +205,24 @@ TEST_F(RendererContract, a_join_returns_to_a_slow_loader_beside_a_failing_server
   EXPECT_TRUE(cluster->run_until_served_by("p1", "s1", 3s));
 }
 
+TEST_F(RendererContract, known_issue_a_join_beside_another_edge_loads_once_within_2_s) {
+  load_time = 1200ms;
+  const auto measure_join_time = [&](std::size_t site_count) {
+    Scenario scenario = create_street(site_count, 12);
+    add_player(scenario, 0, 0);
+    start_cluster(scenario);
+    EXPECT_TRUE(cluster->run_until([&] { return cluster->get_player_counters().frame_count > 0; }, 3s));
+    return cluster->get_time();
+  };
+  ASSERT_LE(measure_join_time(1), 2s);
+  const Duration join_time = measure_join_time(2);
+  RecordProperty("join_time_ms", std::to_string(join_time / 1ms));
+  const std::uint64_t load_count =
+      cluster->get_site("s1").get_statistics().admitted_count + cluster->get_site("s2").get_statistics().admitted_count;
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(load_count, 1U));
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(join_time, 2s));
+}
+
 TEST_F(RendererContract, a_handover_to_a_server_whose_renderer_never_loads_is_cancelled) {
   unready_site_ids = {"s2"};
   Scenario scenario = create_street(2, 40);
