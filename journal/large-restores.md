@@ -23,5 +23,6 @@ Its last entry blocked the nodes for about 20 s.
 **Not fixed.**
 
 - One entry decodes the whole backup on the event loop, so frames stop for 1.2 to 1.7 s at 12 to 80 MB, and for longer above. Decoding in parts was not tried.
+  `LargeRestore.known_issue_no_entry_decodes_for_longer_than_the_edges_predict` charges each entry the measured 50 ns per byte that it takes from the restore buffer.
 - A drill has the live cluster's id, and a backup does not hold `cluster_name`. So the live cluster accepts a drill's backup without `--allow-other-cluster`
   (`test_known_issue_a_backup_of_a_drill_counts_as_that_of_another_cluster`). It saves the replaced world as usual. A fix needs a new backup version.

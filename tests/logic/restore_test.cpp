@@ -4,6 +4,7 @@
 #include "logic/backup/backup_migration.h"
 #include "logic/consensus/storage_format.h"
 #include "logic/scoring_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -277,6 +278,41 @@ TEST_F(RestoreTest, reaches_the_rate_that_the_default_timeout_assumes_between_di
   ASSERT_EQ(start_restore(backup), std::nullopt);
   run_restore_for(from_seconds(static_cast<double>(backup.snapshot.size()) / restore_rate_min));
   EXPECT_NE(get_status(0).last_restore_tick, 0U);
+}
+
+/// Decoding takes no virtual time, so each entry is charged for the encoded bytes that leave the restore buffer in it.
+TEST(LargeRestore, known_issue_no_entry_decodes_for_longer_than_the_edges_predict) {
+  constexpr Duration decoding_time_per_byte = 50ns;  // Measured: 20 s for 408 MB.
+  constexpr std::size_t entity_count = 250'000;
+  constexpr std::size_t part_size = 32U << 10U;
+  struct LargeWorldGame final : MarkerGame {
+    Entity open_session(World& world, api::SessionId, ByteView) const override {
+      for (std::size_t index = 1; index < entity_count; ++index) {
+        world.put_entity({.id = game_entity_bit | index, .position = {static_cast<std::int32_t>(100 * index), 0}});
+      }
+      return {};
+    }
+  };
+  const LargeWorldGame game;
+  LogicState source(game.get_profile(), game);
+  std::ignore = source.apply_entry({.tick = 1, .clock_epoch = 1, .commands = encode_commands({make_join(1, 1)})});
+  Backup backup = source.create_backup_header();
+  backup.snapshot = source.save_snapshot();
+  const Bytes file = encode_backup(backup);
+  RecordProperty("backup_size", std::to_string(file.size()));
+
+  LogicScript script;
+  const Bytes& buffer = script.state.get_restore_buffer().data;
+  Duration decoding_time_max{};
+  for (std::size_t offset = 0; offset < file.size(); offset += part_size) {
+    const ByteView part = ByteView(file).subspan(offset, std::min(part_size, file.size() - offset));
+    const RestoreStep step = offset + part.size() < file.size() ? RestoreStep::append : RestoreStep::replace;
+    const std::ptrdiff_t encoded_size = std::ssize(buffer) + std::ssize(part);
+    script.apply_commands({RestorePartCommand{1, 0, offset, step, Bytes(part.begin(), part.end())}});
+    decoding_time_max = std::max(decoding_time_max, decoding_time_per_byte * (encoded_size - std::ssize(buffer)));
+  }
+  ASSERT_EQ(script.state.get_entities().get_entity_count(), entity_count);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(decoding_time_max, get_tick_duration(prediction_tick_count_max)));
 }
 
 TEST_F(RestoreTest, requests_to_an_isolated_leader_have_no_effect_after_its_return) {
