@@ -20,3 +20,7 @@ Bounding each batch of a replay by time was rejected on paper: a restarted leade
 **Tests.** `Snapshot.bounds_the_time_that_a_restart_spends_on_expensive_entries` and `.of_many_parts_finishes_within_few_expensive_entries`.
 
 **Cost.** A node that applies entries for over 13% of its time takes more snapshots: one every 1.3 to 1.8 s at 75%.
+
+**Not fixed.** In virtual time, with rules that block their node and four restarts 19 s apart, the feed stops for at most 2.3 s at 75% load and 3.1 s at 85%, for timer periods
+of up to 60 s. With a period of 5 s it stops for 7 s at 90% and 12 to 13 s at 95%, though not at the first restart. The likely cause is that overdue timers fire in one entry and then stay together.
+The tests are `ExpensiveRules.feed_resumes_within_5_s_of_a_restart_at_75_percent_load`, which fails with one part per entry, and `.known_issue_*`.

@@ -40,17 +40,21 @@ class FeedCluster : private MessageSender {
   };
 
   struct Node final : PeerSender, MessageSender {
-    Node(FeedCluster& owner, NodeId node_id) : cluster(owner), id(node_id), disk([&owner] { return owner.now; }, id) {}
+    Node(FeedCluster& owner, NodeId node_id)
+        : cluster(owner), id(node_id), disk([&owner] { return owner.get_node_time(); }, id) {}
 
     void send_to_peer(const Member& peer, Bytes message) override {
       if (Node& target = *cluster.nodes[peer.id - 1];
           !is_isolated && !target.is_isolated && target.logic && peer.id != unreachable_id) {
-        egress_idle_time = std::max(egress_idle_time, cluster.now) + cluster.peer_time_per_byte * std::ssize(message);
+        egress_idle_time =
+            std::max(egress_idle_time, cluster.get_node_time()) + cluster.peer_time_per_byte * std::ssize(message);
         target.inbox.emplace(egress_idle_time + peer_delay + egress_delay + target.ingress_delay,
                              std::pair(id, std::move(message)));
       }
     }
-    void send_message(ConnectionId, Bytes message) override { downlink.push_message(cluster.now, std::move(message)); }
+    void send_message(ConnectionId, Bytes message) override {
+      downlink.push_message(cluster.get_node_time(), std::move(message));
+    }
 
     FeedCluster& cluster;
     NodeId id;
@@ -63,6 +67,7 @@ class FeedCluster : private MessageSender {
     Duration egress_delay{};    ///< Of those to its peers.
     NodeId unreachable_id = 0;  ///< The peer that gets none of this node's messages.
     TimePoint egress_idle_time;
+    TimePoint processing_end_time;
     std::multimap<TimePoint, std::pair<NodeId, Bytes>> inbox;
     Link uplink;
     Link downlink;
@@ -83,9 +88,12 @@ class FeedCluster : private MessageSender {
     const ConsensusSettings settings{.node_id = node.id,
                                      .seed_members = {{1, "logic-1:1"}, {2, "logic-2:1"}, {3, "logic-3:1"}},
                                      .should_bootstrap = should_bootstrap,
-                                     .snapshot_interval_entry_count = 100,
+                                     .snapshot_interval_entry_count = snapshot_interval_entry_count,
                                      .random_seed = ++start_count_};
-    node.logic.emplace(now, LogicSettings{settings}, *node.game, node.disk, node, node);
+    node.logic.emplace(
+        now, LogicSettings{.consensus = settings, .read_processing_clock = [this] { return get_node_time(); }},
+        *node.game, node.disk, node, node);
+    node.processing_end_time = now + std::exchange(processing_time_, {});
     client.handle_connect(now, index);
   }
 
@@ -158,12 +166,16 @@ class FeedCluster : private MessageSender {
     }
   }
 
+  /// Blocks the node that is handling an event for duration. Only a game's rules may call it.
+  void add_processing_time(Duration duration) { processing_time_ += duration; }
+
   /// Returns the longest time without a new version since the last call.
   Duration take_longest_gap() { return std::max(std::exchange(longest_gap_, {}), now - version_time_); }
 
   TimePoint now{1000s};
   /// The transmission time on a node's egress, which its messages to all peers share.
   Duration peer_time_per_byte{};
+  std::uint64_t snapshot_interval_entry_count = 100;  ///< Of the next start.
   MarkerGame game;
   std::vector<std::unique_ptr<Node>> nodes;
   FeedClient client;
@@ -184,19 +196,24 @@ class FeedCluster : private MessageSender {
     nodes[index]->uplink.push_message(now, std::move(message));
   }
 
-  void run_node(Node& node) const {
-    if (!node.logic || node.is_paused) {
+  /// Returns the time of the node that is handling an event.
+  [[nodiscard]] TimePoint get_node_time() const { return now + processing_time_; }
+
+  void run_node(Node& node) {
+    if (!node.logic || node.is_paused || now < node.processing_end_time) {
       return;
     }
     if (now >= node.logic->get_deadline()) {
-      node.logic->handle_timeout(now);
+      node.logic->handle_timeout(get_node_time());
     }
-    deliver_disk_completions(now, node.disk, *node.logic);
+    deliver_disk_completions(get_node_time(), node.disk, *node.logic);
     while (!node.inbox.empty() && node.inbox.begin()->first <= now) {
       const auto [sender_id, message] = std::move(node.inbox.extract(node.inbox.begin()).mapped());
-      node.logic->handle_peer_message(now, sender_id, message);
+      node.logic->handle_peer_message(get_node_time(), sender_id, message);
     }
-    node.uplink.deliver_messages(now, [&](ByteView bytes) { node.logic->handle_edge_message(now, 1, bytes); });
+    node.uplink.deliver_messages(now,
+                                 [&](ByteView bytes) { node.logic->handle_edge_message(get_node_time(), 1, bytes); });
+    node.processing_end_time = now + std::exchange(processing_time_, {});
   }
 
   void collect_output() {
@@ -220,6 +237,7 @@ class FeedCluster : private MessageSender {
   }
 
   std::uint32_t start_count_ = 0;
+  Duration processing_time_{};
   TimePoint version_time_;
   Duration longest_gap_{};
 };
