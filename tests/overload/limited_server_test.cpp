@@ -448,6 +448,19 @@ TEST_P(SeededLimitedServer, halves_the_frame_rate_of_the_fewest_players_under_an
   check_degradation(0.2, 2);
 }
 
+TEST_F(LimitedServer, known_issue_an_unstated_quota_costs_no_two_refreshes_in_a_row_with_any_seed) {
+  create_scenario(1, 1.33 * 0.3);
+  bool has_gap = false;
+  for (scenario.seed = 1; scenario.seed <= 400 && !has_gap; ++scenario.seed) {
+    gaps.players.clear();
+    run_until_onset().get_host().set_cpu_quota(0.3);
+    finish_run();
+    has_gap = std::ranges::any_of(gaps.players,
+                                  [](const auto& player) { return player.second.consecutive_missed_count_max >= 2; });
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_gap));
+}
+
 TEST_F(LimitedServer, known_issue_an_overestimated_quota_costs_no_two_refreshes_in_a_row) {
   create_scenario(1, 1.33 * 0.3, 30);
   SimulatedHost& host = run_until_onset().get_host();
