@@ -8,16 +8,16 @@ after the first voter's return.
 **Cause.** The voter [needs a report from each edge with a lease](reverted-voter-with-running-clocks.md), and took the leases from its own state,
 which dates from before its inactivity.
 
-**Fix.** If a majority has valid records and no log grows, the voter first copies the best of their logs, without voting. Its state then
+**Attempt.** If a majority has valid records and no log grows, the voter first copies the best of their logs, without voting. Its state then
 equals a memory snapshot from the end of that log, so the same rule applies with the leases of that moment. A first version kept the gate's
 replies across the copy, and then exited because they lacked its commits. The simulator no longer excuses the wait.
 
-**Test.** `InactiveVoter.awaits_no_edge_whose_lease_ended_during_its_inactivity`.
+That [lost acknowledged inputs](preliminary-copy-dropped-a-witness.md), since an edge can renew an expired lease. The copy now follows the
+reports of the earlier lease holders and only adds witnesses, so the bug is open.
 
-**Cost.** An edge whose lease had ended at the end of that log is a witness only if it reports in time. One that took its lease after the
-snapshot is now required.
+**Test.** `InactiveVoterKnownIssue.awaits_no_edge_whose_lease_ended_during_its_inactivity`.
 
-**Remainder.** An edge that dies or restarts during the loss of the quorum, or up to 2 s before it (`InactiveVoterKnownIssue`). Take voters
+**Limit.** No fix can cover an edge that dies or restarts during the loss of the quorum, or up to 2 s before it (`InactiveVoterKnownIssue`). Take voters
 A, B and C, and edge E:
 
 1. B dies, A is paused, E dies, and A resumes.

@@ -233,6 +233,19 @@ TEST(RevertedVoter, commits_nothing_after_a_short_pause_if_an_edge_reports_a_lat
   }
 }
 
+TEST(RevertedVoter, recovers_reported_commits_from_a_holder_that_takes_the_gate) {
+  TestCluster cluster({.keeps_records = true});
+  cluster.reports_edge_position = true;
+  revert_minority(cluster, 1s);
+  // With a young snapshot, node 1 passes the gate, and only its ResumptionCheck prevents an election.
+  cluster.get_node(1).history_size_at_start = 0;
+  cluster.pause_node(2, 3s);
+  cluster.run_for(2900ms);
+  EXPECT_EQ(cluster.get_leader_id(), 0);
+  cluster.network = {};
+  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
+}
+
 TEST(PausedVoter, resumes_beside_a_dead_voter_and_silent_edges) {
   TestCluster cluster({.keeps_records = true});
   cluster.are_edges_reachable = false;

@@ -124,7 +124,7 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   result.is_sole_voter = is_sole_voter(best.members, context_.settings.node_id);
   const bool is_open = best.last_position.index == 0 ? result.permits_voting() && can_bootstrap()
                                                      : result.passage != GatePassage::waiting;
-  if (!is_open) {
+  if (!is_open || (result.passage == GatePassage::intact_disk && find_preliminary_source())) {
     return std::nullopt;
   }
   if (has_intact_majority()) {
@@ -199,7 +199,12 @@ bool RejoinGate::lacks_committed_entries(const PositionReply& reply) const {
 void RejoinGate::check_committed_position() const {
   const LogPosition committed = context_.log.get_position(context_.log.get_commit_index());
   const auto lacks_entry = [&](NodeId id) { return has_intact_disk(id) && lacks_committed_entries(replies_.at(id)); };
-  if (has_voter_majority(context_.log.get_latest_members(), lacks_entry)) {
+  // Voters that have had no leader without the entry may await this log, as ResumptionCheck makes them after a revert.
+  const auto has_continued = [&](NodeId id) {
+    return lacks_entry(id) && (replies_.at(id).is_leader || replies_.at(id).last_position.term > committed.term);
+  };
+  const Membership& members = context_.log.get_latest_members();
+  if (has_voter_majority(members, lacks_entry) && std::ranges::any_of(members, has_continued, &Member::id)) {
     throw InputError(
         fmt::format("the data directory of node {} has committed index={} in term={}, which a majority of the voters "
                     "never had, so it "
@@ -236,20 +241,27 @@ std::optional<NodeId> RejoinGate::find_best_voter(const std::function<bool(NodeI
   return best_id;
 }
 
-std::optional<std::pair<NodeId, LogPosition>> RejoinGate::find_preliminary_copy() const {
-  const auto has_record = std::bind_front(&RejoinGate::has_current_record, this);
-  if (!context_.lost_time_detector.get_inactivity_end_time() || !has_record(context_.settings.node_id) ||
-      !has_voter_majority(get_required_voters(seed_members_, get_best_reply().second), has_record)) {
+std::optional<NodeId> RejoinGate::find_preliminary_source() const {
+  // An intact majority implies that the lease holders of this log have reported. The copy may expire their leases.
+  if (context_.is_disk_intact() || !has_intact_majority()) {
     return std::nullopt;
   }
-  const NodeId holder_id = find_best_voter(has_record).value();
+  const NodeId holder_id = find_best_voter(std::bind_front(&RejoinGate::has_intact_disk, this)).value();
   const PositionReply& holder = replies_.at(holder_id);
-  // Copies of a growing log would restart the gate without end.
   if (holder.last_position <= context_.log.get_last_position() || is_contradicted(holder_id) ||
-      lacks_committed_entries(holder) || TimePoint(holder.request_time) < growth_time_ + optional_reply_timeout) {
+      lacks_committed_entries(holder)) {
     return std::nullopt;
   }
-  return std::pair(holder_id, holder.last_position);
+  return holder_id;
+}
+
+std::optional<std::pair<NodeId, LogPosition>> RejoinGate::find_preliminary_copy() const {
+  const std::optional<NodeId> source_id = find_preliminary_source();
+  // Copies of a growing log would restart the gate without end.
+  if (!source_id || TimePoint(replies_.at(*source_id).request_time) < growth_time_ + optional_reply_timeout) {
+    return std::nullopt;
+  }
+  return std::pair(*source_id, replies_.at(*source_id).last_position);
 }
 
 bool RejoinGate::has_intact_disk(NodeId id) const {

@@ -62,10 +62,10 @@ class RejoinGate {
   [[nodiscard]] TimePoint get_deadline() const { return next_request_time_; }
 
   /// A recovery position of 0 means that all voters are empty and that this node should bootstrap.
-  /// Throws InputError if this log has a committed entry that a majority with intact disks never had.
+  /// Throws InputError if a majority with intact disks has continued without a committed entry of this log.
   [[nodiscard]] std::optional<Result> try_pass(TimePoint now);
-  /// Returns the source and the target of a copy that must precede the edges' reports after a long inactivity, since
-  /// only the latest state tells which edges hold a lease. The copy outdates the replies, so a new gate must follow it.
+  /// Returns the source and the target of a copy that reveals the leases granted during a long inactivity, whose
+  /// holders must report too. The copy outdates the replies, so a new gate must follow it.
   [[nodiscard]] std::optional<std::pair<NodeId, LogPosition>> find_preliminary_copy() const;
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
@@ -75,6 +75,8 @@ class RejoinGate {
   [[nodiscard]] const std::pair<const NodeId, PositionReply>& get_best_reply(bool prefers_intact_disk = false) const;
   /// Returns the eligible voter with the most up-to-date log. is_eligible must be false for one that has not replied.
   [[nodiscard]] std::optional<NodeId> find_best_voter(const std::function<bool(NodeId)>& is_eligible) const;
+  /// Returns the voter whose log this node must copy before it may pass on the edges' reports.
+  [[nodiscard]] std::optional<NodeId> find_preliminary_source() const;
   [[nodiscard]] GatePassage get_passage(bool awaits_optional_replies) const;
   [[nodiscard]] bool can_bootstrap() const;
   [[nodiscard]] Membership get_other_voters() const;
