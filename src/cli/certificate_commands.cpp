@@ -27,6 +27,11 @@ std::vector<std::string> list_token_key_errors(const ClusterConfig& config, cons
       continue;
     }
     std::ranges::copy(list_expiry_limit_errors(*status, keys), std::back_inserter(errors));
+    for (const TokenKey& key : keys) {
+      if (const std::optional<std::string> fingerprint_error = find_fingerprint_error(*status, key)) {
+        errors.push_back(*fingerprint_error);
+      }
+    }
     std::set<std::uint32_t> edge_retired_ids;
     for (const RetiredTokenKey& key : status->retired_token_keys) {
       edge_retired_ids.insert(key.id);

@@ -28,16 +28,20 @@ KeyState get_key_state(const EdgeStatus& status, std::uint32_t key_id) {
                                                                                          : KeyState::absent;
 }
 
-/// Makes every edge reload its keys. Throws AdminError unless key_id then has expected_state on each. For
-/// KeyState::retired, the expiry limits must also equal those in config.keys_directory.
+/// Makes every edge reload its keys. Throws AdminError unless key_id then has expected_state on each. Its secret
+/// and, for KeyState::retired, the expiry limits must also equal those in config.keys_directory.
 void reload_edges(const ClusterConfig& config, std::uint32_t key_id, KeyState expected_state) {
   const std::vector<TokenKey> keys = load_token_keys(config.keys_directory);
+  const auto key = std::ranges::find(keys, key_id, &TokenKey::id);
   check_replies(ClusterAdmin(config).query_all_edges([&](const AdminClient& client) {
     client.reload_keys();
     const EdgeStatus status = client.get_edge_status();
     if (const KeyState state = get_key_state(status, key_id); state != expected_state) {
       throw AdminError(fmt::format("{} {} key {}: copy token_keys.toml to its machine", status.site.id,
                                    state > expected_state ? "lacks" : "still accepts", key_id));
+    }
+    if (const auto error = key != keys.end() ? find_fingerprint_error(status, *key) : std::nullopt) {
+      throw AdminError(*error);
     }
     if (const std::vector<std::string> errors = list_expiry_limit_errors(status, keys);
         expected_state == KeyState::retired && !errors.empty()) {

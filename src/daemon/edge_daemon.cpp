@@ -212,6 +212,7 @@ class EdgeDaemon {
                       .token_key_ids = get_token_key_ids(),
                       .last_expiring_tokens = node_.get_last_expiring_tokens()};
     for (const TokenKey& key : settings_.token_keys) {
+      status.token_key_fingerprints[std::to_string(key.id)] = compute_fingerprint(key);
       if (key.token_expiry_max_unix_s) {
         status.retired_token_keys.push_back({key.id, *key.token_expiry_max_unix_s});
       }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "daemon/keys.h"
+
 namespace twinrender {
 
 std::vector<std::string> list_key_uses(std::uint32_t key_id, std::int64_t issuing_end_unix_s, int token_lifetime_s,
@@ -44,6 +46,17 @@ std::vector<std::string> list_expiry_limit_errors(const EdgeStatus& status, std:
     }
   }
   return errors;
+}
+
+std::optional<std::string> find_fingerprint_error(const EdgeStatus& status, const TokenKey& key) {
+  const auto entry = status.token_key_fingerprints.find(std::to_string(key.id));
+  const std::string expected_fingerprint = compute_fingerprint(key);
+  if (entry == status.token_key_fingerprints.end() || entry->second == expected_fingerprint) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{:?} has another secret for key {}, with fingerprint={:?}, expected {:?}: copy token_keys.toml to its machine",
+      status.site.id, key.id, entry->second, expected_fingerprint);
 }
 
 }  // namespace twinrender

@@ -15,4 +15,7 @@ namespace twinrender {
 [[nodiscard]] std::vector<std::string> list_expiry_limit_errors(const EdgeStatus& status,
                                                                 std::span<const TokenKey> keys);
 
+/// Returns an error if the edge reports the fingerprint of another secret for key.id.
+[[nodiscard]] std::optional<std::string> find_fingerprint_error(const EdgeStatus& status, const TokenKey& key);
+
 }  // namespace twinrender

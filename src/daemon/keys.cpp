@@ -14,6 +14,7 @@
 #include "config/input_file.h"
 #include "config/toml_reader.h"
 #include "protocol/errors.h"
+#include "protocol/key_derivation.h"
 #include "runtime/descriptor.h"
 #include "runtime/system_random.h"
 
@@ -26,6 +27,7 @@ constexpr std::string_view token_keys_name = "token_keys.toml";
 constexpr std::string_view admin_secret_name = "admin_secret";
 constexpr std::string_view authority_name = "authority";
 constexpr std::size_t admin_secret_size_min = 32;
+constexpr std::size_t fingerprint_digit_count = 16;
 constexpr std::size_t pem_file_size_max = 64U << 10U;
 constexpr std::string_view issuing_end_name = "issuing_end_unix_s";
 constexpr std::string_view retirement_name = "retirement_unix_s";
@@ -101,6 +103,9 @@ std::vector<StoredTokenKey> load_stored_keys(const fs::path& keys_directory) {
       keys.push_back({read_token_key(table),
                       table.find_integer(issuing_end_name, 0, UINT32_MAX).value_or(modification_unix_s),
                       table.find_integer(retirement_name, 0, UINT32_MAX)});
+      if (std::ranges::count(keys, keys.back().id, &TokenKey::id) > 1) {
+        table.throw_error("id", fmt::format("an earlier [[key]] table also has id={}", keys.back().id));
+      }
     });
     if (keys.empty()) {
       root.throw_error("key", "there must be at least one [[key]] table");
@@ -205,6 +210,10 @@ bool has_token_keys(const fs::path& keys_directory) {
 std::vector<TokenKey> load_token_keys(const fs::path& keys_directory) {
   const std::vector<StoredTokenKey> keys = load_stored_keys(keys_directory);
   return {keys.begin(), keys.end()};
+}
+
+std::string compute_fingerprint(const TokenKey& key) {
+  return format_secret(derive_key(key.secret, "twinrender fingerprint")).substr(0, fingerprint_digit_count);
 }
 
 std::string load_admin_secret(const fs::path& keys_directory) {

@@ -19,6 +19,8 @@ void renew_certificate_files(const std::filesystem::path& keys_directory,
 [[nodiscard]] bool has_token_keys(const std::filesystem::path& keys_directory);
 /// Returns every token key that an edge accepts. The first is the one that issues tokens.
 [[nodiscard]] std::vector<TokenKey> load_token_keys(const std::filesystem::path& keys_directory);
+/// Returns 16 hexadecimal digits that identify key.secret, and reveal neither it nor a key derived from it.
+[[nodiscard]] std::string compute_fingerprint(const TokenKey& key);
 [[nodiscard]] std::string load_admin_secret(const std::filesystem::path& keys_directory);
 /// role is logic_role or edge_role.
 [[nodiscard]] TlsFiles get_tls_files(const std::filesystem::path& keys_directory, std::string_view role);

@@ -78,6 +78,8 @@ struct EdgeStatus {
   std::map<NodeId, ClusterId> foreign_feed_nodes;
   std::vector<std::uint32_t> token_key_ids;
   std::vector<RetiredTokenKey> retired_token_keys;
+  /// compute_fingerprint() of each token key, retired or not, by decimal id.
+  std::map<std::string, std::string> token_key_fingerprints;
   /// For each token key, the token that expires last of those that clients have presented. An expired one remains
   /// only while a stream uses its key.
   std::vector<SessionToken> last_expiring_tokens;

@@ -162,8 +162,8 @@ TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
 TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,
                        conditions, statistics, dropped_datagram_count, connected_feed_node_ids, token_key_ids,
-                       retired_token_keys, last_expiring_tokens, recent_attempts, handover_freeze_counts,
-                       missed_refresh_counts, recovery_counts)
+                       retired_token_keys, token_key_fingerprints, last_expiring_tokens, recent_attempts,
+                       handover_freeze_counts, missed_refresh_counts, recovery_counts)
 
 std::string format_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 import unittest
+from pathlib import Path
 
 from cluster_fixture import PROGRAM, ClusterFixture
 
@@ -39,12 +40,10 @@ class KeyLifecycleTest(ClusterFixture):
 
     def test_a_reload_fails_for_an_edge_that_keeps_a_deleted_key(self) -> None:
         self.run_command("keys", "rotate")
-        operator_directory = self.directory / "operator"
-        shutil.copytree(self.cluster_directory, operator_directory, ignore=shutil.ignore_patterns("data"))
-        self.config_path = operator_directory / "cluster.toml"
+        keys_path = self.switch_to_operator_copy()
         self.run_command("keys", "retire", self.old_key_id, "--force", expected_statuses=(1,))
         self.assertIn(self.old_key_id, self.run_command("keys", "reload", expected_statuses=(1,)))
-        shutil.copy(operator_directory / "keys/token_keys.toml", self.cluster_directory / "keys")
+        shutil.copy(keys_path, self.cluster_directory / "keys")
         self.run_command("keys", "reload")
 
     def test_key_commands_fail_for_an_edge_that_keeps_another_expiry_limit(self) -> None:
@@ -52,19 +51,46 @@ class KeyLifecycleTest(ClusterFixture):
         self.backdate_activation()
         retire = ("keys", "retire", self.old_key_id, "--token-lifetime")
         self.run_command(*retire, 300)
-        operator_directory = self.directory / "operator"
-        shutil.copytree(self.cluster_directory, operator_directory, ignore=shutil.ignore_patterns("data"))
-        self.config_path = operator_directory / "cluster.toml"
+        keys_path = self.switch_to_operator_copy()
         self.assertIn("token_expiry_max_unix_s", self.run_command(*retire, 86_400, expected_statuses=(1,)))
         self.assertIn("token_expiry_max_unix_s", self.run_command("keys", "reload", expected_statuses=(1,)))
-        shutil.copy(operator_directory / "keys/token_keys.toml", self.cluster_directory / "keys")
+        shutil.copy(keys_path, self.cluster_directory / "keys")
         self.run_command("keys", "reload")
+
+    def test_key_commands_fail_for_an_edge_with_another_secret_under_the_same_id(self) -> None:
+        self.run_command("keys", "rotate")
+        self.backdate_activation()
+        self.run_command("keys", "retire", self.old_key_id, "--token-lifetime", 3600)
+        new_key_id = self.run_command("keys", "list").split()[0]
+        keys_path = self.switch_to_operator_copy()
+        keys_path.write_text(re.sub(r'(?<=secret = ")\w+', lambda secret: secret[0][::-1], keys_path.read_text()))
+        for arguments, key_id in ((["reload"], new_key_id), (["activate", new_key_id], new_key_id),
+                                  (["retire", self.old_key_id], self.old_key_id), (["reload"], self.old_key_id)):
+            output = self.run_command("keys", *arguments, expected_statuses=(1,))
+            self.assertIn(f"another secret for key {key_id}", output)
+        shutil.copy(keys_path, self.cluster_directory / "keys")
+        self.run_command("keys", "reload")
+        self.run_command("keys", "activate", new_key_id)
+
+    def test_key_commands_refuse_a_duplicate_key_id(self) -> None:
+        with open(self.cluster_directory / "keys/token_keys.toml", "a") as file:
+            file.write(f'[[key]]\nid = {self.old_key_id}\nsecret = "{"ab" * 32}"\n')
+        for command in ("list", "reload"):
+            self.assertIn(f"also has id={self.old_key_id}", self.run_command("keys", command, expected_statuses=(2,)))
+        self.assertEqual(self.get_statuses("edges")["a"]["token_key_ids"], [int(self.old_key_id)])
 
     def test_a_retired_key_accepts_the_tokens_of_a_late_issuer(self) -> None:
         self.check_late_issuer([])
 
     def test_a_repeated_retirement_corrects_too_short_a_lifetime(self) -> None:
         self.check_late_issuer(["--token-lifetime", "300"], ["--token-lifetime", "86400"])
+
+    def switch_to_operator_copy(self) -> Path:
+        """Makes the commands use a copy of the keys, which no edge reads. Returns its token_keys.toml."""
+        operator_directory = self.directory / "operator"
+        shutil.copytree(self.cluster_directory, operator_directory, ignore=shutil.ignore_patterns("data"))
+        self.config_path = operator_directory / "cluster.toml"
+        return operator_directory / "keys/token_keys.toml"
 
     def backdate_activation(self) -> None:
         keys_path = self.cluster_directory / "keys/token_keys.toml"
