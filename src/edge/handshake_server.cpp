@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/errors.h"
+#include "protocol/incarnation_order.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -104,7 +105,10 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (request->close) {
       if (const auto* refusal = reply.attach ? std::get_if<Refusal>(&reply.attach->decision) : nullptr;
           cookie_age && (refusal == nullptr || refusal->reason == AttemptReason::stale_request)) {
-        request->close->predecessor_tick_max = subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age));
+        // Each probe renews the cookie, so a successor may have started before it, but not before the first attach.
+        request->close->predecessor_tick_max =
+            std::min(subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age)),
+                     get_request_tick(request->close->incarnation_id));
       }
       session_closer_.add_request(now, token.session_id, *request->close);
     }

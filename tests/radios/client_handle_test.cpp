@@ -79,6 +79,32 @@ TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_its_ad
   }
 }
 
+TEST(Close, of_an_older_handle_without_an_admission_keeps_the_session_of_its_successor) {
+  Scenario scenario = create_riders(1, 3);
+  scenario.link.base_delay_ms = 20;
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 2});
+  cluster.advance_time(2s);
+  cluster.get_player("p1").suspend(20s);
+  SimulatedDevice& older = cluster.restart_player(cluster.get_player("p1"));
+  const auto is_requesting = [&] { return older.get_status().phase == HandoverPhase::requested; };
+  ASSERT_TRUE(cluster.run_until(is_requesting, 200ms));
+  bool is_uplink_cut = true;
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    return !is_uplink_cut || datagram.direction != LinkDirection::uplink ||
+           datagram.player_index != older.get_player_index();
+  });
+  cluster.advance_time(2s);
+  SimulatedDevice& successor = cluster.restart_player(older);
+  cluster.advance_time(3s);
+  ASSERT_FALSE(is_requesting());
+  is_uplink_cut = false;
+  ASSERT_TRUE(cluster.run_until(is_requesting, 2s));
+  older.leave();
+  cluster.advance_time(4s);
+  EXPECT_FALSE(cluster.get_end_reason(successor));
+  EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 1);
+}
+
 TEST(KnownIssue, close_before_the_first_reply_to_a_restarted_application_ends_the_session) {
   SimulatedCluster cluster(create_riders(1, 3), get_tiny_game(), {.player_restart_count_max = 1});
   cluster.advance_time(2s);

@@ -1,3 +1,4 @@
+#include "protocol/incarnation_order.h"
 #include "security_fixture.h"
 
 namespace twinrender {
@@ -7,7 +8,8 @@ namespace {
 class PendingClose : public SecurityFixture {
  protected:
   std::size_t count_sessions_after_close(AttachRequest attach) {
-    attach.incarnation_id = 7;
+    const Tick state_tick = exchange_request(credentials, seal_request(credentials)).status.state_tick;
+    attach.incarnation_id = create_incarnation_id(state_tick, 7);
     Bytes plaintext =
         encode_message(HandshakeRequest{.attach = attach, .close = CloseRequest{attach.incarnation_id, attach.epoch}});
     plaintext.resize(attach_plaintext_size);

@@ -4,9 +4,9 @@
 #include "client/attempts/source_monitor.h"
 #include "client/playout/join_delay.h"
 #include "client/session/handshake.h"
-#include "client/session/incarnation_order.h"
 #include "client/sites/site_directory.h"
 #include "client/sites/state_age.h"
+#include "protocol/incarnation_order.h"
 #include "protocol/overloaded.h"
 
 namespace twinrender {

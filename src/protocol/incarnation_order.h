@@ -14,10 +14,13 @@ inline constexpr std::uint64_t incarnation_id_stride = std::numeric_limits<std::
   return request_tick.get_value() * incarnation_id_stride + 1 + random_value % (incarnation_id_stride - 1);
 }
 
+[[nodiscard]] constexpr Tick get_request_tick(IncarnationId id) {
+  return Tick{id.get_value() / incarnation_id_stride};
+}
+
 /// An id from after current_tick belongs to a restored history or to an earlier release, and is no successor.
 [[nodiscard]] constexpr bool is_successor(IncarnationId other_id, IncarnationId own_id, Tick current_tick) {
-  const auto get_tick = [](IncarnationId id) { return Tick{id.get_value() / incarnation_id_stride}; };
-  return get_tick(other_id) > get_tick(own_id) && get_tick(other_id) <= current_tick;
+  return get_request_tick(other_id) > get_request_tick(own_id) && get_request_tick(other_id) <= current_tick;
 }
 
 }  // namespace twinrender
