@@ -232,6 +232,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       }
     }
     if (message->kind == EnvelopeKind::consensus) {
+      if (is_same_cluster) {
+        lost_commits_.check_peer_log(sender_id, message->body, consensus_);
+      }
       const bool is_reply = consensus_.handle_message(now_, sender_id, message->body);
       if (is_same_cluster && is_reply && message->report.replica_id != 0) {
         live_replica_ids_[sender_id] = message->report.replica_id;

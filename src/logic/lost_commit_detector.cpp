@@ -1,6 +1,10 @@
 #include "logic/lost_commit_detector.h"
 
+#include <fmt/core.h>
+
 #include "logic/consensus/membership.h"
+#include "logic/consensus/peer_messages.h"
+#include "protocol/errors.h"
 
 namespace twinrender {
 namespace {
@@ -36,6 +40,26 @@ bool LostCommitDetector::admit_request(TimePoint now, ConnectionId connection_id
     refused_edges_[request.boot_id] = now;
   }
   return connection.is_admitted;
+}
+
+void LostCommitDetector::check_peer_log(NodeId sender_id, ByteView encoding, const Consensus& consensus) {
+  const ConsensusStatus status = consensus.get_status();
+  has_caught_up_ = has_caught_up_ || status.is_caught_up;
+  // accepts_data_loss_ covers only the directory at the start. IdentityResolver refuses an empty one.
+  if (status.is_caught_up || status.last_index == 0 || (accepts_data_loss_ && !has_caught_up_)) {
+    return;
+  }
+  const std::optional<PeerMessage> message = decode_peer_message(encoding);
+  const auto* reply = message ? std::get_if<PositionReply>(&message->body) : nullptr;
+  // A sole voter stores each term before a peer receives an entry of it.
+  if (reply != nullptr && reply->last_position.term > status.term && is_sole_voter(reply->members, node_id_)) {
+    throw InputError(fmt::format(
+        "node {} is the only voter, and has since run on another data directory: this one ends in term={}, but node {} "
+        "has entries of term={}. If the node has moved, leave this process stopped. Otherwise put the current "
+        "directory "
+        "back, or start once with --accept-data-loss to continue from the log of node {}",
+        node_id_, status.term, sender_id, reply->last_position.term, sender_id));
+  }
 }
 
 }  // namespace twinrender

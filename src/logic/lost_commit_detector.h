@@ -17,6 +17,9 @@ class LostCommitDetector {
   /// Returns false if the request must have no effect, because the log lacks what the edge has received.
   [[nodiscard]] bool admit_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                    const Consensus& consensus);
+  /// Call it before consensus handles a message from a peer of the same history. Throws InputError if the peer's log
+  /// shows that another data directory has replaced this sole voter's. That one may still lead, and no quorum stops it.
+  void check_peer_log(NodeId sender_id, ByteView encoding, const Consensus& consensus);
   void handle_disconnect(ConnectionId connection_id) { connections_.erase(connection_id); }
   [[nodiscard]] std::size_t get_refused_edge_count() const { return refused_edges_.size(); }
 
@@ -29,6 +32,7 @@ class LostCommitDetector {
 
   NodeId node_id_;
   bool accepts_data_loss_;
+  bool has_caught_up_ = false;
   std::map<ConnectionId, Connection> connections_;
   std::map<BootId, TimePoint> refused_edges_;  ///< With the time of the last request.
 };

@@ -1,0 +1,85 @@
+"""Machines that start their nodes again after a single voter has replaced them."""
+
+import shutil
+import signal
+import time
+import unittest
+
+from cluster_fixture import TIMEOUT_S, wait_until
+from known_issue import expect_known_failure
+from process_fixture import ProcessFixture
+from rollback_test import LONG_INACTIVITY_S
+
+
+class SingleVoterTest(ProcessFixture):
+    def start_voter_and_learner(self) -> None:
+        self.start_cluster([1])
+        self.write_config([1, 9])
+        self.config_path.write_text(self.config_path.read_text().replace("id = 9\n", "id = 9\nvoter = false\n"))
+        self.start_node(9)
+        self.run_on_leader("member", "add", 9)
+        self.wait_until_ready(9)
+        self.kill_processes(*self.site_ids)
+        for site_id in self.site_ids:
+            self.start_node(site_id)
+
+    def start_moved_voter(self) -> None:
+        shutil.copytree(self.get_data_directory(1), self.cluster_directory / "moved")
+        config = self.config_path.read_text()
+        self.config_path = self.cluster_directory / "moved.toml"
+        self.config_path.write_text(
+            config.replace(":12001", ":14001").replace(":13001", ":15001").replace("data/1", "moved"))
+        self.start_process("moved", "logic", "--id", 1, "--config", self.config_path, "--accept-data-loss")
+        self.wait_until_ready(1)
+        index = self.get_node_status(1)["consensus"]["last_index"]
+        wait_until(lambda: self.get_node_status(9)["consensus"]["applied_index"] > index)
+
+    def assert_only_moved_voter_serves(self) -> None:
+        self.assertEqual(self.processes[1].wait(TIMEOUT_S), 2)
+        self.assertIn("has since run on another data directory", self.get_log_path(1).read_text())
+        self.wait_for_service(self.start_players())
+        self.wait_until_ready(1, 9, *self.site_ids)
+
+    def test_the_old_machine_of_a_moved_single_voter_exits_after_a_restart(self) -> None:
+        self.start_voter_and_learner()
+        old_config_path = self.config_path
+        self.kill_processes(1)
+        self.start_moved_voter()
+        for _ in range(2):
+            self.start_process(1, "logic", "--id", 1, "--config", old_config_path).wait(TIMEOUT_S)
+        self.assert_only_moved_voter_serves()
+
+    def test_the_old_machine_of_a_moved_single_voter_exits_after_a_pause(self) -> None:
+        self.start_voter_and_learner()
+        self.kill_processes(1)
+        self.start_node(1, "--accept-data-loss")
+        self.wait_for_service(self.start_players())
+        self.processes[1].send_signal(signal.SIGSTOP)
+        time.sleep(LONG_INACTIVITY_S)
+        self.start_moved_voter()
+        self.processes[1].send_signal(signal.SIGCONT)
+        self.assert_only_moved_voter_serves()
+
+    def test_known_issue_former_voters_do_not_stop_a_restored_single_voter(self) -> None:
+        self.start_cluster([1])
+        self.take_cold_copy(1)
+        self.write_config([1, 2, 3])
+        for node_id in (2, 3):
+            self.start_node(node_id)
+            self.run_on_leader("member", "add", node_id)
+        self.kill_processes(1, 2, 3)
+        old_config_path = shutil.copy(self.config_path, self.cluster_directory / "old.toml")
+        self.write_config([1])
+        shutil.rmtree(self.get_data_directory(1))
+        (self.cluster_directory / "copy" / "1").rename(self.get_data_directory(1))
+        voter = self.start_node(1, "--accept-data-loss")
+        self.wait_for_service(self.start_players())
+        former_voters = [self.start_process(node_id, "logic", "--id", node_id, "--config", old_config_path)
+                         for node_id in (2, 3)]
+        wait_until(lambda: any(process.poll() == 2 for process in (voter, *former_voters)))
+        with expect_known_failure():
+            self.assertNotIn("the log has forked", self.get_log_path(1).read_text())
+
+
+if __name__ == "__main__":
+    unittest.main()
