@@ -213,6 +213,28 @@ TEST(SoleVoter, disk_and_configuration_from_before_the_growth_do_not_fork_the_lo
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
 }
 
+TEST(SoleVoter, disk_from_before_the_growth_stops_leading_after_a_partition) {
+  TestCluster cluster({.voter_count = 1});
+  cluster.run_for(1s);
+  for (const NodeId id : {2, 3}) {
+    cluster.start_node(id);
+    ASSERT_TRUE(cluster.add_member(TestCluster::make_member(id, true), 2s));
+  }
+  TestCluster isolated({.voter_count = 1});
+  isolated.run_for(1s);
+  isolated.start_node(1);
+  isolated.run_for(1s);
+  cluster.isolate_node(1);
+  cluster.restart_with_foreign_files(1, isolated.get_node(1).disk.get_files());
+  cluster.get_node(1).history_size_at_start = 0;
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.get_node(1).consensus->get_status().is_ready_leader);
+  cluster.network = {};
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.get_node(1).refusal, testing::HasSubstr("the log has forked"));
+  EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
+}
+
 TEST(SoleVoter, disk_from_before_the_promotion_of_its_learners_awaits_them_through_a_partition) {
   TestCluster cluster({.voter_count = 1, .learner_count = 2});
   cluster.run_for(1s);

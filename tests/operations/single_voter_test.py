@@ -1,5 +1,6 @@
 """Machines that start their nodes again after a single voter has replaced them."""
 
+import re
 import shutil
 import signal
 import time
@@ -60,11 +61,32 @@ class SingleVoterTest(ProcessFixture):
         self.processes[1].send_signal(signal.SIGCONT)
         self.assert_only_moved_voter_serves()
 
+    def test_known_issue_old_machine_of_a_moved_single_voter_does_not_stop_the_learner(self) -> None:
+        self.start_voter_and_learner()
+        old_config_path = self.config_path
+        record_path = self.get_record_path(1)
+        self.kill_processes(1)
+        record = record_path.read_bytes()
+        self.start_moved_voter()
+        self.kill_processes(9)
+        learner = self.start_node(9)
+        self.wait_until_ready(9)
+        self.wait_for_service(self.start_players())
+        # On another machine, the moved voter would not have erased this record.
+        record_path.touch(0o600)
+        record_path.write_bytes(record)
+        old_voter = self.start_process(1, "logic", "--id", 1, "--config", old_config_path)
+        wait_until(lambda: re.search('"code":"lost_commits"|"is_ready":true', self.get_log_path(1).read_text()))
+        self.kill_processes("moved")
+        wait_until(lambda: any(process.poll() == 2 for process in (old_voter, learner)))
+        with expect_known_failure():
+            self.assertNotIn("the log has forked", self.get_log_path(9).read_text())
+
     def test_known_issue_former_voters_do_not_stop_a_restored_single_voter(self) -> None:
         self.start_cluster([1])
         self.take_cold_copy(1)
-        self.write_config([1, 2, 3])
         for node_id in (2, 3):
+            self.write_config(range(1, node_id + 1))
             self.start_node(node_id)
             self.run_on_leader("member", "add", node_id)
         self.kill_processes(1, 2, 3)
