@@ -18,4 +18,5 @@ once lagged. Now any server with room counts, and one whose preparation has time
 
 **Cost.** A server whose renderer never loads costs a recovery 1.3 s instead of 0.4 s, and two in a row 3.9 s instead of 0.8 s.
 
-[A second twin](hedged-recoveries.md) has since removed that cost.
+**Open** (`RendererContract.known_issue`). Those two servers exceed 2 s. So does a load of 1.3 to 1.8 s after a quick join, which is repeated once at another
+server. `is_ready()` does not tell a slow load from an endless one, so no timeout serves both. An attempt with [two twins at once](hedged-recoveries.md) was reverted.

@@ -12,4 +12,4 @@ applies only to a site that has already failed, or after three such twins, so a 
 **Tests.** `SlowFeed.permits_joins_and_recoveries_if_every_site_has_one` and `AttemptStateMachineTest.recovers_if_every_attach_commits_late`.
 
 **Cost.** A replacement that can never render holds a player longer. With a slow path to the leader at every site, up to three attempts fail first,
-so a recovery could take over 2 s until it [kept its first twin](hedged-recoveries.md).
+so the recovery can take over 2 s.

@@ -6,7 +6,6 @@
 //   join or recovery: Idle ------------> Requesting -> Replacing -> Idle
 //
 // A join that meets another incarnation returns to Requesting through Resuming.
-// A hedged recovery goes from Replacing to Requesting, and back at its retained twin's first frame.
 // A failure in any state returns to Idle, and the end of the session leads to Closed.
 #pragma once
 

@@ -20,10 +20,6 @@ constexpr Duration step_timeout = 450ms;
 constexpr int late_replacement_count_max = 3;
 /// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
 constexpr int starvation_frame_count_min = 4;
-/// Bounds the renderers that one recovery creates in vain.
-constexpr int hedge_count_max = 3;
-/// Players who recover together load slowly, and hedges add to that load. This leaves time for two within 2 s.
-constexpr Duration shared_hedge_delay = 1100ms;
 constexpr Duration matching_timeout = get_tick_duration(180);
 /// What remains of matching_timeout after any load and warm-up of the twin's renderer.
 constexpr Duration comparison_timeout_min = 2s;
@@ -43,11 +39,6 @@ constexpr Duration ungated_switch_silence_min = 230ms;
 bool has_renderer_failed(const Stream& stream) {
   const std::optional<StreamEnd>& end = stream.get_end();
   return end && end->reason == AttemptReason::renderer_failed;
-}
-
-bool has_current_state(const Stream& stream) {
-  const StreamStatus& status = stream.get_status();
-  return !is_state_stale(status.state_tick, get_sealing_tick(status.clock));
 }
 
 SearchEnvironment create_search_environment(ClientContext& context) {
@@ -103,8 +94,7 @@ void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& se
 }
 
 bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stream_epoch, MutableByteView datagram) {
-  const auto [older_stream, twin] = get_streams();
-  Stream* stream = older_stream != nullptr && older_stream->get_stream_epoch() == stream_epoch ? older_stream : twin;
+  Stream* stream = source_ && source_->get_stream_epoch() == stream_epoch ? source_.get() : get_twin();
   if (stream == nullptr || stream->get_stream_epoch() != stream_epoch) {
     // A released instance's last datagrams are still in flight.
     return stream_epoch != 0 && stream_epoch <= highest_stream_epoch_;
@@ -114,7 +104,7 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
   if (!context_.handle_datagram(now, *stream, datagram)) {
     return false;
   }
-  if (stream == twin && get_timely_tick(context_.timeline, *twin) > decoded_tick) {
+  if (stream == get_twin() && get_timely_tick(context_.timeline, *stream) > decoded_tick) {
     record_twin_frame(now);
   }
   if (!had_renderer_failed && has_renderer_failed(*stream)) {
@@ -130,9 +120,6 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
   if (stream != source_.get()) {
     detector_.record_witness(now, stream->get_status().state_tick, context_.timeline.get_current_tick(now),
                              stream->get_round_trip() + context_.link.get_estimate().excess_delay);
-  }
-  if (retained_attempt_ && retained_attempt_->twin->get_first_frame()) {
-    resume_retained_attempt(now);
   }
   return true;
 }
@@ -160,12 +147,6 @@ void AttemptStateMachine::advance_state(TimePoint now) {
   }
   if (std::holds_alternative<Probing>(state_) && health_ != SourceHealth::healthy) {
     state_ = Idle{};
-  }
-  if (retained_attempt_) {
-    const std::optional<AttemptReason> reason = find_twin_failure(now, *retained_attempt_);
-    if (reason || now - retained_attempt_->start_time >= preparation_timer_.get_timeout(false)) {
-      cancel_retained_attempt(now, reason.value_or(AttemptReason::twin_late));
-    }
   }
   update_search(now);
   // A new state may be able to advance at once. The loop ends, since no new attempt fails at once.
@@ -213,7 +194,6 @@ void AttemptStateMachine::update_search(TimePoint now) {
     search_.reset();
     late_replacement_count_ = 0;
     silent_replacement_count_ = 0;
-    hedge_count_ = 0;
     if (source_) {
       context_.exclude_unlisted_sites(source_->get_site().id);
     }
@@ -288,7 +268,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Requesting& state) {
-  state.deadline = attempt_->start_time + get_response_timeout(*attempt_);
+  state.deadline = attempt_->start_time + get_response_timeout();
   if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::no_reply);
   } else if (now >= std::max(state.retransmission_time, search_ ? search_->get_queue_end_time() : distant_past)) {
@@ -307,7 +287,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Resuming& state) {
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
-  if (const std::optional<AttemptReason> reason = find_twin_failure(now, *attempt_)) {
+  if (const std::optional<AttemptReason> reason = find_twin_failure(now)) {
     fail_attempt(now, *reason);
   } else if (is_replacing_source()) {
     enter_twin_state(now);
@@ -323,64 +303,16 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
-  if (const std::optional<AttemptReason> reason = find_twin_failure(now, *attempt_)) {
+  if (const std::optional<AttemptReason> reason = find_twin_failure(now)) {
     fail_attempt(now, *reason);
   } else if (!is_replacing_source() || (is_display_paused(now) && attempt_->twin->get_first_frame())) {
     enter_twin_state(now);
-  } else if (const Candidate* destination = choose_hedge_destination(now, state.deadline)) {
-    start_hedge(now, *destination);
   } else if (!try_await_twin(now, step_timeout + attempt_->destination.round_trip, state.deadline)) {
-    if (!is_display_paused(now) && has_current_state(*attempt_->twin)) {
+    const StreamStatus& status = attempt_->twin->get_status();
+    if (!is_display_paused(now) && !is_state_stale(status.state_tick, get_sealing_tick(status.clock))) {
       late_replacement_count_ = std::min(late_replacement_count_ + 1, late_replacement_count_max);
     }
     fail_attempt(now, AttemptReason::twin_late);
-  }
-}
-
-const Candidate* AttemptStateMachine::choose_hedge_destination(TimePoint now, TimePoint deadline) {
-  const Stream& twin = *attempt_->twin;
-  const bool is_load_shared = source_ && source_->get_status().site_instance_count > 1 && hedge_count_ == 0;
-  const bool is_overdue = twin.get_status().is_preparing
-                              ? preparation_timer_.is_overdue(now, is_load_shared ? shared_hedge_delay : step_timeout)
-                              : now >= deadline && !retained_attempt_ && twin.get_status().state_tick != 0;
-  if (!is_overdue || !source_ || !search_ || !is_source_lost(now) || hedge_count_ == hedge_count_max ||
-      twin.get_first_frame() || !has_current_state(twin) || is_display_paused(now)) {
-    return nullptr;
-  }
-  search_->record_preparation_timeout(now, attempt_->destination.site.id);
-  const Candidate* candidate = search_->choose_site(now, get_search_criteria(now));
-  return candidate != nullptr && !search_->has_preparation_timed_out(candidate->site.id) ? candidate : nullptr;
-}
-
-void AttemptStateMachine::start_hedge(TimePoint now, Candidate destination) {
-  ++hedge_count_;
-  if (retained_attempt_) {
-    fail_attempt(now, AttemptReason::twin_late);
-  } else {
-    retained_attempt_ = std::move(attempt_);
-    // The log keeps two instances, so the next attach ends the source.
-    source_->set_end(source_->get_end().value_or(StreamEnd{AttemptReason::source_silent}));
-    source_->send_repeatedly(StreamRelease{});
-  }
-  start_attempt(now, AttemptKind::recovery, std::move(destination));
-}
-
-void AttemptStateMachine::resume_retained_attempt(TimePoint now) {
-  if (attempt_) {
-    fail_attempt(now, AttemptReason::twin_late);
-  }
-  attempt_ = std::move(retained_attempt_);
-  state_ = Replacing{now + get_replacement_timeout(now)};
-  preparation_timer_.resume(attempt_->start_time, now);
-}
-
-void AttemptStateMachine::cancel_retained_attempt(TimePoint now, AttemptReason reason) {
-  if (const std::unique_ptr<Attempt> attempt = std::move(retained_attempt_)) {
-    AttemptSummary summary = attempt->summarize(now, AttemptOutcome::cancelled, 0);
-    summary.reason = reason;
-    attempt->twin->send_repeatedly(StreamRelease{});
-    reporter_.report_failure({attempt->start_time, summary});
-    context_.selector.add_penalty(now, attempt->destination.site.id, failure_penalty);
   }
 }
 
@@ -410,8 +342,6 @@ SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
     criteria.is_lag_shared = detector_.is_lag_shared(now);
   } else if (health_ == SourceHealth::starved) {
     criteria.excluded_site_id = source_->get_site().id;
-  } else if (retained_attempt_) {
-    criteria.excluded_site_id = retained_attempt_->destination.site.id;
   }
   return criteria;
 }
@@ -452,12 +382,8 @@ void AttemptStateMachine::start_attempt(TimePoint now, AttemptKind kind, Candida
   if (!context_.is_session_open) {
     attempt_->request.replaced_incarnation_id = replaced_incarnation_id_;
   }
-  if (retained_attempt_) {
-    attempt_->request.source_epoch = retained_attempt_->request.epoch;
-  }
   reporter_.record_request(now);
-  state_ = Requesting{now + get_response_timeout(*attempt_),
-                      now + attempt_->destination.round_trip + retransmission_interval};
+  state_ = Requesting{now + get_response_timeout(), now + attempt_->destination.round_trip + retransmission_interval};
   send_attach_request(now);
 }
 
@@ -558,12 +484,12 @@ bool AttemptStateMachine::is_replacing_source() const {
                       context_.settings.tuning.strategy == HandoverStrategy::reconnect);
 }
 
-std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint now, const Attempt& attempt) const {
-  const Stream& twin = *attempt.twin;
+std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint now) const {
+  const Stream& twin = *attempt_->twin;
   if (const std::optional<StreamEnd>& end = twin.get_end()) {
     return end->reason;
   }
-  if (attempt.comparison.gate.get_divergent_tick()) {
+  if (attempt_->comparison.gate.get_divergent_tick()) {
     return AttemptReason::state_mismatch;
   }
   const Tick state_tick = twin.get_status().state_tick;
@@ -572,7 +498,7 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
   }
   // An instance may send nothing until the first requested tick is due.
   if (now - twin.get_activity_time() >
-      std::max(get_response_timeout(attempt), context_.playout.get_timing().pose_lead + silence_timeout)) {
+      std::max(get_response_timeout(), context_.playout.get_timing().pose_lead + silence_timeout)) {
     return AttemptReason::twin_silent;
   }
   return std::nullopt;
@@ -583,13 +509,13 @@ Duration AttemptStateMachine::get_queueing_delay() const {
                              : Duration{};
 }
 
-Duration AttemptStateMachine::get_response_timeout(const Attempt& attempt) const {
+Duration AttemptStateMachine::get_response_timeout() const {
   // The radio may explain a source that is suspect or starved, and then delays the destination too. With each silent
   // replacement, a slow uplink becomes the likelier cause.
   const Duration timeout = has_source_failed() && health_ != SourceHealth::starved
                                ? std::min(reply_timeout * (1 + silent_replacement_count_), step_timeout)
                                : step_timeout;
-  return timeout + attempt.destination.round_trip + get_queueing_delay();
+  return timeout + attempt_->destination.round_trip + get_queueing_delay();
 }
 
 bool AttemptStateMachine::is_source_lost(TimePoint now) const {
@@ -695,7 +621,6 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
                            *attempt->twin);
   preparation_timer_.record_switch();
   source_ = std::move(attempt->twin);
-  cancel_retained_attempt(now, AttemptReason::twin_late);
   reporter_.report_switch({attempt->start_time, std::move(summary)}, display_time);
   state_ = Idle{};
   search_.reset();
@@ -777,16 +702,12 @@ void AttemptStateMachine::enter_closed(TimePoint now, AttemptReason reason, bool
       stream->send_repeatedly(last_messages);
     }
   }
-  cancel_retained_attempt(now, reason);
   attempt_.reset();
   search_.reset();
   state_ = Closed{reason};
 }
 
 HandoverPhase AttemptStateMachine::get_phase() const {
-  if (retained_attempt_) {
-    return HandoverPhase::warming;
-  }
   if (!attempt_) {
     return reporter_.get_settling_kind() ? HandoverPhase::switched : HandoverPhase::idle;
   }
@@ -797,8 +718,7 @@ HandoverPhase AttemptStateMachine::get_phase() const {
 }
 
 std::string_view AttemptStateMachine::get_destination_site_id() const {
-  const std::unique_ptr<Attempt>& attempt = attempt_ ? attempt_ : retained_attempt_;
-  return attempt ? std::string_view(attempt->summary.destination_site_id) : std::string_view{};
+  return attempt_ ? std::string_view(attempt_->summary.destination_site_id) : std::string_view{};
 }
 
 }  // namespace twinrender

@@ -14,8 +14,7 @@
 namespace twinrender {
 
 /// Owns the session's streams and runs its attempts: the join, handovers, and recoveries from a failed source.
-/// Every attempt takes a new stream epoch. One runs at a time, except that a recovery whose first frame is overdue is
-/// hedged: its twin is retained in the lost source's stead while other servers are tried, and the first frame wins.
+/// Every attempt takes a new stream epoch and only one runs at a time, so the client switches only to its highest.
 /// attempt_state.h has the states.
 class AttemptStateMachine {
  public:
@@ -48,10 +47,7 @@ class AttemptStateMachine {
   [[nodiscard]] Stream* get_source() const { return source_.get(); }
   [[nodiscard]] Stream* get_twin() const { return attempt_ ? attempt_->twin.get() : nullptr; }
   [[nodiscard]] TwinComparison* get_comparison() const { return attempt_ ? &attempt_->comparison : nullptr; }
-  /// A retained twin takes the source's index.
-  [[nodiscard]] std::array<Stream*, 2> get_streams() const {
-    return {retained_attempt_ ? retained_attempt_->twin.get() : get_source(), get_twin()};
-  }
+  [[nodiscard]] std::array<Stream*, 2> get_streams() const { return {get_source(), get_twin()}; }
   /// Returns the twin, unless it replaces a silent source that may still return from a stall.
   [[nodiscard]] Stream* get_displayable_twin(TimePoint now) const;
   /// Omits a source that has failed by silence, whose measurements no longer change, and a starved one beside its
@@ -59,8 +55,7 @@ class AttemptStateMachine {
   [[nodiscard]] std::array<Stream*, 2> get_live_streams() const {
     const bool is_omitted =
         health_ == SourceHealth::silent || (health_ == SourceHealth::starved && get_twin() != nullptr);
-    return {is_omitted ? nullptr : get_source(),
-            retained_attempt_ && get_twin() == nullptr ? retained_attempt_->twin.get() : get_twin()};
+    return {is_omitted ? nullptr : get_source(), get_twin()};
   }
 
   [[nodiscard]] bool is_closed() const { return std::holds_alternative<attempt_state::Closed>(state_); }
@@ -128,18 +123,11 @@ class AttemptStateMachine {
   /// While the twin's renderer loads or warms up, keeps deadline at least timeout ahead, within PreparationTimer.
   /// It also does so while the twin's decoder is created. Returns false once the attempt has timed out.
   [[nodiscard]] bool try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline);
-  /// Returns an untried server if the source is lost and the twin's first frame is overdue, or else null.
-  [[nodiscard]] const Candidate* choose_hedge_destination(TimePoint now, TimePoint deadline);
-  /// Retains the attempt, or fails it if an earlier one is retained, and starts another.
-  void start_hedge(TimePoint now, Candidate destination);
-  void resume_retained_attempt(TimePoint now);
-  /// It has no effect without a retained attempt.
-  void cancel_retained_attempt(TimePoint now, AttemptReason reason);
   [[nodiscard]] Duration get_replacement_timeout(TimePoint now) const;
   /// Returns why the twin can never be displayed, in either state.
-  [[nodiscard]] std::optional<AttemptReason> find_twin_failure(TimePoint now, const Attempt& attempt) const;
+  [[nodiscard]] std::optional<AttemptReason> find_twin_failure(TimePoint now) const;
   /// Returns how long the destination may take to send its next datagram.
-  [[nodiscard]] Duration get_response_timeout(const Attempt& attempt) const;
+  [[nodiscard]] Duration get_response_timeout() const;
   [[nodiscard]] AttemptSummary summarize_attempt(TimePoint end_time, AttemptOutcome outcome) const;
   /// refusal_delay is set if the destination has refused.
   void fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay = std::nullopt);
@@ -156,8 +144,6 @@ class AttemptStateMachine {
   std::unique_ptr<Stream> source_;
   /// Set in Requesting, Matching and Replacing.
   std::unique_ptr<Attempt> attempt_;
-  /// An earlier attempt whose twin has no frame yet. Later requests name it as their source, so the log keeps it.
-  std::unique_ptr<Attempt> retained_attempt_;
   AttemptReporter reporter_{[this](const AttemptFinished& attempt) { publish_attempt(attempt); }};
   std::unique_ptr<SiteSearch> search_;
   HandoverPlanner planner_{context_.selector};
@@ -173,7 +159,6 @@ class AttemptStateMachine {
   int late_replacement_count_ = 0;
   /// The attempts of this search whose destination fell silent.
   int silent_replacement_count_ = 0;
-  int hedge_count_ = 0;  ///< Of this search.
   bool was_admitted_ = false;
   Tick first_state_tick_ = 0;                         ///< See CloseRequest.
   TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.

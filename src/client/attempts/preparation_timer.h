@@ -28,29 +28,6 @@ class PreparationTimer {
     return false;
   }
 
-  /// Continues with an earlier replacement, whose twin has prepared from start_time until end_time.
-  void resume(TimePoint start_time, TimePoint end_time) {
-    start(start_time, true);
-    preparing_time_ = end_time;
-  }
-
-  /// True once a replacement has prepared for time_min, and for twice as long as any earlier one.
-  [[nodiscard]] bool is_overdue(TimePoint now, Duration time_min) const {
-    return now - start_time_ >= std::max(time_min, 2 * replacements_.longest_time.value_or(Duration{}));
-  }
-
-  [[nodiscard]] Duration get_timeout(bool has_other_server) {
-    const auto& [longest_time, timeout_count] = get_history();
-    const Duration replacement_timeout =
-        replacements_.longest_time ? std::max(recovery_timeout_min, 2 * *replacements_.longest_time) : join_timeout;
-    const Duration timeout =
-        is_replacing_ ? replacement_timeout
-                      : std::max({handover_timeout_min, replacement_timeout, 2 * longest_time.value_or(Duration{})});
-    const int doubling_count = timeout_count - (longest_time && !is_replacing_ ? tolerated_timeout_count : 0);
-    return std::max(timeout, has_other_server ? Duration{} : same_server_timeout_min) *
-           (1U << std::clamp(doubling_count, 0, doubling_count_max));
-  }
-
   void record_switch() {
     History& history = get_history();
     history = {std::max(history.longest_time.value_or(Duration{}), preparing_time_ - start_time_)};
@@ -74,6 +51,18 @@ class PreparationTimer {
   static constexpr int doubling_count_max = 10;
 
   [[nodiscard]] History& get_history() { return is_replacing_ ? replacements_ : handovers_; }
+
+  [[nodiscard]] Duration get_timeout(bool has_other_server) {
+    const auto& [longest_time, timeout_count] = get_history();
+    const Duration replacement_timeout =
+        replacements_.longest_time ? std::max(recovery_timeout_min, 2 * *replacements_.longest_time) : join_timeout;
+    const Duration timeout =
+        is_replacing_ ? replacement_timeout
+                      : std::max({handover_timeout_min, replacement_timeout, 2 * longest_time.value_or(Duration{})});
+    const int doubling_count = timeout_count - (longest_time && !is_replacing_ ? tolerated_timeout_count : 0);
+    return std::max(timeout, has_other_server ? Duration{} : same_server_timeout_min) *
+           (1U << std::clamp(doubling_count, 0, doubling_count_max));
+  }
 
   TimePoint start_time_;
   TimePoint preparing_time_;  ///< Of the last try_wait().

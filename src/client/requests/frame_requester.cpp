@@ -254,8 +254,7 @@ StreamRole FrameRequester::get_role(const Stream& stream) const {
   if (&stream == attempts_.get_source()) {
     return attempts_.get_twin() != nullptr ? StreamRole::handing_over : StreamRole::displayed;
   }
-  return attempts_.is_replacing_source() || &stream != attempts_.get_twin() ? StreamRole::replacement
-                                                                            : StreamRole::twin;
+  return attempts_.is_replacing_source() ? StreamRole::replacement : StreamRole::twin;
 }
 
 }  // namespace twinrender

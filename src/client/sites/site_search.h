@@ -57,9 +57,6 @@ class SiteSearch {
       record_preparation_timeout(now, site_id);
     }
   }
-  [[nodiscard]] bool has_preparation_timed_out(const std::string& site_id) const {
-    return preparation_timeout_times_.contains(site_id);
-  }
 
   /// Returns the server to ask now, or null. Each player picks a site in proportion to its spare capacity, so that all
   /// spread in one round without coordination. Every server of a silent site is assumed to add the same demand.
