@@ -26,5 +26,6 @@ among 70 sites takes over 6 s at 96 kbit/s with a queue of 100 packets.
 
 **Tests.** `SlowUplink.*` and `KnownIssue.recovery_on_an_uplink_*`.
 
-**Cost.** On an unlimited link with a round trip of 8 ms, frames resume 50 ms later after a long tunnel; at 100 ms, 65 ms sooner. A recovery from a kill takes as long as before.
+**Cost.** On an unlimited link with a round trip of 8 ms, frames resume 50 ms later after a long tunnel; at 100 ms, 65 ms sooner. A recovery from a kill takes as long as before,
+except [under sudden loss](recoveries-under-sudden-loss.md).
 A replacement whose history is lost starts without it. Five destinations that answer probes and then fall silent exceed 2 s.

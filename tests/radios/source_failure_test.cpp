@@ -185,6 +185,28 @@ TEST(SlowUplink, recovery_from_a_crash_takes_under_2_s_at_64_kbit_per_s) {
   EXPECT_LT(measure_recovery_on_uplink(64, 100, {}), 2s);
 }
 
+TEST(KnownIssue, recoveries_under_a_sudden_loss_of_45_percent_take_under_2_s) {
+  constexpr std::size_t player_count = 24;
+  std::ptrdiff_t late_count = 0;
+  for (std::uint64_t seed = 1; seed <= 40 && late_count == 0; ++seed) {
+    Scenario scenario = create_street(4, 12);
+    scenario.seed = seed;
+    scenario.link.base_delay_ms = 20;
+    add_players(scenario, player_count, 0, 0);
+    std::mt19937_64 random(seed);
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(3s);
+    cluster.set_datagram_filter([&](const RadioDatagram&) { return random() % 100 >= 45; });
+    for (const char* site_id : {"s1", "s2", "s3"}) {
+      cluster.get_site(site_id).crash();
+    }
+    cluster.advance_time(2s);
+    late_count += std::ranges::count_if(
+        cluster.get_players(), [](const auto& player) { return player->get_status().serving_site_id != "s4"; });
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(late_count, 0));
+}
+
 TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_tunnel) {
   const Duration recovery_time = measure_recovery_on_uplink(64, 100, 7s);
   EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time, 2s));
