@@ -5,8 +5,8 @@
 **Symptom.** A cold copy from before a voter's removal was started with the current configuration. All voters awaited the removed one, and advised
 "delete it from this node's configuration".
 
-**Cause.** The copy's log lists that voter. `describe_awaited_voters` has one text for the voters of the log and those of the configuration.
+**Cause.** The copy's log lists that voter. `describe_awaited_voters` had one text for the voters of the log and those of the configuration.
 
-**Not fixed,** and no fix was attempted. The working remedy is to add the voter's table again and to start it.
+**Fix.** If the node's committed membership lists the awaited voter, the remedy is to put its table back, start it and remove it again.
 
-**Test.** `test_known_issue_remedy_for_a_voter_that_only_a_cold_copy_lists`, an expected failure.
+**Test.** `test_remedy_for_a_voter_that_only_a_cold_copy_lists`.

@@ -4,8 +4,8 @@
 
 **Symptom.** After voter 3 had moved, `member add 4` on its former address failed with "member 3 has address ...; remove it first".
 
-**Cause.** `RaftLeader::add_member` compares the addresses in the log, which a move does not change.
+**Cause.** `RaftLeader::add_member` compared the addresses in the log, which a move does not change.
 
-**Not fixed,** and no fix was attempted. Another address for the new node avoids the refusal.
+**Fix.** The check uses the address that each other member has announced, else the configured one, else the log's.
 
-**Test.** `test_known_issue_remedy_for_the_former_address_of_a_moved_voter`, an expected failure.
+**Test.** `test_remedy_for_the_former_address_of_a_moved_voter`.

@@ -109,7 +109,7 @@ std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
        {"certificate_expiry_timestamp_seconds", status.certificate_expiry_unix_s, certificate_expiry_help},
        {"logic_leader", status.consensus.is_ready_leader, "Whether this node leads."},
        {"logic_term", status.consensus.term, "The Raft term."},
-       {"logic_awaited_voters", status.diagnostics.awaited_voter_ids.size(), "Voters that the rejoin gate waits for."},
+       {"logic_awaited_voters", status.diagnostics.awaited_voter_ids.size(), "Voters that the node waits for."},
        {"logic_rules_version", status.replica.rules_version, "The active version of the game's rules."},
        {"logic_rules_version_max", status.replica.rules_version_max, "The newest version of the rules in this build."},
        {"logic_rules_awaited_members", status.replica.rules_awaited_member_ids.size(),

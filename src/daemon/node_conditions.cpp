@@ -14,24 +14,45 @@ constexpr TickCount notice_tick_count = 600 * ticks_per_second;
 /// Edges leave a feed node long before, and a healthy node is a few ticks behind at most.
 constexpr TickCount lag_tick_count_max = 2 * ticks_per_second;
 
+bool is_member(const LogicStatus& status, NodeId id) {
+  return std::ranges::count(status.members, id, &Member::id) != 0;
+}
+
+bool is_outside_known_membership(const LogicStatus& status) {
+  return !status.members.empty() && !is_member(status, status.id);
+}
+
 std::string describe_awaited_voters(const LogicStatus& status) {
   const std::vector<NodeId>& ids = status.diagnostics.awaited_voter_ids;
   // A halted node asks no voter, so starting one would change nothing.
-  return ids.empty() || status.replica.halt
-             ? ""
-             : fmt::format(
-                   "the rejoin gate waits for voter {}. Start it. If its disk is lost, start it with an empty "
-                   "data directory. If it has been removed, delete it from this node's configuration. Use "
-                   "--bootstrap only if the whole cluster is new",
-                   fmt::join(ids, ", "));
+  if (ids.empty() || status.replica.halt) {
+    return "";
+  }
+  std::string removal_remedies;
+  for (const NodeId id : ids) {
+    removal_remedies += fmt::format(
+        "If node {} has been removed, {}. ", id,
+        is_member(status, id)
+            ? "this node's log still lists it: put its [[logic]] table back, start it, and repeat `member remove`"
+            : "delete it from this node's configuration");
+  }
+  return fmt::format(
+      "this node waits for voter {}. Start it. If its disk is lost, start it with an empty data directory. {}Use "
+      "--bootstrap only if the whole cluster is new",
+      fmt::join(ids, ", "), removal_remedies);
 }
 
 std::string describe_missing_membership(const LogicStatus& status) {
-  return status.members.empty() && status.diagnostics.awaited_voter_ids.empty() && !status.replica.halt
+  if (is_member(status, status.id) || !status.diagnostics.awaited_voter_ids.empty() || status.replica.halt) {
+    return "";
+  }
+  return status.members.empty()
              ? "this node knows no membership yet. It waits for a running member, or for `member add`. Start the "
-               "voters "
-               "with --bootstrap only if the whole cluster is new"
-             : "";
+               "voters with --bootstrap only if the whole cluster is new"
+             : fmt::format(
+                   "the membership in this node's log lacks node {0}. If the leader's lacks it too, run `member add "
+                   "{0}`, or stop this node",
+                   status.id);
 }
 
 std::string describe_blocked_disk(const LogicStatus& status) {
@@ -104,10 +125,10 @@ std::string describe_dispute(const LogicStatus& status) {
 
 std::string describe_lag(const LogicStatus& status) {
   return status.replica.lag_tick_count > lag_tick_count_max && !status.replica.halt
-             ? fmt::format(
-                   "this node is over {} ticks behind another one. If this lasts, check its connection to the leader, "
-                   "its disk and its CPU time",
-                   lag_tick_count_max)
+             ? fmt::format("this node is over {} ticks behind another one. {}", lag_tick_count_max,
+                           is_outside_known_membership(status)
+                               ? "The leader sends it entries only after `member add`"
+                               : "If this lasts, check its connection to the leader, its disk and its CPU time")
              : "";
 }
 

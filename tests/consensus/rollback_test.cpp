@@ -246,6 +246,19 @@ TEST(RevertedVoter, recovers_reported_commits_from_a_holder_that_takes_the_gate)
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
 }
 
+TEST(RevertedVoter, reports_the_silent_holder_of_reported_commits_as_awaited) {
+  TestCluster cluster({.keeps_records = true});
+  cluster.reports_edge_position = true;
+  revert_minority(cluster, 1s);
+  cluster.get_node(1).history_size_at_start = 0;
+  cluster.pause_node(2, 3s);
+  cluster.run_for(2900ms);
+  EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre(2));
+  cluster.network = {};
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
+  EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre());
+}
+
 TEST(PausedVoter, resumes_beside_a_dead_voter_and_silent_edges) {
   TestCluster cluster({.keeps_records = true});
   cluster.are_edges_reachable = false;

@@ -21,7 +21,7 @@ TEST(NodeConditions, lagging_logic_node_has_a_failure_condition) {
 }
 
 TEST(NodeConditions, rule_failure_is_reported_for_ten_minutes) {
-  LogicStatus status{.statistics = {.applied_tick = 100}, .members = {Member{.id = 1}}};
+  LogicStatus status{.id = 1, .statistics = {.applied_tick = 100}, .members = {Member{.id = 1}}};
   EXPECT_EQ(list_codes(status), std::vector<std::string>{});
   status.replica.rule_failures = {.count = 1, .last_tick = 90};
   EXPECT_EQ(list_codes(status), std::vector<std::string>{"rules_threw"});

@@ -1,4 +1,4 @@
-"""Known issues of membership changes, alone and with cold copies."""
+"""Remedies and known issues of membership changes, alone and with cold copies."""
 
 import shutil
 import unittest
@@ -38,7 +38,7 @@ class MembershipKnownIssueTest(ProcessFixture):
         with expect_known_failure():
             self.assertEqual((member_ids, session_count), ([1], 0))
 
-    def test_known_issue_remedy_for_a_voter_that_only_a_cold_copy_lists(self) -> None:
+    def test_remedy_for_a_voter_that_only_a_cold_copy_lists(self) -> None:
         self.start_cluster()
         self.take_cold_copy(1, 2, 3)
         self.run_on_leader("member", "remove", 3)
@@ -49,19 +49,23 @@ class MembershipKnownIssueTest(ProcessFixture):
             self.start_node(node_id)
         [message] = wait_until(lambda: [condition["message"] for condition in self.get_node_status(1)["conditions"]
                                         if "waits for voter 3" in condition["message"]])
-        with expect_known_failure():
-            self.assertNotIn("delete it from this node's configuration", message)
+        self.assertNotIn("delete it from this node's configuration", message)
+        self.assertIn("put its [[logic]] table back", message)
+        self.write_config([1, 2, 3])
+        self.restore_cold_copy(3)
+        self.start_node(3)
+        self.wait_until_ready(1, 2, 3)
 
-    def test_known_issue_remedy_for_a_node_that_awaits_member_add(self) -> None:
+    def test_remedy_for_a_node_that_awaits_member_add(self) -> None:
         self.start_cluster()
         self.write_config([1, 2, 3, 4])
         self.start_node(4)
         wait_until(lambda: self.list_member_ids(4) == [1, 2, 3])
         codes = wait_until(lambda: {"lagging", "no_membership"} & set(self.list_load_independent_conditions(4)))
-        with expect_known_failure():
-            self.assertIn("no_membership", codes)
+        self.assertIn("no_membership", codes)
+        self.assertIn("`member add 4`", self.wait_for_condition(4, "no_membership"))
 
-    def test_known_issue_remedy_for_the_former_address_of_a_moved_voter(self) -> None:
+    def test_remedy_for_the_former_address_of_a_moved_voter(self) -> None:
         self.start_cluster()
         self.kill_processes(3)
         self.config_path.write_text(self.config_path.read_text().replace(":12003", ":14003"))
@@ -78,8 +82,9 @@ class MembershipKnownIssueTest(ProcessFixture):
             return output.splitlines() if "error:" not in output or ":12003" in output else []
 
         output = "\n".join(wait_until(try_add_member))
-        with expect_known_failure():
-            self.assertNotIn("remove it first", output)
+        self.assertNotIn("remove it first", output)
+        self.wait_until_ready(1, 2, 3, 4)
+        self.assertEqual(self.list_member_ids(4), [1, 2, 3, 4])
 
 
 if __name__ == "__main__":

@@ -718,7 +718,11 @@ std::vector<Member> Consensus::list_announced_members() const {
 }
 
 std::vector<NodeId> Consensus::get_awaited_voter_ids() const {
-  return implementation_->recovery.get_awaited_voter_ids();
+  const Implementation& node = *implementation_;
+  if (node.resumption_check && node.participant && node.participant->get_leader_id() == 0) {
+    return node.resumption_check->list_awaited_voters(node.context.log.get_last_position());
+  }
+  return node.recovery.get_awaited_voter_ids();
 }
 
 const std::vector<std::string>& Consensus::get_damaged_files() const {

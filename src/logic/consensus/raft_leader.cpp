@@ -156,7 +156,13 @@ bool RaftLeader::submit_entry(TimePoint now, EntryKind kind, ByteView data) {
 
 std::optional<std::string> RaftLeader::add_member(TimePoint now, const Member& member) {
   Membership members = context_.log.get_latest_members();
-  for (const Member& other : members) {
+  const Membership announced_members = context_.channel.resolve_announced_addresses(members);
+  for (Member other : members) {
+    // The log does not record a move, so another member's address in the log may be free.
+    if (const std::string& address = find_member(announced_members, other.id)->address;
+        other.id != member.id && !address.empty()) {
+      other.address = address;
+    }
     // A learner may have moved, and its promotion then records the new address.
     const bool is_promotion = other.id == member.id && !other.is_voter && member.is_voter;
     if ((other.id == member.id) != (other.address == member.address) && !is_promotion) {

@@ -21,7 +21,7 @@ void ResumptionCheck::handle_reply(NodeId sender_id, const PositionReply& reply)
 
 void ResumptionCheck::evaluate_reports(TimePoint now, const ConsensusContext& context,
                                        const ReplicatedStateMachine& state_machine) {
-  have_all_voters_replied_ = true;
+  silent_voter_ids_.clear();
   voter_commit_index_ = 0;
   for (const Member& member : context.log.get_latest_members()) {
     if (!member.is_voter || member.id == context.settings.node_id) {
@@ -33,9 +33,10 @@ void ResumptionCheck::evaluate_reports(TimePoint now, const ConsensusContext& co
     if (const auto reply = commit_indexes_.find(member.id); reply != commit_indexes_.end()) {
       voter_commit_index_ = std::max(voter_commit_index_, reply->second);
     } else {
-      have_all_voters_replied_ = false;
+      silent_voter_ids_.push_back(member.id);
     }
   }
+  have_all_voters_replied_ = silent_voter_ids_.empty();
   edge_position_ = state_machine.get_latest_edge_position();
   is_waiting_ = is_waiting_ && !have_all_voters_replied_ && now < start_time_ + edge_report_timeout &&
                 !state_machine.find_acknowledged_position(start_time_ + buffered_report_duration);
@@ -45,6 +46,10 @@ bool ResumptionCheck::permits_leader(LogPosition last_position) const {
   // If no voter has an edge's position, the logs are a cold copy.
   return !is_waiting_ && last_position.index >= voter_commit_index_ &&
          (have_all_voters_replied_ || last_position >= edge_position_);
+}
+
+std::vector<NodeId> ResumptionCheck::list_awaited_voters(LogPosition last_position) const {
+  return !is_waiting_ && last_position < edge_position_ ? silent_voter_ids_ : std::vector<NodeId>{};
 }
 
 }  // namespace twinrender

@@ -19,12 +19,15 @@ class ResumptionCheck {
   [[nodiscard]] bool have_all_voters_replied() const { return have_all_voters_replied_; }
   /// Returns whether a node whose log ends at last_position may lead.
   [[nodiscard]] bool permits_leader(LogPosition last_position) const;
+  /// Returns the voters that have not replied, if an edge has reported a commit after last_position.
+  [[nodiscard]] std::vector<NodeId> list_awaited_voters(LogPosition last_position) const;
 
  private:
   TimePoint start_time_;
   std::map<NodeId, LogIndex> commit_indexes_;  ///< From the replies to requests since start_time_.
   bool is_waiting_ = true;
   bool have_all_voters_replied_ = false;
+  std::vector<NodeId> silent_voter_ids_;
   LogIndex voter_commit_index_ = 0;
   LogPosition edge_position_;
 };
