@@ -232,6 +232,38 @@ TEST(DeadSource, gets_10_updates_per_second_while_no_site_has_room) {
   EXPECT_LE(datagram_count, 15) << "each input adds a datagram";
 }
 
+/// A player on an uplink of 160 kbit/s waits 12 s for room. Returns whether it recovers within 2 s after that.
+bool try_recover_after_wait(bool should_send_inputs) {
+  Scenario scenario = create_street(2, 30);
+  scenario.sites[1].max_sessions = 1;
+  add_player(scenario, 0, 0).taps.clear();
+  add_player(scenario, 300, 300).taps.clear();
+  scenario.link_events.push_back(
+      {.start_s = 1,
+       .end_s = 30,
+       .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 160}, {&LinkParameters::queue_packets, 100}},
+       .direction = LinkDirection::uplink});
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3s);
+  cluster.get_site("s1").crash();
+  SimulatedDevice& player = cluster.get_player("p1");
+  for (Duration wait_time{}; wait_time < 12s; wait_time += 200ms) {
+    if (should_send_inputs) {
+      EXPECT_EQ(player.get_client().send_input(player.read_clock(), Bytes(32)).status, InputStatus::queued);
+    }
+    cluster.advance_time(200ms);
+  }
+  EXPECT_EQ(player.get_status().serving_site_id, "s1");
+  cluster.get_player("p2").leave();
+  return cluster.run_until_served_by("p1", "s2", 2s);
+}
+
+TEST(KnownIssue, recovery_on_an_uplink_of_160_kbit_per_s_takes_under_2_s_with_pending_inputs) {
+  EXPECT_TRUE(try_recover_after_wait(false));
+  const bool has_recovered = try_recover_after_wait(true);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_recovered));
+}
+
 TEST(LossyRadio, outages_of_over_1_s_replace_no_healthy_source) {
   Scenario scenario = create_street(2, 80);
   scenario.link.loss_percent = 10;
