@@ -293,6 +293,24 @@ TEST(InactiveVoter, takes_the_full_gate_while_an_edge_is_silent) {
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
 }
 
+TEST(InactiveVoter, awaits_no_dead_voter_whose_last_reply_had_the_best_log) {
+  TestCluster cluster({.keeps_records = true});
+  cluster.are_edges_reachable = false;
+  cluster.run_for(2s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const NodeId inactive_id = leader_id % 3 + 1;
+  const NodeId restarted_id = inactive_id % 3 + 1;
+  cluster.pause_node(inactive_id, snapshot_age);
+  cluster.run_for(1s);
+  cluster.stop_node(restarted_id);
+  cluster.run_for(snapshot_age);
+  cluster.stop_node(leader_id);
+  cluster.start_node(restarted_id);
+  cluster.run_for(200ms);
+  cluster.are_edges_reachable = true;
+  EXPECT_TRUE(cluster.wait_for_progress({inactive_id, restarted_id}, 2s));
+}
+
 TEST(RevertedVoter, long_isolation_is_no_pause) {
   TestCluster cluster({.keeps_records = true});
   cluster.run_for(2s);

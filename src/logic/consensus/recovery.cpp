@@ -99,7 +99,7 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
   // A bootstrap needs every voter to hold the cluster id.
   if (const auto* reply = std::get_if<PositionReply>(&message.body);
       reply != nullptr && gate_ && (message.cluster_id != 0 || gate_->has_found_log())) {
-    gate_->handle_reply(sender_id, message.term, *reply);
+    gate_->handle_reply(now, sender_id, message.term, *reply);
   }
   if (gate_ && std::holds_alternative<AppendRequest>(message.body)) {
     gate_->handle_contact(sender_id);
@@ -143,6 +143,8 @@ bool Recovery::advance_phase(TimePoint now) {
       adopt_gate_result(now, *result);
     } else if (const auto copy = gate_->find_preliminary_copy()) {
       start_copy(now, copy->first, copy->second);
+    } else if (gate_->is_preliminary_source_silent(now)) {
+      gate_.emplace(now, context_);
     }
   }
   if (copier_ && copier_->get_state() != LogCopier::State::running) {

@@ -57,7 +57,7 @@ RejoinGate::RejoinGate(TimePoint now, ConsensusContext& context)
       term_(context.store.get_term()),
       replies_{{context.settings.node_id, make_position_reply(context, first_nonce_)}} {}
 
-void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& reply) {
+void RejoinGate::handle_reply(TimePoint now, NodeId sender_id, Term term, const PositionReply& reply) {
   commit_indexes_[sender_id] = reply.commit_index;
   const auto previous = replies_.find(sender_id);
   if (get_round(reply) > round_ || (previous != replies_.end() && get_round(reply) < get_round(previous->second))) {
@@ -69,6 +69,7 @@ void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& 
   }
   term_ = std::max(term_, term);
   replies_[sender_id] = reply;
+  reply_times_[sender_id] = now;
   // A leader that lacks this node's committed entries is deposed, or check_committed_position() will refuse this log.
   if (reply.is_leader && !lacks_committed_entries(reply)) {
     record_leader_reply(term, reply);
@@ -262,6 +263,11 @@ std::optional<std::pair<NodeId, LogPosition>> RejoinGate::find_preliminary_copy(
     return std::nullopt;
   }
   return std::pair(*source_id, replies_.at(*source_id).last_position);
+}
+
+bool RejoinGate::is_preliminary_source_silent(TimePoint now) const {
+  const auto reply_time = reply_times_.find(find_preliminary_source().value_or(0));
+  return reply_time != reply_times_.end() && now >= reply_time->second + contact_timeout;
 }
 
 bool RejoinGate::has_intact_disk(NodeId id) const {

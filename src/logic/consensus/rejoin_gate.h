@@ -55,7 +55,7 @@ class RejoinGate {
   RejoinGate(TimePoint now, ConsensusContext& context);
 
   /// Throws InputError if this node should bootstrap and the sender, also empty, has other seed members.
-  void handle_reply(NodeId sender_id, Term term, const PositionReply& reply);
+  void handle_reply(TimePoint now, NodeId sender_id, Term term, const PositionReply& reply);
   /// Asks a sender that has not replied, since it may belong to a later membership than this log knows.
   void handle_contact(NodeId sender_id);
   void handle_timeout(TimePoint now);
@@ -67,6 +67,8 @@ class RejoinGate {
   /// Returns the source and the target of a copy that reveals the leases granted during a long inactivity, whose
   /// holders must report too. The copy outdates the replies, so a new gate must follow it.
   [[nodiscard]] std::optional<std::pair<NodeId, LogPosition>> find_preliminary_copy() const;
+  /// True if that copy's source has stopped replying. Its last reply blocks this gate, so a new one must follow.
+  [[nodiscard]] bool is_preliminary_source_silent(TimePoint now) const;
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
@@ -114,6 +116,7 @@ class RejoinGate {
   TimePoint growth_time_ = distant_past;
   Term term_;
   std::map<NodeId, PositionReply> replies_;
+  std::map<NodeId, TimePoint> reply_times_;
   /// From each peer's last reply, also to a request that only checks the clocks.
   std::map<NodeId, LogIndex> commit_indexes_;
   /// The latest leader's term, and its last index in its first reply.
