@@ -301,9 +301,9 @@ TEST(InactiveVoter, awaits_no_dead_voter_whose_last_reply_had_the_best_log) {
   const NodeId inactive_id = leader_id % 3 + 1;
   const NodeId restarted_id = inactive_id % 3 + 1;
   cluster.pause_node(inactive_id, snapshot_age);
-  cluster.run_for(1s);
+  cluster.run_for(snapshot_age - 300ms);
   cluster.stop_node(restarted_id);
-  cluster.run_for(snapshot_age);
+  cluster.run_for(400ms);
   cluster.stop_node(leader_id);
   cluster.start_node(restarted_id);
   cluster.run_for(200ms);
