@@ -13,7 +13,7 @@ restart needs that flag to continue from its learner's log.
 
 Letting the learner prefer the announced address was rejected: the old process would wait, and take over at the moved one's next restart.
 An old process that reaches no learner still leads its own log, and only the edges that saw later commits reveal that, as for a disk image.
-That needs its intact-disk record, so no reboot. A learner with the new address rejects its connections until the moved voter stops. The
+That needs its intact-disk record, or a configuration without the learner. A learner with the old address exits at once. A learner with the new address rejects its connections until the moved voter stops. The
 learner then sees a forked voter, and exits with 2. This remains open, since the learner cannot tell which of the two processes is current.
 
 **Tests.** `operations.test_the_old_machine_of_a_moved_single_voter_exits_*`, and the expected failure

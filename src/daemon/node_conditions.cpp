@@ -33,7 +33,8 @@ std::string describe_awaited_voters(const LogicStatus& status) {
     removal_remedies += fmt::format(
         "If node {} has been removed, {}. ", id,
         is_member(status, id)
-            ? "this node's log still lists it: put its [[logic]] table back, start it, and repeat `member remove`"
+            ? "this node's log still lists it: put its [[logic]] table back, start it with an empty directory "
+              "or that of the same cold copy, and repeat `member remove`"
             : "delete it from this node's configuration");
   }
   return fmt::format(

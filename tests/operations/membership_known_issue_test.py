@@ -50,7 +50,7 @@ class MembershipKnownIssueTest(ProcessFixture):
         [message] = wait_until(lambda: [condition["message"] for condition in self.get_node_status(1)["conditions"]
                                         if "waits for voter 3" in condition["message"]])
         self.assertNotIn("delete it from this node's configuration", message)
-        self.assertIn("put its [[logic]] table back", message)
+        self.assertIn("put its [[logic]] table back, start it with an empty directory", message)
         self.write_config([1, 2, 3])
         self.restore_cold_copy(3)
         self.start_node(3)
