@@ -44,3 +44,6 @@ the quota for 0.3 s and ignores short stalls. That time overlaps at most four pe
 
 **Cost and limits.** With a real quota and contention, each retest costs the residents about 5 refreshes. The retests for contention and those for recoveries each
 back off for 10, 40 and then 160 s, so the end of such a quota can be found that late. A quota that has only risen by 40% is discarded too, and is measured again at the next overload.
+
+**Real processes.** The tester's case passed 2 of 6 runs on saturated cores. In three failures the workers limited the capacity, not the quota, and in
+the fourth one recovery of 50 was late. On two cores of its own it passed its one run, with recoveries of at most 1.8 s.
