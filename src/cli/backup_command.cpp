@@ -68,12 +68,16 @@ void write_backup_file(const fs::path& path, ByteView contents, bool should_repl
   Descriptor(fs::absolute(path).parent_path(), O_RDONLY).sync_to_disk();
 }
 
-/// Returns the tick of the backup that the leader serves at endpoint, which must be expected_tick if that is present.
-Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path& path, bool should_replace,
-                 Duration timeout, std::optional<Tick> expected_tick = std::nullopt) {
+Bytes fetch_backup(const ClusterAdmin& admin, const char* endpoint, Duration timeout) {
   Bytes file;
   admin.repeat_on_leader([&](const AdminClient& client) { file = client.fetch_backup(endpoint); },
                          [&](const LogicStatus&) { return !file.empty(); }, timeout, "no backup has completed");
+  return file;
+}
+
+/// Returns the tick of the backup in file, which must be expected_tick if that is present.
+Tick save_backup(ByteView file, const fs::path& path, bool should_replace,
+                 std::optional<Tick> expected_tick = std::nullopt) {
   const Backup backup = decode_backup(file);
   if (expected_tick.value_or(backup.tick) != backup.tick) {
     throw std::runtime_error(
@@ -86,9 +90,21 @@ Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path
   return backup.tick;
 }
 
+void save_current_world(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout) {
+  const Bytes file = fetch_backup(admin, admin_paths::backup, timeout);
+  if (file.size() > backup_size_max) {
+    throw std::runtime_error(
+        fmt::format("the backup has size={}, and restore accepts at most {} bytes, so {} was not written. Take a cold "
+                    "copy instead",
+                    file.size(), backup_size_max, path.string()));
+  }
+  save_backup(file, path, should_replace);
+}
+
 void save_replaced_world(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout,
                          std::optional<Tick> expected_tick = std::nullopt) {
-  const Tick tick = save_backup(admin, admin_paths::replaced_world, path, should_replace, timeout, expected_tick);
+  const Tick tick =
+      save_backup(fetch_backup(admin, admin_paths::replaced_world, timeout), path, should_replace, expected_tick);
   admin.repeat_on_leader([&](const AdminClient& client) { client.release_replaced_world(tick); },
                          [&](const LogicStatus& leader) { return leader.replica.replaced_world_tick != tick; },
                          timeout);
@@ -198,7 +214,7 @@ void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
         if (replaced->as<bool>()) {
           save_replaced_world(admin, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
         } else {
-          save_backup(admin, admin_paths::backup, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
+          save_current_world(admin, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
         }
       });
 

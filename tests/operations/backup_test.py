@@ -8,6 +8,7 @@ import unittest
 import urllib.request
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 from cluster_fixture import TIMEOUT_S, open_url, wait_until
 from known_issue import expect_known_failure
@@ -25,8 +26,11 @@ class BackupTest(ProcessFixture):
     def wait_for_restore_start(self) -> None:
         wait_until(lambda: any("restore_started" in path.read_text() for path in self.directory.glob("?.log")))
 
-    def run_restore_through_proxy(self, before_request: Callable[[str], object], expected_status: int = 1) -> str:
-        """before_request receives the path of each request to node 1, and drops the request by returning True."""
+    def start_proxy(self, before_request: Callable[[str], object], backup_size_min: int = 0) -> Path:
+        """Returns a configuration file with a proxy for node 1, which pads a backup to backup_size_min bytes.
+
+        before_request receives the path of each request, and drops the request by returning True.
+        """
         admin_address = f"{self.host}:{self.get_port(1) + ADMIN_PORT_OFFSET}"
 
         class ForwardingHandler(BaseHTTPRequestHandler):
@@ -38,7 +42,7 @@ class BackupTest(ProcessFixture):
                                                         dict(self.headers), method=self.command))
                 self.send_response_only(200)
                 self.end_headers()
-                self.wfile.write(reply)
+                self.wfile.write(reply.ljust(backup_size_min) if self.path == "/backup" else reply)
 
             do_POST = do_GET
 
@@ -47,8 +51,22 @@ class BackupTest(ProcessFixture):
         self.addCleanup(proxy.shutdown)
         config_path = self.config_path.with_name("proxy.toml")
         config_path.write_text(self.config_path.read_text().replace(admin_address, f"{self.host}:{proxy.server_port}"))
-        return self.run_program("restore", self.backup_path, "--config", config_path,
+        return config_path
+
+    def run_restore_through_proxy(self, before_request: Callable[[str], object], expected_status: int = 1) -> str:
+        return self.run_program("restore", self.backup_path, "--config", self.start_proxy(before_request),
                                 expected_statuses=(expected_status,))
+
+    def test_a_backup_above_the_size_limit_of_restore_fails_and_replaces_no_file(self) -> None:
+        self.start_cluster([1])
+        self.run_command("backup", self.backup_path)
+        contents = self.backup_path.read_bytes()
+        size_max = 512 << 20
+        config_path = self.start_proxy(lambda _: False, size_max + 1)
+        output = self.run_program("backup", self.backup_path, "--force", "--config", config_path,
+                                  expected_statuses=(1,))
+        self.assertRegex(output, f"size={size_max + 1}.* {size_max} .*cold copy")
+        self.assertEqual(self.backup_path.read_bytes(), contents)
 
     def test_a_restore_replaces_the_world_and_can_be_undone(self) -> None:
         self.start_cluster()
