@@ -160,12 +160,14 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                        hash_bytes(encode_message(state.get_sites())));
   }
 
-  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint start_time) const override {
-    const std::vector<BootId> lease_holders = state_.list_lease_holders();
-    if (lease_holders.empty() && now_ < start_time + edge_search_duration) {
+  [[nodiscard]] std::vector<BootId> list_lease_holders() const override { return state_.list_lease_holders(); }
+
+  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(
+      TimePoint start_time, std::span<const BootId> lease_holder_ids) const override {
+    if (lease_holder_ids.empty() && now_ < start_time + edge_search_duration) {
       return std::nullopt;
     }
-    return edge_positions_.find_latest_position(start_time, lease_holders);
+    return edge_positions_.find_latest_position(start_time, lease_holder_ids);
   }
 
   [[nodiscard]] LogPosition get_latest_edge_position() const override { return edge_positions_.get_latest_position(); }

@@ -67,7 +67,8 @@ class TestCluster {
     void restore_snapshot(ByteView snapshot) override;
     [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot,
                                                     std::span<const ByteView> entries) const override;
-    [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint /*start_time*/) const override {
+    [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(
+        TimePoint /*start_time*/, std::span<const BootId> /*lease_holder_ids*/) const override {
       return cluster.are_edges_reachable ? std::optional(cluster.acknowledged_position) : std::nullopt;
     }
     [[nodiscard]] LogPosition get_latest_edge_position() const override {

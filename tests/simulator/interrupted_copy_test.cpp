@@ -1,20 +1,23 @@
 // A voter that returns to an old memory snapshot, and whose copy of the missing commits is interrupted.
-#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
 namespace {
 
-/// Only the holder and the edge have the latest commits, and the lagging voter reaches neither. The reverted voter is
-/// stopped, on a disk and a record in which the edge holds a lease. That lease has expired in the holder's Raft
-/// snapshot and in the lagging voter's log.
 class InterruptedCopy : public testing::Test {
  protected:
-  void SetUp() override {
+  /// Afterwards only the holder and the edge have the latest commits, and the lagging voter reaches neither. The
+  /// reverted voter is stopped, on a disk and a record in which the edge holds a lease. That lease has expired in the
+  /// holder's Raft snapshot and in the lagging voter's log.
+  void revert_voter(bool removes_site = false) {
     cluster.advance_time(1s);
     ASSERT_EQ(cluster.find_leader(), &holder);
     const MachineImage image = reverted.save_machine();
     edge.pause();
+    if (removes_site) {
+      holder.get_node().find_operator_requests()->add_command(holder.read_clock(),
+                                                              RemoveSiteCommand{edge.get_site().id}, never);
+    }
     // The next compaction then removes the entries that follow the image.
     cluster.advance_time(6s);
     ASSERT_TRUE(wait_for_new_snapshot(holder));
@@ -39,6 +42,31 @@ class InterruptedCopy : public testing::Test {
     return cluster.run_until([&] { return read_snapshot() != previous_snapshot; }, 10s);
   }
 
+  void start_and_interrupt_copy() {
+    // The latency lets the test isolate the holder between its Raft snapshot and its entries.
+    cluster.get_context().network.set_conditions({.jitter = 20ms});
+    reverted.start();
+    ASSERT_TRUE(wait_for_new_snapshot(reverted));
+    holder.isolate();
+    cluster.get_context().network.set_conditions({});
+    ASSERT_FALSE(reverted.get_status().is_caught_up);
+    cluster.advance_time(500ms);
+  }
+
+  void check_restart_after_partial_copy() {
+    start_and_interrupt_copy();
+    reverted.crash();
+    reverted.start();
+    ASSERT_LT(reverted.get_status().last_index, holder.get_status().applied_index);
+    EXPECT_FALSE(wait_for_election_without_holder());
+    holder.reconnect();
+    EXPECT_TRUE(wait_until_caught_up(4s));
+  }
+
+  bool wait_until_caught_up(Duration timeout) {
+    return cluster.run_until([&] { return reverted.get_status().is_caught_up; }, timeout);
+  }
+
   bool wait_for_election_without_holder() {
     const auto is_leader = [](SimulatedLogicNode& node) { return node.get_status().leader_id == node.get_id(); };
     return cluster.run_until([&] { return is_leader(reverted) || is_leader(lagging); }, 10s);
@@ -51,9 +79,8 @@ class InterruptedCopy : public testing::Test {
   SimulatedLogicNode& reverted = *cluster.get_logic_nodes()[lagging.get_id() % 3];
 };
 
-using InterruptedCopyKnownIssue = InterruptedCopy;
-
 TEST_F(InterruptedCopy, reverted_voter_awaits_its_lease_holder_if_nothing_was_copied) {
+  revert_voter();
   holder.isolate();
   reverted.start();
   cluster.advance_time(500ms);
@@ -62,18 +89,29 @@ TEST_F(InterruptedCopy, reverted_voter_awaits_its_lease_holder_if_nothing_was_co
   EXPECT_FALSE(wait_for_election_without_holder());
 }
 
-TEST_F(InterruptedCopyKnownIssue, reverted_voter_awaits_its_lease_holder_after_a_partial_copy) {
-  // The latency lets the test isolate the holder between its Raft snapshot and its entries.
-  cluster.get_context().network.set_conditions({.jitter = 20ms});
-  reverted.start();
-  ASSERT_TRUE(wait_for_new_snapshot(reverted));
-  holder.isolate();
-  cluster.get_context().network.set_conditions({});
-  cluster.advance_time(500ms);
+TEST_F(InterruptedCopy, reverted_voter_awaits_its_lease_holder_after_a_partial_copy) {
+  revert_voter();
+  check_restart_after_partial_copy();
+}
+
+TEST_F(InterruptedCopy, restarted_voter_does_not_rely_on_a_copied_state_that_omits_its_lease_holder) {
+  revert_voter(true);
+  check_restart_after_partial_copy();
+}
+
+TEST_F(InterruptedCopy, running_voter_awaits_a_lease_holder_that_the_copied_state_omits) {
+  revert_voter(true);
+  start_and_interrupt_copy();
+  EXPECT_FALSE(wait_until_caught_up(10s));
+}
+
+TEST_F(InterruptedCopy, inactive_voter_resumes_without_the_leader_if_the_edge_reports) {
+  cluster.advance_time(1s);
   reverted.crash();
-  reverted.start();
-  ASSERT_LT(reverted.get_status().last_index, holder.get_status().applied_index);
-  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(wait_for_election_without_holder()));
+  cluster.advance_time(6s);
+  ASSERT_TRUE(wait_for_new_snapshot(holder));
+  start_and_interrupt_copy();
+  EXPECT_TRUE(wait_for_election_without_holder());
 }
 
 }  // namespace

@@ -430,7 +430,13 @@ class Consensus::Implementation {
         applier.get_applied_position().index < context.log.get_commit_index()) {
       return std::nullopt;
     }
-    return state_machine_.find_acknowledged_position(*end_time + RejoinGate::contact_timeout);
+    const TimePoint start_time = *end_time + RejoinGate::contact_timeout;
+    if (const std::optional<LogBeforeCopy>& own_log = context.log_before_copy;
+        own_log && (!own_log->lease_holder_ids ||
+                    !state_machine_.find_acknowledged_position(start_time, *own_log->lease_holder_ids))) {
+      return std::nullopt;
+    }
+    return state_machine_.find_acknowledged_position(start_time, state_machine_.list_lease_holders());
   }
 
   /// Barriers hold no input and change no state, so a fork that consists of them needs no operator. The node takes the
@@ -555,7 +561,16 @@ class Consensus::Implementation {
   }
 
   void apply_entries(TimePoint now) {
-    applier.apply_entries(now, context.log.get_commit_index());
+    LogIndex last_index = context.log.get_commit_index();
+    if (std::optional<LogBeforeCopy>& own_log = context.log_before_copy) {
+      const LogIndex applied_index = applier.get_applied_position().index;
+      if (applied_index < own_log->commit_index) {
+        last_index = std::min(last_index, own_log->commit_index);
+      } else if (applied_index == own_log->commit_index) {
+        own_log->lease_holder_ids = state_machine_.list_lease_holders();
+      }
+    }
+    applier.apply_entries(now, last_index);
     if (participant && applier.advance_snapshot(now)) {
       participant->report_snapshot(now);
     }

@@ -8,6 +8,7 @@
 
 #include "logic/consensus/disk.h"
 #include "logic/consensus/intact_disk_record.h"
+#include "protocol/identifiers.h"
 #include "protocol/log_position.h"
 #include "protocol/time.h"
 
@@ -50,9 +51,12 @@ class ReplicatedStateMachine {
   /// Returns the hash of a separate state that starts from snapshot, which may be empty, and applies entries.
   [[nodiscard]] virtual std::uint64_t compute_replay_hash(ByteView snapshot,
                                                           std::span<const ByteView> entries) const = 0;
-  /// Returns a position after which no entry has been acknowledged to a client, if all who may have acknowledged one
-  /// have reported to this node at or after start_time.
-  [[nodiscard]] virtual std::optional<LogPosition> find_acknowledged_position(TimePoint start_time) const = 0;
+  /// Returns the ids of the edge processes that may acknowledge an entry to a client, according to the applied state.
+  [[nodiscard]] virtual std::vector<BootId> list_lease_holders() const { return {}; }
+  /// Returns a position after which none of lease_holder_ids has acknowledged an entry, if all of them have reported to
+  /// this node at or after start_time.
+  [[nodiscard]] virtual std::optional<LogPosition> find_acknowledged_position(
+      TimePoint start_time, std::span<const BootId> lease_holder_ids) const = 0;
   /// Returns the latest position that any edge has reported while ConsensusStatus::needs_edge_positions was set.
   [[nodiscard]] virtual LogPosition get_latest_edge_position() const = 0;
 };

@@ -12,6 +12,14 @@
 
 namespace twinrender {
 
+/// The log with which a long inactivity ended, once a copy has extended or replaced it. The copied state need not list
+/// its lease holders, which may have acknowledged entries that the node has forgotten.
+struct LogBeforeCopy {
+  LogIndex commit_index = 0;
+  /// Absent until commit_index is applied. It stays absent if a copied snapshot is restored first.
+  std::optional<std::vector<BootId>> lease_holder_ids;
+};
+
 /// What all parts of one Consensus share.
 struct ConsensusContext {
   ConsensusContext(TimePoint now, ConsensusSettings initial_settings, Disk& disk, PeerSender& peers)
@@ -34,7 +42,7 @@ struct ConsensusContext {
   /// Must precede every message that depends on the store's progress or on known_generations.
   void update_record() const {
     IntactDiskRecord* record = settings.intact_disk_record;
-    if (record != nullptr && has_valid_record()) {
+    if (record != nullptr && has_valid_record() && !log_before_copy) {
       record->store_contents(
           {store.get_durable_state(), {generation, known_generations, lost_time_detector.get_offsets()}});
     }
@@ -81,6 +89,8 @@ struct ConsensusContext {
   Membership reported_voters;
   /// After a long inactivity, the result of ReplicatedStateMachine::find_acknowledged_position().
   std::optional<LogPosition> acknowledged_position;
+  /// A restart would lose it, so the node stores no record while it is set.
+  std::optional<LogBeforeCopy> log_before_copy;
 };
 
 }  // namespace twinrender

@@ -108,6 +108,10 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
     copier_->observe_message(now, sender_id, message);
   }
   if (const auto* reply = std::get_if<CopyReply>(&message.body); reply != nullptr && copier_) {
+    if (context_.lost_time_detector.get_inactivity_end_time() && !context_.log_before_copy) {
+      context_.log_before_copy = LogBeforeCopy{context_.log.get_commit_index()};
+      context_.erase_record();
+    }
     copier_->handle_reply(now, message.term, *reply);
   }
 }
@@ -175,6 +179,7 @@ bool Recovery::advance_phase(TimePoint now) {
   has_advanced_term_ = false;
   context_.covers_record = context_.covers_record || can_vote_;
   context_.lost_time_detector.accept_inactivity();
+  context_.log_before_copy.reset();
   return true;
 }
 

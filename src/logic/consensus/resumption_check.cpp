@@ -39,7 +39,8 @@ void ResumptionCheck::evaluate_reports(TimePoint now, const ConsensusContext& co
   have_all_voters_replied_ = silent_voter_ids_.empty();
   edge_position_ = state_machine.get_latest_edge_position();
   is_waiting_ = is_waiting_ && !have_all_voters_replied_ && now < start_time_ + edge_report_timeout &&
-                !state_machine.find_acknowledged_position(start_time_ + buffered_report_duration);
+                !state_machine.find_acknowledged_position(start_time_ + buffered_report_duration,
+                                                          state_machine.list_lease_holders());
 }
 
 bool ResumptionCheck::permits_leader(LogPosition last_position) const {
