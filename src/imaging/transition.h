@@ -32,10 +32,9 @@ class Transition {
   void apply(api::Tick ticks_after, MutableByteView frame);
   /// The same without measuring flicker. It may run during apply() on another thread.
   void blend(api::Tick ticks_after, MutableByteView frame) const;
-  /// True if the frame ticks_after ticks after the pair is displayed unchanged, which ends the transition.
-  [[nodiscard]] bool is_final_tick(api::Tick ticks_after) const {
-    return ticks_after > std::max(blend_tick_count_, tail_tick_count_);
-  }
+  /// Returns the least ticks_after whose frame is displayed unchanged, which ends the transition.
+  [[nodiscard]] api::Tick get_final_tick() const { return std::max(blend_tick_count_, tail_tick_count_) + 1; }
+  [[nodiscard]] bool is_final_tick(api::Tick ticks_after) const { return ticks_after >= get_final_tick(); }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Returns the largest flicker of the frames so far. Above 1 is visible.
   [[nodiscard]] float get_flicker() const { return flicker_; }

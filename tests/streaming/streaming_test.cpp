@@ -222,6 +222,30 @@ TEST(H264Stream, a_gap_during_the_blend_causes_no_flicker) {
   EXPECT_LE(cluster.evaluate_run().get_figure("flicker_p99").value(), 1);
 }
 
+TEST(H264Stream, a_blend_ends_within_40_ticks_despite_a_gap_or_a_slow_display) {
+  for (const auto& [gap, refresh_tick_count] : {std::pair(0ms, 1), {500ms, 1}, {2000ms, 1}, {0ms, 6}}) {
+    SCOPED_TRACE(fmt::format("gap_ms={} refresh_tick_count={}", gap.count(), refresh_tick_count));
+    Scenario scenario = create_video_riders(1, "h264");
+    scenario.frame_scale = 3;
+    scenario.bitrate_kbit_per_s = 200;
+    std::vector<Tick> blended_ticks;
+    SimulatedCluster cluster(scenario, get_creatures_game());
+    cluster.advance_time(2s);
+    SimulatedDevice& player = cluster.get_player("p1");
+    player.get_client().set_overlap_observer([&](const OverlapSnapshot& snapshot) {
+      if (snapshot.has_switched && !std::ranges::equal(snapshot.displayed, snapshot.twin)) {
+        blended_ticks.push_back(snapshot.tick);
+      }
+    });
+    ASSERT_TRUE(cluster.run_until([&] { return !blended_ticks.empty(); }, 7s));
+    player.set_refresh_interval(get_tick_duration(refresh_tick_count));
+    player.suspend(gap);
+    cluster.advance_time(gap + 1s);
+    ASSERT_TRUE(run_until_frame(cluster, 500ms));
+    EXPECT_LT(blended_ticks.back() - blended_ticks.front(), 40);
+  }
+}
+
 TEST(H264Stream, hands_over_on_a_link_of_half_its_bitrate) {
   Scenario scenario = create_video_riders(8, "h264");
   scenario.link = {.bandwidth_kbit_per_s = 1500, .queue_packets = 8};

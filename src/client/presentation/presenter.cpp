@@ -14,6 +14,8 @@ constexpr Duration correction_guard_time = get_tick_duration(3);
 constexpr Duration decode_margin = tick_period / 2;
 /// A blend advances by at most this many ticks per frame, or the frame after a gap would show its decay at once.
 constexpr TickCount blend_step_max = 2;
+/// Takes precedence over blend_step_max, since the blend's offsets belong to the scene at the switch.
+constexpr TickCount blend_tick_count_max = 40;
 
 }  // namespace
 
@@ -221,8 +223,9 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
   }
   std::optional<Transition> transition =
       has_passed_gate ? gate.take_transition() : create_hard_cut(source_frame, frame->pixels);
-  transition_ = transition ? std::make_shared<SwitchTransition>(SwitchTransition{
-                                 std::move(*transition), frame->header.tick - 1, gate.get_match_count()})
+  transition_ = transition ? std::make_shared<SwitchTransition>(
+                                 SwitchTransition{std::move(*transition), frame->header.tick - 1,
+                                                  frame->header.tick + blend_tick_count_max, gate.get_match_count()})
                            : nullptr;
   attempts_.switch_to_twin(now, display_time, has_passed_gate);
   return frame;
@@ -257,13 +260,23 @@ void Presenter::pair_with_twin(const DecodedFramePointer& source_frame) {
   }
 }
 
+TickCount Presenter::get_blend_step(Tick tick) const {
+  const TickCount remaining_count = transition_->transition.get_final_tick() - transition_->ticks_after;
+  const TickCount ticks_until_expiry = subtract_saturated(transition_->expiry_tick, tick);
+  const auto ticks_per_frame =
+      std::max<TickCount>(count_ticks(context_.timeline.get_refresh_interval() + tick_period / 2), 1);
+  const TickCount frame_count = ticks_until_expiry / ticks_per_frame + 1;
+  return std::max(std::min<TickCount>(tick - transition_->last_tick, blend_step_max), remaining_count / frame_count);
+}
+
 void Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteView pixels) {
   if (!transition_) {
     return;
   }
   const Tick tick = frame->header.tick;
   const Transition& transition = transition_->transition;
-  transition_->ticks_after += std::min<TickCount>(tick - std::exchange(transition_->last_tick, tick), blend_step_max);
+  transition_->ticks_after += get_blend_step(tick);
+  transition_->last_tick = tick;
   const TickCount ticks_after = transition_->ticks_after;
   transition.blend(ticks_after, pixels);
   blended_frames_.push_back({transition_, frame, ticks_after});

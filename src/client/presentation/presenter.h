@@ -25,7 +25,8 @@ class Presenter {
   /// The blend that follows a switch.
   struct SwitchTransition {
     Transition transition;
-    Tick last_tick = 0;  ///< Of the last blended frame, or the tick before the new stream's first displayed one.
+    Tick last_tick = 0;    ///< Of the last blended frame, or the tick before the new stream's first displayed one.
+    Tick expiry_tick = 0;  ///< No frame from this tick on is blended.
     std::uint32_t matched_frame_count = 0;
     TickCount ticks_after = 0;  ///< How far the blend had advanced at last_tick.
   };
@@ -66,6 +67,8 @@ class Presenter {
   [[nodiscard]] std::optional<Transition> create_hard_cut(const DecodedFramePointer& source_frame,
                                                           ByteView twin_pixels) const;
   void pair_with_twin(const DecodedFramePointer& source_frame);
+  /// Returns by how many ticks the blend advances with the frame of tick.
+  [[nodiscard]] TickCount get_blend_step(Tick tick) const;
   void apply_transition(const DecodedFramePointer& frame, MutableByteView pixels);
   void record_refresh(TimePoint now, Tick due_tick, bool has_new_frame);
 
