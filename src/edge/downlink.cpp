@@ -95,7 +95,10 @@ TimePoint Downlink::record_uplink_delay(TimePoint now, Duration send_time) {
   uplink_delay_.add_sample(now, delay);
   const Duration excess_delay = delay - uplink_delay_.get_value();
   if (excess_delay > context_.poll_interval + uplink_jitter_max) {
+    stall_start_time_ = timely_arrival_time_;
     stall_end_time_ = now;
+  } else {
+    timely_arrival_time_ = now - excess_delay;
   }
   return now - excess_delay;
 }
@@ -128,8 +131,8 @@ void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
 }
 
 void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
-  const TimePoint send_time_max = record_uplink_delay(now, resend.send_time) - resend.round_trip_ms * 1ms -
-                                  downlink_jitter - context_.get_send_queue_time(now);
+  const Duration round_trip = resend.round_trip_ms * 1ms + downlink_jitter + context_.get_send_queue_time(now);
+  const TimePoint send_time_max = record_uplink_delay(now, resend.send_time) - round_trip;
   if (context_.view->is_egress_limited) {
     return;
   }
@@ -137,8 +140,10 @@ void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
     RetainedFrame& retained = retained_frames_[request.tick % retained_frames_.size()];
     // On a lossy link, a further resend does not wait for the outcome of the previous one.
     const TimePoint send_time = retained.parity_count > 0 ? retained.first_send_time : retained.send_time;
-    // A stall delivers the frames that it has held at its end, but none after a later one.
-    const bool may_be_held = stall_end_time_ > send_time_max && request.tick >= blocked_tick_;
+    // A stall delivers the frames that it has held at its end, but none after a later one. It holds none that
+    // should have arrived before its start.
+    const bool may_be_held =
+        stall_end_time_ > send_time_max && send_time + round_trip > stall_start_time_ && request.tick >= blocked_tick_;
     if (retained.header.tick == request.tick && !retained.padded_payload.empty() && send_time <= send_time_max &&
         !may_be_held && now - retained.send_time >= resend_interval_min &&
         resend_allowance_.get_balance(now) >= resend_cost && missing_count > 0 && !pacer_.has_shard(request.tick)) {

@@ -86,8 +86,11 @@ class Downlink {
   TimePoint resend_time_ = distant_past;
   /// The uplink's least delay plus the offset between the clocks.
   WindowedMinimum<Duration> uplink_delay_{1s};
-  TimePoint stall_end_time_ = distant_past;  ///< When a message last arrived that the path or the worker had held.
-  Tick blocked_tick_ = 0;                    ///< See DecoderFeedback.
+  TimePoint timely_arrival_time_ = distant_past;  ///< Of the last message that no stall had held.
+  TimePoint stall_start_time_ = distant_past;     ///< The timely_arrival_time_ at stall_end_time_.
+  /// When a message last arrived that the path or the worker had held.
+  TimePoint stall_end_time_ = distant_past;
+  Tick blocked_tick_ = 0;  ///< See DecoderFeedback.
   ShardPacer pacer_;
 };
 

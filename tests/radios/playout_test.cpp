@@ -181,6 +181,19 @@ Scenario create_lagged_players() {
   return scenario;
 }
 
+TEST(Resends, continue_while_an_edge_has_frequent_short_stalls) {
+  Scenario scenario = create_lagged_players();
+  scenario.link.base_delay_ms = 10;
+  for (const std::size_t site_index : {0, 1}) {
+    scenario.node_stalls.push_back({FaultTarget::edge_site, site_index, 2, 10, 0.03, 0.015});
+  }
+  for (int start_s = 3; start_s < 10; ++start_s) {
+    scenario.link_events.push_back(
+        {.start_s = 1.0 * start_s, .end_s = start_s + 0.015, .overrides = {{&LinkParameters::loss_percent, 100}}});
+  }
+  EXPECT_EQ(run_scenario(scenario).get_figure("missed_refreshes_percent"), 0);
+}
+
 TEST(StateLag, still_hides_a_leader_failover) {
   FrameLog log;
   SimulatedCluster cluster(create_lagged_players(), get_tiny_game(), {.history = &log});
