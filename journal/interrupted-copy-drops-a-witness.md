@@ -11,14 +11,14 @@ and the holder exited with status 2. Release 0.5.0 loses them even without the r
 The required copy after the passage `all_voters` does not. After its failure, the next gate reads the leases from the partly copied state, in
 which the edge's lease has expired.
 
-**Fix.** Before a node with an unconfirmed inactivity stores anything that it has copied, it notes its own commit index and erases its record. It
-keeps the lease holders of that index in memory, and awaits them as well as those of the copied state. It stores a record again when it rejoins.
-The preliminary copy had the same defect, since a restart loses the reports that permitted it.
+**Fix.** A node that copies with an unconfirmed inactivity keeps the lease holders of its own log, and awaits them as well as those of the
+copied state. Its record still names the end of its own log, so a restart finds them again in the replay. It restores a copied snapshot before it
+stores it, and erases the record if that state omits one of them. The preliminary copy had the same defect, since a restart loses the reports.
 
-Rejected, by reasoning: giving up the intact disk in memory too would stop play whenever the leader dies during such a copy. Storing the holders
-in the record changes its format.
+A first version erased the record at every such copy, so a kill within the copy stopped commits beside a dead voter again. Rejected, by
+reasoning: the ids do not fit into the record's page.
 
-**Test.** `InterruptedCopy.*`.
+**Tests.** `InterruptedCopy.*` and `RevertedVoter.awaits_its_own_lease_holder_after_restarts_with_copied_entries`.
 
-**Cost.** A voter that restarts within its first copy after an inactivity takes the gate as after a reboot, so it awaits a dead voter. So does one
-whose copy fails after a snapshot has overtaken the replay of its own log.
+**Cost.** The node finishes the replay of its own log, at most about 1 s, before it adopts a copied snapshot. A partial copy no longer ends the
+wait for an edge that restarted during the inactivity.

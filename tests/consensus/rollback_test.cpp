@@ -242,21 +242,31 @@ TEST(RevertedVoter, recovers_reported_commits_from_a_holder_that_takes_the_gate)
   cluster.pause_node(2, 3s);
   cluster.run_for(2900ms);
   EXPECT_EQ(cluster.get_leader_id(), 0);
-  cluster.network = {};
-  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
-}
-
-TEST(RevertedVoter, reports_the_silent_holder_of_reported_commits_as_awaited) {
-  TestCluster cluster({.keeps_records = true});
-  cluster.reports_edge_position = true;
-  revert_minority(cluster, 1s);
-  cluster.get_node(1).history_size_at_start = 0;
-  cluster.pause_node(2, 3s);
-  cluster.run_for(2900ms);
   EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre(2));
   cluster.network = {};
   ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
   EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre());
+}
+
+TEST(RevertedVoter, awaits_its_own_lease_holder_after_restarts_with_copied_entries) {
+  TestCluster cluster({.snapshot_interval_entry_count = 3000, .entry_size = 8192, .keeps_records = true});
+  revert_minority(cluster, snapshot_age, [&] { cluster.silent_lease_entry_count = cluster.get_history_size() + 10; });
+  const TestCluster::Node& node = cluster.get_node(1);
+  cluster.network = {.blocked_links = {{2, 3}, {3, 2}}};
+  ASSERT_TRUE(cluster.run_until([&] { return node.applied_count > cluster.silent_lease_entry_count + 10; }, 1s));
+  cluster.stop_node(2);
+  cluster.run_for(100ms);
+  // Only the silent edge has received the commits.
+  cluster.acknowledged_position = {};
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    cluster.start_node(1);
+    cluster.run_for(3s);
+    ASSERT_GT(node.applied_count, cluster.silent_lease_entry_count);
+    ASSERT_LT(node.applied_count, cluster.get_history_size());
+    EXPECT_FALSE(cluster.is_caught_up(1));
+  }
+  cluster.start_node(2);
+  EXPECT_TRUE(cluster.wait_for_progress({1}, 2s));
 }
 
 TEST(PausedVoter, resumes_beside_a_dead_voter_and_silent_edges) {

@@ -68,8 +68,12 @@ class TestCluster {
     [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot,
                                                     std::span<const ByteView> entries) const override;
     [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(
-        TimePoint /*start_time*/, std::span<const BootId> /*lease_holder_ids*/) const override {
-      return cluster.are_edges_reachable ? std::optional(cluster.acknowledged_position) : std::nullopt;
+        TimePoint /*start_time*/, std::span<const BootId> lease_holder_ids) const override {
+      return cluster.are_edges_reachable && lease_holder_ids.empty() ? std::optional(cluster.acknowledged_position)
+                                                                     : std::nullopt;
+    }
+    [[nodiscard]] std::vector<BootId> list_lease_holders() const override {
+      return std::vector<BootId>(applied_count < cluster.silent_lease_entry_count ? 1 : 0);
     }
     [[nodiscard]] LogPosition get_latest_edge_position() const override {
       return cluster.reports_edge_position ? cluster.acknowledged_position : LogPosition{};
@@ -152,6 +156,8 @@ class TestCluster {
   bool are_edges_reachable = true;
   /// Whether a ResumptionCheck learns it too. That would hide a defect of the rejoin gate.
   bool reports_edge_position = false;
+  /// A state with fewer applied entries lists a lease holder that never reports.
+  std::uint64_t silent_lease_entry_count = 0;
   bool submits_entries = true;
   std::mt19937_64 random;
 

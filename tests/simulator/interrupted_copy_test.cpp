@@ -1,4 +1,5 @@
 // A voter that returns to an old memory snapshot, and whose copy of the missing commits is interrupted.
+#include "simulator/site_removal.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -15,8 +16,7 @@ class InterruptedCopy : public testing::Test {
     const MachineImage image = reverted.save_machine();
     edge.pause();
     if (removes_site) {
-      holder.get_node().find_operator_requests()->add_command(holder.read_clock(),
-                                                              RemoveSiteCommand{edge.get_site().id}, never);
+      remove_site(cluster, edge);
     }
     // The next compaction then removes the entries that follow the image.
     cluster.advance_time(6s);
@@ -50,13 +50,24 @@ class InterruptedCopy : public testing::Test {
     holder.isolate();
     cluster.get_context().network.set_conditions({});
     ASSERT_FALSE(reverted.get_status().is_caught_up);
-    cluster.advance_time(500ms);
+  }
+
+  void stop_voter_until_compaction() {
+    cluster.advance_time(1s);
+    reverted.crash();
+    cluster.advance_time(6s);
+    ASSERT_TRUE(wait_for_new_snapshot(holder));
+  }
+
+  void restart_voter() {
+    reverted.crash();
+    reverted.start();
   }
 
   void check_restart_after_partial_copy() {
     start_and_interrupt_copy();
-    reverted.crash();
-    reverted.start();
+    cluster.advance_time(500ms);
+    restart_voter();
     ASSERT_LT(reverted.get_status().last_index, holder.get_status().applied_index);
     EXPECT_FALSE(wait_for_election_without_holder());
     holder.reconnect();
@@ -84,8 +95,7 @@ TEST_F(InterruptedCopy, reverted_voter_awaits_its_lease_holder_if_nothing_was_co
   holder.isolate();
   reverted.start();
   cluster.advance_time(500ms);
-  reverted.crash();
-  reverted.start();
+  restart_voter();
   EXPECT_FALSE(wait_for_election_without_holder());
 }
 
@@ -106,11 +116,15 @@ TEST_F(InterruptedCopy, running_voter_awaits_a_lease_holder_that_the_copied_stat
 }
 
 TEST_F(InterruptedCopy, inactive_voter_resumes_without_the_leader_if_the_edge_reports) {
-  cluster.advance_time(1s);
-  reverted.crash();
-  cluster.advance_time(6s);
-  ASSERT_TRUE(wait_for_new_snapshot(holder));
+  stop_voter_until_compaction();
   start_and_interrupt_copy();
+  EXPECT_TRUE(wait_for_election_without_holder());
+}
+
+TEST_F(InterruptedCopy, restart_keeps_the_disk_intact_if_the_copied_state_omits_no_lease_holder) {
+  stop_voter_until_compaction();
+  start_and_interrupt_copy();
+  restart_voter();
   EXPECT_TRUE(wait_for_election_without_holder());
 }
 

@@ -16,8 +16,11 @@ namespace twinrender {
 /// its lease holders, which may have acknowledged entries that the node has forgotten.
 struct LogBeforeCopy {
   LogIndex commit_index = 0;
-  /// Absent until commit_index is applied. It stays absent if a copied snapshot is restored first.
-  std::optional<std::vector<BootId>> lease_holder_ids;
+  /// The record names no later entry, so that the next start can tell the copied entries from this log's.
+  LogPosition last_position;
+  std::optional<std::vector<BootId>> lease_holder_ids;  ///< Absent until commit_index is applied.
+  /// False once a copied snapshot omits one of lease_holder_ids. No record may then confirm the disk.
+  bool is_recoverable = true;
 };
 
 /// What all parts of one Consensus share.
@@ -42,9 +45,13 @@ struct ConsensusContext {
   /// Must precede every message that depends on the store's progress or on known_generations.
   void update_record() const {
     IntactDiskRecord* record = settings.intact_disk_record;
-    if (record != nullptr && has_valid_record() && !log_before_copy) {
-      record->store_contents(
-          {store.get_durable_state(), {generation, known_generations, lost_time_detector.get_offsets()}});
+    if (record != nullptr && has_valid_record() && (!log_before_copy || log_before_copy->is_recoverable)) {
+      DiskState state = store.get_durable_state();
+      if (log_before_copy) {
+        state.last_entry_term = std::min(state.last_entry_term, log_before_copy->last_position.term);
+        state.last_entry_index = std::min(state.last_entry_index, log_before_copy->last_position.index);
+      }
+      record->store_contents({state, {generation, known_generations, lost_time_detector.get_offsets()}});
     }
   }
 
@@ -89,8 +96,9 @@ struct ConsensusContext {
   Membership reported_voters;
   /// After a long inactivity, the result of ReplicatedStateMachine::find_acknowledged_position().
   std::optional<LogPosition> acknowledged_position;
-  /// A restart would lose it, so the node stores no record while it is set.
   std::optional<LogBeforeCopy> log_before_copy;
+  /// Set by the EntryApplier. It must receive a copied snapshot before the store does.
+  std::function<void(TimePoint, const SnapshotView&)> check_copied_snapshot;
 };
 
 }  // namespace twinrender

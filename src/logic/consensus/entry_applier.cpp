@@ -20,13 +20,15 @@ constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
 
 }  // namespace
 
+EntryApplier::EntryApplier(ConsensusContext& context, ReplicatedStateMachine& state_machine)
+    : context_(context), state_machine_(state_machine) {
+  context.check_copied_snapshot = std::bind_front(&EntryApplier::check_copied_snapshot, this);
+}
+
 void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
   const MemoryLog& log = context_.log;
   if (applied_position_.index < log.get_snapshot_position().index) {
-    partial_snapshot_.reset();
-    state_machine_.restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value().state);
-    applied_position_ = log.get_snapshot_position();
-    snapshot_apply_time_ = state_machine_.get_total_apply_time();
+    restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value());
   }
   if (postponed_index_ == last_index && applied_position_.index < last_index) {
     return;
@@ -40,6 +42,37 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
   }
   deadline_ = applied_position_.index < last_index ? now : never;
   postponed_index_ = deadline_ != never ? last_index : 0;
+}
+
+void EntryApplier::restore_snapshot(const SnapshotView& snapshot) {
+  partial_snapshot_.reset();
+  state_machine_.restore_snapshot(snapshot.state);
+  applied_position_ = snapshot.position;
+  snapshot_apply_time_ = state_machine_.get_total_apply_time();
+}
+
+void EntryApplier::check_copied_snapshot(TimePoint now, const SnapshotView& snapshot) {
+  if (!context_.log_before_copy || !context_.covers_record) {
+    return;
+  }
+  LogBeforeCopy& own_log = *context_.log_before_copy;
+  if (!own_log.lease_holder_ids) {
+    while (!is_halted_ && applied_position_.index < own_log.commit_index) {
+      handle_timeout();
+      apply_entries(now, own_log.commit_index);
+    }
+    own_log.lease_holder_ids = state_machine_.list_lease_holders();
+  }
+  if (!is_halted_) {
+    restore_snapshot(snapshot);
+  }
+  own_log.last_position = snapshot.position;
+  const std::vector<BootId> copied_ids = state_machine_.list_lease_holders();
+  const auto is_omitted = [&](BootId id) { return std::ranges::find(copied_ids, id) == copied_ids.end(); };
+  if (is_halted_ || std::ranges::any_of(own_log.lease_holder_ids.value(), is_omitted)) {
+    own_log.is_recoverable = false;
+    context_.erase_record();
+  }
 }
 
 void EntryApplier::rewind_to(LogIndex index) {

@@ -7,8 +7,9 @@ namespace twinrender {
 /// Passes committed entries to the state machine, and takes its snapshots.
 class EntryApplier {
  public:
-  EntryApplier(ConsensusContext& context, ReplicatedStateMachine& state_machine)
-      : context_(context), state_machine_(state_machine) {}
+  EntryApplier(ConsensusContext& context, ReplicatedStateMachine& state_machine);
+  EntryApplier(const EntryApplier&) = delete;
+  EntryApplier& operator=(const EntryApplier&) = delete;
 
   /// Applies the entries up to last_index, after the store's snapshot if that is ahead of the state machine.
   /// It stops early after a bounded amount of data, so that the node can send and answer heartbeats in between.
@@ -40,6 +41,10 @@ class EntryApplier {
     Duration last_part_apply_time{};  ///< The state machine's total.
   };
 
+  void restore_snapshot(const SnapshotView& snapshot);
+  /// Erases the record if snapshot omits a lease holder of ConsensusContext::log_before_copy. To compare them, it
+  /// applies the rest of that log and then restores snapshot.
+  void check_copied_snapshot(TimePoint now, const SnapshotView& snapshot);
   /// Returns true after the last part.
   [[nodiscard]] bool append_due_parts(PartialSnapshot& snapshot);
   [[nodiscard]] bool is_snapshot_due() const;

@@ -51,7 +51,7 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
   if (const auto* batch = std::get_if<EntryBatch>(&reply.content)) {
     store_entries(*batch, reply.commit_index);
   } else {
-    store_chunk(std::get<SnapshotChunk>(reply.content));
+    store_chunk(now, std::get<SnapshotChunk>(reply.content));
     target_ = reply.last_position;
   }
   progress_.retry_interval = std::clamp(2 * (now - send_times_[attempt_index]), retry_interval_min, retry_interval_max);
@@ -138,7 +138,7 @@ void LogCopier::store_entries(const EntryBatch& batch, LogIndex commit_index) {
   context_.store.advance_commit_index(std::min(commit_index, previous_index_));
 }
 
-void LogCopier::store_chunk(const SnapshotChunk& chunk) {
+void LogCopier::store_chunk(TimePoint now, const SnapshotChunk& chunk) {
   Bytes& partial_snapshot = progress_.partial_snapshot;
   if (chunk.offset == 0) {
     partial_snapshot.clear();
@@ -163,6 +163,7 @@ void LogCopier::store_chunk(const SnapshotChunk& chunk) {
     return;
   }
   previous_index_ = snapshot->position.index;
+  context_.check_copied_snapshot(now, *snapshot);
   context_.store.put_snapshot(*snapshot, std::move(encoded_snapshot), 0);
 }
 

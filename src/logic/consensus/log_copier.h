@@ -45,7 +45,7 @@ class LogCopier {
   void start_request(TimePoint now);
   void send_request(TimePoint now);
   void store_entries(const EntryBatch& batch, LogIndex commit_index);
-  void store_chunk(const SnapshotChunk& chunk);
+  void store_chunk(TimePoint now, const SnapshotChunk& chunk);
 
   ConsensusContext& context_;
   Progress& progress_;

@@ -65,6 +65,14 @@ void Recovery::start_first_gate(TimePoint now) {
   if (recorded && recorded->freshness.generation == store.get_generation() &&
       holds_recorded_state(store, recorded->disk_state)) {
     context_.lost_time_detector.resume_from_record(recorded->freshness.clock_offsets);
+    if (const DiskState& state = recorded->disk_state; context_.lost_time_detector.get_inactivity_end_time() &&
+                                                       state.last_entry_index < context_.log.get_last_index()) {
+      // The previous process may have copied the later entries. Its snapshot omits no lease holder, since it kept the
+      // record.
+      const LogPosition position = std::ranges::max({state.last_entry_term, state.last_entry_index},
+                                                    context_.log.get_snapshot_position(), {}, &LogPosition::index);
+      context_.log_before_copy = LogBeforeCopy{std::min(position.index, context_.log.get_commit_index()), position};
+    }
     context_.covers_record = true;
     context_.generation = recorded->freshness.generation;
     // A record cannot confirm itself.
@@ -109,8 +117,7 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
   }
   if (const auto* reply = std::get_if<CopyReply>(&message.body); reply != nullptr && copier_) {
     if (context_.lost_time_detector.get_inactivity_end_time() && !context_.log_before_copy) {
-      context_.log_before_copy = LogBeforeCopy{context_.log.get_commit_index()};
-      context_.erase_record();
+      context_.log_before_copy = LogBeforeCopy{context_.log.get_commit_index(), context_.log.get_last_position()};
     }
     copier_->handle_reply(now, message.term, *reply);
   }
