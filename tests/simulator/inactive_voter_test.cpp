@@ -1,4 +1,5 @@
 // A voter that returns after a pause, a stop or a revert, when another one is dead.
+#include "simulator/site_removal.h"
 #include "support/known_issue.h"
 #include "support/simulated_street.h"
 
@@ -11,13 +12,21 @@ bool wait_for_commits(SimulatedCluster& cluster, Duration timeout) {
   return cluster.run_until([&] { return cluster.get_applied_tick() > tick; }, timeout - 100ms);
 }
 
+struct LeaseHistory {
+  bool is_site_removed = false;
+  bool is_valid_in_snapshot = false;
+  bool is_valid_in_lagging_log = false;
+};
+
 /// Reverts a voter to an old snapshot, after commits that only one unreachable voter and one unreachable edge have.
-/// The edge holds a lease either in the snapshot or at the end of the lagging voter's log.
-void check_reverted_voter_awaits_edge(bool has_lease_in_snapshot) {
+void check_reverted_voter_awaits_edge(const LeaseHistory& lease) {
   SimulatedCluster cluster(create_street(1, 30), get_tiny_game());
   SimulatedEdge& edge = *cluster.get_sites()[0];
   cluster.advance_time(1s);
-  if (!has_lease_in_snapshot) {
+  if (lease.is_site_removed) {
+    remove_site(cluster, edge);
+  }
+  if (!lease.is_valid_in_snapshot) {
     edge.pause();
     cluster.advance_time(2500ms);
   }
@@ -25,12 +34,10 @@ void check_reverted_voter_awaits_edge(bool has_lease_in_snapshot) {
   SimulatedLogicNode& lagging = *cluster.get_logic_nodes()[holder.get_id() % 3];
   SimulatedLogicNode& reverted = *cluster.get_logic_nodes()[lagging.get_id() % 3];
   const MachineImage image = reverted.save_machine();
-  has_lease_in_snapshot ? edge.pause() : edge.resume();
+  lease.is_valid_in_lagging_log ? edge.resume() : edge.pause();
   cluster.advance_time(2500ms);
   lagging.isolate();
-  if (has_lease_in_snapshot) {
-    edge.resume();
-  }
+  edge.resume();
   cluster.advance_time(2s);
   holder.isolate();
   edge.isolate();
@@ -40,17 +47,47 @@ void check_reverted_voter_awaits_edge(bool has_lease_in_snapshot) {
   // The search for edges without a lease ends before the lagging voter replies.
   cluster.advance_time(4s);
   lagging.reconnect();
-  ASSERT_FALSE(cluster.run_until([&] { return reverted.get_status().is_caught_up; }, 4s));
-  holder.reconnect();
-  EXPECT_TRUE(wait_for_commits(cluster, 4s));
+  const bool has_rejoined = cluster.run_until([&] { return reverted.get_status().is_caught_up; }, 4s);
+  EXPECT_FALSE(has_rejoined);
+  if (!has_rejoined) {
+    holder.reconnect();
+    ASSERT_TRUE(wait_for_commits(cluster, 4s));
+  }
 }
 
 TEST(RevertedVoter, awaits_an_edge_whose_lease_expired_after_the_snapshot) {
-  check_reverted_voter_awaits_edge(true);
+  for (const bool is_site_removed : {false, true}) {
+    check_reverted_voter_awaits_edge({.is_site_removed = is_site_removed, .is_valid_in_snapshot = true});
+  }
 }
 
 TEST(RevertedVoter, awaits_an_edge_whose_lease_began_after_the_snapshot) {
-  check_reverted_voter_awaits_edge(false);
+  for (const bool is_site_removed : {false, true}) {
+    check_reverted_voter_awaits_edge({.is_site_removed = is_site_removed, .is_valid_in_lagging_log = true});
+  }
+}
+
+TEST(RevertedVoter, awaits_an_edge_whose_lease_has_expired_in_both_logs) {
+  check_reverted_voter_awaits_edge({});
+}
+
+TEST(RevertedVoterKnownIssue, awaits_an_edge_that_was_removed_before_the_snapshot) {
+  EXPECT_KNOWN_FAILURE(check_reverted_voter_awaits_edge({.is_site_removed = true}));
+}
+
+TEST(InactiveVoter, awaits_no_edge_that_was_removed_or_restarted_before_its_inactivity) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_sites()[1]->crash();
+  cluster.get_sites()[1]->start();
+  cluster.get_sites()[2]->crash();
+  remove_site(cluster, *cluster.get_sites()[2]);
+  cluster.advance_time(2500ms);
+  cluster.get_logic_nodes()[0]->crash();
+  cluster.advance_time(3s);
+  cluster.get_logic_nodes()[1]->crash();
+  cluster.get_logic_nodes()[0]->start();
+  EXPECT_TRUE(wait_for_commits(cluster, 2s));
 }
 
 TEST(InactiveVoterKnownIssue, awaits_no_edge_whose_lease_ended_during_its_inactivity) {

@@ -51,7 +51,8 @@ const SiteLease* SiteRegistry::find_lease(const std::string& site_id) const {
 std::vector<BootId> SiteRegistry::list_lease_holders() const {
   std::vector<BootId> boot_ids;
   for (const auto& [site_id, record] : records_) {
-    if (!has_expired(record)) {
+    // The owner of an expired lease can renew it and acknowledge inputs. Only a removal tells that it has stopped.
+    if (record.lease.owner.boot_id != 0 && !(record.lease.is_removed && has_expired(record))) {
       boot_ids.push_back(record.lease.owner.boot_id);
     }
   }
