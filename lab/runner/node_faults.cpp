@@ -89,7 +89,9 @@ void NodeFaults::apply_admin_state() {
     set_node_isolated(node_.admin, is_isolated);
     applied_state_.is_isolated = is_isolated;
   }
-  if (const bool is_draining = has_action(FaultAction::drain); is_draining != applied_state_.is_draining) {
+  // SIGTERM has started a drain, and cancel_drain() would cancel the exit too.
+  if (const bool is_draining = has_action(FaultAction::drain);
+      is_draining != applied_state_.is_draining && !has_action(FaultAction::restart)) {
     is_draining ? node_.admin.start_drain(EdgeConfig{}.drain_sessions_per_s) : node_.admin.cancel_drain();
     applied_state_.is_draining = is_draining;
   }

@@ -29,9 +29,15 @@ void ActiveFaults::end_effect(const Effect& ended) {
       })) {
     return;
   }
-  const bool remains_paused = std::ranges::any_of(effects_, [&](const Effect& effect) {
-    return effect.server == ended.server && effect.fault->action == FaultAction::pause;
-  });
+  const auto has_action = [&](FaultAction action) {
+    return std::ranges::any_of(effects_, [&](const Effect& effect) {
+      return effect.server == ended.server && effect.fault->action == action;
+    });
+  };
+  if (ended.fault->action == FaultAction::drain && has_action(FaultAction::restart)) {
+    return;
+  }
+  const bool remains_paused = has_action(FaultAction::pause);
   if (!remains_paused || ended.fault->action != FaultAction::pause) {
     ended.end();
   }

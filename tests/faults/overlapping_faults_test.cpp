@@ -41,6 +41,15 @@ TEST(OverlappingFaults, a_short_throttle_does_not_end_a_longer_one) {
   EXPECT_FALSE(cluster.get_sites()[1]->is_feed_throttled());
 }
 
+TEST(OverlappingFaults, a_short_drain_does_not_end_the_drain_of_a_restart) {
+  SimulatedCluster cluster(create_faulty_street({{1, FaultAction::kill, FaultTarget::edge_site, 1, 5},
+                                                 {2, FaultAction::drain, FaultTarget::edge_site, 0, 1},
+                                                 {2.5, FaultAction::restart, FaultTarget::edge_site, 0, 1}}),
+                           get_tiny_game());
+  run_to_time(cluster, 5s);
+  EXPECT_TRUE(cluster.get_sites()[0]->get_statistics().is_draining);
+}
+
 TEST(SimulatedOutage, includes_the_isolation_of_a_single_voter) {
   Scenario scenario = create_faulty_street({{2, FaultAction::isolate, FaultTarget::logic_node, 0, 4}});
   scenario.logic_voters = 1;

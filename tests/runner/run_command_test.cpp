@@ -43,6 +43,16 @@ TEST_F(RunCommandTest, a_run_with_overlapping_faults_keeps_every_promise_and_che
   }
 }
 
+TEST_F(RunCommandTest, the_end_of_a_drain_does_not_cancel_a_restart) {
+  // The paused neighbor keeps the player on edge a until after the drain's end.
+  write_scenario(20, format_fault(2, "pause", "edge:../b", 2) + format_fault(2.5, "drain", "edge:a", 1) +
+                         format_fault(3, "restart", "edge:a", 0.2));
+  wait_for_exit(start_run());
+  EXPECT_THAT(read_last_lines(get_path("out/history/faults.csv"), 3),
+              testing::ContainsRegex("restart,edge:a,[0-9]+,[0-9]+"))
+      << read_log();
+}
+
 TEST_F(RunCommandTest, a_repeated_or_interrupted_run_destroys_nothing) {
   write_scenario(1);
   ASSERT_EQ(wait_for_exit(start_run()), 0) << read_log();
