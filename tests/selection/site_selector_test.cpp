@@ -150,6 +150,20 @@ TEST_F(SiteSelectorTest, draining_site_is_left_at_once_despite_damping_and_a_fai
   EXPECT_THAT(stay_at({400, 0}, 100ms), ElementsAre("a"));
 }
 
+TEST_F(SiteSelectorTest, a_forced_departure_reaches_the_64th_site_although_earlier_refusals_expire) {
+  std::map<std::string, PlanePosition> positions;
+  for (int rank = 1; rank <= 70; ++rank) {
+    positions[std::to_string(rank)] = {400.0 * rank, 0};
+  }
+  selector.set_sites(make_sites(positions));
+  join("1", {400, 0});
+  departure = Departure::forced;
+  const std::vector<std::string> proposals = stay_at({400, 0}, 6300ms, [&](const std::string& site_id) {
+    site_id == "64" ? complete_handover(site_id) : selector.record_refusal(now, site_id, 1s);
+  });
+  EXPECT_THAT(proposals, testing::Contains("64"));
+}
+
 TEST_F(SiteSelectorTest, follows_changes_of_the_site_list) {
   join("a", {150, 0});
   selector.set_sites(make_sites({{"a", {0, 0}}, {"e", {150, 0}}}));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "client/sites/nearby_sites.h"
-
 namespace twinrender {
 
 ServerRecord& SiteHistory::touch_record(const SiteDescriptor& server) {
@@ -11,7 +9,7 @@ ServerRecord& SiteHistory::touch_record(const SiteDescriptor& server) {
   if (record != records_.end()) {
     std::rotate(record, std::next(record), records_.end());
   } else {
-    if (records_.size() == NearbySiteCache::site_count_max * server_sample_size) {
+    if (records_.size() == scope_size_max * server_sample_size) {
       records_.erase(records_.begin());
     }
     records_.push_back({.server_id = server.id});

@@ -10,6 +10,9 @@ namespace twinrender {
 
 /// The most servers of one site that a handover probes. A search starts with as many, and widens by this factor.
 inline constexpr std::size_t server_sample_size = 4;
+/// The most sites that a search or a forced handover considers at once. Enough for the players of a large site whose
+/// small neighbours are full.
+inline constexpr std::size_t scope_size_max = 64;
 
 /// What one player has recently learned about a server.
 struct ServerRecord {

@@ -12,8 +12,6 @@
 namespace twinrender {
 namespace {
 
-/// Enough for the players of a large site whose small neighbours are full.
-constexpr std::size_t scope_size_max = 64;
 /// A sweep of the widest scope leaves time for the recovery within 2 s.
 constexpr Duration sweep_interval = 10ms;
 /// Samples six sites in time for a recovery within 2 s.

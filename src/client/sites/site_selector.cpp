@@ -157,19 +157,22 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
   if (!projection_ || !serving_server_id_ || !limiter_.is_attempt_allowed(now, departure != Departure::none)) {
     return std::nullopt;
   }
+  const bool is_forced = departure == Departure::forced;
   const Trajectory trajectory = predict_trajectory(now);
   const double margin_m =
       policy_ == SelectionPolicy::undamped ? 0 : margin_base_m + margin_noise_ratio * filter_.get_noise_m();
   const auto get_cost_max_m = [&](PlanePosition position) {
-    return departure == Departure::forced ? std::numeric_limits<double>::infinity()
-                                          : get_distance_m(position, *serving_site_position_) - margin_m;
+    return is_forced ? std::numeric_limits<double>::infinity()
+                     : get_distance_m(position, *serving_site_position_) - margin_m;
   };
   const double switch_cost_max_m = get_cost_max_m(trajectory.at_switch);
   const double horizon_cost_max_m = get_cost_max_m(trajectory.at_horizon);
 
   const SiteDescriptor* best_site = nullptr;
-  double best_cost_m = std::numeric_limits<double>::infinity();
-  for (const NearbySite& nearby_site : nearby_sites_.get_sites()) {
+  std::pair best_rank(true, std::numeric_limits<double>::infinity());
+  const std::vector<NearbySite> forced_sites =
+      is_forced ? find_nearest_sites(*sites_, *projection_, get_position(), scope_size_max) : std::vector<NearbySite>{};
+  for (const NearbySite& nearby_site : is_forced ? forced_sites : nearby_sites_.get_sites()) {
     const double horizon_distance_m = get_distance_m(nearby_site.position, trajectory.at_horizon);
     const double gain_m = std::min(horizon_cost_max_m - horizon_distance_m,
                                    switch_cost_max_m - get_distance_m(nearby_site.position, trajectory.at_switch));
@@ -183,9 +186,10 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
         gain_m <= lateness_cost_m || (departure == Departure::none && is_damped(now, summary))) {
       continue;
     }
-    const double cost_m = horizon_distance_m + lateness_cost_m;
-    if (cost_m < best_cost_m) {
-      best_cost_m = cost_m;
+    // Refusals expire before every site was asked, so a player who must leave asks the remaining sites first.
+    const std::pair rank(is_forced && summary.retry_time > now - damping_window, horizon_distance_m + lateness_cost_m);
+    if (rank < best_rank) {
+      best_rank = rank;
       best_site = &site;
     }
   }
