@@ -43,7 +43,7 @@ the quota for 0.3 s and ignores short stalls. That time overlaps at most four pe
 `CapacityEstimation.discards_an_inferred_quota_although_other_processes_take_a_part_of_the_probe`.
 
 **Cost and limits.** With a real quota and contention, each retest costs the residents about 5 refreshes. The retests for contention and those for recoveries each
-back off for 10, 40 and then 160 s, so the end of such a quota can be found that late. A quota that has only risen by 40% is discarded too, and is measured again at the next overload.
+back off for 10, 40 and then 160 s, so the end of such a quota [can be found that late](quota-end-under-contention.md). A quota that has only risen by 40% is discarded too, and is measured again at the next overload.
 
 **Real processes.** The tester's case passed 2 of 6 runs on saturated cores. In three failures the workers limited the capacity, not the quota, and in
 the fourth one recovery of 50 was late. On two cores of its own it passed its one run, with recoveries of at most 1.8 s.

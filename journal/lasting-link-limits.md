@@ -46,3 +46,6 @@ A peak that coincides with a test of the link still costs refreshes: 211 of seed
 
 **Regression.** A reviewing model found that a lone edge then refused joins for 5 to 8 s after a dip. A join without another site now
 discards the measurement, as a recovery does (`PastLinkDip.delays_no_join_on_the_only_edge`).
+
+**Open.** On a link of 1.1 times their mean traffic, the residents miss 1.6 to 4.3% of their refreshes in 5 seeds, and 0.012 to 0.38% beside a free neighbor
+(`LimitedServer.known_issue_a_lasting_link_limit_*`). No further fix was tried.

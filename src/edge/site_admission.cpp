@@ -54,6 +54,7 @@ void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
     return;
   }
   policy_.claim_headroom(now, kind);
+  estimator_.reset_probe_backoff();
   if (kind == AttemptKind::recovery) {
     estimator_.request_quota_retest();
   }

@@ -116,18 +116,24 @@ class LimitedServer : public testing::Test {
     return static_cast<double>(server.get_statistics().sent_byte_count - initial_count);
   }
 
-  /// Starts a policer beyond s1's socket that passes 90% of its traffic. Returns that traffic in bytes per second.
-  double congest_path() {
+  /// Starts a policer beyond s1's socket that passes 90% of the traffic of the first player_share of the players.
+  /// Returns that traffic in bytes per second.
+  double congest_path(double player_share = 1) {
     run_until_onset();
-    const double bytes_per_s = count_sent_bytes(1s);
+    const double bytes_per_s = player_share * count_sent_bytes(1s);
+    const auto player_count = static_cast<std::size_t>(player_share * static_cast<double>(scenario.players.size()));
     cluster->set_datagram_filter(
-        [this, bytes_per_s, busy_end_time = Duration{}](const RadioDatagram& datagram) mutable {
+        [this, bytes_per_s, player_count, busy_end_time = Duration{}](const RadioDatagram& datagram) mutable {
+          if (datagram.direction == LinkDirection::uplink || datagram.player_index >= player_count) {
+            return true;
+          }
+          offered_byte_count += datagram.data.size();
           const Duration start_time = std::max(busy_end_time, cluster->get_time());
-          if (datagram.direction == LinkDirection::downlink && start_time < cluster->get_time() + 20ms) {
+          if (start_time < cluster->get_time() + 20ms) {
             busy_end_time = start_time + from_seconds(static_cast<double>(datagram.data.size()) / (0.9 * bytes_per_s));
             return true;
           }
-          return datagram.direction == LinkDirection::uplink;
+          return false;
         });
     return bytes_per_s;
   }
@@ -177,7 +183,10 @@ class LimitedServer : public testing::Test {
     check_missed_refreshes_of_residents();
   }
 
-  void check_missed_refreshes_of_residents() {
+  void check_missed_refreshes_of_residents() { EXPECT_LE(record_missed_percent(), missed_percent_max); }
+
+  /// Returns the residents' mean, and records it in the output of --gtest_output.
+  double record_missed_percent() {
     double missed_percent = 0;
     for (std::size_t index = 0; index < resident_count; ++index) {
       const GapRecorder::Player& player = gaps.players.at(index);
@@ -185,7 +194,7 @@ class LimitedServer : public testing::Test {
           100.0 * static_cast<double>(player.missed_count) / static_cast<double>(player.refresh_count) / resident_count;
     }
     RecordProperty("missed_percent", std::to_string(missed_percent));
-    EXPECT_LE(missed_percent, missed_percent_max);
+    return missed_percent;
   }
 
   /// The other players must get at least every tick_step-th frame.
@@ -208,6 +217,7 @@ class LimitedServer : public testing::Test {
   std::optional<SimulatedCluster> cluster;
   EdgeStatistics statistics;
   double peak_load = 0;
+  std::uint64_t offered_byte_count = 0;  ///< At the policer of congest_path().
 };
 
 class SeededLimitedServer : public LimitedServer, public testing::WithParamInterface<std::uint64_t> {};
@@ -294,6 +304,27 @@ TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_link_limit) {
   limit_link(false, 0.6);
   check_residents_are_unaffected();
   EXPECT_LE(cluster->get_player_counters().completed_handover_count, 2 * resident_count);
+}
+
+TEST_F(LimitedServer, known_issue_a_lasting_link_limit_above_their_mean_traffic_does_not_affect_the_residents) {
+  create_scenario(1, 0.1, 60);
+  gaps.start_time = onset_time + 10s;
+  limit_link(false, 1.1);
+  finish_run();
+  EXPECT_KNOWN_FAILURE(check_missed_refreshes_of_residents());
+}
+
+TEST_F(LimitedServer, known_issue_a_lasting_link_limit_beside_a_free_neighbor_affects_no_residents_with_any_seed) {
+  create_scenario(2, 0.1, 60);
+  gaps.start_time = onset_time + 10s;
+  double missed_percent = 0;
+  for (scenario.seed = 1; scenario.seed <= 10 && missed_percent <= missed_percent_max; ++scenario.seed) {
+    gaps.players.clear();
+    limit_link(false, 1.1);
+    finish_run();
+    missed_percent = record_missed_percent();
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(missed_percent, missed_percent_max));
 }
 
 TEST_F(LimitedServer, a_waiting_join_floods_a_lasting_link_limit_at_most_once) {
@@ -549,6 +580,17 @@ TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_wit
   const double bytes_per_s = congest_path();
   cluster->advance_time(4s);
   const double load_ratio = count_sent_bytes(20s) / (20 * bytes_per_s);
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+}
+
+TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_with_under_half_of_the_sessions) {
+  create_scenario(1, 0.1, 60);
+  const double bytes_per_s = congest_path(0.4);
+  cluster->advance_time(4s);
+  offered_byte_count = 0;
+  cluster->advance_time(20s);
+  const double load_ratio = static_cast<double>(offered_byte_count) / (20 * bytes_per_s);
   RecordProperty("load_ratio", std::to_string(load_ratio));
   EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
 }

@@ -1,12 +1,23 @@
 // Servers whose link or CPU is limited for a while.
 #include "overload_support.h"
 #include "support/creatures_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
 
 constexpr std::size_t player_count = 40;
 constexpr Duration return_time_max = 15s;
+
+/// Unless stall_time_max is 0, s1 meanwhile stalls for 2 ms to stall_time_max about ten times per second.
+void advance_with_stalls(SimulatedCluster& cluster, SeededRandom& random, Duration duration, Duration stall_time_max) {
+  const Duration end_time = cluster.get_time() + duration;
+  while (stall_time_max > Duration{} && cluster.get_time() < end_time) {
+    cluster.get_site("s1").stall(from_seconds(random.draw_uniform(0.002, to_seconds(stall_time_max))));
+    cluster.advance_time(std::min(from_seconds(random.draw_uniform(0.03, 0.17)), end_time - cluster.get_time()));
+  }
+  cluster.advance_time(end_time - cluster.get_time());
+}
 
 /// The parameters are the worker count, the percentage of the used resource that remains, and the limit's seconds.
 class TransientLimit : public testing::TestWithParam<std::tuple<int, int, int>> {
@@ -56,12 +67,7 @@ class TransientLimit : public testing::TestWithParam<std::tuple<int, int, int>> 
 
   /// With has_cpu_contention, s1 meanwhile loses about a tenth of its time in stalls that the clients' slack covers.
   void advance_time(Duration duration) {
-    const Duration end_time = cluster->get_time() + duration;
-    while (has_cpu_contention && cluster->get_time() < end_time) {
-      get_server().stall(from_seconds(random.draw_uniform(0.002, 0.02)));
-      cluster->advance_time(std::min(from_seconds(random.draw_uniform(0.03, 0.17)), end_time - cluster->get_time()));
-    }
-    cluster->advance_time(end_time - cluster->get_time());
+    advance_with_stalls(*cluster, random, duration, has_cpu_contention ? 20ms : 0ms);
   }
 
   void expect_full_service() {
@@ -197,6 +203,116 @@ TEST_P(TransientLimit, recoveries_are_admitted_after_an_unstated_quota) {
   start_cluster(2, get_tiny_game(), 0.4);
   limit_cpu_quota();
   expect_recoveries();
+}
+
+/// The only edge loses a part of a resource until limit_end_time. The parameter is the count of residents who stay.
+class EndedLimit : public testing::TestWithParam<std::size_t> {
+ protected:
+  static constexpr Duration limit_start_time = 4s;
+  static constexpr Duration limit_end_time = 74s;
+
+  /// The joins at join_time raise the count of players to final_count.
+  void start_cluster(const Game& game, double utilization, Duration join_time) {
+    Scenario scenario = create_street(1, 120);
+    scenario.sites[0].render_extra_cost =
+        static_cast<std::uint32_t>(1e6 * utilization / (player_count * ticks_per_second));
+    add_players(scenario, player_count, 0, 0);
+    for (std::size_t index = GetParam(); index < player_count; ++index) {
+      scenario.players[index].waypoints.back().time_s = to_seconds(limit_end_time - 1s);
+    }
+    for (std::size_t index = GetParam(); index < final_count; ++index) {
+      add_player(scenario, 0, 0).waypoints.front().time_s = to_seconds(join_time);
+    }
+    cluster.emplace(scenario, game, ClusterOptions{.state_check_interval = 60});
+  }
+
+  void run_cpu_quota(Duration join_time) {
+    start_cluster(get_tiny_game(), 0.4, join_time);
+    cluster->advance_time(limit_start_time);
+    SimulatedHost& host = get_server().get_host();
+    host.set_cpu_quota(0.55 * host.get_core_usage());
+    advance_with_stalls(*cluster, random, limit_end_time - limit_start_time, stall_time_max);
+    EXPECT_EQ(get_server().get_statistics().capacity_limit, "cpu");
+    host.set_cpu_quota(SimulatedHost::unlimited);
+  }
+
+  void run_link_limit(Duration join_time) {
+    start_cluster(get_creatures_game(), 0, join_time);
+    cluster->advance_time(limit_start_time - 1s);
+    const std::uint64_t byte_count = get_server().get_statistics().sent_byte_count;
+    cluster->advance_time(1s);
+    SimulatedHost& host = get_server().get_host();
+    host.set_link_speed(static_cast<double>(get_server().get_statistics().sent_byte_count - byte_count) / 4, false);
+    EXPECT_TRUE(cluster->run_until([&] { return get_server().get_statistics().capacity_limit == "egress"; }, 3s));
+    cluster->advance_time(limit_end_time - cluster->get_time());
+    host.set_link_speed(SimulatedHost::unlimited, false);
+  }
+
+  /// Expects that s1 serves all players at their full frame rate after delay.
+  void expect_full_service(Duration delay = return_time_max) {
+    advance_with_stalls(*cluster, random, delay, stall_time_max);
+    EXPECT_EQ(count_served_players(*cluster, "s1") - get_server().get_statistics().limited_instance_count, final_count);
+  }
+
+  SimulatedEdge& get_server() { return cluster->get_site("s1"); }
+
+  std::size_t final_count = player_count + 12;
+  Duration stall_time_max{};
+  std::optional<SimulatedCluster> cluster;
+  SeededRandom random{1};
+};
+
+INSTANTIATE_TEST_SUITE_P(Residents, EndedLimit, testing::Values(0, 2, player_count));
+
+TEST_P(EndedLimit, waiting_joins_are_admitted_after_a_link_limit) {
+  run_link_limit(7s);
+  expect_full_service();
+}
+
+TEST_P(EndedLimit, new_joins_are_admitted_after_a_link_limit) {
+  run_link_limit(limit_end_time);
+  expect_full_service();
+}
+
+TEST_P(EndedLimit, new_joins_are_admitted_after_a_quota) {
+  run_cpu_quota(limit_end_time);
+  expect_full_service();
+}
+
+TEST_P(EndedLimit, waiting_joins_are_admitted_after_a_quota_under_cpu_contention) {
+  stall_time_max = 20ms;
+  run_cpu_quota(7s);
+  expect_full_service();
+}
+
+TEST_P(EndedLimit, a_quota_under_cpu_contention_ends_without_a_waiting_join) {
+  stall_time_max = 20ms;
+  run_cpu_quota(limit_end_time + return_time_max - 1s);
+  expect_full_service();
+}
+
+using EndedLimitKnownIssue = EndedLimit;
+
+INSTANTIATE_TEST_SUITE_P(Residents, EndedLimitKnownIssue, testing::Values(player_count));
+
+TEST_P(EndedLimitKnownIssue, frame_rates_return_after_a_quota_under_long_stalls) {
+  stall_time_max = 40ms;
+  final_count = player_count;
+  run_cpu_quota(limit_end_time);
+  EXPECT_KNOWN_FAILURE(expect_full_service());
+}
+
+TEST_P(EndedLimitKnownIssue, a_join_tests_a_recurring_link_limit_at_once) {
+  final_count = player_count + 1;
+  run_link_limit(limit_end_time + 1s);
+  EXPECT_KNOWN_FAILURE(expect_full_service(3s));
+}
+
+TEST_P(EndedLimitKnownIssue, a_crowd_joins_after_a_recurring_link_limit) {
+  final_count = crowd_size;
+  run_link_limit(limit_end_time);
+  EXPECT_KNOWN_FAILURE(expect_full_service());
+  expect_full_service(7s);
 }
 
 }  // namespace

@@ -49,6 +49,7 @@ class CapacityEstimator {
   void record_sample(const LoadSample& sample, bool has_heavy_loss);
   /// Returns true if the link's measured speed limited the capacity and was discarded.
   bool try_discard_link_speed();
+  void reset_probe_backoff() { quota_detector_.reset_backoff(); }
   void request_quota_retest() { quota_detector_.request_retest(); }
   [[nodiscard]] CapacityEstimate get_estimate() const;
   /// Returns the instances that one worker carries at the mean cost of all.

@@ -14,9 +14,9 @@ constexpr int paced_stall_count_max = measuring_stall_count + 3;
 constexpr Duration stall_interval_tolerance = 10ms;
 /// A quota with a period of 100 ms answers this excess with a stall of 9 ms, which grows in each further period.
 constexpr double load_ratio = 1.1;
-/// A step fails at a stall that is longer than those of the preceding pause, within these bounds.
+/// A step fails at a stall that is longer than those of the preceding pause and than this. After a pause with
+/// contention_stall_time, it fails only at one that no time slice explains.
 constexpr Duration stall_threshold_min = 4ms;
-constexpr Duration stall_threshold_max = 15ms;
 /// A step also spends what the sessions have left of the quota's current period, which adds up to this ratio.
 constexpr double carryover_ratio = 1.03;
 constexpr double success_ratio = 1.06;
@@ -65,12 +65,16 @@ bool QuotaDetector::RetestBackoff::try_restart(Duration time) {
     return false;
   }
   duration = std::clamp(4 * duration, retest_backoff_min, retest_backoff_max);
+  start_time = time;
   end_time = time + duration;
   return true;
 }
 
+void QuotaDetector::RetestBackoff::shorten_to_minimum() {
+  end_time = std::min(end_time, start_time + retest_backoff_min);
+}
+
 void QuotaDetector::request_retest() {
-  failed_step_count_ = 0;
   const bool is_confirmed =
       stall_count_ >= measuring_stall_count || confirming_step_count_ >= confirming_step_count_min;
   if (std::isfinite(quota_) && !is_confirmed && !is_retest_due_) {
@@ -166,6 +170,7 @@ bool QuotaDetector::evaluate_step(double received_load, bool has_stalled) {
   quota_ = received_load / carryover_ratio;
   failed_step_count_ = 0;
   ++successful_step_count_;
+  contention_retest_backoff_.shorten_to_minimum();
   return true;
 }
 
@@ -174,8 +179,9 @@ void QuotaDetector::advance_probe(const LoadSample& sample, double session_load)
     // The first stalls of a pause still stem from the step.
     usual_stall_time_ = step_.time > step_time ? std::max(usual_stall_time_, sample.stall_time) : Duration{};
   }
-  const bool has_stalled =
-      probe_load_ && sample.stall_time > std::clamp(usual_stall_time_, stall_threshold_min, stall_threshold_max);
+  const Duration stall_threshold =
+      contended_pause_count_ > 0 ? throttling_stall_time_min : std::max(usual_stall_time_, stall_threshold_min);
+  const bool has_stalled = probe_load_ && sample.stall_time > stall_threshold;
   if (!has_stalled && step_.time < (probe_load_ ? step_time : (failed_step_count_ + 1) * pause_time_min)) {
     return;
   }

@@ -20,8 +20,9 @@ class QuotaDetector {
 
   /// session_load is the process's CPU load without the probe. has_heavy_loss is that of HealthMonitor.
   void record_sample(const LoadSample& sample, double session_load, bool has_heavy_loss);
-  /// Shortens the pause before the next probe to its minimum. It also starts a retest, unless recent stalls have
-  /// confirmed the quota or the previous request's backoff has not ended.
+  /// Shortens the pause before the next probe to its minimum.
+  void reset_backoff() { failed_step_count_ = 0; }
+  /// Starts a retest, unless recent stalls have confirmed the quota or the previous request's backoff has not ended.
   void request_retest();
 
   /// Returns the quota in cores, or infinity.
@@ -50,8 +51,11 @@ class QuotaDetector {
   struct RetestBackoff {
     /// Returns false if the previous backoff has not ended at time.
     bool try_restart(Duration time);
+    /// Affects only the current backoff.
+    void shorten_to_minimum();
 
     Duration duration{};
+    Duration start_time{};
     Duration end_time{};
   };
 
