@@ -1,7 +1,9 @@
 #include "daemon/renderer_factory.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 
+#include <ctime>
 #include <future>
 #include <set>
 #include <thread>
@@ -145,6 +147,33 @@ TEST_F(RendererFactoryTest, known_issue_the_first_slow_creation_gets_a_thread) {
   creation_time = 20ms;
   const std::thread::id creator_id = add_renderer();
   EXPECT_KNOWN_FAILURE(EXPECT_NE(creator_id, std::this_thread::get_id()));
+}
+
+// Creations that share a core all end late, so their clients time out and repeat them.
+TEST_F(RendererFactoryTest, known_issue_cpu_bound_creations_do_not_all_share_one_core) {
+  constexpr int creation_count = 8;
+  std::atomic<int> running_count = 0;
+  std::atomic<bool> have_all_overlapped = false;
+  create_hook = [&] {
+    if (++running_count == creation_count) {
+      have_all_overlapped = true;
+    }
+    const std::clock_t end_time = std::clock() + 2 * CLOCKS_PER_SEC;
+    while (!have_all_overlapped && std::clock() < end_time) {
+    }
+    --running_count;
+  };
+  std::jthread([&] {
+    cpu_set_t cores{};
+    CPU_SET(sched_getcpu(), &cores);
+    ASSERT_EQ(sched_setaffinity(0, sizeof cores, &cores), 0);
+    for (int index = 0; index < creation_count; ++index) {
+      renderers.push_back(factory->create_renderer(*this, {}));
+    }
+  }).join();
+  renderers.clear();
+  factory.reset();
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(have_all_overlapped));
 }
 
 TEST_F(RendererFactoryTest, a_failed_creation_reaches_the_caller) {
