@@ -53,6 +53,7 @@ class Client::Implementation {
       return attempts.try_expire(now, AttemptReason::session_rolled_back);
     }
     context.session.record_history(opened->reply.status.history_id, opened->reply.status.state_tick);
+    context.session.record_reply(now, TimePoint(opened->reply.prefix.send_time));
     // An admission needs its first update at once.
     deadline = now;
     outages.record_reply(now, *opened);

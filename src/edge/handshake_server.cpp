@@ -13,6 +13,12 @@ namespace {
 /// Far shorter than a closed session's tombstone, so a delayed request cannot reopen the session.
 constexpr Duration cookie_lifetime = 3s;
 
+/// There is no upper bound, since a cold restart sets the tick clock back, which a client without replies cannot know.
+bool has_recent_tick_time(const AddressCookie& cookie, const SiteStatus& status) {
+  return cookie.value == tick_time_cookie_value && status.unavailability != AttemptReason::feed_lagging &&
+         status.clock.epoch != 0 && cookie.issue_time >= status.clock.tick_time - cookie_lifetime;
+}
+
 }  // namespace
 
 HandshakeServer::HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
@@ -83,9 +89,6 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
       handler_.handle_overflow(now, request->overflow->kind);
       is_overflow_join = request->overflow->kind == AttemptKind::join;
     }
-    if (request->renewal_cookie && is_cookie_valid(now, source, token.session_id, *request->renewal_cookie)) {
-      add_renewal(now, token.session_id);
-    }
     if (request->rollback_missed_count) {
       restore_freezes_.add_report(now, token.session_id, *request->rollback_missed_count);
     }
@@ -102,6 +105,11 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     }
     reply.status = handler_.get_site_status(now, is_overflow_join);
     reply.status.history_id = history_id_;
+    if (const std::optional<AddressCookie>& cookie = request->renewal_cookie;
+        cookie &&
+        (has_recent_tick_time(*cookie, reply.status) || is_cookie_valid(now, source, token.session_id, *cookie))) {
+      add_renewal(now, token.session_id);
+    }
     if (request->close) {
       if (const auto* refusal = reply.attach ? std::get_if<Refusal>(&reply.attach->decision) : nullptr;
           cookie_age && (refusal == nullptr || refusal->reason == AttemptReason::stale_request)) {

@@ -24,6 +24,10 @@ struct AddressCookie {
   static void visit_fields(auto& self, auto& visit) { visit(self.issue_time, self.value); }
 };
 
+/// Marks the renewal cookie of a client that gets no timely reply. Its issue_time is the tick time at which the client
+/// expects the request to arrive. It proves no address, and only bounds the time in which a replay renews the session.
+inline constexpr std::uint64_t tick_time_cookie_value = 0;
+
 /// The same in every protocol version. A reply repeats the request's tag and send_time.
 struct HandshakePrefix {
   std::uint16_t version = client_protocol_version;
@@ -83,7 +87,7 @@ struct HandshakeRequest {
   HandshakePrefix prefix;
   std::optional<AttachRequest> attach;
   std::optional<OverflowClaim> overflow;
-  /// Postpones the expiry of a session that no edge serves.
+  /// Postpones the expiry of a session that no edge serves. See also tick_time_cookie_value.
   std::optional<AddressCookie> renewal_cookie;
   std::optional<CloseRequest> close;
   /// The client has ended with session_rolled_back, this many refreshes after its last frame.

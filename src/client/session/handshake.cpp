@@ -28,6 +28,14 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
       destination.status->unavailability != AttemptReason::feed_lagging && context.session.try_start_renewal(now)) {
     request.renewal_cookie = destination.status->cookie;
   }
+  if (!request.attach && !request.close && !request.rollback_missed_count) {
+    context.session.record_probe(now);
+    // The uplink may still work. Each probe renews, since the client cannot tell which edges run.
+    if (context.session.is_reply_overdue(now) && context.timeline.is_started() && !request.renewal_cookie) {
+      const Tick arrival_tick = context.timeline.get_current_tick(now + context.session.get_reply_round_trip() / 2);
+      request.renewal_cookie = {get_tick_duration(static_cast<std::int64_t>(arrival_tick)), tick_time_cookie_value};
+    }
+  }
   Bytes plaintext = encode_message(request);
   plaintext.resize(std::max(plaintext.size(), request.attach ? attach_plaintext_size : handshake_plaintext_size));
   context.sender.send_datagram(destination.site.address,

@@ -28,6 +28,7 @@ class SessionTracker {
       live_restore_tick_ = history_id_.restore_tick;
     }
     renewal_time_ = never;
+    reply_wait_start_time_ = never;
   }
 
   /// An edge had history_id at state_tick.
@@ -49,6 +50,20 @@ class SessionTracker {
     }
     return is_due;
   }
+
+  void record_probe(TimePoint now) { reply_wait_start_time_ = std::min(reply_wait_start_time_, now); }
+  void record_reply(TimePoint now, TimePoint request_time) {
+    if (request_time >= reply_wait_start_time_ && request_time <= now) {
+      reply_wait_start_time_ = request_time;
+      reply_round_trip_ = now - request_time;
+    }
+  }
+  /// True if the probes of the last session_renewal_interval have got neither a reply nor a frame.
+  [[nodiscard]] bool is_reply_overdue(TimePoint now) const {
+    return now - session_renewal_interval >= reply_wait_start_time_;
+  }
+  /// Of the latest handshake reply.
+  [[nodiscard]] Duration get_reply_round_trip() const { return reply_round_trip_; }
 
   /// Takes SiteUpdate::corrected_tick.
   void handle_correction(Tick corrected_tick, EventQueue& events) {
@@ -87,6 +102,9 @@ class SessionTracker {
   HistoryId history_id_;
   Tick history_tick_ = 0;
   TimePoint renewal_time_ = never;
+  /// The send time of the first probe since the last frame, or of the newest answered request since then.
+  TimePoint reply_wait_start_time_ = never;
+  Duration reply_round_trip_{};
   /// The first state tick that a frame may have shown and no StateCorrected covers.
   std::optional<Tick> first_unreported_tick_;
 };
