@@ -5,7 +5,25 @@
 **Symptom.** A player sent 5 inputs of 32 bytes per second during 12 s beside a full neighbor. Once there was room, its recovery took up to 3.5 s
 at 200 to 250 kbit/s, and did not end at 160 kbit/s with a queue of 2 s.
 
-**Likely cause.** Each of the 10 updates per second for a lost source carries pending inputs, and an `InputRange` follows it.
+**Cause.** Each of the 10 updates per second for a lost source carried a datagram of pending inputs, an `InputRange` followed it, and each new input
+sent a full batch. The replacement got 60 such updates per second.
 
-**Open.** No fix was tried. Sending no inputs to a lost source would also withhold them from a live one whose downlink is out.
-`KnownIssue.recovery_on_an_uplink_of_160_kbit_per_s_takes_under_2_s_with_pending_inputs` shows it.
+**Fix.** For a silent source, the update and the range each repeat at most 130 bytes, which is one input of the largest size. New inputs follow the next
+update once, in full, since only the downlink may be out. A replacement has the same limit until its first frame.
+
+| Longest simulated gap after a wait of 12 s with 5 inputs of 128 bytes per second, in s | 96 kbit/s | 128 | 160 | 250 |
+| --- | --- | --- | --- | --- |
+| Before | Over 10 | Over 10 | Over 10 | 2.1 |
+| A limit only while the source gets 10 updates per second | 4.9 | 2.8 | 0.6 | 0.5 |
+| Also after a probe's reply, and for the replacement (kept) | 1.3 | 0.6 | 0.6 | 0.5 |
+
+Each cell is the worse of one run with a queue of 10 packets and one with 100.
+
+**Not kept.** The same limit for a working source behind a queue. On an uplink of up to 250 kbit/s with a deep queue, a backlog of 8 kB outlasts the recovery by over 10 s
+while frames flow, and the limit shortened that in most runs. But it would slow the repair of every lost input after any congestion.
+
+**Cost.** An input for a silent source leaves up to 100 ms later. If one is lost while the downlink is out, it and its successors wait for the repeats' cycle, which
+takes 0.1 s per 130 pending bytes. After an outage, the inputs beyond the first 130 bytes can be repeated one round trip later.
+
+**Tests.** `PendingInputs.*`. The two recoveries were seen to fail without the fix. `.reach_a_source_whose_downlink_is_out` failed on a first version, which took an input for sent
+although its batch had no room for it.

@@ -185,26 +185,51 @@ TEST(SlowUplink, recovery_from_a_crash_takes_under_2_s_at_64_kbit_per_s) {
   EXPECT_LT(measure_recovery_on_uplink(64, 100, {}), 2s);
 }
 
-TEST(KnownIssue, recoveries_under_a_sudden_loss_of_45_percent_take_under_2_s) {
-  constexpr std::size_t player_count = 24;
+constexpr std::size_t sudden_loss_player_count = 24;
+constexpr std::uint64_t sudden_loss_seed_count = 40;
+
+/// Three of four sites die as the radios start to lose 45% each way. Returns how many recoveries take over 2 s.
+std::ptrdiff_t count_late_recoveries(std::uint64_t seed) {
+  Scenario scenario = create_street(4, 12);
+  scenario.seed = seed;
+  scenario.link.base_delay_ms = 20;
+  add_players(scenario, sudden_loss_player_count, 0, 0);
+  std::mt19937_64 random(seed);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3s);
+  cluster.set_datagram_filter([&](const RadioDatagram&) { return random() % 100 >= 45; });
+  for (const char* site_id : {"s1", "s2", "s3"}) {
+    cluster.get_site(site_id).crash();
+  }
+  cluster.advance_time(2s);
+  return std::ranges::count_if(cluster.get_players(),
+                               [](const auto& player) { return player->get_status().serving_site_id != "s4"; });
+}
+
+TEST(SuddenLoss, over_99_percent_of_the_recoveries_take_under_2_s) {
   std::ptrdiff_t late_count = 0;
-  for (std::uint64_t seed = 1; seed <= 40 && late_count == 0; ++seed) {
-    Scenario scenario = create_street(4, 12);
-    scenario.seed = seed;
-    scenario.link.base_delay_ms = 20;
-    add_players(scenario, player_count, 0, 0);
-    std::mt19937_64 random(seed);
-    SimulatedCluster cluster(scenario, get_tiny_game());
-    cluster.advance_time(3s);
-    cluster.set_datagram_filter([&](const RadioDatagram&) { return random() % 100 >= 45; });
-    for (const char* site_id : {"s1", "s2", "s3"}) {
-      cluster.get_site(site_id).crash();
-    }
-    cluster.advance_time(2s);
-    late_count += std::ranges::count_if(
-        cluster.get_players(), [](const auto& player) { return player->get_status().serving_site_id != "s4"; });
+  for (std::uint64_t seed = 1; seed <= sudden_loss_seed_count; ++seed) {
+    late_count += count_late_recoveries(seed);
+  }
+  EXPECT_LT(100 * static_cast<std::size_t>(late_count), sudden_loss_player_count * sudden_loss_seed_count);
+}
+
+TEST(KnownIssue, recoveries_under_a_sudden_loss_of_45_percent_take_under_2_s) {
+  std::ptrdiff_t late_count = 0;
+  for (std::uint64_t seed = 1; seed <= sudden_loss_seed_count && late_count == 0; ++seed) {
+    late_count += count_late_recoveries(seed);
   }
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(late_count, 0));
+}
+
+TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_crash) {
+  Scenario scenario = create_street(8, 40);
+  scenario.link.base_delay_ms = 30;
+  Duration recovery_time_max{};
+  for (const double queue_packets : {3, 10, 30, 100}) {
+    recovery_time_max = std::max(recovery_time_max, measure_recovery_on_uplink(64, queue_packets, {}, scenario));
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time_max, 2s));
 }
 
 TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_tunnel) {
@@ -232,36 +257,78 @@ TEST(DeadSource, gets_10_updates_per_second_while_no_site_has_room) {
   EXPECT_LE(datagram_count, 15) << "each input adds a datagram";
 }
 
-/// A player on an uplink of 160 kbit/s waits 12 s for room. Returns whether it recovers within 2 s after that.
-bool try_recover_after_wait(bool should_send_inputs) {
-  Scenario scenario = create_street(2, 30);
-  scenario.sites[1].max_sessions = 1;
-  add_player(scenario, 0, 0).taps.clear();
-  add_player(scenario, 300, 300).taps.clear();
-  scenario.link_events.push_back(
-      {.start_s = 1,
-       .end_s = 30,
-       .overrides = {{&LinkParameters::bandwidth_kbit_per_s, 160}, {&LinkParameters::queue_packets, 100}},
-       .direction = LinkDirection::uplink});
-  SimulatedCluster cluster(scenario, get_tiny_game());
-  cluster.advance_time(3s);
-  cluster.get_site("s1").crash();
-  SimulatedDevice& player = cluster.get_player("p1");
-  for (Duration wait_time{}; wait_time < 12s; wait_time += 200ms) {
-    if (should_send_inputs) {
-      EXPECT_EQ(player.get_client().send_input(player.read_clock(), Bytes(32)).status, InputStatus::queued);
-    }
-    cluster.advance_time(200ms);
+/// p1 stands at s1, on an uplink with a deep queue. p2 fills the only other site.
+class PendingInputs : public testing::Test {
+ protected:
+  void start_cluster(double bandwidth_kbit_per_s) {
+    Scenario scenario = create_street(2, 30);
+    scenario.sites[1].max_sessions = 1;
+    add_player(scenario, 0, 0).taps.clear();
+    add_player(scenario, 300, 300).taps.clear();
+    scenario.link_events.push_back({.start_s = 1,
+                                    .end_s = 30,
+                                    .overrides = {{&LinkParameters::bandwidth_kbit_per_s, bandwidth_kbit_per_s},
+                                                  {&LinkParameters::queue_packets, 100}},
+                                    .direction = LinkDirection::uplink});
+    cluster = std::make_unique<SimulatedCluster>(scenario, get_tiny_game());
+    cluster->advance_time(3s);
   }
-  EXPECT_EQ(player.get_status().serving_site_id, "s1");
-  cluster.get_player("p2").leave();
-  return cluster.run_until_served_by("p1", "s2", 2s);
+
+  void send_inputs(Duration duration, Duration interval, std::size_t payload_size) {
+    SimulatedDevice& player = cluster->get_player("p1");
+    for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
+      EXPECT_EQ(player.get_client().send_input(player.read_clock(), Bytes(payload_size)).status, InputStatus::queued);
+      cluster->advance_time(interval);
+    }
+  }
+
+  std::unique_ptr<SimulatedCluster> cluster;
+};
+
+TEST_F(PendingInputs, recovery_on_a_slow_uplink_takes_under_2_s_after_a_wait_for_room) {
+  for (const double bandwidth_kbit_per_s : {128, 160}) {
+    for (const std::size_t payload_size : {32U, 128U}) {
+      start_cluster(bandwidth_kbit_per_s);
+      cluster->get_site("s1").crash();
+      send_inputs(12s, 200ms, payload_size);
+      EXPECT_EQ(cluster->get_player("p1").get_status().serving_site_id, "s1");
+      cluster->get_player("p2").leave();
+      EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2s))
+          << "bandwidth_kbit_per_s=" << bandwidth_kbit_per_s << " payload_size=" << payload_size;
+    }
+  }
 }
 
-TEST(KnownIssue, recovery_on_an_uplink_of_160_kbit_per_s_takes_under_2_s_with_pending_inputs) {
-  EXPECT_TRUE(try_recover_after_wait(false));
-  const bool has_recovered = try_recover_after_wait(true);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_recovered));
+TEST_F(PendingInputs, recovery_on_a_slow_uplink_takes_under_2_s_after_a_tunnel) {
+  start_cluster(128);
+  cluster->get_player("p2").leave();
+  cluster->get_player("p1").cut_radio(7s);
+  send_inputs(7s, 200ms, input_payload_size_max);
+  EXPECT_TRUE(run_until_frame(*cluster, 2s));
+}
+
+TEST_F(PendingInputs, reach_a_source_whose_downlink_is_out) {
+  start_cluster(10'000);
+  cluster->get_player("p2").leave();
+  cluster->advance_time(1s);
+  const auto count_applied_inputs = [&] {
+    return cluster->find_leader()->get_node().get_statistics().applied_input_count;
+  };
+  const auto count_pending_inputs = [&] { return cluster->get_player("p1").get_status().pending_input_count; };
+  ASSERT_TRUE(cluster->run_until([&] { return count_pending_inputs() == 0; }, 1s));
+  const auto run_until_applied = [&, acknowledged_count = count_applied_inputs()](Duration timeout) {
+    const std::uint64_t expected_count = acknowledged_count + count_pending_inputs();
+    return cluster->run_until([&] { return count_applied_inputs() >= expected_count; }, timeout);
+  };
+  bool has_uplink = true;
+  cluster->set_datagram_filter(
+      [&](const RadioDatagram& datagram) { return has_uplink && datagram.direction == LinkDirection::uplink; });
+  send_inputs(3s, 25ms, input_payload_size_max);
+  EXPECT_TRUE(run_until_applied(250ms));
+  has_uplink = false;
+  send_inputs(400ms, 100ms, input_payload_size_max);
+  has_uplink = true;
+  EXPECT_TRUE(run_until_applied(15s)) << "one cycle of the repeats covers the lost inputs";
 }
 
 TEST(LossyRadio, outages_of_over_1_s_replace_no_healthy_source) {

@@ -272,10 +272,8 @@ void AttemptStateMachine::advance_from(TimePoint now, Requesting& state) {
   if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::no_reply);
   } else if (now >= std::max(state.retransmission_time, search_ ? search_->get_queue_end_time() : distant_past)) {
-    const Duration wait_time = now - attempt_->start_time;
-    const Duration backoff = should_limit_retransmissions() ? wait_time - attempt_->destination.round_trip : Duration{};
     state.retransmission_time =
-        now + std::max({get_retransmission_interval(wait_time), backoff, get_queueing_delay() / 2});
+        now + std::max(get_retransmission_interval(now - attempt_->start_time), get_queueing_delay() / 2);
     send_attach_request(now);
   }
 }

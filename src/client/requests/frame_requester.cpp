@@ -67,9 +67,10 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
 
 bool FrameRequester::is_source_unreachable(TimePoint now) const {
   // After a radio outage, a healthy source must answer before it is replaced, even if some updates are lost.
-  if (attempts_.is_source_awaited() && attempts_.get_queueing_delay() == Duration{}) {
-    return false;
-  }
+  return is_source_silent(now) && (!attempts_.is_source_awaited() || attempts_.get_queueing_delay() > Duration{});
+}
+
+bool FrameRequester::is_source_silent(TimePoint now) const {
   const Stream* source = attempts_.get_source();
   return source == nullptr || attempts_.is_source_lost(now) ||
          now - source->get_activity_time() >
@@ -196,23 +197,48 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.feedback = {stream->get_feedback()};
     update.unacknowledged_tick_count_max = protection_.unacknowledged_tick_count_max;
     update.stall_report = stream == attempts_.get_source() ? context_.stalls.take_report(now) : std::nullopt;
-    // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
-    // it had sent before could then be applied twice.
-    if (context_.is_session_open) {
-      context_.inputs.fill_update(update);
-    }
     send_pose_history(now, *stream);
-    stream->send_message(message);
-    if (context_.is_session_open && stream == attempts_.get_source()) {
-      if (const std::optional<InputRange> range = context_.inputs.create_next_range(update.inputs)) {
-        stream->send_message(*range);
-      }
-    }
+    send_update_with_inputs(now, *stream, message);
     if (protection_.should_repeat_requests) {
       ResendRequest repetition = stream->create_resend_request(now);
       repetition.requests.push_back({update.request});
       stream->send_message(repetition);
     }
+  }
+}
+
+void FrameRequester::send_update_with_inputs(TimePoint now, Stream& stream, UplinkMessage& message) {
+  // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
+  // it had sent before could then be applied twice.
+  if (!context_.is_session_open) {
+    stream.send_message(message);
+    return;
+  }
+  const bool is_source = &stream == attempts_.get_source();
+  // Without acknowledgements the pending inputs accumulate, and their repeats would leave a recovery no bandwidth.
+  const bool should_limit_repeats = is_source_silent(now) && (is_source || !stream.get_first_frame());
+  const std::size_t size_max = should_limit_repeats ? InputQueue::encoded_input_size_max : stream_plaintext_size_max;
+  auto& update = std::get<StreamUpdate>(message);
+  context_.inputs.fill_update(update, size_max);
+  stream.send_message(message);
+  if (!is_source) {
+    return;
+  }
+  sent_sequence_ = std::max(sent_sequence_, update.inputs.confirmed_sequence + update.inputs.payloads.size());
+  const auto send_range = [&](const std::optional<InputRange>& range) {
+    if (!range) {
+      return;
+    }
+    stream.send_message(*range);
+    if (const InputSequence previous_sequence = range->batch.confirmed_sequence + range->skipped_count;
+        previous_sequence <= sent_sequence_) {
+      sent_sequence_ = std::max(sent_sequence_, previous_sequence + range->batch.payloads.size());
+    }
+  };
+  send_range(context_.inputs.create_next_range(update.inputs, size_max));
+  // Only the downlink may be out, so no input's first transmission waits for the cycle of the repeats.
+  if (should_limit_repeats) {
+    send_range(context_.inputs.create_range_after(sent_sequence_));
   }
 }
 
@@ -242,8 +268,8 @@ void FrameRequester::send_input(TimePoint now, InputSequence sequence) {
   }
   context_.input_deadlines.record_input(
       now, sequence, get_state_transit_time(source->get_status().feed_delay, source->get_round_trip()));
-  // Further inputs of the same tick wait for its update, which bounds the packet rate.
-  if (std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
+  // Further inputs of the same tick, and all for a silent source, wait for an update, which bounds the packet rate.
+  if (!is_source_silent(now) && std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
     UplinkMessage message;
     context_.inputs.fill_batch(message.emplace<InputBatch>());
     source->send_message(message);

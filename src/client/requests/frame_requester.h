@@ -20,6 +20,8 @@ class FrameRequester {
   void send_input(TimePoint now, InputSequence sequence);
 
  private:
+  [[nodiscard]] bool is_source_silent(TimePoint now) const;
+  /// True if the source is silent, and no probe's reply suggests that it is about to return.
   [[nodiscard]] bool is_source_unreachable(TimePoint now) const;
   void record_gaps(TimePoint now);
   /// Updates the link's estimate and the byte budget.
@@ -27,6 +29,9 @@ class FrameRequester {
   /// Returns the request for ClientContext::requested_tick.
   [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestTiming& timing);
   void send_updates(TimePoint now, const RequestTiming& timing);
+  /// Sends message, which is a StreamUpdate, with pending inputs. Those that it has no room for follow it to the
+  /// source.
+  void send_update_with_inputs(TimePoint now, Stream& stream, UplinkMessage& message);
   /// It has no effect unless stream needs the history now.
   void send_pose_history(TimePoint now, Stream& stream);
   [[nodiscard]] StreamRole get_role(const Stream& stream) const;
@@ -46,6 +51,7 @@ class FrameRequester {
   LossProtection protection_;
   Tick requested_state_tick_ = 0;
   Tick input_tick_ = 0;
+  InputSequence sent_sequence_ = 0;  ///< Updates and ranges have carried every input up to it to a source, in order.
   GapMeter gap_meter_;
   PoseTracker poses_;
   RequestLog requests_;

@@ -3,6 +3,8 @@
 #include <ranges>
 #include <utility>
 
+#include "client/sites/site_history.h"
+
 namespace twinrender {
 namespace {
 
@@ -27,6 +29,7 @@ void ProbeScheduler::set_sites(SiteList sites, std::uint32_t& last_tag) {
 }
 
 void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const SendFunction& send) {
+  const bool is_limit_suspended = is_rate_limited_ && is_loss_burst_likely(now);
   std::vector<std::pair<Duration, Entry*>> overdue_entries;
   for (std::size_t rank = 0; rank < std::min(site_count, entries_.size()); ++rank) {
     Entry& entry = entries_[rank];
@@ -39,7 +42,9 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
       send(entry.candidate);
     } else if (now >= std::max(entry.retransmission_time, queue_end_time_)) {
       const Duration wait_time = now - entry.retransmission_time + retransmission_interval;
-      overdue_entries.emplace_back(wait_time / (rank + 1), &entry);
+      // While no site replies, the best ones may be dead, so the sites of a search's first scope get equal shares.
+      const std::size_t rank_group = is_limit_suspended ? rank / server_sample_size : rank;
+      overdue_entries.emplace_back(wait_time / (rank_group + 1), &entry);
     }
   }
   std::ranges::stable_sort(overdue_entries, std::greater{}, &std::pair<Duration, Entry*>::first);
@@ -47,8 +52,8 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
     if (!try_take_token(now)) {
       break;
     }
-    const TimePoint start_time = std::max(
-        *entry->first_probe_time, is_rate_limited_ && is_loss_burst_likely(now) ? reply_deadline_ : distant_past);
+    const TimePoint start_time =
+        std::max(*entry->first_probe_time, is_limit_suspended ? reply_deadline_ : distant_past);
     entry->retransmission_time = now + get_retransmission_interval(now - start_time);
     entry->last_probe_time = now;
     send(entry->candidate);

@@ -12,7 +12,6 @@ constexpr std::size_t empty_batch_size_max = 16;
 /// The same for FinalInputs, which contains an InputRange.
 constexpr std::size_t empty_range_size_max =
     empty_batch_size_max + sizeof(InputRange::skipped_count) + sizeof(InputSequence);
-constexpr std::size_t length_prefix_size_max = 2;
 static_assert(pending_input_count_max - 1 <= std::numeric_limits<decltype(InputRange::skipped_count)>::max());
 
 }  // namespace
@@ -30,25 +29,31 @@ void InputQueue::fill_batch(InputBatch& batch) const {
   add_payloads(batch, empty_batch_size_max);
 }
 
-void InputQueue::fill_update(StreamUpdate& update) const {
+void InputQueue::fill_update(StreamUpdate& update, std::size_t inputs_size_max) const {
   update.inputs.confirmed_sequence = acknowledged_sequence_;
   update.inputs.payloads.clear();
   if (!pending_.empty()) {
-    add_payloads(update.inputs, encode_message(UplinkMessage{update}).size());
+    add_payloads(update.inputs, encode_message(UplinkMessage{update}).size(), inputs_size_max);
   }
 }
 
-std::optional<InputRange> InputQueue::create_next_range(const InputBatch& first_batch) {
+std::optional<InputRange> InputQueue::create_next_range(const InputBatch& first_batch, std::size_t inputs_size_max) {
   const std::size_t first_count = first_batch.payloads.size();
   if (first_count == pending_.size()) {
     return std::nullopt;
   }
   const std::size_t sent_count = std::max(range_end_sequence_, acknowledged_sequence_) - acknowledged_sequence_;
-  InputRange range = create_range(sent_count < pending_.size() ? std::max(sent_count, first_count) : first_count);
+  InputRange range =
+      create_range(sent_count < pending_.size() ? std::max(sent_count, first_count) : first_count, inputs_size_max);
   const std::size_t end_count = range.skipped_count + range.batch.payloads.size();
   // The cycle restarts even if new inputs keep coming, since the edge drops everything after a lost one.
   range_end_sequence_ = end_count < pending_.size() ? acknowledged_sequence_ + end_count : InputSequence{};
   return range;
+}
+
+std::optional<InputRange> InputQueue::create_range_after(InputSequence sequence) const {
+  const std::size_t skipped_count = std::max(sequence, acknowledged_sequence_) - acknowledged_sequence_;
+  return skipped_count < pending_.size() ? std::optional(create_range(skipped_count)) : std::nullopt;
 }
 
 std::vector<FinalInputs> InputQueue::create_final_inputs() const {
@@ -59,16 +64,18 @@ std::vector<FinalInputs> InputQueue::create_final_inputs() const {
   return messages;
 }
 
-InputRange InputQueue::create_range(std::size_t skipped_count) const {
+InputRange InputQueue::create_range(std::size_t skipped_count, std::size_t inputs_size_max) const {
   InputRange range{{.confirmed_sequence = acknowledged_sequence_}, static_cast<std::uint8_t>(skipped_count)};
-  add_payloads(range.batch, empty_range_size_max, skipped_count);
+  add_payloads(range.batch, empty_range_size_max, inputs_size_max, skipped_count);
   return range;
 }
 
-void InputQueue::add_payloads(InputBatch& batch, std::size_t message_size, std::size_t skipped_count) const {
+void InputQueue::add_payloads(InputBatch& batch, std::size_t message_size, std::size_t inputs_size_max,
+                              std::size_t skipped_count) const {
+  const std::size_t message_size_max = std::min(message_size + inputs_size_max, stream_plaintext_size_max);
   for (const Bytes& payload : pending_ | std::views::drop(skipped_count)) {
     message_size += payload.size() + length_prefix_size_max;
-    if (message_size > stream_plaintext_size_max || batch.payloads.size() == inputs_per_update_max) {
+    if (message_size > message_size_max || batch.payloads.size() == inputs_per_update_max) {
       break;
     }
     batch.payloads.emplace_back(payload);

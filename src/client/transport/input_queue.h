@@ -10,14 +10,21 @@ namespace twinrender {
 /// Holds each input until the logic tier has acknowledged it.
 class InputQueue {
  public:
+  static constexpr std::size_t length_prefix_size_max = 2;
+  static constexpr std::size_t encoded_input_size_max = input_payload_size_max + length_prefix_size_max;
+
   /// Returns nothing if pending_input_count_max inputs are pending.
   std::optional<InputSequence> push(ByteView payload);
   /// Sets the confirmed sequence of batch and as many pending inputs as fit. They point into the queue.
   void fill_batch(InputBatch& batch) const;
-  /// The same for the inputs of update, whose other fields must have their final values.
-  void fill_update(StreamUpdate& update) const;
+  /// The same for the inputs of update, whose other fields must have their final values. They take at most
+  /// inputs_size_max bytes, which must be at least encoded_input_size_max.
+  void fill_update(StreamUpdate& update, std::size_t inputs_size_max = stream_plaintext_size_max) const;
   /// Returns some of the inputs that first_batch has no room for, if any. Successive calls cycle through them.
-  [[nodiscard]] std::optional<InputRange> create_next_range(const InputBatch& first_batch);
+  [[nodiscard]] std::optional<InputRange> create_next_range(const InputBatch& first_batch,
+                                                            std::size_t inputs_size_max = stream_plaintext_size_max);
+  /// Returns as many of the pending inputs after sequence as fit, if there is one.
+  [[nodiscard]] std::optional<InputRange> create_range_after(InputSequence sequence) const;
   /// Returns all pending inputs, in order.
   [[nodiscard]] std::vector<FinalInputs> create_final_inputs() const;
   void handle_acknowledgements(TimePoint now, const StreamStatus& status, EventQueue& events);
@@ -39,8 +46,10 @@ class InputQueue {
   };
 
   /// message_size is the encoded size of the message that contains batch, without payloads.
-  void add_payloads(InputBatch& batch, std::size_t message_size, std::size_t skipped_count = 0) const;
-  [[nodiscard]] InputRange create_range(std::size_t skipped_count) const;
+  void add_payloads(InputBatch& batch, std::size_t message_size,
+                    std::size_t inputs_size_max = stream_plaintext_size_max, std::size_t skipped_count = 0) const;
+  [[nodiscard]] InputRange create_range(std::size_t skipped_count,
+                                        std::size_t inputs_size_max = stream_plaintext_size_max) const;
 
   std::deque<Bytes> pending_;
   InputSequence range_end_sequence_ = 0;  ///< create_next_range() continues after it.
