@@ -12,7 +12,7 @@ difference of a sample. I ran the tester's scenario and matched the log with the
 | Real processes | 3 | 21 | 5 | 0 |
 | Simulated | 30 | 196 | 61 | 0 |
 
-An omitted sprite, even a sliver of 11 samples, differs by 56 to 120 levels in those logs. The accepted pairs differ by at most 6 levels on real
+An omitted sprite, even a sliver of 11 samples, differs by 56 to 120 levels in the frames beside those pairs. The accepted pairs differ by at most 6 levels on real
 processes and 16 in the simulator. That is the trail which the renderer's luma history keeps of a sprite that has left the view. It decays
 by a quarter per frame, and the gate starts to count once it is within the thresholds. A typical series up to the switch is 107, then 16, 12, 9, 6, 2 and 0 levels.
 

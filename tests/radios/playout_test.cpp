@@ -171,6 +171,15 @@ TEST(Resends, add_little_traffic_when_most_frames_are_overdue) {
   EXPECT_LT(count_bytes(4), 1.7 * count_bytes(0));
 }
 
+TEST(EdgeStall, freezes_no_handover_soon_after_a_single_earlier_one) {
+  Scenario scenario = create_riders(20);
+  for (const std::size_t site_index : {0, 1}) {
+    // The stalls start at 2 s, before the handovers' windows, and at 4.8 s, within them.
+    scenario.node_stalls.push_back({FaultTarget::edge_site, site_index, 2, 5, 2.8, 0.06});
+  }
+  expect_handovers_without_freeze(run_scenario(scenario), 20);
+}
+
 /// Returns a street on which the players keep all of the default budget as state lag.
 Scenario create_lagged_players() {
   Scenario scenario = create_street(2, 10);

@@ -60,6 +60,7 @@ void PlayoutController::record_gap(TimePoint now, const Gap& gap) {
   // The whole budget would not even halve the freeze of a longer gap.
   if (gap.length <= 2 * get_slack_max()) {
     gaps_.record_gap(now, gap);
+    gap_time_ = now;
   }
 }
 
@@ -90,7 +91,11 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
   // An edge remembers reports that last, which those of one short disturbance must not.
   timing_.is_link_noisy = (needs_resends && conditions.link.time_since_burst < long_path_memory) ||
                           jitter_margin > Duration{} || has_overlap_burst_;
-  if (conditions.is_near_handover && (is_path_noisy || timing_.is_link_noisy || conditions.are_paths_long)) {
+  // One gap gives no forecast, but stalls of a host tend to recur, and a handover cannot afford the second one.
+  // Added lead requests several frames at once, which would prolong the stalls of a busy edge.
+  const bool has_recent_gap = !conditions.is_edge_busy && now - gap_time_ < clean_interval;
+  if (conditions.is_near_handover &&
+      (is_path_noisy || has_recent_gap || timing_.is_link_noisy || conditions.are_paths_long)) {
     timing_.whole_budget_time = timing_.whole_budget_time.value_or(now);
   } else {
     timing_.whole_budget_time.reset();

@@ -87,6 +87,7 @@ class PlayoutController {
   const ClientTuning& tuning_;
   GapHistory gaps_;
   TimePoint long_path_time_ = distant_past;  ///< When the path was last longer than the reference link.
+  TimePoint gap_time_ = distant_past;        ///< Of the latest entry of gaps_.
   Duration mean_decode_time_{};
   Duration first_decode_time_{};
   Duration gap_slack_{};
