@@ -6,6 +6,7 @@
 
 **Cause.** `RaftLeader::add_member` compared the addresses in the log, which a move does not change.
 
-**Fix.** The check uses the address that each other member has announced, else the configured one, else the log's.
+**Fix.** The check uses the address that each other member has announced, else the configured one, else the log's. `member add` of the moved voter itself
+gave the same advice, and now says that a move needs no command.
 
 **Test.** `test_remedy_for_the_former_address_of_a_moved_voter`.

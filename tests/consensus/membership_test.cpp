@@ -214,6 +214,7 @@ TEST(Membership, refused_changes_name_the_reason) {
   Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
   EXPECT_THAT(leader.remove_member(now, live_id), Optional(HasSubstr("no majority")));
   EXPECT_THAT(leader.add_member(now, {live_id, "other:1"}), Optional(HasSubstr("has address")));
+  EXPECT_THAT(leader.add_member(now, {live_id, "other:1"}), Optional(testing::Not(HasSubstr("remove"))));
   EXPECT_THAT(leader.add_member(now, {9, "logic-1:1"}), Optional(HasSubstr("has address")));
   EXPECT_THAT(leader.add_member(now, {0, "other:1"}), Optional(HasSubstr("nonzero")));
   EXPECT_THAT(leader.add_member(now, TestCluster::make_member(live_id, false)), Optional(HasSubstr("is a voter")));

@@ -166,7 +166,11 @@ std::optional<std::string> RaftLeader::add_member(TimePoint now, const Member& m
     // A learner may have moved, and its promotion then records the new address.
     const bool is_promotion = other.id == member.id && !other.is_voter && member.is_voter;
     if ((other.id == member.id) != (other.address == member.address) && !is_promotion) {
-      return fmt::format("member {} has address {}; remove it first", other.id, other.address);
+      return fmt::format("member {} has address {}; {}", other.id, other.address,
+                         other.id != member.id
+                             ? "remove it first"
+                             : "if it has moved, it is still a member and needs no `member add`, since a configured "
+                               "address takes precedence. Another node needs a new id");
     }
   }
   const Member* existing = find_member(members, member.id);
