@@ -14,13 +14,25 @@ constexpr Duration refused_edge_timeout = 10s;
 
 }  // namespace
 
+bool LostCommitDetector::is_loss_accepted(TaggedPosition seen_position, const Consensus& consensus) {
+  if (!accepts_data_loss_) {
+    return false;
+  }
+  const ConsensusStatus status = consensus.get_status();
+  if (const TaggedPosition applied = consensus.get_applied_entry();
+      status.leader_id != 0 && applied.position.term == status.term) {
+    terms_since_start_.emplace(status.term, applied.term_tag);
+  }
+  return !terms_since_start_.contains({seen_position.position.term, seen_position.term_tag});
+}
+
 bool LostCommitDetector::admit_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                        const Consensus& consensus) {
   std::erase_if(refused_edges_, [now](const auto& edge) { return now - edge.second > refused_edge_timeout; });
   Connection& connection = connections_.try_emplace(connection_id, Connection{request.seen_position}).first->second;
   const Membership& members = consensus.get_members();
   const bool is_own_log_authoritative = is_sole_voter(members, node_id_);
-  if (accepts_data_loss_ || std::ranges::count_if(members, &Member::is_voter) > 1 ||
+  if (is_loss_accepted(request.seen_position, consensus) || std::ranges::count_if(members, &Member::is_voter) > 1 ||
       (!members.empty() && request.seen_cluster_id != consensus.get_status().cluster_id)) {
     connection.is_admitted = true;
   } else if (is_own_log_authoritative) {

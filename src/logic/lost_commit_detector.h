@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "logic/consensus/consensus.h"
 #include "protocol/feed_messages.h"
@@ -30,8 +31,12 @@ class LostCommitDetector {
     bool is_admitted = false;
   };
 
+  /// accepts_data_loss_ covers only the commits that were lost before this start.
+  [[nodiscard]] bool is_loss_accepted(TaggedPosition seen_position, const Consensus& consensus);
+
   NodeId node_id_;
   bool accepts_data_loss_;
+  std::set<std::pair<Term, std::uint32_t>> terms_since_start_;  ///< With their tags.
   bool has_caught_up_ = false;
   std::map<ConnectionId, Connection> connections_;
   std::map<BootId, TimePoint> refused_edges_;  ///< With the time of the last request.
