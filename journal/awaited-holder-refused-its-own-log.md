@@ -10,6 +10,10 @@
 **Fix.** That refusal also needs one of those voters to lead, or to have an entry of a later term than the commit. Otherwise the holder passes
 the gate and can be elected. Contradicting commits remain the fork detector's case.
 
+That exemption also admitted a directory from before a restore, if it started before the restored voters' first election. A generation above a voter's
+last index shows that it passed the gate on an unconfirmed disk with exactly this log, which a reverted voter has not. A majority of those now suffices
+again: `ColdCopy.majority_that_has_elected_no_leader_refuses_a_directory_from_before_the_restore`.
+
 Rejected, by reasoning: the reverted voter could deny its intact disk while it lacks a reported commit. A voter that merely lags would do the
 same, and two restarted voters beside a dead one could then form no majority.
 

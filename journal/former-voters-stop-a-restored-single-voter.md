@@ -10,4 +10,8 @@ continued to lead beside the live voters after a partition, which widens a loss.
 now shows that. The logs look the same in both cases. Only the operator's `--accept-data-loss` differs, and no file records it, so a fix
 probably needs a new log format. The bug remains open.
 
-**Test.** The expected failure `operations.test_known_issue_former_voters_do_not_stop_a_restored_single_voter`.
+**Partial fix.** A node cannot tell which side of a fork is live, so neither of its errors says so any longer. Both end with `fork_remedy`, which
+gives the steps for keeping either history. A file that records the flag was considered and not built: the former voters form a majority of their own, so two
+leaders would then serve one cluster id.
+
+**Tests.** `operations.test_remedy_for_former_voters_keeps_the_restored_history`, and the expected failure `operations.test_known_issue_former_voters_do_not_stop_a_restored_single_voter`.

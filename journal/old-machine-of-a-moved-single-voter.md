@@ -13,8 +13,10 @@ restart needs that flag to continue from its learner's log.
 
 Letting the learner prefer the announced address was rejected: the old process would wait, and take over at the moved one's next restart.
 An old process that reaches no learner still leads its own log, and only the edges that saw later commits reveal that, as for a disk image.
-That needs its intact-disk record, or a configuration without the learner. A learner with the old address exits at once. A learner with the new address rejects its connections until the moved voter stops. The
+That needs its intact-disk record, or a configuration without the learner. A second tester (a model) showed that such a configuration sufficed beside a running
+learner, which the gate did not ask. A single voter now asks the learners of its log too. It does not await them, since a retired one would block its start.
+A learner with the old address exits at once. A learner with the new address rejects its connections until the moved voter stops. The
 learner then sees a forked voter, and exits with 2. This remains open, since the learner cannot tell which of the two processes is current.
 
-**Tests.** `operations.test_the_old_machine_of_a_moved_single_voter_exits_*`, and the expected failure
-`operations.test_known_issue_old_machine_of_a_moved_single_voter_does_not_stop_the_learner`.
+**Tests.** `operations.test_the_old_machine_of_a_moved_single_voter_exits_*`, and the expected failures
+`operations.test_known_issue_old_machine_*`.

@@ -1,10 +1,9 @@
-"""Remedies and known issues of membership changes, alone and with cold copies."""
+"""Remedies of membership changes, alone and with cold copies."""
 
 import shutil
 import unittest
 
 from cluster_fixture import wait_until
-from known_issue import expect_known_failure
 from process_fixture import ProcessFixture
 
 
@@ -17,7 +16,16 @@ class MembershipKnownIssueTest(ProcessFixture):
     def list_member_ids(self, node_id: int) -> list[int]:
         return [member["id"] for member in self.get_node_status(node_id)["members"]]
 
-    def test_known_issue_a_later_learner_does_not_undo_the_restore_of_a_cold_copy(self) -> None:
+    def wait_for_restore_conflict(self, node_id: int, holder_id: int) -> None:
+        wait_until(lambda: f"node {holder_id} has commits that" in self.wait_for_condition(node_id, "awaiting_voters"))
+        self.assertFalse(self.is_ready(node_id))
+
+    def restart_with_empty_directory(self, node_id: int) -> None:
+        self.kill_processes(node_id)
+        shutil.rmtree(self.get_data_directory(node_id))
+        self.start_node(node_id)
+
+    def test_a_later_learner_does_not_undo_the_restore_of_a_cold_copy(self) -> None:
         # A single voter awaits its learner's reply, so the order of the starts does not affect the result.
         self.start_cluster([1])
         self.take_cold_copy(1)
@@ -33,10 +41,35 @@ class MembershipKnownIssueTest(ProcessFixture):
         self.restore_cold_copy(1)
         for node_id in (9, 1):
             self.start_node(node_id, "--accept-data-loss")
+        self.wait_for_restore_conflict(1, 9)
+        self.restart_with_empty_directory(9)
         self.wait_until_ready(1)
-        member_ids, session_count = self.list_member_ids(1), self.get_statistic(1, "session_count")
-        with expect_known_failure():
-            self.assertEqual((member_ids, session_count), ([1], 0))
+        self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1], 0))
+
+    def restore_beside_removed_voter(self) -> None:
+        self.start_cluster()
+        self.take_cold_copy(1, 2, 3)
+        players = self.start_players()
+        wait_until(lambda: self.get_statistic(3, "session_count") == 2)
+        self.run_on_leader("member", "remove", 3)
+        self.kill_processes(players, *self.site_ids, 1, 2, 3)
+        self.restore_cold_copy(1, 2)
+        for node_id in (3, 2, 1):
+            self.start_node(node_id)
+        for node_id in (1, 2):
+            self.wait_for_restore_conflict(node_id, 3)
+
+    def test_a_removed_voter_does_not_undo_the_restore_of_a_cold_copy(self) -> None:
+        self.restore_beside_removed_voter()
+        self.restart_with_empty_directory(3)
+        self.wait_until_ready(1, 2, 3)
+        self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1, 2, 3], 0))
+
+    def test_remedy_for_old_copies_keeps_the_later_commits(self) -> None:
+        self.restore_beside_removed_voter()
+        self.restart_with_empty_directory(2)
+        self.wait_until_ready(1, 2)
+        self.assertEqual(self.get_statistic(1, "session_count"), 2)
 
     def test_remedy_for_a_voter_that_only_a_cold_copy_lists(self) -> None:
         self.start_cluster()

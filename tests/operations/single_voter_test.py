@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 import unittest
+from collections.abc import Callable
 
 from cluster_fixture import TIMEOUT_S, wait_until
 from known_issue import expect_known_failure
@@ -61,28 +62,58 @@ class SingleVoterTest(ProcessFixture):
         self.processes[1].send_signal(signal.SIGCONT)
         self.assert_only_moved_voter_serves()
 
-    def test_known_issue_old_machine_of_a_moved_single_voter_does_not_stop_the_learner(self) -> None:
+    def test_the_old_machine_of_a_moved_single_voter_exits_without_a_table_for_the_learner(self) -> None:
+        self.start_voter_and_learner()
+        old_config_path = self.config_path
+        self.kill_processes(1)
+        self.start_moved_voter()
+        old_config_path.write_text(re.sub(r"\[\[logic]]\nid = 9[^\[]*", "", old_config_path.read_text()))
+        self.start_process(1, "logic", "--id", 1, "--config", old_config_path)
+        self.assert_only_moved_voter_serves()
+
+    def move_voter(self) -> Callable[[], None]:
+        """Returns a function that starts the old machine's node without a reboot, and waits until it leads."""
         self.start_voter_and_learner()
         old_config_path = self.config_path
         record_path = self.get_record_path(1)
         self.kill_processes(1)
         record = record_path.read_bytes()
         self.start_moved_voter()
-        self.kill_processes(9)
-        learner = self.start_node(9)
-        self.wait_until_ready(9)
-        self.wait_for_service(self.start_players())
-        # On another machine, the moved voter would not have erased this record.
-        record_path.touch(0o600)
-        record_path.write_bytes(record)
-        old_voter = self.start_process(1, "logic", "--id", 1, "--config", old_config_path)
-        wait_until(lambda: re.search('"code":"lost_commits"|"is_ready":true', self.get_log_path(1).read_text()))
-        self.kill_processes("moved")
-        wait_until(lambda: any(process.poll() == 2 for process in (old_voter, learner)))
+
+        def start_old_voter() -> None:
+            # On another machine, the moved voter would not have erased this record.
+            record_path.touch(0o600)
+            record_path.write_bytes(record)
+            self.start_process(1, "logic", "--id", 1, "--config", old_config_path)
+            wait_until(lambda: re.search('"code":"lost_commits"|"is_ready":true', self.get_log_path(1).read_text()))
+
+        return start_old_voter
+
+    def expect_known_learner_exit(self) -> None:
+        wait_until(lambda: any(self.processes[node_id].poll() == 2 for node_id in (1, 9)))
         with expect_known_failure():
             self.assertNotIn("the log has forked", self.get_log_path(9).read_text())
 
-    def test_known_issue_former_voters_do_not_stop_a_restored_single_voter(self) -> None:
+    def test_known_issue_old_machine_does_not_stop_a_paused_learner_while_the_moved_voter_runs(self) -> None:
+        start_old_voter = self.move_voter()
+        self.wait_for_service(self.start_players())
+        self.processes[9].send_signal(signal.SIGSTOP)
+        start_old_voter()
+        self.processes[9].send_signal(signal.SIGCONT)
+        self.expect_known_learner_exit()
+        self.assertIsNone(self.processes["moved"].poll())
+
+    def test_known_issue_old_machine_of_a_moved_single_voter_does_not_stop_the_learner(self) -> None:
+        start_old_voter = self.move_voter()
+        self.kill_processes(9)
+        self.start_node(9)
+        self.wait_until_ready(9)
+        self.wait_for_service(self.start_players())
+        start_old_voter()
+        self.kill_processes("moved")
+        self.expect_known_learner_exit()
+
+    def start_former_voters_after_restore(self) -> None:
         self.start_cluster([1])
         self.take_cold_copy(1)
         for node_id in (2, 3):
@@ -99,8 +130,20 @@ class SingleVoterTest(ProcessFixture):
         former_voters = [self.start_process(node_id, "logic", "--id", node_id, "--config", old_config_path)
                          for node_id in (2, 3)]
         wait_until(lambda: any(process.poll() == 2 for process in (voter, *former_voters)))
+
+    def test_known_issue_former_voters_do_not_stop_a_restored_single_voter(self) -> None:
+        self.start_former_voters_after_restore()
         with expect_known_failure():
             self.assertNotIn("the log has forked", self.get_log_path(1).read_text())
+
+    def test_remedy_for_former_voters_keeps_the_restored_history(self) -> None:
+        self.start_former_voters_after_restore()
+        self.assertRegex(self.get_log_path(1).read_text(),
+                         "cannot tell which.*To keep this node's history, stop the other.*restart this node unchanged")
+        self.kill_processes(2, 3, *self.site_ids)
+        self.start_node(1)
+        self.wait_until_ready(1)
+        self.assertEqual(self.get_statistic(1, "session_count"), 2)
 
 
 if __name__ == "__main__":

@@ -469,12 +469,10 @@ class Consensus::Implementation {
       participant.reset();
     }
     if (now >= fork_exit_time_) {
-      throw InputError(fmt::format(
-          "the log has forked: node {} has committed entries up to index={} that nodes {} contradict. Its data "
-          "directory "
-          "dates from before the restore of a cold copy, or a machine was rolled back. It may hold the only copy of "
-          "acknowledged inputs; move it away, keep it, and start the node with an empty one",
-          context.settings.node_id, context.log.get_commit_index(), context.fork_detector.list_forked_peers()));
+      throw InputError(
+          fmt::format("the log has forked: node {} has committed entries up to index={} that nodes {} contradict. {}",
+                      context.settings.node_id, context.log.get_commit_index(),
+                      context.fork_detector.list_forked_peers(), fork_remedy));
     }
   }
 
@@ -708,7 +706,8 @@ ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
           .damaged_files = get_damaged_files(),
           .foreign_peers = std::move(foreign_peers),
           .is_disk_blocked = node.context.disk_monitor.is_blocked(now),
-          .forked_peer_ids = node.context.fork_detector.list_forked_peers()};
+          .forked_peer_ids = node.context.fork_detector.list_forked_peers(),
+          .restore_conflict_id = node.recovery.find_restore_conflict()};
 }
 
 LogPosition Consensus::get_applied_position() const {

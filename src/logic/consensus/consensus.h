@@ -123,6 +123,8 @@ struct ConsensusDiagnostics {
   bool is_disk_blocked = false;
   /// The peers whose committed entries contradict this node's.
   std::vector<NodeId> forked_peer_ids;
+  /// The node whose log may date from before the restore of a cold copy, if the rejoin gate is closed for that reason.
+  std::optional<NodeId> restore_conflict_id;
 };
 
 /// One member of the Raft group, without I/O: the log, snapshots, the rejoin gate and membership changes.

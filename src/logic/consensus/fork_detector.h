@@ -1,11 +1,20 @@
 #pragma once
 
 #include <map>
+#include <string_view>
 
 #include "logic/consensus/memory_log.h"
 #include "logic/consensus/peer_messages.h"
 
 namespace twinrender {
+
+/// Ends the error of a node that stops because of a fork. No node can tell which history the operator wants.
+inline constexpr std::string_view fork_remedy =
+    "One side dates from before the restore of a cold copy, or was rolled back. This node cannot tell which, and "
+    "either "
+    "may hold the only copy of acknowledged inputs. To keep this node's history, stop the other side's nodes, move "
+    "their data directories away, and restart this node unchanged. To keep theirs, move this node's directory away. "
+    "Keep what you move, and start the members among those nodes with empty directories";
 
 /// Returns whether two logs have committed different entries at one index, or nothing if the term starts of the longer
 /// one do not reach back to the end of the shorter one.

@@ -32,6 +32,9 @@ class Recovery {
   /// The node answers no edge before it has applied this position, or an entry of a later term.
   [[nodiscard]] LogPosition get_recovery_position() const { return recovery_position_; }
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
+  [[nodiscard]] std::optional<NodeId> find_restore_conflict() const {
+    return gate_ ? gate_->find_restore_conflict() : std::nullopt;
+  }
 
  private:
   void start_first_gate(TimePoint now);

@@ -4,9 +4,17 @@
 
 #include "logic/consensus/generation_table.h"
 #include "logic/consensus/membership.h"
+#include "logic/consensus/restore_conflict.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
+namespace {
+
+bool are_forked(const CommitSummary& first, const CommitSummary& second) {
+  return detect_fork(first.commit_index, first.term_starts, second.commit_index, second.term_starts).value_or(false);
+}
+
+}  // namespace
 
 PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) {
   const MemoryLog& log = context.log;
@@ -60,7 +68,8 @@ RejoinGate::RejoinGate(TimePoint now, ConsensusContext& context)
 void RejoinGate::handle_reply(TimePoint now, NodeId sender_id, Term term, const PositionReply& reply) {
   commit_indexes_[sender_id] = reply.commit_index;
   const auto previous = replies_.find(sender_id);
-  if (get_round(reply) > round_ || (previous != replies_.end() && get_round(reply) < get_round(previous->second))) {
+  if (is_forked_peer(sender_id, reply.commits) || get_round(reply) > round_ ||
+      (previous != replies_.end() && get_round(reply) < get_round(previous->second))) {
     return;
   }
   const bool is_new_start = previous == replies_.end() || previous->second.start_id != reply.start_id;
@@ -104,14 +113,37 @@ void RejoinGate::handle_timeout(TimePoint now) {
 }
 
 void RejoinGate::send_requests() {
+  Membership receivers = get_best_reply().second.members;
+  if (is_sole_voter(receivers, context_.settings.node_id) && !context_.settings.accepts_data_loss) {
+    // Only a learner can reveal that a sole voter has moved, and the old machine's configuration may list none.
+    receivers = context_.log.get_latest_members();
+  }
   // A node that has replied is asked again, because its membership may change while another one stays silent.
-  context_.channel.send_to_seeds_and_members(get_best_reply().second.members,
-                                             context_.make_position_request(first_nonce_ + round_));
+  context_.channel.send_to_seeds_and_members(receivers, context_.make_position_request(first_nonce_ + round_));
+}
+
+bool RejoinGate::is_forked_peer(NodeId id, const CommitSummary& commits) const {
+  const Membership& members = context_.log.get_latest_members();
+  // The other voters of a cold copy may continue before this one, whose log is a prefix of both histories.
+  const auto contradicts_peer = [&](NodeId voter_id) {
+    return replies_.contains(voter_id) && are_forked(replies_.at(voter_id).commits, commits);
+  };
+  return context_.fork_detector.is_forked(id) ||
+         (has_voter(members, context_.settings.node_id) && !has_voter(members, id) &&
+          has_voter_majority(members, contradicts_peer));
+}
+
+std::optional<NodeId> RejoinGate::find_restore_conflict() const {
+  const NodeId holder_id = get_best_reply(has_intact_majority()).first;
+  return has_restore_conflict(context_, replies_, holder_id) ? std::optional(holder_id) : std::nullopt;
 }
 
 std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
-  std::erase_if(replies_, [this](const auto& reply) { return context_.fork_detector.is_forked(reply.first); });
+  std::erase_if(replies_, [this](const auto& reply) { return is_forked_peer(reply.first, reply.second.commits); });
   check_committed_position();
+  if (find_restore_conflict()) {
+    return std::nullopt;
+  }
   const auto& [holder_id, best] = get_best_reply(has_intact_majority());
   const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
   const bool awaits_seeds = awaits_optional_replies && replies_.size() < seed_members_.size();
@@ -185,10 +217,7 @@ std::vector<NodeId> RejoinGate::list_awaited_seeds() const {
 bool RejoinGate::is_contradicted(NodeId id) const {
   const CommitSummary& commits = replies_.at(id).commits;
   return std::ranges::any_of(replies_, [&](const auto& reply) {
-    const CommitSummary& other = reply.second.commits;
-    return other.is_voter &&
-           detect_fork(commits.commit_index, commits.term_starts, other.commit_index, other.term_starts)
-               .value_or(false);
+    return reply.second.commits.is_voter && are_forked(commits, reply.second.commits);
   });
 }
 
@@ -205,12 +234,16 @@ void RejoinGate::check_committed_position() const {
     return lacks_entry(id) && (replies_.at(id).is_leader || replies_.at(id).last_position.term > committed.term);
   };
   const Membership& members = context_.log.get_latest_members();
-  if (has_voter_majority(members, lacks_entry) && std::ranges::any_of(members, has_continued, &Member::id)) {
+  // announce_generation() gives such a number to a voter that passed the gate on an unconfirmed disk with this log.
+  const auto has_restarted_without_entry = [&](NodeId id) {
+    return lacks_entry(id) && replies_.at(id).generation.number > replies_.at(id).last_position.index;
+  };
+  if (has_voter_majority(members, has_restarted_without_entry) ||
+      (has_voter_majority(members, lacks_entry) && std::ranges::any_of(members, has_continued, &Member::id))) {
     throw InputError(
         fmt::format("the data directory of node {} has committed index={} in term={}, which a majority of the voters "
-                    "never had, so it "
-                    "dates from before the restore of a cold copy; move it away and start the node with an empty one",
-                    context_.settings.node_id, committed.index, committed.term));
+                    "never had. {}",
+                    context_.settings.node_id, committed.index, committed.term, fork_remedy));
   }
 }
 

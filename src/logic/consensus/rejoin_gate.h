@@ -62,7 +62,7 @@ class RejoinGate {
   [[nodiscard]] TimePoint get_deadline() const { return next_request_time_; }
 
   /// A recovery position of 0 means that all voters are empty and that this node should bootstrap.
-  /// Throws InputError if a majority with intact disks has continued without a committed entry of this log.
+  /// Throws InputError if a majority with intact disks never had a committed entry of this log.
   [[nodiscard]] std::optional<Result> try_pass(TimePoint now);
   /// Returns the source and the target of a copy that reveals the leases granted during a long inactivity, whose
   /// holders must report too. The copy outdates the replies, so a new gate must follow it.
@@ -70,6 +70,8 @@ class RejoinGate {
   /// True if that copy's source has stopped replying. Its last reply blocks this gate, so a new one must follow.
   [[nodiscard]] bool is_preliminary_source_silent(TimePoint now) const;
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
+  /// Returns the node whose log keeps this gate closed until the operator decides. See has_restore_conflict().
+  [[nodiscard]] std::optional<NodeId> find_restore_conflict() const;
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
  private:
@@ -89,6 +91,7 @@ class RejoinGate {
   [[nodiscard]] bool is_cold_start() const;
   /// Returns whether the log of id contradicts another voter's. Neither counts as a reply until one has given way.
   [[nodiscard]] bool is_contradicted(NodeId id) const;
+  [[nodiscard]] bool is_forked_peer(NodeId id, const CommitSummary& commits) const;
   void choose_comparison(Result& result) const;
   [[nodiscard]] bool has_current_record(NodeId id) const;
   [[nodiscard]] bool is_confirmed_by_edges() const;
