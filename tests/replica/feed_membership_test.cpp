@@ -142,5 +142,30 @@ TEST_P(StalledTier, makes_an_edge_contact_every_voter_within_3_s) {
   }
 }
 
+TEST(VotersInTheRejoinGate, all_get_a_connection_within_3_s_if_one_of_nine_is_dead) {
+  constexpr std::uint64_t voter_count = 9;
+  constexpr std::uint64_t dead_voter_id = 1;
+  std::vector<FeedNode> members;
+  for (std::uint64_t id = 1; id <= voter_count + 2; ++id) {
+    members.push_back({id, "address", id <= voter_count});
+  }
+  for (BootId boot_id = 1; boot_id <= 50; ++boot_id) {
+    SpareFeedNodes spares({10, 11}, boot_id);
+    spares.set_members(members);
+    std::array<std::optional<FeedConnection>, 2 + spare_feed_node_count> connections{FeedConnection(start_time)};
+    std::set<std::uint64_t> connected_ids;
+    for (TimePoint now = start_time; now <= start_time + 3s; now += 10ms) {
+      for (const ConnectionId id : spares.update_targets(now, connections, {})) {
+        connections[id].reset();
+        if (const std::uint64_t node_id = spares.get_targets()[id - 2].value().id; node_id != dead_voter_id) {
+          connections[id].emplace(now);
+          connected_ids.insert(node_id);
+        }
+      }
+    }
+    EXPECT_EQ(connected_ids.size(), voter_count - 1) << "boot_id=" << boot_id;
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

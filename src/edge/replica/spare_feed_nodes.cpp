@@ -16,6 +16,11 @@ bool is_advancing(TimePoint now, const std::optional<FeedConnection>& connection
   return connection && now - connection->get_progress_time() <= stall_duration_max;
 }
 
+/// A voter in its rejoin gate takes the edge's position from the first request, and answers none.
+bool is_silent(TimePoint now, const std::optional<FeedConnection>& connection) {
+  return connection && now - connection->get_receive_time() >= stall_duration_max;
+}
+
 }  // namespace
 
 SpareFeedNodes::SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId boot_id,
@@ -45,8 +50,9 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
     std::optional<FeedNode> target = targets_[index];
     // An edge that is configured with one node, which works, gets no standby.
     const bool is_needed = usable_count < configured_ids_.size() && usable_count + index < spare_feed_node_count;
-    const bool is_working = target && std::ranges::count(members_, *target) > 0 &&
-                            (is_advancing(now, connections[id]) || now - target_times_[index] < connect_timeout);
+    const bool is_pending = now - target_times_[index] < connect_timeout && !is_silent(now, connections[id]);
+    const bool is_working =
+        target && std::ranges::count(members_, *target) > 0 && (is_advancing(now, connections[id]) || is_pending);
     if (!is_needed && std::ranges::count(subscribed_ids, id) == 0) {
       target.reset();
     } else if (!is_working) {
