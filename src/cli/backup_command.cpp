@@ -27,6 +27,18 @@ void check_new_file(const fs::path& path) {
   }
 }
 
+/// Returns the file that --force replaces: path, or the target of a symbolic link, which need not exist.
+fs::path resolve_replaceable_path(fs::path path) {
+  // exists() throws for a cycle of links.
+  if (fs::exists(path) && !fs::is_regular_file(path)) {
+    throw InputError(fmt::format("{} is not a regular file, and nothing was changed", path.string()));
+  }
+  while (fs::is_symlink(path)) {
+    path = path.parent_path() / fs::read_symlink(path);
+  }
+  return path;
+}
+
 void check_writable_directory(const fs::path& directory) {
   if (access(directory.c_str(), W_OK | X_OK) != 0) {
     throw InputError(
@@ -208,13 +220,16 @@ void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
            backup->add_flag("--replaced")->description("Save the world that an interrupted restore has replaced"),
        timeout = add_timeout_option(*backup, 60)](const ClusterConfig& config) {
         const ClusterAdmin admin(config);
-        if (!force->as<bool>()) {
-          check_new_file(path->as<std::string>());
+        fs::path output_path = path->as<std::string>();
+        if (force->as<bool>()) {
+          output_path = resolve_replaceable_path(output_path);
+        } else {
+          check_new_file(output_path);
         }
         if (replaced->as<bool>()) {
-          save_replaced_world(admin, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
+          save_replaced_world(admin, output_path, force->as<bool>(), get_timeout(timeout));
         } else {
-          save_current_world(admin, path->as<std::string>(), force->as<bool>(), get_timeout(timeout));
+          save_current_world(admin, output_path, force->as<bool>(), get_timeout(timeout));
         }
       });
 

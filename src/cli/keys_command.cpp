@@ -96,6 +96,12 @@ KeyState retire_unused_key(const ClusterConfig& config, std::uint32_t key_id, in
                                                                                                : KeyState::absent;
 }
 
+/// A retired key needs no assumption, since its stored limit bounds the expiry of its tokens.
+int choose_default_lifetime_s(const ClusterConfig& config, std::uint32_t key_id) {
+  const auto is_retired_key = [&](const TokenKey& key) { return key.id == key_id && key.token_expiry_max_unix_s; };
+  return std::ranges::any_of(load_token_keys(config.keys_directory), is_retired_key) ? 0 : assumed_token_lifetime_s;
+}
+
 void retire_key(const ClusterConfig& config, std::uint32_t key_id, std::optional<int> token_lifetime_s,
                 bool is_forced) {
   KeyState state = KeyState::absent;
@@ -105,7 +111,7 @@ void retire_key(const ClusterConfig& config, std::uint32_t key_id, std::optional
              try_extend_token_key(config.keys_directory, key_id, std::time(nullptr), *token_lifetime_s)) {
     state = KeyState::retired;
   } else {
-    state = retire_unused_key(config, key_id, token_lifetime_s.value_or(assumed_token_lifetime_s));
+    state = retire_unused_key(config, key_id, token_lifetime_s.value_or(choose_default_lifetime_s(config, key_id)));
   }
   try {
     reload_edges(config, key_id, state);

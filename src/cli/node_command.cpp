@@ -2,6 +2,7 @@
 
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
+#include "cli/video_settings.h"
 #include "daemon/daemons.h"
 #include "daemon/edge_start_check.h"
 #include "daemon/node_signals.h"
@@ -40,6 +41,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
     for (const EdgeConfig& edge_config : config.edges) {
       check_edge_start(edge_config.settings, context.game);
     }
+    std::ignore = get_common_video_settings(config, context.game);
     fmt::print("valid: {} logic nodes, {} edges\n", config.logic_nodes.size(), config.edges.size());
   });
 }

@@ -20,7 +20,9 @@ std::string format_path(const std::filesystem::path& path, const std::filesystem
 
 toml::table make_node_table(const NodeConfig& node, toml::table table) {
   table.insert("address", node.address);
-  table.insert("bind_address", node.get_bind_address());
+  if (!node.bind_address.empty()) {
+    table.insert("bind_address", node.bind_address);
+  }
   table.insert("realtime_priority", node.realtime_priority);
   if (!node.admin_address.empty()) {
     table.insert("admin_address", node.admin_address);

@@ -13,6 +13,7 @@
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
 #include "daemon/node_signals.h"
+#include "daemon/own_address.h"
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "daemon/worker_loop.h"
@@ -42,7 +43,7 @@ std::int64_t get_unix_time() {
 
 EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& config) {
   EdgeSettings settings = config.settings;
-  settings.site.address = resolve_address(config.address);
+  settings.site.address = resolve_own_address(config.address);
   settings.token_keys = load_token_keys(cluster.keys_directory);
   settings.feed_node_count = config.feed_node_ids.size();
   settings.preferred_feed_index = 0;
@@ -56,7 +57,7 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
 std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& hooks) {
   std::deque<WorkerLoop> workers;
   std::vector<std::unique_ptr<UdpSocket>> sockets =
-      UdpSocket::open_group(resolve_address(config.get_bind_address()), config.settings.worker_count, config.udp);
+      UdpSocket::open_group(resolve_own_address(config.get_bind_address()), config.settings.worker_count, config.udp);
   for (std::size_t index = 0; index < config.settings.worker_count; ++index) {
     workers.emplace_back(index, std::move(sockets[index]), std::exchange(sockets.back(), nullptr),
                          hooks.should_drop_datagram);
@@ -87,7 +88,8 @@ class EdgeDaemon {
         feed_network_(local_node_, log_),
         node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
-        admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
+        admin_server_(resolve_own_address(config.admin_address), load_admin_secret(cluster.keys_directory),
+                      make_routes()) {
     host_monitor_.get_renderer_factory().measure_creation(game, settings_.get_renderer_settings(),
                                                           settings_.max_sessions);
   }

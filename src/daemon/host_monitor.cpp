@@ -1,6 +1,7 @@
 #include "daemon/host_monitor.h"
 
 #include "daemon/host_requirements.h"
+#include "daemon/own_address.h"
 #include "daemon/process_resources.h"
 #include "runtime/address_text.h"
 
@@ -16,7 +17,7 @@ HostMonitor::HostMonitor(const EdgeConfig& config)
     : core_count_(measure_core_count()),
       link_mbit_per_s_(config.egress_mbit_per_s > 0
                            ? config.egress_mbit_per_s
-                           : find_link_mbit_per_s(resolve_address(config.get_bind_address()))) {}
+                           : find_link_mbit_per_s(resolve_own_address(config.get_bind_address()))) {}
 
 void HostMonitor::reload_core_count() {
   core_count_ = measure_core_count();

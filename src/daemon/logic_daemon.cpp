@@ -11,6 +11,7 @@
 #include "daemon/metrics.h"
 #include "daemon/node_conditions.h"
 #include "daemon/node_signals.h"
+#include "daemon/own_address.h"
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
@@ -81,7 +82,7 @@ class LogicDaemon {
                                          ByteView message) { node_.handle_edge_message(Clock::now(), id, message); },
                 .handle_disconnect = [this](ConnectionId id) { node_.handle_edge_disconnect(id); }}),
         network_(std::make_shared<LogicNetwork>(local_node_, log_, edges_)),
-        listener_(local_node_, resolve_address(config.get_bind_address()), network_),
+        listener_(local_node_, resolve_own_address(config.get_bind_address()), network_),
         disk_(config.data_directory,
               [this](DiskCompletion completion) {
                 asio::post(local_node_.io_context, [this, completion = std::move(completion)] {
@@ -94,7 +95,8 @@ class LogicDaemon {
         node_(Clock::now(), make_settings(cluster, config, should_bootstrap, accepts_data_loss, disk_record_), game,
               disk_, *network_, edges_),
         backup_service_(local_node_, node_, game, log_),
-        admin_server_(resolve_address(config.admin_address), load_admin_secret(cluster.keys_directory), make_routes()) {
+        admin_server_(resolve_own_address(config.admin_address), load_admin_secret(cluster.keys_directory),
+                      make_routes()) {
     network_->set_receiver(node_);
   }
 

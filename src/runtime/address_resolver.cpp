@@ -2,14 +2,20 @@
 
 #include <thread>
 
+#include "protocol/errors.h"
 #include "protocol/time.h"
 
 namespace twinrender {
 
 AddressResolver::AddressResolver(std::string_view text) : text_(text) {
-  if (const std::optional<Address> address = find_numeric_address(split_address(text))) {
-    is_numeric_ = true;
-    addresses_ = {*address};
+  try {
+    if (const std::optional<Address> address = find_numeric_address(split_address(text))) {
+      is_numeric_ = true;
+      addresses_ = {*address};
+    }
+  } catch (const InputError& error) {
+    // An invalid address in a stored membership makes only that member unreachable.
+    error_ = error.what();
   }
 }
 

@@ -10,7 +10,7 @@ namespace twinrender {
 /// delays neither another name nor the exit of the process.
 class AddressResolver {
  public:
-  /// Throws InputError if text is malformed.
+  /// A malformed text has no addresses, and get_error() names the cause.
   explicit AddressResolver(std::string_view text);
 
   /// Takes the result of a finished lookup. A failure keeps the previous addresses.

@@ -16,6 +16,23 @@ namespace {
 constexpr Address ipv4_wildcard{.ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF}};
 constexpr std::size_t ipv4_offset = 12;
 
+/// True if host is numeric and has a zero-padded number above 7, which getaddrinfo() does not read as decimal.
+bool has_ambiguous_number(std::string_view host) {
+  if (host.find_first_not_of("0123456789.") != std::string_view::npos) {
+    return false;
+  }
+  while (!host.empty()) {
+    const std::string_view digits = host.substr(0, host.find('.'));
+    std::uint64_t number = 0;
+    std::from_chars(digits.begin(), digits.end(), number);
+    if (digits.starts_with('0') && number > 7) {
+      return true;
+    }
+    host.remove_prefix(std::min(digits.size() + 1, host.size()));
+  }
+  return false;
+}
+
 }  // namespace
 
 HostAndPort split_address(std::string_view text) {
@@ -28,6 +45,9 @@ HostAndPort split_address(std::string_view text) {
   if (separator == std::string_view::npos || host.empty() ||
       (!is_bracketed && host.find(':') != std::string_view::npos)) {
     throw InputError(fmt::format("address \"{}\" must have the form host:port or [ipv6]:port", text));
+  }
+  if (has_ambiguous_number(host)) {
+    throw InputError(fmt::format("address \"{}\" must have no leading zeros, which denote octal numbers", text));
   }
   const std::string_view port_text = text.substr(separator + 1);
   std::uint16_t port = 0;

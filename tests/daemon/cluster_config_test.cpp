@@ -123,5 +123,10 @@ TEST_F(ClusterConfigTest, writing_preserves_every_value) {
   EXPECT_EQ(get_fields(loaded.edges[0]), get_fields(config.edges[0]));
 }
 
+TEST_F(ClusterConfigTest, writing_omits_a_default_bind_address) {
+  write_cluster_config(load_with_suffix(""), path);
+  EXPECT_EQ(load_cluster_config(path).edges[0].bind_address, "");
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -1,5 +1,6 @@
 """The commands backup and restore, and the restore of a cold copy, while the edges keep running."""
 
+import os
 import re
 import shutil
 import signal
@@ -264,6 +265,25 @@ class BackupTest(ProcessFixture):
         self.wait_for_service(self.start_players())
         self.assertGreater(self.get_statistic("a", "state_tick"), edge_tick)
         self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 2)
+
+    def test_a_forced_backup_follows_links_and_refuses_special_files(self) -> None:
+        self.start_cluster([1])
+        link_path, inner_link_path, fifo_path = (self.directory / name for name in ("link", "cluster/link", "fifo"))
+        link_path.symlink_to(inner_link_path)
+        inner_link_path.symlink_to(f"../{self.backup_path.name}")
+        for old_contents in (b"", b"old"):
+            if old_contents:
+                self.backup_path.write_bytes(old_contents)
+            output = self.run_command("backup", link_path, "--force")
+            self.assertTrue(link_path.is_symlink() and inner_link_path.is_symlink())
+            self.assertIn(f" {self.backup_path.stat().st_size} bytes", output)
+        os.mkfifo(fifo_path)
+        for path in (fifo_path, self.cluster_directory):
+            self.assertIn("not a regular file", self.run_command("backup", path, "--force", expected_statuses=(2,)))
+        self.assertTrue(fifo_path.is_fifo())
+        inner_link_path.unlink()
+        inner_link_path.symlink_to(link_path)
+        self.run_command("backup", link_path, "--force", expected_statuses=(1,))
 
 
 if __name__ == "__main__":

@@ -1,12 +1,14 @@
 """Numbers, output streams and exit statuses of the commands."""
 
 import re
+import signal
 import struct
 import subprocess
 import time
 import unittest
 
-from cluster_fixture import PROGRAM, TIMEOUT_S, wait_until
+from cluster_fixture import PROGRAM, TIMEOUT_S, request_api, wait_until
+from known_issue import expect_known_failure
 from process_fixture import ProcessFixture
 
 
@@ -83,6 +85,54 @@ class CommandLineTest(ProcessFixture):
         self.get_leader_status()
         for command in ("status", "keys reload"):
             self.assertIn("node 3 is a member", self.run_command(*command.split(), expected_statuses=(1,)))
+
+    def test_a_zero_padded_address_is_invalid(self) -> None:
+        self.config_path.write_text(self.config_path.read_text().replace(f"{self.host}:12100", "127.0.0.010:12100"))
+        for command in ("config validate", "client-settings"):
+            self.assertIn("leading zeros", self.run_command(*command.split(), expected_statuses=(2,)))
+
+    def test_a_node_with_an_unknown_own_host_name_exits_with_1(self) -> None:
+        text = self.config_path.read_text()
+        for command, ports in (("logic --id 1 --bootstrap", (12001, 13001)), ("edge --site a", (12100, 13100))):
+            for port in ports:
+                # A name with an empty label is unknown without a query to a name server.
+                self.config_path.write_text(text.replace(f"{self.host}:{port}", f"node..invalid:{port}"))
+                self.assertIn("cannot resolve", self.run_command(*command.split(), expected_statuses=(1,)))
+
+    def test_mixed_video_settings_are_invalid(self) -> None:
+        text = self.config_path.read_text()
+        for line in ("frame_scale = 2", 'codec = "lz4"'):
+            self.config_path.write_text(text + line)
+            for command in ("config validate", "client-settings"):
+                self.assertIn("a client has one", self.run_command(*command.split(), expected_statuses=(2,)))
+
+    def test_known_issue_status_reports_an_edge_with_another_codec(self) -> None:
+        self.start_cluster([1])
+        self.kill_processes("b")
+        self.config_path.write_text(self.config_path.read_text() + 'codec = "lz4"')
+        self.start_node("b")
+        self.wait_until_ready(1, "a", "b")
+        output = self.run_command("status", expected_statuses=(0, 1))
+        with expect_known_failure():
+            self.assertIn("codec", output)
+
+    def test_known_issue_dashboard_counts_the_last_recoveries_of_a_failed_edge(self) -> None:
+        self.start_cluster([1])
+        self.wait_for_service(self.start_players())
+        self.wait_for_players("a")
+        dashboard, url = self.start_dashboard()
+        wait_until(lambda: len(request_api(url, "api/cluster").get("history", [])) > 1)
+        # The stop puts the recoveries and the second failure between two queries.
+        dashboard.send_signal(signal.SIGSTOP)
+        stop_unix_s = time.time()
+        self.kill_processes("a")
+        wait_until(lambda: sum(self.get_node_status("b")["recovery_counts"].values()) >= 2)
+        self.kill_processes("b")
+        dashboard.send_signal(signal.SIGCONT)
+        wait_until(lambda: all(site["state"] == "unreachable" for site in request_api(url, "api/cluster")["sites"]))
+        samples = [sample for sample in request_api(url, "api/cluster")["history"] if sample["unix_s"] > stop_unix_s]
+        with expect_known_failure():
+            self.assertGreaterEqual(sum(sum(sample["recovery_counts"].values()) for sample in samples), 2)
 
 
 if __name__ == "__main__":

@@ -85,6 +85,16 @@ class KeyLifecycleTest(ClusterFixture):
     def test_a_repeated_retirement_corrects_too_short_a_lifetime(self) -> None:
         self.check_late_issuer(["--token-lifetime", "300"], ["--token-lifetime", "86400"])
 
+    def test_a_retirement_without_a_lifetime_deletes_an_expired_retired_key(self) -> None:
+        self.run_command("keys", "rotate")
+        self.run_command("keys", "retire", self.old_key_id, expected_statuses=(2,))
+        keys_path = self.cluster_directory / "keys/token_keys.toml"
+        text = keys_path.read_text()
+        for remaining_s in (3600, -1):
+            keys_path.write_text(f"{text}token_expiry_max_unix_s = {int(time.time()) + remaining_s}\n")
+            self.run_command("keys", "retire", self.old_key_id)
+            self.assertEqual(self.old_key_id in self.run_command("keys", "list").split(), remaining_s > 0)
+
     def switch_to_operator_copy(self) -> Path:
         """Makes the commands use a copy of the keys, which no edge reads. Returns its token_keys.toml."""
         operator_directory = self.directory / "operator"

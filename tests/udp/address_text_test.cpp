@@ -27,5 +27,16 @@ TEST(AddressText, malformed_address_is_an_input_error) {
   }
 }
 
+TEST(AddressText, zero_padded_number_is_never_read_as_octal) {
+  for (const char* text : {"127.000.000.010:1", "0127.0.0.1:1", "127.0.0.08:1", "127.010:1", "[127.0.0.010]:1"}) {
+    EXPECT_THROW((void)split_address(text), InputError) << text;
+    EXPECT_THROW((void)parse_numeric_address(text), InputError) << text;
+  }
+  EXPECT_THROW((void)resolve_address("127.0.0.010:1"), InputError);
+  EXPECT_EQ(format_address(resolve_address("127.000.100.007:1")), "127.0.100.7:1");
+  EXPECT_EQ(split_address("010.example:1").host, "010.example");
+  EXPECT_EQ(format_address(parse_numeric_address("[2001:0db8::0010]:1")), "[2001:db8::10]:1");
+}
+
 }  // namespace
 }  // namespace twinrender
