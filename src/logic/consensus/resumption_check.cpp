@@ -36,9 +36,8 @@ void ResumptionCheck::evaluate_reports(TimePoint now, const ConsensusContext& co
       silent_voter_ids_.push_back(member.id);
     }
   }
-  have_all_voters_replied_ = silent_voter_ids_.empty();
   edge_position_ = state_machine.get_latest_edge_position();
-  is_waiting_ = is_waiting_ && !have_all_voters_replied_ && now < start_time_ + edge_report_timeout &&
+  is_waiting_ = is_waiting_ && !have_all_voters_replied() && now < start_time_ + edge_report_timeout &&
                 !state_machine.find_acknowledged_position(start_time_ + buffered_report_duration,
                                                           state_machine.list_lease_holders());
 }
@@ -46,7 +45,7 @@ void ResumptionCheck::evaluate_reports(TimePoint now, const ConsensusContext& co
 bool ResumptionCheck::permits_leader(LogPosition last_position) const {
   // If no voter has an edge's position, the logs are a cold copy.
   return !is_waiting_ && last_position.index >= voter_commit_index_ &&
-         (have_all_voters_replied_ || last_position >= edge_position_);
+         (have_all_voters_replied() || last_position >= edge_position_);
 }
 
 std::vector<NodeId> ResumptionCheck::list_awaited_voters(LogPosition last_position) const {

@@ -12,11 +12,11 @@ class ResumptionCheck {
   explicit ResumptionCheck(TimePoint now) : start_time_(now) {}
 
   void handle_reply(NodeId sender_id, const PositionReply& reply);
-  /// Updates the results below.
+  /// Updates the results below, which require one such call.
   void evaluate_reports(TimePoint now, const ConsensusContext& context, const ReplicatedStateMachine& state_machine);
 
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
-  [[nodiscard]] bool have_all_voters_replied() const { return have_all_voters_replied_; }
+  [[nodiscard]] bool have_all_voters_replied() const { return silent_voter_ids_.empty(); }
   /// Returns whether a node whose log ends at last_position may lead.
   [[nodiscard]] bool permits_leader(LogPosition last_position) const;
   /// Returns the voters that have not replied, if an edge has reported a commit after last_position.
@@ -26,7 +26,6 @@ class ResumptionCheck {
   TimePoint start_time_;
   std::map<NodeId, LogIndex> commit_indexes_;  ///< From the replies to requests since start_time_.
   bool is_waiting_ = true;
-  bool have_all_voters_replied_ = false;
   std::vector<NodeId> silent_voter_ids_;
   LogIndex voter_commit_index_ = 0;
   LogPosition edge_position_;
