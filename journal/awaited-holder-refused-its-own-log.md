@@ -20,4 +20,4 @@ same, and two restarted voters beside a dead one could then form no majority.
 **Test.** `RevertedVoter.recovers_reported_commits_from_a_holder_that_takes_the_gate`.
 
 **Status.** The waiting voters named no awaited voter, since only the gate supplied them. A leaderless voter whose `ResumptionCheck` lacks a
-reported commit now names the silent voters: `RevertedVoter.reports_the_silent_holder_of_reported_commits_as_awaited`.
+reported commit now names the silent voters: `RevertedVoter.recovers_reported_commits_from_a_holder_that_takes_the_gate`.

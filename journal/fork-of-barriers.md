@@ -13,3 +13,7 @@ If the fork includes any other entry, it finds it again there and exits as befor
 **Test.** `Fork.holder_rejoins_only_if_its_lost_commits_are_barriers`.
 
 **Cost.** A log that is kept may lack its last barriers. A barrier that a snapshot covers still causes the exit.
+
+**Remainder.** In seeds 14370118 and 14371418, the fork also holds ticks that committed during a dispute and so reached no edge
+(`RollbackKnownIssue.holder_*`). The edges' reports rightly open the reverted voter's gate. Rejected, by reasoning: discarding those ticks too. Their
+holder cannot tell this fork from one after a young snapshot, in which it has the only copy of acknowledged inputs.
