@@ -18,6 +18,12 @@ class LogicClock {
   /// Returns true if this process has led, or has heard a leader's clock.
   [[nodiscard]] bool is_first_hand() const { return is_first_hand_; }
 
+  /// Returns how far the estimate is ahead of the leader's last reading, or 0 if the leader is silent. Either that
+  /// reading was delayed, or the local clock is fast.
+  [[nodiscard]] Duration get_unconfirmed_lead(TimePoint now) const {
+    return now < leader_silence_time_ ? unconfirmed_lead_ : Duration{};
+  }
+
   /// For a node that does not lead. is_first_hand is the sender's.
   void add_reading(TimePoint now, const TickClockReading& reading, bool is_from_leader, bool is_first_hand) {
     if (is_first_hand) {
@@ -30,6 +36,8 @@ class LogicClock {
     }
     if (is_from_leader || reading.epoch > clock_.get_epoch()) {
       clock_.add_reading(now, reading, 0s);
+      unconfirmed_lead_ =
+          reading.epoch == clock_.get_epoch() ? clock_.read(now).tick_time - reading.tick_time : Duration{};
     } else if (now >= leader_silence_time_) {
       // Beside a leader, followers would keep each other's estimates from following a slower clock.
       advance_to_reading(now, reading);
@@ -79,6 +87,7 @@ class LogicClock {
 
   void set_reading(TimePoint now, const TickClockReading& reading) {
     clock_ = {};
+    unconfirmed_lead_ = {};
     clock_.add_reading(now, reading, 0s);
   }
 
@@ -87,6 +96,7 @@ class LogicClock {
   TimePoint first_witness_time_ = never;
   bool has_live_witness_ = false;
   TimePoint leader_silence_time_ = distant_past;
+  Duration unconfirmed_lead_{};
 };
 
 }  // namespace twinrender

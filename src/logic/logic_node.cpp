@@ -279,7 +279,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const bool is_refused = request && !lost_commits_.admit_request(now_, connection_id, *request, consensus_);
     if (is_refused) {
       feed_.handle_disconnect(connection_id);
-    } else if (!request || !feed_.handle_request(now_, connection_id, *request)) {
+    } else if (!request || !feed_.handle_request(now_, connection_id, *request, clock_.get_unconfirmed_lead(now_))) {
       ++statistics_.malformed_message_count;
       return;
     }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "edge/site_registrar.h"
+#include "logic/peer_envelope.h"
 #include "support/feed_cluster.h"
 #include "support/known_issue.h"
 
@@ -64,6 +65,19 @@ class SlowNodeTest : public testing::Test, public FeedCluster {
     return nodes[index]->uplink.message_count - message_count;
   }
 
+  /// Advances a follower's estimate of the tick clock, as a fast local clock does, through one reading of the leader.
+  void advance_clock_estimate(std::size_t index, Duration lead) {
+    const auto is_from_leader = [id = find_leader() + 1](const auto& item) { return item.second.first == id; };
+    auto& inbox = nodes[index]->inbox;
+    while (std::ranges::none_of(inbox, is_from_leader)) {
+      run_for(peer_delay / 2);
+    }
+    Bytes& encoding = std::ranges::find_if(inbox, is_from_leader)->second.second;
+    PeerEnvelope envelope = decode_message<PeerEnvelope>(encoding).value();
+    envelope.clock.tick_time += lead;
+    encoding = encode_message(envelope);
+  }
+
   void make_nearest(std::size_t index) { nodes[index]->uplink.delay = nodes[index]->downlink.delay = edge_delay - 1ms; }
 
   static constexpr std::uint64_t ping_count_max = 5;  ///< Per second.
@@ -117,6 +131,20 @@ TEST_P(SlowLinkTest, commands_bypass_a_slow_uplink_of_the_preferred_node) {
   // The edge returns to the node once it takes the round trip for the path's least.
   run_edge(40s);
   EXPECT_LE(measure_tap_latency(20s), 50ms);
+}
+
+TEST_F(SlowNodeTest, standby_with_a_fast_clock_does_not_advance_the_clock) {
+  for (const Duration lead : {200ms, 1000ms}) {
+    advance_clock_estimate(standby_index, lead);
+    run_edge(5s);
+    EXPECT_LT(clock_error_max, 3ms);
+  }
+}
+
+TEST_F(SlowNodeTest, known_issue_subscribed_node_with_a_fast_clock_does_not_advance_the_clock) {
+  advance_clock_estimate(0, 200ms);
+  run_edge(5s);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(clock_error_max, 3ms));
 }
 
 TEST_F(SlowNodeTest, known_issue_commands_bypass_a_path_that_is_slower_by_80_ms) {

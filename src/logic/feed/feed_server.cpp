@@ -7,7 +7,8 @@ namespace twinrender {
 FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender)
     : state_(state), clock_(clock), sender_(sender), builder_(state) {}
 
-bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request) {
+bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
+                                Duration unconfirmed_clock_lead) {
   if (request.protocol_version != feed_protocol_version) {
     return false;
   }
@@ -30,8 +31,12 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
     change_subscription(connection, request.subscription_id);
   }
   if (request.ping_time && is_enabled_) {
+    TickClockReading reading = clock_.read(now);
+    if (request.subscription_id == 0) {
+      reading.tick_time -= unconfirmed_clock_lead;
+    }
     const FeedPong pong{*request.ping_time,
-                        clock_.read(now),
+                        reading,
                         std::min(state_.get_tick(), confirmed_tick_),
                         is_accepted && request.cluster_id != 0 ? request.cluster_id : cluster_id_,
                         request.cluster_id == 0 ? cluster_aliases_ : std::vector<ClusterId>{},

@@ -29,7 +29,9 @@ class FeedServer {
   FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender);
 
   /// Handles everything in request except its commands. Returns false if request is malformed.
-  [[nodiscard]] bool handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request);
+  /// A pong without a subscription omits unconfirmed_clock_lead, since an edge follows its most advanced node.
+  [[nodiscard]] bool handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
+                                    Duration unconfirmed_clock_lead = {});
   /// Returns true if request's edge belongs to this cluster or to an ancestor, or has not chosen a cluster yet. Any
   /// other edge gets only pongs.
   [[nodiscard]] bool is_edge_accepted(const FeedRequest& request) const;
