@@ -13,10 +13,12 @@ B has its final version. Nice is 0.5.1 with logic nodes at a nice value of 10.
 - Lossy destination: the resend fix came from these runs. They miss the guard of 0.05% on missed refreshes even in the simulator, at 0.06 to 0.10%. There, 73% of those
   are in a session's first 0.5 s, when resends are off. Enabling them after a burst gave 0.05 to 0.07%, and was dropped.
   Only 97% of the simulated handovers complete, since one burst at any time after an attempt's first second cancels it. In a trial that cancelled only after a whole second
-  of loss, 7 of 1,600 were cancelled instead of 53 of 1,605, and 1 froze instead of 0. That change is not in the product.
+  of loss, 7 of 1,600 were cancelled instead of 53 of 1,605, and 1 froze instead of 0. That change is not in the product:
+  `KnownIssue.handovers_onto_a_bursty_path_complete`.
 - Logic restarts: with seed 282039, 19 of the 20 gaps in handovers came within 0.3 s of a logic node's start, so stolen time is not the only cause.
   A start still stalls the other processes for longer than a clean link's slack.
-- H.264 saturates five cores, so these runs show nothing about flicker.
+- H.264 saturates five cores, so these runs show nothing about flicker. Simulated at 360p, build B has a flicker p99 of 0.78 and 0.80 with seeds 42001 and 42002, and
+  **1.48** with seed 7101, as 0.5.1 has.
 
 ## Blackouts of 40 ms without a warm-up, 80 players
 
@@ -73,6 +75,9 @@ B has its final version. Nice is 0.5.1 with logic nodes at a nice value of 10.
 | 0.5.1 | 1403 | 17.4% | 4% | 16 | 54 | 16 | 283 | 0.78 | 21.219 | 749 | **fail** |
 | 0.5.1 | 769483 | 11.1% | 4% | 26 | 53 | 26 | 233 | 0.83 | 13.840 | 647 | **fail** |
 | 0.5.1 | 282039 | 6.6% | 6% | 28 | 50 | 24 | 233 | 0.74 | 11.335 | 636 | **fail** |
+| B | 42001 | 5.2% | 27% | 73 | 11 | 10 | 100 | 0.82 | 1.670 | 344 | **fail** |
+| B | 42002 | 11.4% | 6% | 23 | 52 | 23 | 267 | 0.81 | 16.929 | 724 | **fail** |
+| B | 42003 | 15.1% | 4% | 19 | 51 | 18 | 233 | 0.74 | 14.846 | 622 | **fail** |
 
 ## H.264 at 720p with 1% loss in bursts of 4, 5 players
 
@@ -81,13 +86,19 @@ B has its final version. Nice is 0.5.1 with logic nodes at a nice value of 10.
 | 0.5.1 | 1403 | 10.4% | 4% | 2 | 22 | 2 | 133 | 0.68 | 41.722 | 567 | **fail** |
 | 0.5.1 | 769483 | 4.3% | 6% | 3 | 27 | 3 | 167 | 0.80 | 39.710 | 744 | **fail** |
 | 0.5.1 | 282039 | 4.2% | 7% | 6 | 21 | 6 | 200 | 0.53 | 46.277 | 548 | **fail** |
+| B | 42001 | 4.8% | 15% | 14 | 13 | 6 | 67 | 0.67 | 20.304 | 719 | **fail** |
+| B | 42002 | 6.8% | 4% | 0 | 25 | 0 |  |  | 41.358 | 607 | **fail** |
+| B | 42003 | 9.0% | 5% | 1 | 21 | 1 | 317 | 0.41 | 42.932 | 718 | **fail** |
 
 ## A decoder with 9 ms per frame, 60 ms per `create` and 30 ms per `destroy`
 
-The C client has no seed.
+The C client has no seed. Three further runs did not start, since their installation lacked the headers.
 
 | Build | Stolen | Completed | Reported freezes, ms | Counted by the application, ms | Result |
 | --- | --- | --- | --- | --- | --- |
 | 0.5.1 | 24.7% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
 | 0.5.1 | 9.7% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
 | 0.5.1 | 9.0% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
+| B | 5.9% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
+| B | 3.0% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
+| B | 9.2% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |

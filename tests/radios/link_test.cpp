@@ -122,6 +122,10 @@ TEST(LossyDestination, with_bursts_rarely_freezes_a_single_rider) {
   EXPECT_LT(measure_frozen_share_on_bursty_path(1, 400), 0.03);
 }
 
+TEST(KnownIssue, handovers_onto_a_bursty_path_complete) {
+  EXPECT_KNOWN_FAILURE(measure_frozen_share_on_bursty_path(1, 150, 5, 0.99));
+}
+
 // See the README's known issues. With bursts of 5, the share is too near 1% to exceed it reliably.
 TEST(KnownIssue, handovers_of_a_single_rider_onto_a_bursty_path_keep_the_p99) {
   const double frozen_share = measure_frozen_share_on_bursty_path(1, 300, 10, 0.5);
