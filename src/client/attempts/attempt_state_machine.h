@@ -37,7 +37,7 @@ class AttemptStateMachine {
 
   /// Makes the twin the source, with its first frame displayed at display_time. Requires a twin.
   void switch_to_twin(TimePoint now, TimePoint display_time, bool has_passed_gate);
-  /// Call it whenever the application asks for a frame. No attempt can complete without such calls.
+  /// Call it whenever the application asks for a frame. Without such calls, the gate cannot open.
   void record_refresh(TimePoint now) { refresh_time_ = now; }
   /// See AttemptReporter for these two.
   void record_freeze(TimePoint now, Duration freeze) { reporter_.record_freeze(now, freeze); }
@@ -94,6 +94,11 @@ class AttemptStateMachine {
   [[nodiscard]] bool should_limit_retransmissions() const;
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
   [[nodiscard]] bool is_display_paused(TimePoint now) const;
+  /// True if the display has been paused since before the attempt started. Requires an attempt.
+  [[nodiscard]] bool is_attempt_within_pause() const { return is_display_paused(attempt_->start_time); }
+  /// True if the twin takes over from a source that has failed or asks the player to leave, while no frame is
+  /// displayed.
+  [[nodiscard]] bool should_switch_without_refresh(TimePoint now) const;
   void record_probe_result(TimePoint now, const Candidate& server, Duration round_trip);
   [[nodiscard]] HandoverConditions get_handover_conditions(TimePoint now) const;
 

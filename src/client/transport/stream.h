@@ -107,6 +107,8 @@ class Stream {
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   [[nodiscard]] bool has_slow_feed() const { return status_.feed_delay > slow_feed_delay; }
   [[nodiscard]] std::optional<FirstFrame> get_first_frame() const { return first_frame_; }
+  /// True once a frame with FrameHeader::is_granted has arrived, decoded or not.
+  [[nodiscard]] bool is_granted() const { return is_granted_; }
   /// Returns the highest tick of a complete frame, or 0.
   [[nodiscard]] Tick get_newest_tick() const { return newest_tick_; }
   [[nodiscard]] std::uint32_t get_site_update_checksum() const { return site_update_checksum_; }
@@ -132,6 +134,7 @@ class Stream {
   TimePoint receive_time_;
   TimePoint ahead_time_ = distant_past;
   std::optional<FirstFrame> first_frame_;
+  bool is_granted_ = false;
   RoundTripEstimator round_trip_;
   DownlinkMonitor downlink_;
   Tick newest_tick_ = 0;
