@@ -13,8 +13,8 @@ belongs to the thread that creates it.
 
 **Tests.** `RendererContract.a_costly_warm_up_does_not_freeze_the_residents` and `RendererFactoryTest`.
 
-**Cost.** Such a renderer takes a thread, and two thread switches per call. It gets no `prefetch()`. Loads run at normal priority and without a limit
-on their number, so many CPU-bound ones compete with workers that have no `realtime_priority`.
+**Cost.** Such a renderer takes a thread, and two thread switches per call. It gets no `prefetch()`. Loads run at normal priority,
+so [CPU-bound ones](cpu-bound-renderer-creation.md) compete with workers that have no `realtime_priority`.
 
 **Open.** `render()` is synchronous, so one slow instance still delays its worker's other sessions, and shedding chooses by age, not by cost. Shedding the
 costly one was not built: its scene would be as costly on the next edge.
