@@ -8,7 +8,7 @@ for up to 157 s, with 0, 2 or 40 residents. Without the stalls, quotas of 8 and 
 **Cause.** The [retests](cpu-quota-expiry.md) had backed off while the quota was real. The probe could not replace them: any stall of 15 ms, or above the last pause's, failed its
 step, and a join no longer shortened its pauses.
 
-**Fix.** After a pause with contention, only a stall of over 20 ms fails a step. A successful step shortens the retest's backoff to 10 s. A join without room shortens the pause again.
+**Fix.** After a pause with contention, only a stall of over 20 ms fails a step. A successful step shortens the retest's backoff to 10 s. A join without room shortens the pause again, and [requests one retest](single-stall-failed-a-quota-retest.md).
 
 | Design, with waiting joins | Until full service | Residents' missed refreshes in 110 s of a real quota with contention |
 | --- | --- | --- |

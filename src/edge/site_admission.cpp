@@ -55,9 +55,7 @@ void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
   }
   policy_.claim_headroom(now, kind);
   estimator_.reset_probe_backoff();
-  if (kind == AttemptKind::recovery) {
-    estimator_.request_quota_retest();
-  }
+  estimator_.request_quota_retest(kind == AttemptKind::recovery);
   // A failed test of the link costs every resident frames, so a join does not repeat it.
   const bool is_recurring = std::isfinite(estimator_.get_link_speed().get_recurring_bytes_per_s());
   if ((kind == AttemptKind::recovery || !is_recurring) && estimator_.try_discard_link_speed()) {

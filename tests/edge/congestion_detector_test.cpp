@@ -35,6 +35,18 @@ TEST_F(CongestionDetection, tests_a_loss_that_is_independent_of_the_load_once_a_
   EXPECT_EQ(overflow_time, 0s);
 }
 
+TEST_F(CongestionDetection, repeats_a_failed_trial_once_after_the_loss_has_fallen) {
+  record_losses(5s, 0.9, 0.9);
+  record_losses(4s, 0.5, 0.5);
+  EXPECT_EQ(trial_time, 4s);
+  for (int peak_index = 0; peak_index < 40; ++peak_index) {
+    record_losses(200ms, 0.7, 0.7);
+    record_losses(3s, 0.5, 0.5);
+  }
+  EXPECT_EQ(trial_time, 4s);
+  EXPECT_EQ(overflow_time, 0s);
+}
+
 TEST_F(CongestionDetection, ignores_the_falling_loss_after_an_outage) {
   for (int percent = 100; percent > 0; percent -= 2) {
     record_losses(sample_interval, percent / 100.0, 0);

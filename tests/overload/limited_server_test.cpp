@@ -122,15 +122,16 @@ class LimitedServer : public testing::Test {
     run_until_onset();
     const double bytes_per_s = player_share * count_sent_bytes(1s);
     const auto player_count = static_cast<std::size_t>(player_share * static_cast<double>(scenario.players.size()));
+    policer_bytes_per_s = 0.9 * bytes_per_s;
     cluster->set_datagram_filter(
-        [this, bytes_per_s, player_count, busy_end_time = Duration{}](const RadioDatagram& datagram) mutable {
+        [this, player_count, busy_end_time = Duration{}](const RadioDatagram& datagram) mutable {
           if (datagram.direction == LinkDirection::uplink || datagram.player_index >= player_count) {
             return true;
           }
           offered_byte_count += datagram.data.size();
           const Duration start_time = std::max(busy_end_time, cluster->get_time());
           if (start_time < cluster->get_time() + 20ms) {
-            busy_end_time = start_time + from_seconds(static_cast<double>(datagram.data.size()) / (0.9 * bytes_per_s));
+            busy_end_time = start_time + from_seconds(static_cast<double>(datagram.data.size()) / policer_bytes_per_s);
             return true;
           }
           return false;
@@ -218,6 +219,7 @@ class LimitedServer : public testing::Test {
   EdgeStatistics statistics;
   double peak_load = 0;
   std::uint64_t offered_byte_count = 0;  ///< At the policer of congest_path().
+  double policer_bytes_per_s = 0;
 };
 
 class SeededLimitedServer : public LimitedServer, public testing::WithParamInterface<std::uint64_t> {};
@@ -572,6 +574,50 @@ TEST_F(LimitedServer, repairs_do_not_multiply_the_load_of_a_congested_path) {
   RecordProperty("lasting_load_ratio", std::to_string(lasting_load_ratio));
   EXPECT_LT(lasting_load_ratio, 1.5);
   RecordProperty("missed_count", std::to_string(cluster->get_player_counters().missed_refresh_count));
+}
+
+/// The parameters are the path's rates during and after the dip, in percent of the traffic, and the dip's seconds.
+class PathRateDip : public LimitedServer, public testing::WithParamInterface<std::tuple<int, int, int>> {
+ protected:
+  /// Returns the lowest mean frame rate of three intervals of 5 s, which start 15 s after the dip.
+  double measure_frame_rate_after_dip() {
+    const auto [dip_percent, restored_percent, duration_s] = GetParam();
+    constexpr std::size_t player_count = 12;
+    scenario = create_street(1, 90);
+    add_players(scenario, player_count, 0, 0);
+    const double bytes_per_s = congest_path();
+    policer_bytes_per_s = bytes_per_s * dip_percent / 100;
+    cluster->advance_time(duration_s * 1s);
+    policer_bytes_per_s = bytes_per_s * restored_percent / 100;
+    cluster->advance_time(15s);
+    double frames_per_s = ticks_per_second;
+    for (int interval_index = 0; interval_index < 3; ++interval_index) {
+      const std::uint64_t initial_count = cluster->get_player_counters().frame_count;
+      cluster->advance_time(5s);
+      const auto frame_count = static_cast<double>(cluster->get_player_counters().frame_count - initial_count);
+      frames_per_s = std::min(frames_per_s, frame_count / (5 * player_count));
+    }
+    return frames_per_s;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Faults, PathRateDip,
+                         testing::Combine(testing::Values(10, 30, 60), testing::Values(130, 180),
+                                          testing::Values(2, 4, 12)));
+INSTANTIATE_TEST_SUITE_P(NearOutages, PathRateDip,
+                         testing::Combine(testing::Values(2), testing::Values(130, 180), testing::Values(3, 12)));
+
+TEST_P(PathRateDip, frame_rates_return_within_15_s) {
+  EXPECT_GE(measure_frame_rate_after_dip(), ticks_per_second - 1);
+}
+
+using PathRateDipKnownIssue = PathRateDip;
+
+INSTANTIATE_TEST_SUITE_P(NearOutages, PathRateDipKnownIssue, testing::Values(std::tuple(2, 180, 2)));
+
+TEST_P(PathRateDipKnownIssue, frame_rates_return_after_a_dip_that_starts_no_trial) {
+  const double frames_per_s = measure_frame_rate_after_dip();
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(frames_per_s, ticks_per_second - 1));
 }
 
 TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_with_few_sessions) {

@@ -205,6 +205,56 @@ TEST_P(TransientLimit, recoveries_are_admitted_after_an_unstated_quota) {
   expect_recoveries();
 }
 
+/// s1 infers a quota from periodic stalls, which end 0.5 s before arrival_time. s2 is full.
+class OutdatedQuota : public testing::TestWithParam<int> {
+ protected:
+  static constexpr Duration arrival_time = 6500ms;
+  static constexpr std::size_t site_player_count = 20;
+
+  void run_until_arrivals(std::size_t join_count) {
+    Scenario scenario = create_street(2, 20);
+    scenario.sites[0].render_extra_cost = 80;
+    scenario.sites[1].max_sessions = site_player_count;
+    add_players(scenario, site_player_count, 0, 0);
+    add_players(scenario, site_player_count, street_site_spacing_m, street_site_spacing_m);
+    for (std::size_t index = 0; index < join_count; ++index) {
+      add_player(scenario, 0, 0).waypoints.front().time_s = to_seconds(arrival_time);
+    }
+    cluster.emplace(scenario, get_tiny_game(), ClusterOptions{.state_check_interval = 60});
+    for (cluster->advance_time(3s); cluster->get_time() < arrival_time - 500ms; cluster->advance_time(100ms)) {
+      cluster->get_site("s1").stall(60ms);
+    }
+    cluster->advance_time(500ms);
+    EXPECT_EQ(cluster->get_site("s1").get_statistics().capacity_limit, "cpu");
+  }
+
+  /// Advances by 2 s. s1 stalls once, after the parameter's milliseconds.
+  void advance_with_single_stall() {
+    cluster->advance_time(GetParam() * 1ms);
+    cluster->get_site("s1").stall(120ms);
+    cluster->advance_time(2s - GetParam() * 1ms);
+  }
+
+  std::optional<SimulatedCluster> cluster;
+};
+
+INSTANTIATE_TEST_SUITE_P(StallTimes, OutdatedQuota, testing::Values(100, 250, 400, 550, 1800));
+
+TEST_P(OutdatedQuota, recoveries_take_at_most_2_s_despite_a_single_stall) {
+  run_until_arrivals(0);
+  cluster->get_site("s2").crash();
+  advance_with_single_stall();
+  EXPECT_EQ(count_served_players(*cluster, "s1"), 2 * site_player_count);
+}
+
+TEST_P(OutdatedQuota, joins_take_at_most_2_s_despite_a_single_stall) {
+  constexpr std::size_t join_count = 5;
+  run_until_arrivals(join_count);
+  advance_with_single_stall();
+  EXPECT_EQ(count_served_players(*cluster, "s1") + count_served_players(*cluster, "s2"),
+            2 * site_player_count + join_count);
+}
+
 /// The only edge loses a part of a resource until limit_end_time. The parameter is the count of residents who stay.
 class EndedLimit : public testing::TestWithParam<std::size_t> {
  protected:

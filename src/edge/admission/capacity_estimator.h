@@ -50,7 +50,7 @@ class CapacityEstimator {
   /// Returns true if the link's measured speed limited the capacity and was discarded.
   bool try_discard_link_speed();
   void reset_probe_backoff() { quota_detector_.reset_backoff(); }
-  void request_quota_retest() { quota_detector_.request_retest(); }
+  void request_quota_retest(bool is_recovery) { quota_detector_.request_retest(is_recovery); }
   [[nodiscard]] CapacityEstimate get_estimate() const;
   /// Returns the instances that one worker carries at the mean cost of all.
   [[nodiscard]] double get_instances_per_worker() const {

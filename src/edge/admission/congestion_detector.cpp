@@ -8,7 +8,7 @@ namespace {
 
 /// Exceeds the loss up to which recoveries are bounded, so that no supported radio loses its repairs.
 constexpr double heavy_loss_share = 0.6;
-/// Replaces heavy_loss_share for congestion_memory after a trial has found a bottleneck.
+/// Replaces heavy_loss_share for congestion_memory after a trial has found a bottleneck, or become outdated.
 constexpr double recurring_loss_share = 0.25;
 constexpr Duration congestion_memory = 60s;
 constexpr Duration heavy_loss_time_min = 500ms;
@@ -22,6 +22,12 @@ constexpr Duration confirmation_time = 1500ms;
 /// It must then fall again in a second trial, while that of a new fade keeps rising.
 constexpr Duration second_trial_time = 700ms;
 constexpr Duration failed_trial_backoff = 60s;
+/// A trial also fails at a bottleneck that is too slow without repairs. Its result is therefore outdated once the
+/// delivered share has exceeded its minimum by this ratio for improvement_time_min.
+constexpr double improved_delivery_ratio = 1.3;
+constexpr Duration improvement_time_min = 1s;
+/// Keeps the noise of a constant radio loss from raising the reference loss.
+constexpr Duration mean_loss_time_constant = 1s;
 /// Long enough for a lasting overload. It must end, since the loss includes that of the radios.
 constexpr Duration overflow_time = 2s;
 
@@ -36,8 +42,12 @@ void CongestionDetector::record_loss(TimePoint now, double loss_share) {
     returned_loss_share_ = loss_share + confirming_loss_rise;
     congestion_time_ = is_confirmed ? now : distant_past;
     confirmation_end_time_ = has_loss_fallen && !is_confirmed ? now + confirmation_time : distant_past;
-    next_trial_time_ = now + (has_loss_fallen ? overflow_time : failed_trial_backoff);
+    const bool is_refuted = !has_loss_fallen && !is_second_trial;
+    next_trial_time_ = now + (is_refuted ? failed_trial_backoff : overflow_time);
+    reference_loss_share_ = std::max(is_refuted ? 0 : reference_loss_share_, peak_loss_share_);
+    reference_loss_time_ = now;
   }
+  update_reference_loss(now, loss_share);
   if (now < confirmation_end_time_ && loss_share > returned_loss_share_) {
     confirmation_end_time_ = distant_past;
     trial_end_time_ = now + second_trial_time;
@@ -52,17 +62,34 @@ void CongestionDetector::record_loss(TimePoint now, double loss_share) {
   if (should_withhold_repairs()) {
     return;
   }
+  const bool is_trial_outdated =
+      reference_loss_share_ > heavy_loss_share && now - improvement_time_min >= reference_loss_time_;
   const bool is_recurring = now - congestion_memory < congestion_time_;
-  if (loss_share <=
-      std::max(is_recurring ? recurring_loss_share : heavy_loss_share, steady_loss_ratio_min * peak_loss_share_)) {
+  if (loss_share <= std::max(is_recurring || is_trial_outdated ? recurring_loss_share : heavy_loss_share,
+                             steady_loss_ratio_min * peak_loss_share_)) {
     loss_start_time_ = never;
     peak_loss_share_ = 0;
     return;
   }
   loss_start_time_ = std::min(loss_start_time_, now);
   peak_loss_share_ = std::max(peak_loss_share_, loss_share);
-  if (now >= std::max(loss_start_time_ + heavy_loss_time_min, next_trial_time_)) {
+  if (now >= loss_start_time_ + heavy_loss_time_min &&
+      (now >= next_trial_time_ || (is_trial_outdated && !is_recurring))) {
     trial_end_time_ = now + trial_time;
+  }
+}
+
+void CongestionDetector::update_reference_loss(TimePoint now, double loss_share) {
+  const Duration interval = now - std::max(std::exchange(sample_time_, now), now - mean_loss_time_constant);
+  mean_loss_share_ += (loss_share - mean_loss_share_) * to_seconds(interval) / to_seconds(mean_loss_time_constant);
+  if (now - congestion_memory >= reference_loss_time_) {
+    reference_loss_share_ = 0;
+    return;
+  }
+  reference_loss_share_ = std::max(reference_loss_share_, mean_loss_share_);
+  if (reference_loss_share_ > heavy_loss_share &&
+      1 - loss_share <= improved_delivery_ratio * (1 - reference_loss_share_)) {
+    reference_loss_time_ = now;
   }
 }
 

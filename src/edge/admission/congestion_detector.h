@@ -17,6 +17,8 @@ class CongestionDetector {
   [[nodiscard]] double get_overflow_share() const { return overflow_share_; }
 
  private:
+  void update_reference_loss(TimePoint now, double loss_share);
+
   /// The start and the peak of a heavy loss that has not fallen since.
   TimePoint loss_start_time_ = never;
   double peak_loss_share_ = 0;
@@ -28,6 +30,11 @@ class CongestionDetector {
   TimePoint confirmation_end_time_ = distant_past;
   bool is_second_trial_ = false;
   double overflow_share_ = 0;
+  /// The highest loss since the start of the recent trials, and when a trial last ended or the loss was last near it.
+  double reference_loss_share_ = 0;
+  TimePoint reference_loss_time_ = distant_past;
+  double mean_loss_share_ = 0;
+  TimePoint sample_time_ = distant_past;
 };
 
 }  // namespace twinrender

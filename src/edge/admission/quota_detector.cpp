@@ -74,11 +74,12 @@ void QuotaDetector::RetestBackoff::shorten_to_minimum() {
   end_time = std::min(end_time, start_time + retest_backoff_min);
 }
 
-void QuotaDetector::request_retest() {
+void QuotaDetector::request_retest(bool is_recovery) {
   const bool is_confirmed =
       stall_count_ >= measuring_stall_count || confirming_step_count_ >= confirming_step_count_min;
   if (std::isfinite(quota_) && !is_confirmed && !is_retest_due_) {
-    is_retest_due_ = requested_retest_backoff_.try_restart(elapsed_time_);
+    is_retest_due_ = is_recovery ? requested_retest_backoff_.try_restart(elapsed_time_)
+                                 : !std::exchange(has_join_requested_retest_, true);
   }
 }
 
@@ -127,13 +128,14 @@ void QuotaDetector::start_pause() {
   successful_step_count_ = inconclusive_step_count_ = 0;
   probe_load_.reset();
   is_ramping_ = true;
-  is_retest_due_ = false;
+  is_retest_due_ = is_retest_repeated_ = false;
   retest_load_min_.reset();
 }
 
 void QuotaDetector::discard_quota() {
   quota_ = std::numeric_limits<double>::infinity();
   requested_retest_backoff_ = contention_retest_backoff_ = {};
+  has_join_requested_retest_ = false;
   start_pause();
 }
 
@@ -150,7 +152,12 @@ void QuotaDetector::advance_retest() {
   if (is_complete && step_.get_load() >= retest_load_min_) {
     discard_quota();
   } else if (is_complete || step_.throttled_time >= retest_throttled_time_max) {
-    start_pause();
+    // A quota stalls the process in each period, so a single stall is inconclusive.
+    if (step_.long_stall_count == 1 && !std::exchange(is_retest_repeated_, true)) {
+      step_ = {};
+    } else {
+      start_pause();
+    }
   }
 }
 

@@ -23,7 +23,8 @@ class QuotaDetector {
   /// Shortens the pause before the next probe to its minimum.
   void reset_backoff() { failed_step_count_ = 0; }
   /// Starts a retest, unless recent stalls have confirmed the quota or the previous request's backoff has not ended.
-  void request_retest();
+  /// Without is_recovery, only the first request for a quota starts one.
+  void request_retest(bool is_recovery);
 
   /// Returns the quota in cores, or infinity.
   [[nodiscard]] double get_quota() const { return quota_; }
@@ -39,6 +40,7 @@ class QuotaDetector {
       cpu_time += sample.host.cpu_time;
       probe_time += sample.host.probe_time;
       throttled_time += sample.stall_time >= throttling_stall_time_min ? sample.stall_time : Duration{};
+      long_stall_count += sample.stall_time >= throttling_stall_time_min ? 1 : 0;
     }
     [[nodiscard]] double get_load() const { return to_seconds(cpu_time) / to_seconds(time); }
     [[nodiscard]] double get_session_load() const { return to_seconds(cpu_time - probe_time) / to_seconds(time); }
@@ -47,6 +49,7 @@ class QuotaDetector {
     Duration cpu_time{};
     Duration probe_time{};
     Duration throttled_time{};
+    int long_stall_count = 0;
   };
   struct RetestBackoff {
     /// Returns false if the previous backoff has not ended at time.
@@ -94,7 +97,9 @@ class QuotaDetector {
   Duration elapsed_time_{};
   RetestBackoff requested_retest_backoff_;
   RetestBackoff contention_retest_backoff_;
+  bool has_join_requested_retest_ = false;
   bool is_retest_due_ = false;
+  bool is_retest_repeated_ = false;
   std::optional<double> retest_load_min_;  ///< The load that disproves the quota. Present during a retest.
 };
 
