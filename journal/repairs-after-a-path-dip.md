@@ -9,10 +9,11 @@ congested, at times with a loss below the 60% that starts a trial.
 
 **Fix.** A trial's result is outdated once the delivered share has been 1.3 times its minimum for 1 s. A steady loss of 25% then starts another. A failed second trial waits 2 s, not 60 s,
 since its first trial did halve the loss. Judging the trial by the delivered share would not do: on real processes the loss stayed at 85% throughout it.
+Behind a queue of 600 ms the flood remained, so a trial that raises the delivered share by that ratio without halving the loss is extended by 2 s.
 
 **Tests.** `PathRateDip.*` (39 to 49 frames per second before, after dips of 4 s or more) and `CongestionDetection.repeats_a_failed_trial_*`.
 
-**Cost.** If most radios lose over 60% for long enough to start a trial, and then over 25%, they get no repairs for a further 2 s.
+**Cost.** If most radios lose over 60% for long enough to start a trial, and then over 25%, they get no repairs for a further 2 to 6 s.
 
 **Open.** A near outage of 2 s starts no trial, and the repairs can then hold the loss just below 60%, in one simulation for about 20 s (`PathRateDipKnownIssue.*`).
 A trial after each outage would take the repairs from supported radios, so it was not built. A lasting bottleneck far below the traffic still gets all repairs between trials.

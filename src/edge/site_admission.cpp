@@ -236,6 +236,9 @@ void SiteAdmission::record_worker_samples(TimePoint now, const LoadSample& sampl
 
 void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   InstanceTable& table = site_.table;
+  if (find_delivery_failure(sample) == SlowCause::egress) {
+    congestion_.record_socket_saturation();
+  }
   congestion_.record_loss(now, table.compute_median_loss_share());
   sample.host.overflow_byte_count = std::max(
       sample.host.overflow_byte_count,

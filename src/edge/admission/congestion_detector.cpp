@@ -31,10 +31,20 @@ constexpr Duration mean_loss_time_constant = 1s;
 /// Long enough for a lasting overload. It must end, since the loss includes that of the radios.
 constexpr Duration overflow_time = 2s;
 
+bool has_delivery_improved(double loss_share, double previous_loss_share) {
+  return 1 - loss_share > improved_delivery_ratio * (1 - previous_loss_share);
+}
+
 }  // namespace
 
 void CongestionDetector::record_loss(TimePoint now, double loss_share) {
+  // Behind a long queue, the loss falls too slowly to halve within trial_time.
+  if (now >= trial_end_time_ && !is_second_trial_ && loss_share >= 0.5 * peak_loss_share_ &&
+      has_delivery_improved(loss_share, peak_loss_share_) && !std::exchange(is_trial_extended_, true)) {
+    trial_end_time_ = now + trial_time;
+  }
   if (now >= trial_end_time_) {
+    is_trial_extended_ = false;
     trial_end_time_ = loss_start_time_ = never;
     const bool is_second_trial = std::exchange(is_second_trial_, false);
     const bool has_loss_fallen = loss_share < (is_second_trial ? steady_loss_ratio_min : 0.5) * peak_loss_share_;
@@ -87,8 +97,7 @@ void CongestionDetector::update_reference_loss(TimePoint now, double loss_share)
     return;
   }
   reference_loss_share_ = std::max(reference_loss_share_, mean_loss_share_);
-  if (reference_loss_share_ > heavy_loss_share &&
-      1 - loss_share <= improved_delivery_ratio * (1 - reference_loss_share_)) {
+  if (reference_loss_share_ > heavy_loss_share && !has_delivery_improved(loss_share, reference_loss_share_)) {
     reference_loss_time_ = now;
   }
 }

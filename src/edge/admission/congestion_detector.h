@@ -11,6 +11,8 @@ class CongestionDetector {
  public:
   /// loss_share is that of the median session.
   void record_loss(TimePoint now, double loss_share);
+  /// A saturated socket explains the loss, so its fall does not repeat a trial.
+  void record_socket_saturation() { reference_loss_time_ = distant_past; }
 
   [[nodiscard]] bool should_withhold_repairs() const { return trial_end_time_ != never; }
   /// Returns the share of the sent bytes that count as an overflow of the link. It is 0 except just after a trial.
@@ -29,6 +31,7 @@ class CongestionDetector {
   double returned_loss_share_ = 0;
   TimePoint confirmation_end_time_ = distant_past;
   bool is_second_trial_ = false;
+  bool is_trial_extended_ = false;
   double overflow_share_ = 0;
   /// The highest loss since the start of the recent trials, and when a trial last ended or the loss was last near it.
   double reference_loss_share_ = 0;
