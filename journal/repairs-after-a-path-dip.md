@@ -17,3 +17,4 @@ Behind a queue of 600 ms the flood remained, so a trial that raises the delivere
 
 **Open.** A near outage of 2 s starts no trial, and the repairs can then hold the loss just below 60%, in one simulation for about 20 s (`PathRateDipKnownIssue.*`).
 A trial after each outage would take the repairs from supported radios, so it was not built. A lasting bottleneck far below the traffic still gets all repairs between trials.
+On real processes, frame rates returned within 15 s with queues of 50 and 400 ms. With 600 ms the flood remained in spite of the extension; that run was not traced.

@@ -47,6 +47,11 @@ TEST_F(CongestionDetection, repeats_a_failed_trial_once_after_the_loss_has_falle
   EXPECT_EQ(overflow_time, 0s);
 }
 
+TEST_F(CongestionDetection, extends_a_trial_that_lowers_the_loss_without_halving_it) {
+  record_losses(20s, 0.8, 0.6);
+  EXPECT_EQ(trial_time, 4s);
+}
+
 TEST_F(CongestionDetection, ignores_the_falling_loss_after_an_outage) {
   for (int percent = 100; percent > 0; percent -= 2) {
     record_losses(sample_interval, percent / 100.0, 0);
