@@ -17,3 +17,4 @@ alike lets a delay of 250 ms set back an edge that has no other node.
 
 **Remainder.** A subscribed node whose clock is much faster than the leader's (`SlowNodeTest.known_issue_subscribed_node_*`), or such a standby in
 the first 2 s in which it reaches the edge but not the leader.
+A leader whose clock slews backward has the same effect (`Clocks.known_issue_a_leader_that_slews_*`).

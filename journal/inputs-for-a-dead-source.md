@@ -27,3 +27,4 @@ takes 0.1 s per 130 pending bytes. After an outage, the inputs beyond the first 
 
 **Tests.** `PendingInputs.*`. The two recoveries were seen to fail without the fix. `.reach_a_source_whose_downlink_is_out` failed on a first version, which took an input for sent
 although its batch had no room for it.
+`.known_issue_are_acknowledged_*` shows the backlog after a recovery, which lasts over 12 s at 128 kbit/s, 5.4 s at 160, 4.2 s at 200 and 1.9 s at 250.

@@ -2,6 +2,7 @@
 
 #include "history/expect_guards.h"
 #include "radio_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -170,6 +171,37 @@ TEST(Display, early_frame_requests_keep_the_guards) {
 TEST(Clocks, drift_of_every_node_freezes_no_handover) {
   expect_handovers_without_freeze(run_scenario(create_riders(10, 4), get_tiny_game(), {.clock_drift_ppm_max = 500}),
                                   40);
+}
+
+/// Returns a player's longest frame gap while the leader's clocks lose lost_time in every 12 ms, for 12 s.
+Duration measure_gap_under_leader_slew(Duration lost_time) {
+  Scenario scenario = create_street(1, 25);
+  add_player(scenario, 0, 0);
+  FrameLog log;
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.history = &log});
+  cluster.advance_time(3s);
+  SimulatedLogicNode& leader = *cluster.find_leader();
+  while (cluster.get_time() < 15s) {
+    // The pause keeps the leader's readings monotonic.
+    const TimePoint pause_time = leader.read_clock();
+    leader.pause();
+    cluster.advance_time(lost_time);
+    leader.rewind_monotonic_clock(pause_time);
+    leader.step_wall_clock(-lost_time);
+    leader.resume();
+    cluster.advance_time(12ms - lost_time);
+  }
+  cluster.advance_time(8s);
+  EXPECT_EQ(cluster.find_leader(), &leader);
+  EXPECT_TRUE(run_until_frame(cluster, 100ms));
+  return get_longest_gap(log.get_frames(), 3s / 1us);
+}
+
+TEST(Clocks, known_issue_a_leader_that_slews_backward_at_83333_ppm_freezes_no_player) {
+  EXPECT_LT(measure_gap_under_leader_slew(120us), 100ms) << "10,000 ppm";
+  const Duration gap = measure_gap_under_leader_slew(1ms);
+  RecordProperty("gap_ms", std::to_string(gap / 1ms));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, 100ms));
 }
 
 TEST(Clocks, wall_clock_steps_during_an_overlap_change_nothing) {

@@ -307,6 +307,27 @@ TEST_F(PendingInputs, recovery_on_a_slow_uplink_takes_under_2_s_after_a_tunnel) 
   EXPECT_TRUE(run_until_frame(*cluster, 2s));
 }
 
+// The 60 inputs of the largest size take 0.5 s of the link, but their repeats fill its queue.
+TEST_F(PendingInputs, known_issue_are_acknowledged_within_2_s_after_a_recovery_on_a_slow_uplink) {
+  const auto measure_backlog_duration = [&](std::size_t payload_size) {
+    start_cluster(128);
+    cluster->get_site("s1").crash();
+    send_inputs(12s, 200ms, payload_size);
+    cluster->get_player("p2").leave();
+    EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2s));
+    const Duration recovery_time = cluster->get_time();
+    std::ignore =
+        cluster->run_until([&] { return cluster->get_player("p1").get_status().pending_input_count == 0; }, 10s);
+    const Duration backlog_duration = cluster->get_time() - recovery_time;
+    EXPECT_TRUE(run_until_frame(*cluster, 500ms));
+    return backlog_duration;
+  };
+  EXPECT_LT(measure_backlog_duration(1), 2s);
+  const Duration backlog_duration = measure_backlog_duration(input_payload_size_max);
+  RecordProperty("backlog_duration_ms", std::to_string(backlog_duration / 1ms));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(backlog_duration, 2s));
+}
+
 TEST_F(PendingInputs, reach_a_source_whose_downlink_is_out) {
   start_cluster(10'000);
   cluster->get_player("p2").leave();
