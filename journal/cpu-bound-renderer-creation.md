@@ -37,4 +37,4 @@ Creations that busy-wait are queued like those that compute. The creations' CPU 
 
 **Tests.** `RendererFactoryTest.cpu_bound_creations_do_not_all_share_one_core` and the three after it. It replaces an expected-failure test that abandoned its creations at once,
 so that none would now run. It also lets the factory measure the costly creation first: if creations turn costly only later, the first simultaneous ones still all start.
-`CreationOrder.known_issue_a_recovery_precedes_waiting_joins` shows the recovery's wait.
+`.known_issue_creations_that_become_cpu_bound_*` shows that, and `CreationOrder.known_issue_*` the recovery's wait.

@@ -1,9 +1,5 @@
 // A simulated edge creates its renderers through a real RendererFactory.
 #include <gmock/gmock.h>
-#include <unistd.h>
-
-#include <filesystem>
-#include <fstream>
 
 #include "daemon/cpu_clock.h"
 #include "daemon/renderer_factory.h"
@@ -11,17 +7,10 @@
 #include "support/marker_game.h"
 #include "support/simulated_street.h"
 #include "support/wait_until.h"
+#include "thread_states.h"
 
 namespace twinrender {
 namespace {
-
-bool are_other_threads_sleeping() {
-  return std::ranges::all_of(std::filesystem::directory_iterator("/proc/self/task"), [](const auto& entry) {
-    std::string line;
-    std::getline(std::ifstream(entry.path() / "stat"), line);
-    return entry.path().filename() == std::to_string(gettid()) || line.find(") S ") != std::string::npos;
-  });
-}
 
 /// Numbers the edge's requests for renderers from 0, and keeps them in the factory's queue until run_creations().
 class QueueingHost final : public EdgeHost {

@@ -11,6 +11,7 @@
 #include "support/known_issue.h"
 #include "support/marker_game.h"
 #include "support/wait_until.h"
+#include "thread_states.h"
 
 namespace twinrender {
 namespace {
@@ -184,6 +185,28 @@ TEST_F(RendererFactoryTest, cpu_bound_creations_do_not_all_share_one_core) {
   factory.emplace().measure_creation(*this, {}, 100);
   request_renderers(creation_count);
   wait_for_renderers();
+}
+
+TEST_F(RendererFactoryTest, known_issue_creations_that_become_cpu_bound_do_not_all_share_one_core) {
+  constexpr int creation_count = 8;
+  std::atomic<int> running_count = 0;
+  std::atomic<bool> have_most_overlapped = false;
+  create_hook = [&] {
+    if (++running_count > creation_count / 2) {
+      have_most_overlapped = true;
+    }
+    while (!have_most_overlapped && read_cpu_clock() < 900ms) {
+    }
+    --running_count;
+  };
+  // A creation with core_count=0 holds the others in the queue until all are requested.
+  request_renderers(1, 0);
+  wait_until(are_other_threads_sleeping);
+  request_renderers(creation_count);
+  wait_until(are_other_threads_sleeping);
+  renderers.erase(renderers.begin());
+  wait_for_renderers();
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(have_most_overlapped));
 }
 
 TEST_F(RendererFactoryTest, cpu_bound_creations_use_every_core) {
