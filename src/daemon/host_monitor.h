@@ -25,7 +25,7 @@ class HostMonitor final : public EdgeHost {
   [[nodiscard]] TimePoint read_work_clock() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] std::uint64_t measure_send_queue(std::size_t worker_index) override;
   [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings) override {
-    return renderer_factory_.create_renderer(game, settings, core_count_);
+    return renderer_factory_.create_renderer(game, settings);
   }
   [[nodiscard]] RendererFactory& get_renderer_factory() { return renderer_factory_; }
 

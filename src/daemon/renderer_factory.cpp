@@ -5,13 +5,13 @@
 #include <sys/resource.h>
 
 #include <condition_variable>
+#include <ctime>
 #include <functional>
 #include <optional>
 #include <stdexcept>
 #include <thread>
 #include <vector>
 
-#include "daemon/cpu_clock.h"
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -21,10 +21,9 @@ class RendererThread {
  public:
   using Creator = std::function<std::unique_ptr<Renderer>()>;
 
-  RendererThread(CreationQueue& queue, double core_count, Creator create) : policy_(sched_getscheduler(0)) {
+  explicit RendererThread(Creator create) : policy_(sched_getscheduler(0)) {
     sched_getparam(0, &priority_);
-    thread_ = std::jthread(
-        [this, &queue, core_count, create = std::move(create)] { run_renderer(queue, core_count, create); });
+    thread_ = std::jthread([this, create = std::move(create)] { run_renderer(create); });
   }
 
   [[nodiscard]] bool has_creation_ended() const { return has_creation_ended_; }
@@ -41,37 +40,34 @@ class RendererThread {
     }
   }
 
-  /// Does not wait for the renderer's creation or destruction. A creation that has not started is cancelled.
+  /// Does not wait for the renderer's creation or destruction.
   void request_stop() {
     const std::scoped_lock lock(mutex_);
-    stop_source_.request_stop();
+    should_stop_ = true;
     condition_.notify_all();
   }
 
  private:
-  void run_renderer(CreationQueue& queue, double core_count, const Creator& create) {
+  void run_renderer(const Creator& create) {
     std::unique_ptr<Renderer> renderer;
-    std::exception_ptr failure;
-    queue.run_creation(core_count, stop_source_.get_token(), [&] {
-      failure = catch_failure([&] {
-        renderer = create();
-        if (!renderer) {
-          throw std::runtime_error("create_renderer() returned null");
-        }
-      });
+    std::exception_ptr failure = catch_failure([&] {
+      renderer = create();
+      if (!renderer) {
+        throw std::runtime_error("create_renderer() returned null");
+      }
     });
     // Only the calls for which the worker waits get its real-time priority.
     sched_setscheduler(0, policy_, &priority_);
     has_creation_ended_ = true;
     std::unique_lock lock(mutex_);
-    while (!stop_source_.stop_requested()) {
+    while (!should_stop_) {
       if (action_) {
         failure = failure ? failure : catch_failure([&] { (*action_)(*renderer); });
         failure_ = failure;
         action_.reset();
         condition_.notify_all();
       }
-      condition_.wait(lock, [&] { return action_ || stop_source_.stop_requested(); });
+      condition_.wait(lock, [&] { return action_ || should_stop_; });
     }
     lock.unlock();
     const sched_param normal_priority{};
@@ -96,7 +92,7 @@ class RendererThread {
   std::mutex mutex_;  ///< Guards the next three.
   std::optional<absl::FunctionRef<void(Renderer&)>> action_;
   std::exception_ptr failure_;
-  std::stop_source stop_source_;
+  bool should_stop_ = false;
   std::condition_variable condition_;
   std::jthread thread_;
 };
@@ -118,10 +114,11 @@ struct ThreadUsage {
 };
 
 ThreadUsage read_thread_usage() {
-  const Duration cpu_time = read_cpu_clock();
+  timespec cpu_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
-  return {std::chrono::steady_clock::now(), cpu_time, usage.ru_nvcsw};
+  return {std::chrono::steady_clock::now(), cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns, usage.ru_nvcsw};
 }
 
 /// Returns the time since start, without preemptions unless the calling thread has also blocked.
@@ -181,22 +178,20 @@ void RendererFactory::measure_creation(const Game& game, const RendererSettings&
   }
 }
 
-std::unique_ptr<Renderer> RendererFactory::create_renderer(const Game& game, const RendererSettings& settings,
-                                                           double core_count) {
+std::unique_ptr<Renderer> RendererFactory::create_renderer(const Game& game, const RendererSettings& settings) {
   if (slow_creation_count_ < slow_creation_count_min) {
     return create_timed_renderer(game, settings);
   }
   const std::scoped_lock lock(mutex_);
   threads_.remove_if([](const RendererThread& thread) { return thread.has_finished(); });
-  return std::make_unique<RendererProxy>(threads_.emplace_back(
-      creation_queue_, core_count, [this, &game, settings] { return create_timed_renderer(game, settings); }));
+  return std::make_unique<RendererProxy>(
+      threads_.emplace_back([this, &game, settings] { return create_timed_renderer(game, settings); }));
 }
 
 std::unique_ptr<Renderer> RendererFactory::create_timed_renderer(const Game& game, const RendererSettings& settings) {
   const ThreadUsage start_usage = read_thread_usage();
   std::unique_ptr<Renderer> renderer = game.create_renderer(settings);
   const Duration creation_time = measure_call_time(start_usage);
-  creation_queue_.record_cpu_time(read_cpu_clock() - start_usage.cpu_time);
   const std::scoped_lock lock(mutex_);
   if (creation_time > slow_creation_time) {
     unamortized_time_ += creation_time;

@@ -5,7 +5,6 @@
 #include <list>
 #include <mutex>
 
-#include "daemon/creation_queue.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -25,9 +24,8 @@ class RendererFactory {
   /// At most three renderers, and at most renderer_count_max, exist at once.
   void measure_creation(const Game& game, const RendererSettings& settings, std::size_t renderer_count_max);
   /// A renderer with its own thread is not ready until it has been created, and throws a failure of that from
-  /// is_ready(). game outlives this object. core_count limits the CPU-bound creations that run at once.
-  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings,
-                                                          double core_count = 1);
+  /// is_ready(). game outlives this object.
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings);
 
  private:
   [[nodiscard]] std::unique_ptr<Renderer> create_timed_renderer(const Game& game, const RendererSettings& settings);
@@ -37,7 +35,6 @@ class RendererFactory {
   std::chrono::nanoseconds unamortized_time_{};
   /// Since unamortized_time_ was last 0, up to the count from which renderers get their own threads.
   std::atomic<int> slow_creation_count_ = 0;
-  CreationQueue creation_queue_;
   std::list<RendererThread> threads_;
 };
 

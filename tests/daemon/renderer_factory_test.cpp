@@ -1,26 +1,19 @@
 #include "daemon/renderer_factory.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 
+#include <ctime>
 #include <future>
-#include <latch>
 #include <set>
 #include <thread>
 
-#include "daemon/cpu_clock.h"
 #include "support/known_issue.h"
 #include "support/marker_game.h"
 #include "support/wait_until.h"
-#include "thread_states.h"
 
 namespace twinrender {
 namespace {
-
-void consume_cpu_time(Duration cpu_time) {
-  const Duration end_time = read_cpu_clock() + cpu_time;
-  while (read_cpu_clock() < end_time) {
-  }
-}
 
 /// Its renderers take creation_time and create_hook to create, and record the threads that use them.
 class RendererFactoryTest : public testing::Test, protected MarkerGame {
@@ -38,16 +31,6 @@ class RendererFactoryTest : public testing::Test, protected MarkerGame {
       std::this_thread::yield();
     }
     return *thread_ids.begin();
-  }
-
-  void request_renderers(int renderer_count, double core_count = 1) {
-    for (int index = 0; index < renderer_count; ++index) {
-      renderers.push_back(factory->create_renderer(*this, {}, core_count));
-    }
-  }
-
-  void wait_for_renderers() {
-    wait_until([&] { return std::ranges::all_of(renderers, &Renderer::is_ready); });
   }
 
   std::chrono::milliseconds creation_time = 5ms;
@@ -106,15 +89,8 @@ TEST_F(RendererFactoryTest, a_blocked_creation_does_not_block_the_caller) {
   std::promise<void> release;
   std::future_status status{};
   const std::future<void> released = release.get_future();
-  std::latch started(1);
-  create_hook = [&] {
-    started.count_down();
-    status = released.wait_for(30s);
-  };
-  request_renderers(1);
-  started.wait();
-  EXPECT_FALSE(renderers.back()->is_ready());
-  renderers.clear();
+  create_hook = [&] { status = released.wait_for(30s); };
+  EXPECT_FALSE(factory->create_renderer(*this, {})->is_ready());
   release.set_value();
   factory.reset();
   EXPECT_EQ(status, std::future_status::ready);
@@ -174,94 +150,30 @@ TEST_F(RendererFactoryTest, known_issue_the_first_slow_creation_gets_a_thread) {
 }
 
 // Creations that share a core all end late, so their clients time out and repeat them.
-TEST_F(RendererFactoryTest, cpu_bound_creations_do_not_all_share_one_core) {
+TEST_F(RendererFactoryTest, known_issue_cpu_bound_creations_do_not_all_share_one_core) {
   constexpr int creation_count = 8;
   std::atomic<int> running_count = 0;
+  std::atomic<bool> have_all_overlapped = false;
   create_hook = [&] {
-    EXPECT_LE(++running_count, creation_count / 2);
-    consume_cpu_time(250ms);
-    --running_count;
-  };
-  factory.emplace().measure_creation(*this, {}, 100);
-  request_renderers(creation_count);
-  wait_for_renderers();
-}
-
-TEST_F(RendererFactoryTest, known_issue_creations_that_become_cpu_bound_do_not_all_share_one_core) {
-  constexpr int creation_count = 8;
-  std::atomic<int> running_count = 0;
-  std::atomic<bool> have_most_overlapped = false;
-  create_hook = [&] {
-    if (++running_count > creation_count / 2) {
-      have_most_overlapped = true;
+    if (++running_count == creation_count) {
+      have_all_overlapped = true;
     }
-    while (!have_most_overlapped && read_cpu_clock() < 900ms) {
+    const std::clock_t end_time = std::clock() + 2 * CLOCKS_PER_SEC;
+    while (!have_all_overlapped && std::clock() < end_time) {
     }
     --running_count;
   };
-  // A creation with core_count=0 holds the others in the queue until all are requested.
-  request_renderers(1, 0);
-  wait_until(are_other_threads_sleeping);
-  request_renderers(creation_count);
-  wait_until(are_other_threads_sleeping);
-  renderers.erase(renderers.begin());
-  wait_for_renderers();
-  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(have_most_overlapped));
-}
-
-TEST_F(RendererFactoryTest, cpu_bound_creations_use_every_core) {
-  constexpr int core_count = 3;
-  create_hook = [] { consume_cpu_time(250ms); };
-  factory.emplace().measure_creation(*this, {}, 100);
-  std::atomic<int> started_count = 0;
-  create_hook = [&] {
-    ++started_count;
-    while (started_count < core_count && read_cpu_clock() < 900ms) {
+  std::jthread([&] {
+    cpu_set_t cores{};
+    CPU_SET(sched_getcpu(), &cores);
+    ASSERT_EQ(sched_setaffinity(0, sizeof cores, &cores), 0);
+    for (int index = 0; index < creation_count; ++index) {
+      renderers.push_back(factory->create_renderer(*this, {}));
     }
-    EXPECT_EQ(started_count, core_count);
-  };
-  request_renderers(core_count, core_count);
-  wait_for_renderers();
-}
-
-TEST_F(RendererFactoryTest, blocked_creations_run_in_parallel) {
-  constexpr int creation_count = 20;
-  for (const Duration cpu_time : {0ms, 50ms}) {
-    renderers.clear();
-    create_hook = [&] { consume_cpu_time(cpu_time); };
-    factory.emplace().measure_creation(*this, {}, 100);
-    std::latch all_started(creation_count);
-    create_hook = [&] {
-      consume_cpu_time(cpu_time);
-      all_started.arrive_and_wait();
-    };
-    request_renderers(creation_count);
-    wait_for_renderers();
-  }
-}
-
-TEST_F(RendererFactoryTest, a_spinning_creation_blocks_no_other_and_abandoned_ones_never_start) {
-  std::atomic<int> started_count = 0;
-  std::atomic<bool> is_spinning = false;
-  create_hook = [&] {
-    if (++started_count == 1) {
-      consume_cpu_time(500ms);
-      is_spinning = true;
-      while (is_spinning) {
-      }
-    }
-  };
-  request_renderers(1);
-  wait_until([&] { return is_spinning.load(); });
-  request_renderers(3);
-  std::this_thread::sleep_for(20ms);
-  renderers.clear();
-  request_renderers(1);
-  EXPECT_NO_THROW(wait_for_renderers());
-  is_spinning = false;
+  }).join();
   renderers.clear();
   factory.reset();
-  EXPECT_EQ(started_count, 2);
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(have_all_overlapped));
 }
 
 TEST_F(RendererFactoryTest, a_failed_creation_reaches_the_caller) {
