@@ -25,9 +25,9 @@ void FeedClient::handle_connect(TimePoint now, ConnectionId connection_id) {
   send_requests(now);
 }
 
-void FeedClient::handle_disconnect(TimePoint /*now*/, ConnectionId connection_id) {
+void FeedClient::handle_disconnect(TimePoint now, ConnectionId connection_id) {
   if (connections_.at(connection_id)) {
-    selector_.handle_failure(connection_id, FeedChangeReason::disconnected);
+    selector_.handle_failure(now, connection_id, FeedChangeReason::disconnected);
     connections_[connection_id].reset();
   }
 }
@@ -49,7 +49,7 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
       reader(subscription_id);
       // An update of an ended subscription must not end its successor.
       if (!reader.is_valid() || subscription_id == connection->get_subscription_id()) {
-        selector_.handle_failure(connection_id, FeedChangeReason::malformed_update);
+        selector_.handle_failure(now, connection_id, FeedChangeReason::malformed_update);
       }
     }
   } else if (const auto* update = std::get_if<FeedUpdate>(&*response)) {
@@ -77,7 +77,7 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
   connections_[connection_id]->count_update();
   if (!connections_[connection_id]->handle_update(now, update, empty_world_)) {
     ++statistics_.malformed_message_count;
-    selector_.handle_failure(connection_id, FeedChangeReason::malformed_update);
+    selector_.handle_failure(now, connection_id, FeedChangeReason::malformed_update);
     return;
   }
   if (update.history_id) {
@@ -166,7 +166,8 @@ FeedStatistics FeedClient::get_statistics() const {
 }
 
 void FeedClient::poll(TimePoint now) {
-  for (const ConnectionId id : spare_nodes_.update_targets(now, connections_, selector_.get_subscribed_ids())) {
+  for (const ConnectionId id : spare_nodes_.update_targets(now, connections_, selector_.get_subscribed_ids(),
+                                                           selector_.get_pending_subscription_id(now))) {
     handle_disconnect(now, id);
   }
   selector_.poll(now);

@@ -108,6 +108,14 @@ Duration FeedNodeSelector::get_candidate_timeout() const {
   return std::clamp(2 * snapshot_duration_, candidate_timeout_min, candidate_timeout_max);
 }
 
+std::optional<SubscriptionId> FeedNodeSelector::get_pending_subscription_id(TimePoint now) const {
+  // A candidate that no standby replaces at its timeout gets as long again. A delivered snapshot may have the tick of
+  // the last pong, so only the update behind it shows progress.
+  const Duration timeout =
+      has_candidate_delivered_ ? snapshot_duration_ + candidate_timeout_min : 2 * get_candidate_timeout();
+  return now - candidate_start_time_ < timeout ? std::optional(last_subscription_id_) : std::nullopt;
+}
+
 /// Returns true if the candidate has timed out, or else if the backoff has ended.
 bool FeedNodeSelector::is_attempt_due(TimePoint now) const {
   const Duration elapsed = now - candidate_start_time_;
@@ -147,11 +155,15 @@ std::optional<ConnectionId> FeedNodeSelector::choose_replacement(TimePoint now) 
   });
 }
 
-void FeedNodeSelector::start_candidate(TimePoint now, ConnectionId id) {
-  if (candidate_id_ && !has_candidate_delivered_) {
+void FeedNodeSelector::abandon_candidate(TimePoint now) {
+  if (candidate_id_ && !has_candidate_delivered_ && is_attempt_due(now)) {
     snapshot_duration_ = get_candidate_timeout();
   }
   end_subscription(candidate_id_);
+}
+
+void FeedNodeSelector::start_candidate(TimePoint now, ConnectionId id) {
+  abandon_candidate(now);
   candidate_id_ = id;
   candidate_start_time_ = now;
   has_candidate_delivered_ = false;
@@ -204,12 +216,12 @@ bool FeedNodeSelector::should_promote_candidate(TimePoint now) const {
                                                                 connections_[*active_id_]->get_delivered_tick());
 }
 
-void FeedNodeSelector::handle_failure(ConnectionId connection_id, FeedChangeReason reason) {
+void FeedNodeSelector::handle_failure(TimePoint now, ConnectionId connection_id, FeedChangeReason reason) {
   if (active_id_ == connection_id) {
     pending_reason_ = reason;
     end_subscription(active_id_);
   } else if (candidate_id_ == connection_id) {
-    end_subscription(candidate_id_);
+    abandon_candidate(now);
   }
 }
 

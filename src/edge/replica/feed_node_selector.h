@@ -23,13 +23,15 @@ class FeedNodeSelector {
   /// Call it after each valid update.
   void handle_update(TimePoint now, ConnectionId connection_id);
   /// Call it before a connection is reset, and after a malformed update.
-  void handle_failure(ConnectionId connection_id, FeedChangeReason reason);
+  void handle_failure(TimePoint now, ConnectionId connection_id, FeedChangeReason reason);
 
   [[nodiscard]] std::optional<ConnectionId> get_active_id() const { return active_id_; }
   /// Returns the active connection and the candidate.
   [[nodiscard]] std::array<std::optional<ConnectionId>, 2> get_subscribed_ids() const {
     return {active_id_, candidate_id_};
   }
+  /// Returns the newest subscription while its snapshot may still delay the other messages of its connection.
+  [[nodiscard]] std::optional<SubscriptionId> get_pending_subscription_id(TimePoint now) const;
   [[nodiscard]] bool is_active_late(TimePoint now) const { return !active_id_ || is_late(now, *active_id_); }
   [[nodiscard]] bool is_active_healthy(TimePoint now) const { return active_id_ && is_healthy(now, *active_id_); }
   [[nodiscard]] Duration get_ping_interval(TimePoint now) const;
@@ -50,6 +52,8 @@ class FeedNodeSelector {
   /// Call it before the candidate replaces the active node.
   void update_return_delay(TimePoint now);
   void start_candidate(TimePoint now, ConnectionId id);
+  /// Doubles the next candidate's timeout if this one has timed out without a snapshot.
+  void abandon_candidate(TimePoint now);
   void end_subscription(std::optional<ConnectionId>& id);
 
   std::span<std::optional<FeedConnection>> connections_;

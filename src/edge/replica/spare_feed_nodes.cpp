@@ -32,7 +32,8 @@ SpareFeedNodes::SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId
 
 absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_targets(
     TimePoint now, std::span<const std::optional<FeedConnection>> connections,
-    std::span<const std::optional<ConnectionId>> subscribed_ids) {
+    std::span<const std::optional<ConnectionId>> subscribed_ids,
+    std::optional<SubscriptionId> pending_subscription_id) {
   absl::InlinedVector<ConnectionId, spare_feed_node_count> changed_ids;
   if (configured_ids_.empty()) {
     return changed_ids;
@@ -50,7 +51,8 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
     std::optional<FeedNode> target = targets_[index];
     // An edge that is configured with one node, which works, gets no standby.
     const bool is_needed = usable_count < configured_ids_.size() && usable_count + index < spare_feed_node_count;
-    const bool is_pending = now - target_times_[index] < connect_timeout && !is_silent(now, connections[id]);
+    const bool is_pending = (now - target_times_[index] < connect_timeout && !is_silent(now, connections[id])) ||
+                            (connections[id] && connections[id]->get_subscription_id() == pending_subscription_id);
     const bool is_working =
         target && std::ranges::count(members_, *target) > 0 && (is_advancing(now, connections[id]) || is_pending);
     if (!is_needed && std::ranges::count(subscribed_ids, id) == 0) {

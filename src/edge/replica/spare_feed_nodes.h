@@ -19,9 +19,11 @@ class SpareFeedNodes {
 
   void set_members(std::vector<FeedNode> members) { members_ = std::move(members); }
   /// Returns the connections whose target has changed. subscribed_ids keep a target that is merely unnecessary.
+  /// The connection with pending_subscription_id keeps its target although it does not advance.
   [[nodiscard]] absl::InlinedVector<ConnectionId, spare_feed_node_count> update_targets(
       TimePoint now, std::span<const std::optional<FeedConnection>> connections,
-      std::span<const std::optional<ConnectionId>> subscribed_ids);
+      std::span<const std::optional<ConnectionId>> subscribed_ids,
+      std::optional<SubscriptionId> pending_subscription_id = std::nullopt);
   [[nodiscard]] const SpareFeedTargets& get_targets() const { return targets_; }
 
  private:

@@ -1,0 +1,19 @@
+# A spare feed connection was closed during its snapshot
+
+**Found by** an independent tester (a model).
+
+**Symptom.** An edge with a snapshot of 0.77 MB and a backhaul of 10 Mbit/s delivered no more frames after its only configured
+feed node had died, although all voters were healthy.
+
+**Cause.** Pongs queue behind a snapshot, so the spare connection did not advance for 500 ms and got a new target. The selector's
+timeout never doubled. With one voter, the 1 s for connecting had covered such a snapshot until silent spares were left sooner.
+
+**Fix.** The spare with the newest subscription keeps its target for twice the candidate's timeout, unless the selector replaces it,
+and for 500 ms after its snapshot, whose tick may equal the last pong's. A candidate that is closed after its timeout doubles the
+next timeout, as a replaced one does.
+
+**Tests.** `SpareSnapshotTest.slow_snapshot_arrives_and_its_connection_stays_active`. The fixture's other tests show that a silent
+spare is still left.
+
+**Cost.** A spare that becomes silent during its snapshot is left after the candidate's timeout, or after twice that (at least 1 s)
+if no other node answers, instead of 500 ms. Each attempt that times out still sends part of a snapshot.
