@@ -313,8 +313,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   bool try_queue_command(const Command& command, ByteView encoding) {
+    has_queued_input_ = has_queued_input_ && !queued_commands_.empty();
     if (std::holds_alternative<InputCommand>(command)) {
-      if (queued_commands_.empty() && now_ >= input_quota_time_) {
+      if (!has_queued_input_ && now_ >= input_quota_time_) {
         input_quota_time_ = now_ + tick_period;
         input_quota_ = forwarded_entry_count_max * get_applied_limits().entry_size;
       }
@@ -322,6 +323,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         return false;
       }
       input_quota_ -= std::min(input_quota_, encoding.size());
+      has_queued_input_ = true;
     }
     if (queued_commands_.size() + encoding.size() > forwarding_queue_size_max) {
       return false;
@@ -566,6 +568,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::vector<Duration> commit_latencies_;
 
   Bytes queued_commands_;
+  bool has_queued_input_ = false;  ///< Valid unless queued_commands_ is empty.
   TimePoint forwarding_time_ = distant_past;
   /// The bytes of inputs that may still be queued, and the earliest time at which that is reset.
   std::size_t input_quota_ = 0;

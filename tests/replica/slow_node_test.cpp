@@ -147,6 +147,24 @@ TEST_F(SlowNodeTest, known_issue_subscribed_node_with_a_fast_clock_does_not_adva
   EXPECT_KNOWN_FAILURE(EXPECT_LT(clock_error_max, 3ms));
 }
 
+TEST_F(SlowNodeTest, standby_that_is_behind_the_edge_forwards_its_inputs) {
+  raise_delay(nodes[standby_index]->ingress_delay, 120ms);
+  const InputSequence sequence = version->find_session(1)->input_sequence;
+  while (nodes[standby_index]->uplink.messages.empty()) {
+    run_for(1ms);
+  }
+  // A detour adds the commands to such a request.
+  const Bytes encoding = nodes[standby_index]->uplink.messages.back().second;
+  FeedRequest request = decode_message<FeedRequest>(encoding).value();
+  const Bytes commands = encode_message(Command(make_tap(1, sequence + 1, sequence)));
+  request.commands = commands;
+  ASSERT_GT(request.seen_tick, nodes[standby_index]->logic->get_statistics().applied_tick);
+  nodes[standby_index]->logic->handle_edge_message(now, 1, encode_message(request));
+  run_edge(100ms);
+  EXPECT_EQ(nodes[standby_index]->logic->get_statistics().dropped_command_count, 0U);
+  EXPECT_EQ(version->find_session(1)->input_sequence, sequence + 1);
+}
+
 TEST_F(SlowNodeTest, known_issue_commands_bypass_a_path_that_is_slower_by_80_ms) {
   raise_delay(nodes[0]->egress_delay, 80ms);
   run_edge(5s);
