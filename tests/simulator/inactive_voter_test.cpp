@@ -107,6 +107,18 @@ TEST(InactiveVoterKnownIssue, awaits_no_edge_whose_lease_ended_during_its_inacti
   }
 }
 
+TEST(InactiveVoterKnownIssue, awaits_no_edge_that_died_before_its_inactivity) {
+  SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_sites()[2]->crash();
+  cluster.advance_time(2500ms);
+  cluster.get_logic_nodes()[0]->crash();
+  cluster.get_logic_nodes()[1]->crash();
+  cluster.advance_time(3s);
+  cluster.get_logic_nodes()[0]->start();
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(wait_for_commits(cluster, 5s)));
+}
+
 TEST(RevertedVoter, loses_no_input_with_a_young_snapshot_if_an_edge_reports_it) {
   SimulatedCluster cluster(create_handover_scenario(), get_tiny_game());
   cluster.advance_time(2s);
