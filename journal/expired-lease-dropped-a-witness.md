@@ -16,3 +16,9 @@ commits. The reverted voter did not await its report, although the manual counts
 
 **Remainder.** A process that the state no longer lists can return too: its site was removed, or another process took its lease, before the
 snapshot (`RevertedVoterKnownIssue`). Awaiting those would block every inactive voter from a cluster's first edge restart on.
+
+**Review.** An independent tester (a model) showed the cost on real processes, and recommended undoing the fix. After the edges and then the voters
+had stopped, a start without one voter did not resume (2 of 2), where 0.5.1 did. With one edge and one voter down, a pause of 0.47 s of the leader froze players
+for 266 to 450 ms instead of 100 to 133. The fix stays, since a right answer outranks availability, and starting the dead voter with an empty directory
+ends the wait, as after a reboot (`InactiveVoterKnownIssue.awaits_no_edge_that_died_before_its_inactivity`). Releasing the lease at a clean exit, or
+accepting the report of the site's next process, would lower the cost. Both need a new protocol version, and neither was tried.

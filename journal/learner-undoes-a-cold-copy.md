@@ -30,3 +30,7 @@ images, the replies equal those of one old disk beside a lagging one, which must
 
 **Tests.** `cold_copy_test.cpp`, `operations.test_a_*_does_not_undo_the_restore_of_a_cold_copy` and
 `operations.test_remedy_for_old_copies_keeps_the_later_commits`. The expected failures are `ColdCopyKnownIssue.*`.
+
+**A further cost**, found by an independent tester (a model): a lagging voter whose directory has just been moved by copying, beside one voter on an
+old copy, gives the same replies as a cold copy that the third voter kept out of. Both wait for the operator, where 0.5.1 recovered. No rule can tell
+the two apart, so the fix stays (`operations.test_known_issue_an_old_disk_beside_a_moved_directory_needs_no_operator`).

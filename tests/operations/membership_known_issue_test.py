@@ -1,9 +1,10 @@
-"""Remedies of membership changes, alone and with cold copies."""
+"""Remedies and known issues of membership changes, alone and with cold copies."""
 
 import shutil
 import unittest
 
 from cluster_fixture import wait_until
+from known_issue import expect_known_failure
 from process_fixture import ProcessFixture
 
 
@@ -70,6 +71,26 @@ class MembershipKnownIssueTest(ProcessFixture):
         self.restart_with_empty_directory(2)
         self.wait_until_ready(1, 2)
         self.assertEqual(self.get_statistic(1, "session_count"), 2)
+
+    def test_known_issue_an_old_disk_beside_a_moved_directory_needs_no_operator(self) -> None:
+        self.start_cluster()
+        self.take_cold_copy(1, 2, 3)
+        self.kill_processes(1, 2, 3)
+        shutil.rmtree(self.cluster_directory / "copy" / "3")
+        shutil.copytree(self.get_data_directory(3), self.cluster_directory / "copy" / "3")
+        for node_id in (1, 2):
+            self.start_node(node_id)
+        self.wait_until_ready(1, 2)
+        tick = self.get_statistic(1, "applied_tick")
+        wait_until(lambda: self.get_statistic(1, "applied_tick") > tick)
+        self.kill_processes(2)
+        wait_until(lambda: self.get_node_status(1)["consensus"]["leader_id"] != 1)
+        self.restore_cold_copy(2, 3)
+        for node_id in (2, 3):
+            self.start_node(node_id)
+        wait_until(lambda: self.is_ready(3) or "node 1 has commits that" in self.get_log_path(3).read_text())
+        with expect_known_failure():
+            self.assertTrue(self.is_ready(3))
 
     def test_remedy_for_a_voter_that_only_a_cold_copy_lists(self) -> None:
         self.start_cluster()
