@@ -75,7 +75,9 @@ class MembershipKnownIssueTest(ProcessFixture):
     def test_known_issue_an_old_disk_beside_a_moved_directory_needs_no_operator(self) -> None:
         self.start_cluster()
         self.take_cold_copy(1, 2, 3)
+        record_path = self.get_record_path(3)
         self.kill_processes(1, 2, 3)
+        record_path.unlink()
         shutil.rmtree(self.cluster_directory / "copy" / "3")
         shutil.copytree(self.get_data_directory(3), self.cluster_directory / "copy" / "3")
         for node_id in (1, 2):
