@@ -7,13 +7,9 @@ The recovery that followed stayed a twin until the display resumed, so it blocke
 
 **Cause.** Only a refresh could switch to a twin, so a paused display started no handover and completed no recovery.
 
-**Fix.** A paused client that is asked to leave starts an ordinary handover, which takes only spare capacity. It switches once the twin has sent a granted frame, if the display has been
-paused since before the attempt. A recovery completes at a frame that was due within the pause. No frame is displayed that the gate could compare, and the switch is reported as a recovery, like any without the gate.
-A refresh during the attempt restores the gate, so a process that wakes from a suspension does not bypass it. A failed handover of this kind counts toward the backoff and the limit.
+**Fix of the recovery.** It completes at a frame that was due within the pause. The tests are `PausedDisplay.completes_a_recovery` and
+`.gets_acknowledgements_*`, which were seen to fail without it.
 
-**Cost.** Each such player adds one recovery with the reason `source_draining` to the metrics.
-
-**Open.** A join completes only at a refresh, so an application that has never called `get_frame` still holds a twin, and blocks a drain:
-`KnownIssue.drain_moves_an_application_*`. Completing it earlier was not tried, since that changes the events of every application that loads after it has created its handle.
-
-**Tests.** `PausedDisplay.*`. All four were seen to fail without the fix.
+**The drain stays open** (`PausedDisplay.known_issue_leaves_a_draining_edge`). A paused client that switched at its twin's first granted frame ended the drain. But
+another tester (a model) showed that a pause of 1.3 s then put 12 of 12 players on an edge with wrong colors, where they stayed, and 10 of 12 on a lossy one.
+A wrong picture is worse than a slow drain, so that part was undone. Comparing frames that are not displayed was not tried.

@@ -158,10 +158,18 @@ TEST_F(SiteSelectorTest, a_forced_departure_reaches_the_64th_site_although_earli
   selector.set_sites(make_sites(positions));
   join("1", {400, 0});
   departure = Departure::forced;
-  const std::vector<std::string> proposals = stay_at({400, 0}, 6300ms, [&](const std::string& site_id) {
+  const std::vector<std::string> proposals = stay_at({400, 0}, 15s, [&](const std::string& site_id) {
     site_id == "64" ? complete_handover(site_id) : selector.record_refusal(now, site_id, 1s);
   });
   EXPECT_THAT(proposals, testing::Contains("64"));
+}
+
+TEST_F(SiteSelectorTest, a_forced_departure_asks_the_nearest_site_again_once_its_refusal_has_expired) {
+  join("a", {0, 0});
+  selector.record_refusal(now, "b", 1s);
+  stay_at({0, 0}, 2s);
+  departure = Departure::forced;
+  EXPECT_THAT(stay_at({0, 0}, 100ms), ElementsAre("b"));
 }
 
 TEST_F(SiteSelectorTest, follows_changes_of_the_site_list) {

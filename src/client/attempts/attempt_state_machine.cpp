@@ -287,8 +287,6 @@ void AttemptStateMachine::advance_from(TimePoint now, Resuming& state) {
 void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
   if (const std::optional<AttemptReason> reason = find_twin_failure(now)) {
     fail_attempt(now, *reason);
-  } else if (should_switch_without_refresh(now)) {
-    switch_to_twin(now, now, false);
   } else if (is_replacing_source()) {
     enter_twin_state(now);
   } else if (context_.rate.get_budget().should_cancel_twin && !source_->get_status().should_evacuate) {
@@ -325,8 +323,7 @@ bool AttemptStateMachine::should_switch_without_refresh(TimePoint now) const {
   }
   // A suspended process requests no frames, so one that was due within the pause shows that only the display has
   // paused.
-  return has_source_failed() ? is_display_paused(context_.timeline.get_arrival_deadline(twin->get_newest_tick()))
-                             : source_->get_status().should_leave && is_attempt_within_pause();
+  return has_source_failed() && is_display_paused(context_.timeline.get_arrival_deadline(twin->get_newest_tick()));
 }
 
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
@@ -579,9 +576,6 @@ AttemptSummary AttemptStateMachine::summarize_attempt(TimePoint end_time, Attemp
 void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay) {
   AttemptSummary summary = summarize_attempt(now, attempt_->get_failure_outcome());
   summary.reason = reason;
-  // A handover that started within the pause needed no refresh, and must not be repeated without backoff.
-  const bool may_pause_explain =
-      attempt_->twin && is_display_paused(now) && (summary.kind != AttemptKind::handover || !is_attempt_within_pause());
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   state_ = Idle{now + selection_interval};
   apply_pending_credentials();
@@ -589,7 +583,7 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
     attempt->twin->send_repeatedly(StreamRelease{});
   }
   reporter_.report_failure({attempt->start_time, summary});
-  if (!may_pause_explain) {
+  if (!attempt->twin || !is_display_paused(now)) {
     record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
   }
   if (search_ && source_ && (reason == AttemptReason::no_reply || reason == AttemptReason::twin_silent)) {
@@ -628,8 +622,6 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
     summary.reason = health_ == SourceHealth::silent ? AttemptReason::source_silent : AttemptReason::source_lagging;
     if (has_renderer_failed(*source_)) {
       summary.reason = AttemptReason::renderer_failed;
-    } else if (!has_source_failed() && source_->get_status().should_leave) {
-      summary.reason = AttemptReason::source_draining;
     }
   }
   if (source_) {

@@ -94,10 +94,7 @@ class AttemptStateMachine {
   [[nodiscard]] bool should_limit_retransmissions() const;
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
   [[nodiscard]] bool is_display_paused(TimePoint now) const;
-  /// True if the display has been paused since before the attempt started. Requires an attempt.
-  [[nodiscard]] bool is_attempt_within_pause() const { return is_display_paused(attempt_->start_time); }
-  /// True if the twin takes over from a source that has failed or asks the player to leave, while no frame is
-  /// displayed.
+  /// True if the twin takes over from a source that has failed, while no frame is displayed.
   [[nodiscard]] bool should_switch_without_refresh(TimePoint now) const;
   void record_probe_result(TimePoint now, const Candidate& server, Duration round_trip);
   [[nodiscard]] HandoverConditions get_handover_conditions(TimePoint now) const;

@@ -32,8 +32,7 @@ std::optional<HandoverPlan> HandoverPlanner::find_destination(TimePoint now, Dep
 std::optional<HandoverPlan> HandoverPlanner::plan_handover(TimePoint now, const HandoverConditions& conditions) {
   const Departure departure = get_departure(now, conditions);
   const bool is_forced = departure == Departure::forced;
-  const bool may_leave =
-      conditions.is_display_paused ? conditions.should_leave : is_forced || conditions.can_carry_twin;
+  const bool may_leave = !conditions.is_display_paused && (is_forced || conditions.can_carry_twin);
   std::optional<HandoverPlan> plan;
   if (may_leave) {
     // A closer site comes before an evacuation, which may search for a healthy server without end.

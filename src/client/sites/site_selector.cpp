@@ -186,8 +186,9 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
         gain_m <= lateness_cost_m || (departure == Departure::none && is_damped(now, summary))) {
       continue;
     }
-    // Refusals expire before every site was asked, so a player who must leave asks the remaining sites first.
-    const std::pair rank(is_forced && summary.retry_time > now - damping_window, horizon_distance_m + lateness_cost_m);
+    // Refusals expire before every site was asked, so only the nearest are asked again before the remaining ones.
+    const bool is_distant = is_forced && std::cmp_greater(&nearby_site - forced_sites.data(), server_sample_size);
+    const std::pair rank(is_distant && summary.retry_time > now - damping_window, horizon_distance_m + lateness_cost_m);
     if (rank < best_rank) {
       best_rank = rank;
       best_site = &site;
