@@ -23,8 +23,12 @@ Each cell is the worse of one run with a queue of 10 packets and one with 100.
 while frames flow, and the limit shortened that in most runs. But it would slow the repair of every lost input after any congestion.
 
 **Cost.** An input for a silent source leaves up to 100 ms later. If one is lost while the downlink is out, it and its successors wait for the repeats' cycle, which
-takes 0.1 s per 130 pending bytes. After an outage, the inputs beyond the first 130 bytes can be repeated one round trip later.
+takes 0.1 s per 130 pending bytes only if the inputs stop. While over 1.3 kB are added per second, the cycle does not restart until the outage ends.
+After an outage, the inputs beyond the first 130 bytes can be repeated one round trip later.
 
 **Tests.** `PendingInputs.*`. The two recoveries were seen to fail without the fix. `.reach_a_source_whose_downlink_is_out` failed on a first version, which took an input for sent
 although its batch had no room for it.
 `.known_issue_are_acknowledged_*` shows the backlog after a recovery, which lasts over 12 s at 128 kbit/s, 5.4 s at 160, 4.2 s at 200 and 1.9 s at 250.
+
+**Open.** An independent tester (a model) found that cost: in a downlink outage of 10 s with 5% uplink loss and 20 inputs of 100 bytes per second, inputs applied up to 8 s late,
+against 1.5 to 2.5 s before the fix. None was lost. `PendingInputs.known_issue_apply_within_3_s_in_a_downlink_outage_with_uplink_loss` shows 5.2 s.

@@ -18,3 +18,5 @@ Behind a queue of 600 ms the flood remained, so a trial that raises the delivere
 **Open.** A near outage of 2 s starts no trial, and the repairs can then hold the loss just below 60%, in one simulation for about 20 s (`PathRateDipKnownIssue.*`).
 A trial after each outage would take the repairs from supported radios, so it was not built. A lasting bottleneck far below the traffic still gets all repairs between trials.
 On real processes, frame rates returned within 15 s with queues of 50 and 400 ms. With 600 ms the flood remained in spite of the extension; that run was not traced.
+`LimitedServer.known_issue_path_*` show both: 5.3 times the usual traffic on a path that carries 30% of it, and 2.9 times 15 s after a dip from 180% to 30% behind a queue of 600 ms.
+The simulation shows no such flood at a lasting 66%, or on a path that returns to 260%.

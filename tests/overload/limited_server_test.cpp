@@ -620,6 +620,47 @@ TEST_P(PathRateDipKnownIssue, frame_rates_return_after_a_dip_that_starts_no_tria
   EXPECT_KNOWN_FAILURE(EXPECT_GE(frames_per_s, ticks_per_second - 1));
 }
 
+TEST_F(LimitedServer, known_issue_path_that_is_too_slow_without_repairs_is_not_flooded) {
+  scenario = create_street(1, 60);
+  add_players(scenario, 12, 0, 0);
+  const double bytes_per_s = congest_path();
+  policer_bytes_per_s = 0.3 * bytes_per_s;
+  cluster->advance_time(10s);
+  const double load_ratio = count_sent_bytes(20s) / (20 * bytes_per_s);
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+}
+
+TEST_F(LimitedServer, known_issue_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip) {
+  scenario = create_street(1, 60);
+  add_players(scenario, 12, 0, 0);
+  const auto measure_load_ratio = [&](Duration queue_delay_max) {
+    const SimulatedEdge& server = run_until_onset();
+    const double bytes_per_s = count_sent_bytes(1s);
+    const Duration dip_start_time = cluster->get_time() + 2s;
+    cluster->set_datagram_filter([=, this, &server, busy_end_time = Duration{}](const RadioDatagram& datagram) mutable {
+      const Duration start_time = std::max(busy_end_time, cluster->get_time());
+      if (datagram.direction == LinkDirection::downlink && start_time < cluster->get_time() + queue_delay_max) {
+        const double rate_ratio = start_time >= dip_start_time && start_time < dip_start_time + 2s ? 0.3 : 1.8;
+        busy_end_time =
+            start_time + from_seconds(static_cast<double>(datagram.data.size()) / (rate_ratio * bytes_per_s));
+        cluster->schedule_at(busy_end_time, [&server, player = cluster->get_players()[datagram.player_index].get(),
+                                             data = Bytes(datagram.data.begin(), datagram.data.end())] {
+          player->receive_datagram(server.get_site().address, data);
+        });
+      }
+      return datagram.direction == LinkDirection::uplink;
+    });
+    EXPECT_LT(count_sent_bytes(2s) / (2 * bytes_per_s), 1.5) << "before the dip";
+    cluster->advance_time(2s + 15s);
+    return count_sent_bytes(5s) / (5 * bytes_per_s);
+  };
+  EXPECT_LT(measure_load_ratio(50ms), 1.5);
+  const double load_ratio = measure_load_ratio(600ms);
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+}
+
 TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_with_few_sessions) {
   scenario = create_street(1, 60);
   add_players(scenario, 6, 0, 0);

@@ -352,6 +352,41 @@ TEST_F(PendingInputs, reach_a_source_whose_downlink_is_out) {
   EXPECT_TRUE(run_until_applied(15s)) << "one cycle of the repeats covers the lost inputs";
 }
 
+// The pending inputs grow faster than the repeats advance, so their cycle never returns to a lost input.
+TEST_F(PendingInputs, known_issue_apply_within_3_s_in_a_downlink_outage_with_uplink_loss) {
+  const auto measure_input_delay_max = [&](double loss_probability) {
+    constexpr Duration input_interval = 50ms;
+    start_cluster(10'000);
+    cluster->get_player("p2").leave();
+    cluster->advance_time(1s);
+    const auto count_applied_inputs = [&] {
+      return static_cast<std::int64_t>(cluster->find_leader()->get_node().get_statistics().applied_input_count);
+    };
+    const auto count_pending_inputs = [&] {
+      return static_cast<std::int64_t>(cluster->get_player("p1").get_status().pending_input_count);
+    };
+    EXPECT_TRUE(cluster->run_until([&] { return count_pending_inputs() == 0; }, 1s));
+    const std::int64_t acknowledged_count = count_applied_inputs();
+    cluster->set_datagram_filter([loss_probability, random = SeededRandom(1)](const RadioDatagram& datagram) mutable {
+      return datagram.direction == LinkDirection::uplink && random.draw_uniform(0, 1) >= loss_probability;
+    });
+    // Inputs apply in order. Each element is the sequence and the send time of an unapplied input.
+    std::map<std::int64_t, Duration> send_times;
+    Duration delay_max{};
+    for (Duration elapsed{}; elapsed < 10s; elapsed += input_interval) {
+      send_times.emplace(acknowledged_count + count_pending_inputs() + 1, elapsed);
+      send_inputs(input_interval, input_interval, 100);
+      delay_max = std::max(delay_max, elapsed + input_interval - send_times.begin()->second);
+      send_times.erase(send_times.begin(), send_times.upper_bound(count_applied_inputs()));
+    }
+    return delay_max;
+  };
+  EXPECT_LT(measure_input_delay_max(0), 500ms);
+  const Duration input_delay_max = measure_input_delay_max(0.05);
+  RecordProperty("input_delay_max_ms", std::to_string(input_delay_max / 1ms));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(input_delay_max, 3s));
+}
+
 TEST(LossyRadio, outages_of_over_1_s_replace_no_healthy_source) {
   Scenario scenario = create_street(2, 80);
   scenario.link.loss_percent = 10;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "edge/replica/feed_client.h"
+#include "support/known_issue.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
@@ -93,6 +94,22 @@ TEST_P(SpareSnapshotTest, slow_snapshot_arrives_and_its_connection_stays_active)
   ASSERT_TRUE(run_until(10s, [&] { return client.get_active_connection().has_value(); }));
   EXPECT_FALSE(run_until(5s, [&] { return !client.get_active_connection(); }));
   EXPECT_LE(subscription_count, 4);
+}
+
+// 0.77 MB take 1030 ms at 6 Mbit/s. The first candidate's timeout is 500 ms, or 1 s without another standby.
+TEST_P(SpareSnapshotTest, known_issue_failover_requests_a_slow_snapshot_once) {
+  const auto is_active = [&] { return client.get_active_connection().has_value(); };
+  snapshot_duration = 100ms;
+  ASSERT_TRUE(run_until(10s, is_active));
+  ASSERT_FALSE(run_until(2s, [&] { return !is_active(); }));
+  EXPECT_EQ(std::exchange(subscription_count, 0), 1);
+  snapshot_duration = 1030ms;
+  const TimePoint disconnect_time = now;
+  client.handle_disconnect(now, client.get_active_connection().value());
+  ASSERT_TRUE(run_until(10s, is_active));
+  RecordProperty("failover_duration_ms", std::to_string((now - disconnect_time) / 1ms));
+  RecordProperty("subscription_count", subscription_count);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(subscription_count, 1));
 }
 
 TEST_P(SpareSnapshotTest, connection_without_a_snapshot_is_replaced) {
