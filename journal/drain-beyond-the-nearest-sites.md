@@ -16,3 +16,6 @@ neighbors therefore keep their rank (`a_forced_departure_asks_the_nearest_site_a
 can take a farther site although a nearer one that had refused has room again, and then hands over once more.
 
 **Test.** `SiteSelectorTest.a_forced_departure_reaches_the_64th_site_although_earlier_refusals_expire` failed without the fix.
+
+**Open**, both found by a further tester (a model), and shown by `SiteSelectorTest.known_issue_*`. The drain of 35 s remains if the healthy neighbor is the fifth:
+for 6 of 6 players, against 1 of 6 in 0.5.1. And with a round trip of 100 ms and 61 full neighbors, the nearest four take half of the attempts, so a player reaches only about the 50th site.

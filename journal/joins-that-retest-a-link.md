@@ -15,4 +15,5 @@ A backoff would delay recoveries after a dip beyond 2 s, so it stays (`LimitedSe
 
 **Open.** The manual promises that a join starts the test at once. That would flood a lasting limit again for each new join, so it was not restored.
 After the end of a recurring limit, up to 52 joins were served within 13 s with 0, 2 or 40 residents, and 360 beside 40 residents within 18 s.
-`EndedLimitKnownIssue.a_join_tests_*` and `.a_crowd_joins_*` show both.
+In 0.5.2, the crowd and a join beside 40 residents are in time at each of seven end times (`BusyEndedLimit`); which change did that was not traced.
+With 0 or 2 residents, joins still wait (`IdleEndedLimitKnownIssue`).

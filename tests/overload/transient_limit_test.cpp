@@ -352,17 +352,30 @@ TEST_P(EndedLimitKnownIssue, frame_rates_return_after_a_quota_under_long_stalls)
   EXPECT_KNOWN_FAILURE(expect_full_service());
 }
 
-TEST_P(EndedLimitKnownIssue, a_join_tests_a_recurring_link_limit_at_once) {
+using IdleEndedLimitKnownIssue = EndedLimit;
+
+INSTANTIATE_TEST_SUITE_P(Residents, IdleEndedLimitKnownIssue, testing::Values(0, 2));
+
+TEST_P(IdleEndedLimitKnownIssue, a_join_tests_a_recurring_link_limit_at_once) {
   final_count = player_count + 1;
   run_link_limit(limit_end_time + 1s);
   EXPECT_KNOWN_FAILURE(expect_full_service(3s));
 }
 
-TEST_P(EndedLimitKnownIssue, a_crowd_joins_after_a_recurring_link_limit) {
+using BusyEndedLimit = EndedLimit;
+
+INSTANTIATE_TEST_SUITE_P(Residents, BusyEndedLimit, testing::Values(player_count));
+
+TEST_P(BusyEndedLimit, a_join_is_served_at_once_after_a_recurring_link_limit) {
+  final_count = player_count + 1;
+  run_link_limit(limit_end_time + 1s);
+  expect_full_service(3s);
+}
+
+TEST_P(BusyEndedLimit, a_crowd_joins_after_a_recurring_link_limit) {
   final_count = crowd_size;
   run_link_limit(limit_end_time);
-  EXPECT_KNOWN_FAILURE(expect_full_service());
-  expect_full_service(7s);
+  expect_full_service();
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 #include <functional>
 #include <map>
 
+#include "support/known_issue.h"
+
 namespace twinrender {
 namespace {
 
@@ -54,6 +56,26 @@ class SiteSelectorTest : public testing::Test {
     return [this, full_site_id](const std::string& site_id) {
       site_id == full_site_id ? selector.record_refusal(now, site_id, 1s) : complete_handover(site_id);
     };
+  }
+
+  /// Joins the first of the sites "1" to "70", which are 400 m apart.
+  void join_numbered_sites() {
+    std::map<std::string, PlanePosition> positions;
+    for (int rank = 1; rank <= 70; ++rank) {
+      positions[std::to_string(rank)] = {400.0 * rank, 0};
+    }
+    selector.set_sites(make_sites(positions));
+    join("1", {400, 0});
+  }
+
+  /// Returns the proposals of a forced departure, which every site but free_site_id refuses after refusal_latency.
+  std::vector<std::string> leave_for_site(const std::string& free_site_id, Duration duration,
+                                          Duration refusal_latency) {
+    departure = Departure::forced;
+    return stay_at({400, 0}, duration, [&](const std::string& site_id) {
+      now += refusal_latency;
+      site_id == free_site_id ? complete_handover(site_id) : selector.record_refusal(now, site_id, 1s);
+    });
   }
 
   [[nodiscard]] std::string get_ranking(std::size_t count_max) const {
@@ -151,17 +173,27 @@ TEST_F(SiteSelectorTest, draining_site_is_left_at_once_despite_damping_and_a_fai
 }
 
 TEST_F(SiteSelectorTest, a_forced_departure_reaches_the_64th_site_although_earlier_refusals_expire) {
-  std::map<std::string, PlanePosition> positions;
-  for (int rank = 1; rank <= 70; ++rank) {
-    positions[std::to_string(rank)] = {400.0 * rank, 0};
+  join_numbered_sites();
+  EXPECT_THAT(leave_for_site("64", 15s, 0s), testing::Contains("64"));
+}
+
+TEST_F(SiteSelectorTest, known_issue_a_forced_departure_reaches_the_64th_site_over_a_long_path) {
+  join_numbered_sites();
+  const std::vector<std::string> proposals = leave_for_site("64", 60s, 200ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_THAT(proposals, testing::Contains("64")));
+}
+
+TEST_F(SiteSelectorTest, known_issue_a_forced_departure_asks_the_fifth_neighbor_again_before_three_failures) {
+  join_numbered_sites();
+  for (const char* site_id : {"2", "3", "4", "5"}) {
+    selector.record_refusal(now, site_id, 60s);
   }
-  selector.set_sites(make_sites(positions));
-  join("1", {400, 0});
+  selector.record_refusal(now, "6", 1s);
+  stay_at({400, 0}, 2s);
   departure = Departure::forced;
-  const std::vector<std::string> proposals = stay_at({400, 0}, 15s, [&](const std::string& site_id) {
-    site_id == "64" ? complete_handover(site_id) : selector.record_refusal(now, site_id, 1s);
-  });
-  EXPECT_THAT(proposals, testing::Contains("64"));
+  const std::vector<std::string> proposals =
+      stay_at({400, 0}, 15s, [&](const std::string& site_id) { selector.record_failure(now, site_id); });
+  EXPECT_KNOWN_FAILURE(EXPECT_THAT(proposals, testing::Contains("6")));
 }
 
 TEST_F(SiteSelectorTest, a_forced_departure_asks_the_nearest_site_again_once_its_refusal_has_expired) {
