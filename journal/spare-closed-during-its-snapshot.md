@@ -20,3 +20,10 @@ if no other node answers, instead of 500 ms. Each attempt that times out still s
 
 **Open.** A failover still restarts a snapshot that takes over 500 ms, so frames pause for 0.8 to 2.4 s at 0.77 MB and 6 to 10 Mbit/s.
 In `SpareSnapshotTest.known_issue_failover_requests_a_slow_snapshot_once`, a snapshot of 1.03 s is requested 2 or 3 times.
+
+**Open: a later update.** Another independent tester (a model) found that the fix protects only a subscription's first snapshot.
+A later update that takes over 500 ms makes `is_advancing` false, so `SpareFeedNodes::update_targets` closes the active connection.
+At 0.77 MB and 5 Mbit/s, another player's frames paused for 3.0 to 3.3 s, against 0.8 to 1.8 s on a configured connection, both with
+31 to 44% of CPU time stolen. `SpareSnapshotTest.known_issue_slow_update_keeps_its_connection_active` shows the closure.
+No fix was tried. `FeedClient` sees only complete messages, so it cannot distinguish this from a silent node, and the test models the
+update as a delay of all responses. A fix could count an incomplete message's bytes as progress; the fixture must then report them too.

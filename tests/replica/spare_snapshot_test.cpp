@@ -112,6 +112,19 @@ TEST_P(SpareSnapshotTest, known_issue_failover_requests_a_slow_snapshot_once) {
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(subscription_count, 1));
 }
 
+// An update delays all later messages, by 1230 ms for 0.77 MB at 5 Mbit/s. FeedClient sees only complete messages.
+TEST_P(SpareSnapshotTest, known_issue_slow_update_keeps_its_connection_active) {
+  const auto is_inactive = [&] { return !client.get_active_connection(); };
+  ASSERT_TRUE(run_until(3s, [&] { return !is_inactive(); }));
+  ASSERT_FALSE(run_until(3s, is_inactive));
+  Connection& connection = connections.at(client.get_active_connection().value());
+  connection.snapshot_arrival_time = now + 200ms;
+  ASSERT_FALSE(run_until(3s, is_inactive));
+  connection.snapshot_arrival_time = now + 1230ms;
+  const bool was_closed = run_until(3s, is_inactive);
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(was_closed));
+}
+
 TEST_P(SpareSnapshotTest, connection_without_a_snapshot_is_replaced) {
   snapshot_duration = 1h;
   ASSERT_TRUE(run_until(3s, [&] { return subscription_count == 1; }));
