@@ -1,5 +1,6 @@
 // Each reason for which no frame comes, through the real client in virtual time.
 #include "radios/radio_fixture.h"
+#include "support/known_issue.h"
 #include "video/stream_codecs.h"
 
 namespace twinrender {
@@ -171,6 +172,24 @@ TEST_F(OutageEventTest, logic_outage_at_the_join) {
   play_until_fault();
   expect_outage("logic_outage");
   expect_resumption();
+}
+
+// The edge still sends a resume hint. That is a stale_request refusal, whose evidence lasts two more round trips.
+TEST_F(OutageEventTest, known_issue_logic_outage_at_an_application_restart) {
+  scenario = create_street(2, 20);
+  add_player(scenario, 0, 0);
+  scenario.link.base_delay_ms = 40;
+  scenario.faults = {{fault_start_s, FaultAction::kill, FaultTarget::logic_all, 0, 3}};
+  options.player_restart_count_max = 1;
+  play_until_fault();
+  cluster->advance_time(100ms);
+  SimulatedDevice& player = cluster->get_player("p1");
+  player.suspend(1h);
+  cluster->restart_player(player);
+  cluster->advance_time(2500ms);
+  ASSERT_THAT(events, testing::Contains("logic_outage"));
+  EXPECT_KNOWN_FAILURE(EXPECT_THAT(events, testing::Not(testing::Contains("refused"))));
+  EXPECT_TRUE(cluster->run_until([&] { return events.back() == "resumed"; }, 3s));
 }
 
 TEST_F(OutageEventTest, radio_outage) {
