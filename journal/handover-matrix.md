@@ -102,3 +102,16 @@ The C client has no seed. Three further runs did not start, since their installa
 | B | 5.9% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
 | B | 3.0% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
 | B | 9.2% | 4 of 4 | 0, 0, 0, 0 | 0, 0, 0, 0 | pass |
+
+## H.264 again, with release 0.5.2 on 16 cores
+
+Every handover completed. The flicker of 1.12 was not traced, and neither were the freezes at 720p, where the load generator lagged by 19 to 23 ms at p99.
+
+| Condition | Seed | Stolen | Completed | Frozen | Freeze p99, ms | Flicker p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 360p | 51001 | 29.9% | 88 | 0 | 0 | 0.78 |
+| 360p | 51002 | 7.1% | 87 | 0 | 0 | 0.80 |
+| 360p | 51003 | 9.1% | 87 | 0 | 0 | **1.12** |
+| 720p | 51001 | 7.0% | 28 | 2 | **67** | 0.77 |
+| 720p | 51002 | 8.9% | 27 | 4 | **67** | 0.71 |
+| 720p | 51003 | 3.6% | 27 | 0 | 0 | 0.67 |
