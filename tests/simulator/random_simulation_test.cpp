@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "support/known_issue.h"
+
 namespace twinrender {
 namespace {
 
@@ -26,6 +28,20 @@ TEST_P(RandomSeeds, keep_every_promise) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
                          testing::Combine(testing::Values(3, 5), testing::Range<std::uint64_t>(0, 4)));
+
+void expect_known_seed_failure(std::uint64_t seed, std::string_view failure_prefix) {
+  const std::string failure = run_random_simulation({seed, 3}).failure;
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(failure, ""));
+  EXPECT_TRUE(failure.starts_with(failure_prefix)) << failure;
+}
+
+TEST(SeedKnownIssue, an_input_just_after_a_restore_is_acknowledged) {
+  expect_known_seed_failure(15501306, "inputs: p6");
+}
+
+TEST(SeedKnownIssue, frames_resume_within_their_limit) {
+  expect_known_seed_failure(15000434, "recovery: p2");
+}
 
 class PlantedBugs : public testing::TestWithParam<std::pair<std::string_view, PlantedBug>> {};
 
