@@ -513,6 +513,6 @@ Of the tests that changed since 8e66361, these are looser:
 | `Playout`, gaps beyond the budget | They must cost nothing only beyond twice the budget. The unit tests bound each input's latency, not the mean. |
 | `StallPrior` | Its profile's p90 rose from 50 to 60 ms, so that the tail still counts. |
 | The `peer` fuzz target | It accepts an `InputError`. |
-| Three [simulator](simulator-oracles.md) [oracles](restore-oracles.md) | An instant restart of all voters is an outage, a rollback restarts the limit on inputs, and buffered frames count from the displayed tick. Each was wrong before. |
+| Three [simulator](simulator-oracles.md) [oracles](bugs/lab/restore-oracles.md) | An instant restart of all voters is an outage, a rollback restarts the limit on inputs, and buffered frames count from the displayed tick. Each was wrong before. |
 
 Not checked: membership changes, power loss on real disks, and runs across hosts.

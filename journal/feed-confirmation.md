@@ -39,7 +39,7 @@ read the leader's report only after they have built all updates.
 | Learners of 5 voters | 6.7, 7.0, 7.3 | 11.1, 9.0, 7.8 | 35, 33, 27 | 52, 27, 30 |
 
 **Limits.** An independent tester (a model) found that handovers stop if the majority needs a voter with a round trip of 60 ms, since the feed's delay
-then exceeds 120 ms; see [distant-voters.md](distant-voters.md) for the fix.
+then exceeds 120 ms; see [distant-voters.md](bugs/consensus/distant-voters.md) for the fix.
 
 A majority that diverges alike is indistinguishable from a correct one (`DivergenceKnownIssue`).
 

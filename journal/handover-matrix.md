@@ -4,7 +4,7 @@ A developer (a model) made these runs with default settings, one at a time, on f
 lossy run with added logging on shared cores, which froze 4 of 305 handovers. Each player hands over every 10 s, for 40 s, or 60 s with H.264.
 A run passes with a freeze p99 of 0, or for H.264 a flicker p99 of at most 1, if 90% of its handovers complete. Stolen and idle time are shares of all five cores.
 
-Build A adds [the resend fix](resends-during-short-stalls.md), [the blend's expiry](blend-expiry.md) and the first version of [slack after one gap](recurring-stalls.md) to 0.5.1.
+Build A adds [the resend fix](bugs/edge/resends-during-short-stalls.md), [the blend's expiry](bugs/video/blend-expiry.md) and the first version of [slack after one gap](bugs/client/recurring-stalls.md) to 0.5.1.
 B has its final version. Nice is 0.5.1 with logic nodes at a nice value of 10.
 
 **Only the slow decoder passed every run.**

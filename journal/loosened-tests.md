@@ -5,7 +5,7 @@ It read the earlier and later assertions, except where a row says that it relied
 
 | Test | Verdict |
 | --- | --- |
-| `Playout.protects_handovers_soon_after_jitter_and_burst_loss_begin_together`, deleted | Right. It came back as an expected failure, and [is fixed](lossy-destination.md). |
+| `Playout.protects_handovers_soon_after_jitter_and_burst_loss_begin_together`, deleted | Right. It came back as an expected failure, and [is fixed](bugs/client/lossy-destination.md). |
 | `PathDelay.change_just_before_a_request_*` and `step_inside_a_handover_*` accept a freeze | The promise has no such exception. `handovers_bridge_a_delay_step` asserts it. |
 | `RateControl.queue_of_any_depth_*` holds with its seed | With `inter`, 3 of 20 seeds exceeded 250 ms, and a fourth started two recoveries. `RateControlKnownIssue` asserts the limit over 1,000 seeds. |
 | `SkippedTicks.of_a_lowered_frame_rate_*` ignores 2 s | Right before. `known_issue_of_a_sudden_cpu_limit_reach_the_renderer` has the earlier window. |
@@ -30,4 +30,4 @@ It read the earlier and later assertions, except where a row says that it relied
 
 **Open.** The simulator's outage includes an inactive voter that cannot reach every lease holder beside a dead voter. That is looser than
 the definition, by which an intact restart counts as up, and it trusts the node's own list of lease holders. It is the
-[cost of detecting a revert](reverted-voter-with-running-clocks.md), and `KnownIssue.play_continues_*` asserts the stricter promise.
+[cost of detecting a revert](bugs/consensus/reverted-voter-with-running-clocks.md), and `KnownIssue.play_continues_*` asserts the stricter promise.

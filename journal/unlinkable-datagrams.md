@@ -38,6 +38,6 @@ a guess and its own token into another's ticket, and learn from the edge's reply
 ## What remains
 
 A client uses one socket, so its address links its sites for as long as it stays in one network. No protocol on top of UDP hides
-that. A stream that continues from a new address [masks its ids](stream-ids-across-addresses.md).
+that. A stream that continues from a new address [masks its ids](bugs/security/stream-ids-across-addresses.md).
 
 The envelope has changed, so a client of an earlier release gets no reply, where it used to learn the edge's version.

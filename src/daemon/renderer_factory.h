@@ -13,7 +13,7 @@ class RendererThread;
 
 /// Keeps a slow Game::create_renderer() from blocking a worker's other sessions. A renderer may be bound to the thread
 /// that creates it, so a slow one gets its own thread for its whole life, and the worker waits for each call.
-/// Thread-safe. See journal/slow-renderer-creation.md.
+/// Thread-safe. See journal/bugs/edge/slow-renderer-creation.md.
 class RendererFactory {
  public:
   RendererFactory();

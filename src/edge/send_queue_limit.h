@@ -22,7 +22,7 @@ class SendQueueLimit {
 
   /// Call it before each poll's frames. The kernel's count includes the datagrams that wait for the address resolution
   /// of an unreachable neighbor, which delay no others. They show as a queue that does not drain, and that other
-  /// datagrams pass without changing it. See journal/unresolved-neighbor.md.
+  /// datagrams pass without changing it. See journal/bugs/edge/unresolved-neighbor.md.
   void track_blocked_bytes(TimePoint now, std::uint64_t sent_byte_count, Duration poll_interval,
                            absl::FunctionRef<std::uint64_t()> measure_queue) {
     if (queue_size_ < queue_size_limit_min / 4 || now - poll_start_.time < poll_interval / 2) {

@@ -5,7 +5,7 @@
 namespace twinrender {
 
 /// Decides when a leader activates newer rules: only directly after a state that a majority of the voters has migrated
-/// in a trial. Every member has passed one on an earlier state. See journal/throwing-migration.md.
+/// in a trial. Every member has passed one on an earlier state. See journal/bugs/state/throwing-migration.md.
 class RulesRollout {
  public:
   enum class Step : std::uint8_t {

@@ -145,7 +145,7 @@ TEST(ColdCopy, majority_that_has_elected_no_leader_refuses_a_directory_from_befo
   EXPECT_THAT(cluster.get_node(3).refusal, HasSubstr("a majority of the voters never had"));
 }
 
-/// See journal/learner-undoes-a-cold-copy.md.
+/// See journal/bugs/restore/learner-undoes-a-cold-copy.md.
 void expect_known_undone_restore(CopiedCluster& cluster, const std::vector<NodeId>& restored_ids) {
   const LogIndex abandoned_index = cluster.get_node(1).consensus->get_status().applied_index - 60;
   cluster.restore_copy(restored_ids);

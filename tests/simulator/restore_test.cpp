@@ -170,7 +170,7 @@ TEST(RolledBackSession, is_reported_after_a_cold_copy_has_discarded_a_later_tomb
 TEST(RolledBackSession, is_reported_after_a_cold_copy_that_no_edge_reveals) {
   const std::optional<AttemptReason> reason = get_end_reason_after_cold_copy(true);
   ASSERT_TRUE(reason == AttemptReason::session_closed || reason == AttemptReason::session_rolled_back);
-  // Known issue: see journal/end-reason-after-a-cold-copy.md.
+  // Known issue: see journal/bugs/restore/end-reason-after-a-cold-copy.md.
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(reason, AttemptReason::session_rolled_back));
 }
 

@@ -11,7 +11,7 @@ namespace twinrender {
 inline constexpr double refresh_rate_tolerance = 0.005;
 
 /// Holds the display's refresh interval: the declared one, until the display times contradict it. Jitter, a step of the
-/// phase and omitted refreshes contradict nothing. See journal/undeclared-refresh-rate.md.
+/// phase and omitted refreshes contradict nothing. See journal/bugs/client/undeclared-refresh-rate.md.
 class RefreshMeter {
  public:
   explicit RefreshMeter(Duration declared_interval) : declared_interval_(declared_interval) {}

@@ -6,7 +6,7 @@ namespace twinrender {
 
 /// Detects a bottleneck beyond the edge's socket, whose loss the clients take for that of their radios. Their repairs
 /// raise a bottleneck's loss and not a radio's, so only a bottleneck's loss falls in a trial without repairs and then
-/// returns. See journal/repairs-on-a-congested-path.md.
+/// returns. See journal/bugs/edge/repairs-on-a-congested-path.md.
 class CongestionDetector {
  public:
   /// loss_share is that of the median session.

@@ -5,7 +5,7 @@
 namespace twinrender {
 
 /// Measures the speed of a link while it is saturated, which reveals a shaper that the host does not state. Only more
-/// load shows that a limit has ended, so each measurement expires. See journal/link-speed-expiry.md.
+/// load shows that a limit has ended, so each measurement expires. See journal/bugs/edge/link-speed-expiry.md.
 class LinkSpeedMeter {
  public:
   void record_sample(const LoadSample& sample);

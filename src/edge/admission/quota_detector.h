@@ -13,7 +13,7 @@ namespace twinrender {
 /// stay within the clients' slack. A test with more sessions would cost those sessions refreshes.
 ///
 /// CPU contention hides so small an excess. A retest demands twice the quota and ignores stalls, so it is conclusive
-/// under contention, but costs refreshes if the quota is real. See journal/cpu-quota-expiry.md.
+/// under contention, but costs refreshes if the quota is real. See journal/bugs/edge/cpu-quota-expiry.md.
 class QuotaDetector {
  public:
   explicit QuotaDetector(std::size_t worker_count = 1) : worker_count_(static_cast<double>(worker_count)) {}

@@ -7,7 +7,8 @@
 
 namespace twinrender {
 
-/// Tracks the load of one worker of several, whose overload the site's totals hide. See journal/worker-capacity.md.
+/// Tracks the load of one worker of several, whose overload the site's totals hide. See
+/// journal/bugs/edge/worker-capacity.md.
 class WorkerRegulator {
  public:
   WorkerRegulator(double expected_frame_cost_s, double utilization_max)

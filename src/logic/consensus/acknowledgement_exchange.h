@@ -7,7 +7,8 @@
 namespace twinrender {
 
 /// While a voter's typical reply and the commits take over a tick, all voters send an AppendReply to the followers too.
-/// These then commit without the leader's notice, and report their state hashes earlier. See journal/distant-voters.md.
+/// These then commit without the leader's notice, and report their state hashes earlier. See
+/// journal/bugs/consensus/distant-voters.md.
 class AcknowledgementExchange {
  public:
   explicit AcknowledgementExchange(ConsensusContext& context) : context_(context) {}

@@ -11,7 +11,7 @@ namespace twinrender {
 inline constexpr std::size_t unacknowledged_update_count_max = prediction_tick_count_max;
 inline constexpr std::size_t unacknowledged_byte_count_max = 16U << 20U;
 
-/// The flow control of one feed connection. See journal/feed-snapshot-loop.md.
+/// The flow control of one feed connection. See journal/bugs/feed/feed-snapshot-loop.md.
 class SendWindow {
  public:
   void add_update(std::size_t size) {

@@ -18,7 +18,7 @@ The first version ignored busy edges. On an edge with 90% of the CPU time that i
 refreshes. With the exception, missed refreshes at limits of 50 to 90% are within 0.4% of those before.
 
 On real processes I also ran the logic nodes at a nice value of 10. Two of three runs were far worse than without it, so it was
-dropped. [All runs](handover-matrix.md) are listed separately.
+dropped. [All runs](../../handover-matrix.md) are listed separately.
 
 **Test.** `EdgeStall.freezes_no_handover_soon_after_a_single_earlier_one`.
 

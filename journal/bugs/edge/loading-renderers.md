@@ -16,4 +16,4 @@ then delayed a recovery by 40 s. Poses requested during a load extend the histor
 
 **Cost and limits.** One byte per status. A server whose renderer never loads costs a join 1 s instead of 0.45 s, and a handover 10 s instead
 of 3 s. A first join repeats a load of over 1 s. A load of over about 1.5 s makes recoveries exceed 2 s.
-The 0.4 s proved too short: see [recoveries-that-load-together.md](recoveries-that-load-together.md).
+The 0.4 s proved too short: see [recoveries-that-load-together.md](../client/recoveries-that-load-together.md).

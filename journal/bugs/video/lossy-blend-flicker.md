@@ -52,4 +52,4 @@ The real 720p runs are too small to show a gain. With seed 33, late edges caused
 
 **Open.** A frame that arrives after the switch can still clip an offset:
 `KnownIssue.an_accepted_lossy_blend_does_not_flicker_when_the_scene_turns_white`. Only differences of at most 3 levels rule that out, and
-[offsets of up to 6](lossy-gate.md#coarse-streams) already completed under half of the handovers on 1.5 Mbit/s.
+[offsets of up to 6](../../lossy-gate.md#coarse-streams) already completed under half of the handovers on 1.5 Mbit/s.

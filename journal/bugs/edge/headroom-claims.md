@@ -14,4 +14,4 @@ room, the claim is no longer renewed, so a claimant who does not take it holds i
 **Limits.** On a full edge any player can shorten the leases, as one who really waits does.
 
 **Open: joins take the headroom of recoveries** (`AdmissionKnownIssue`). A reserve that no join may take would refuse players for good below `max_sessions`, the defect of
-[a full district](admission.md#a-full-district), and would hold only 4% of a failed site's players. Evicting a join would move the gap to another player. Neither was built.
+[a full district](../../admission.md#a-full-district), and would hold only 4% of a failed site's players. Evicting a join would move the gap to another player. Neither was built.

@@ -4,7 +4,7 @@
 
 **Symptom.** After three failures a player stayed for up to 30 s more, and with old penalties for up to 96 s, beyond the edge's exit.
 
-**Cause.** The limit on attempts and the penalties applied to a drain. Exempting every request to leave [was rejected](loss-recovery.md), since an edge
+**Cause.** The limit on attempts and the penalties applied to a drain. Exempting every request to leave [was rejected](../../loss-recovery.md), since an edge
 that sheds load asks in the same way.
 
 **Attempt, undone.** In 0.5.0, a player who had been unable to leave for 2 s probed its source every 10 s. If the reply said `draining`, the limit restarted, and the

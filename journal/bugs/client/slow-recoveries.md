@@ -12,7 +12,7 @@ since a client learns of the restart up to one probe interval late.
 
 **Open.**
 - One of only a few healthy sites is [found late](sites-beyond-the-widest-scope.md) if it is not among the nearest 100 or so.
-- Joins that find a district full take its recovery headroom. [Closing it to them](admission.md#a-full-district) refuses joins below `max_sessions`.
+- Joins that find a district full take its recovery headroom. [Closing it to them](../../admission.md#a-full-district) refuses joins below `max_sessions`.
 - After a restart, a recovery whose first attach never commits takes up to 2.25 s (`KnownIssue.logic_restart_*`). The tolerance now also ends 1.4 s after the
   last lagging witness, which saved 100 ms and brought a destination that dies to 1.9 s. Ending it after 1 s met the limit with six sites, but moved 4 players in the test whose
   edges resume over 2 s. An early request with a late switch was not built, since that test allows no request either.

@@ -12,7 +12,7 @@
 | An id per packet number, which the edge computes in advance | Rejected. A tunnel of 6 s needs a table of about 1,000 ids per stream. |
 | **Mask the id and the number, as QUIC's header protection does, but with a common key** | Chosen. The edge needs the key before it knows the stream. |
 
-**Limit.** As with [tickets](unlinkable-datagrams.md), any player has the mask key. The edge's address, the worker index and the phase of 60 datagrams a second
+**Limit.** As with [tickets](../../unlinkable-datagrams.md), any player has the mask key. The edge's address, the worker index and the phase of 60 datagrams a second
 narrow the candidates for any observer.
 
 **Tests.** `AddressLinkability`, and `LinkabilityKnownIssue` for the limit. The vector of `Datagram.bytes_match_vectors` was masked with Python's `hashlib`.

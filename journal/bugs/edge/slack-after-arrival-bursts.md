@@ -1,6 +1,6 @@
 # An edge filled up with a herd whose play it had not measured
 
-**Found by** a model that benchmarked the [overload changes](overload-priority.md).
+**Found by** a model that benchmarked the [overload changes](../../overload-priority.md).
 
 **Symptom.** Of 900 joins an edge admitted 690, and missed 0.75% of the refreshes when they began to tap. Before, it admitted 428 and missed 0.008%.
 

@@ -20,4 +20,4 @@ The measurement expires like any other. In a first version the load then settled
 refreshes, lowered frame rates included. Radios that all lose over 60% get no repairs for 2 s per minute. A bottleneck of fewer than half of an edge's sessions,
 or of fewer than 8, is not detected.
 With 6 sessions the load is 4.5 times as high (`LimitedServer.known_issue_repairs_*`, which also covers 16 of 40 sessions). A lower threshold was not tried,
-since [radio fades](radio-fade-taken-for-congestion.md) already misled the median of 12.
+since [radio fades](../client/radio-fade-taken-for-congestion.md) already misled the median of 12.

@@ -4,7 +4,7 @@
 
 **Symptom.** After 7 of 12 players had lost 80% of their downlink for 2 s, the edge's capacity fell from 250 to 8. It shed players, and recoveries onto it took 2.3 to 3.2 s.
 
-**Cause.** The [trial without repairs](repairs-on-a-congested-path.md) took any fall of the loss for its own effect, also that of a fade that ended meanwhile.
+**Cause.** The [trial without repairs](../edge/repairs-on-a-congested-path.md) took any fall of the loss for its own effect, also that of a fade that ended meanwhile.
 
 **Fix.** The loss must rise by 15 points within 1.5 s of the repairs' return, and fall again in a second trial of 0.7 s that starts at once. Within a minute of such
 a confirmation, one trial suffices as before.

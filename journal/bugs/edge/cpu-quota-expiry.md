@@ -10,7 +10,7 @@ about 2.5 cores. It was also omitted at a low load.
 
 **Fix.** All workers spin for the same share of their idle time, and the probe runs at any load. The quota ends near the workers' or the stated
 supply, or after three successful steps at a low load. Only a stall lengthens the pause between steps, and a recovery without room shortens it.
-Expiry by age would have made the players test a real quota, which [slow-servers.md](slow-servers.md) measured as worse.
+Expiry by age would have made the players test a real quota, which [slow-servers.md](../../slow-servers.md) measured as worse.
 
 **Cost.** An idle edge under a real, unstated quota spins for up to 0.3 s in every 5.8 s, and its workers do not block.
 

@@ -1,6 +1,6 @@
 # Handovers stopped if every majority needed a distant voter
 
-**Found by** an independent tester (a model), as a regression of [feed confirmation](feed-confirmation.md).
+**Found by** an independent tester (a model), as a regression of [feed confirmation](../../feed-confirmation.md).
 
 **Symptom.** With one voter at a round trip of 60 ms and a nearby one dead, no handover completed, and the median acknowledgement took 199 ms
 instead of 83.

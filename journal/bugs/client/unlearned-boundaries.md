@@ -48,5 +48,5 @@ dynamic loader and Highway's timer calibration.
 With the defaults, blackouts of 40 ms and no warm-up, three more simulated cities of 300 players froze 0 of 323 handovers.
 
 Spikes of 210 ms froze handovers in the trial too, and no slack within a tap latency of 200 ms bridges them:
-`KnownIssue.handovers_bridge_recurring_delay_spikes`. [Site selection](site-selection.md) has the attempts for
+`KnownIssue.handovers_bridge_recurring_delay_spikes`. [Site selection](../../site-selection.md) has the attempts for
 `KnownIssue.handovers_of_vehicles_are_not_overdue_with_25_m_of_position_noise`.

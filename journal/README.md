@@ -1,0 +1,120 @@
+# Journal
+
+Each file at this level records one design decision or study: the problem, the options with their measurements, and the choice.
+An entry describes the code of its time. The [manual](../README.md#manual) describes today's.
+
+## Handover
+
+- [Handover strategies](handover-strategies.md)
+- [The similarity gate and the blend](similarity-gate.md)
+- [The similarity gate for lossy streams](lossy-gate.md)
+- [Warming a twin up](twin-warm-up.md)
+- [Site selection](site-selection.md)
+- [Several servers per site](sibling-servers.md)
+- [Position fixes](position-fixes.md)
+- [Thrashing](thrashing.md)
+- [Handovers under hard conditions, on real processes](handover-matrix.md)
+
+## Client
+
+- [The client's structure](client-structure.md)
+- [The playout controller](playout.md)
+- [Stable playout](stable-playout.md)
+- [Presentation timing](presentation-timing.md)
+- [Pose prediction](pose-prediction.md)
+- [Learning stalls across players](stall-prior.md)
+- [Input deadlines](input-deadlines.md)
+- [Tap latency](tap-latency.md)
+- [Events for missing frames](outage-events.md)
+- [Trials against delay steps, long bursts, recorded drives and position noise](radio-limit-trials.md)
+- [The libraries that a studio links](studio-libraries.md)
+
+## Transport and codecs
+
+- [UDP transport](udp-transport.md)
+- [Datagram encryption](datagram-encryption.md)
+- [Datagrams without a session id](unlinkable-datagrams.md)
+- [Loss recovery](loss-recovery.md)
+- [Rate control, queues and delay spikes](rate-control.md)
+- [Carrying frames that depend on each other](stream-transport.md)
+- [What a loss costs a chain of references](reference-chains.md)
+- [The frame codec](frame-codec.md)
+- [The lossless inter-frame codec](inter-frame-codec.md)
+- [H.264 through OpenH264](h264.md)
+
+## Edge
+
+- [Admission](admission.md)
+- [Who bears an overload](overload-priority.md)
+- [Slow servers](slow-servers.md)
+- [Incarnations and closes on the edge](edge-incarnations.md)
+- [Speed of the edge and the load generator](edge-speed.md)
+- [Speed of the stand-in renderer](renderer-speed.md)
+- [Event loops and connections of the node programs](node-event-loops.md)
+
+## Log and consensus
+
+- [Replicated log](replicated-log.md)
+- [Rejoin gate](rejoin-gate.md)
+- [Cluster identity](cluster-identity.md)
+- [The intact-disk record](intact-disk-record.md)
+- [Restarts and catch-up at the city's size](tier-restart.md)
+- [Rules versions, state hashes and restores](one-world.md)
+- [Indexed inputs](indexed-inputs.md)
+- [Abandoned commands and the replaced world](abandoned-commands.md)
+- [Independent review of consensus and the replicated state](consensus-review.md)
+- [Review of the documented limits of storage, consensus and upgrades](storage-limits.md)
+
+## Feed and scale
+
+- [Feed and interest](feed-and-interest.md)
+- [A feed for a crowd](crowd-feed.md)
+- [Players saw a diverged replica's world](feed-confirmation.md)
+- [Update flood](update-flood.md)
+- [Logic tier speed](logic-tier-speed.md)
+- [The logic tier at 100,000 players](logic-tier-scale.md)
+- [The whole city on separate machines](full-city.md)
+- [Running on real hosts](real-hosts.md)
+
+## Operation
+
+- [Local cluster, dashboard and report page](dashboard.md)
+- [What an operator sees and can undo](operator-view.md)
+- [Keeping keys in use and users' files](user-files-and-keys.md)
+
+## Testing and measurement
+
+- [Deterministic simulation](simulator.md)
+- [Oracles for restarts, restores and divergence](simulator-oracles.md)
+- [Checking a history without storing it](history-checking.md)
+- [Stricter definitions of the figures](figure-definitions.md)
+- [Independent fault check](fault-check.md)
+- [Fuzzing](fuzzing.md)
+- [Load generator](load-generator.md)
+- [Generated scenarios](scenario-generator.md)
+- [Link emulation outside the product](link-emulation-seam.md)
+- [The size of a run's summary, and the causes of gaps](summary-size.md)
+- [The duration of scripts/test.sh](test-time.md)
+- [Baseline](baseline.md)
+- [Figures of the first release](first-release-figures.md)
+- [The code against what it relies on](dependency-review.md)
+- [Review of the documented limits](documented-limits.md)
+- [Verdicts on the tests that were deleted, loosened or seed dependent](loosened-tests.md)
+- [Verdicts on untraced failures](untraced-failures.md)
+
+## Bug reports
+
+Each report has a trigger, a cause, and the fixes that were tried. [Known issues](../docs/known-issues.md) lists the open ones.
+
+| Directory | Area |
+| --- | --- |
+| [bugs/consensus](bugs/consensus/) | Elections, rollbacks, membership and log storage |
+| [bugs/restore](bugs/restore/) | Backups, restores and offline backups |
+| [bugs/state](bugs/state/) | Sessions, rules and state hashes |
+| [bugs/feed](bugs/feed/) | The connections between edges and logic nodes |
+| [bugs/edge](bugs/edge/) | Admission, renderers, CPU and link limits |
+| [bugs/client](bugs/client/) | Recovery, site selection, playout, inputs and the C API |
+| [bugs/video](bugs/video/) | Codecs, the similarity gate and the blend |
+| [bugs/security](bugs/security/) | Keys, tokens and the HTTP servers |
+| [bugs/operations](bugs/operations/) | Commands, conditions and the dashboard |
+| [bugs/lab](bugs/lab/) | Scenarios, checkers and the simulator |
