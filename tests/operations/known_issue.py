@@ -1,4 +1,4 @@
-"""Expected failures, for the entries of the README's known issues."""
+"""Expected failures, for the rows of docs/known-issues.md."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -15,4 +15,4 @@ def expect_known_failure() -> Iterator[None]:
     except AssertionError as error:
         print(f"expected failure: {error}")
     else:
-        raise AssertionError("the assertion holds: remove expect_known_failure and the README's known issue")
+        raise AssertionError("the assertion holds: remove expect_known_failure and its row in docs/known-issues.md")
