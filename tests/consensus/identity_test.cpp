@@ -441,11 +441,11 @@ TEST(Migration, foreign_learner_does_not_replace_the_voters_logs) {
 }
 
 // Release ff23b87 stops at a record whose version is not 1.
-TEST(Migration, new_segments_start_with_a_version_2_record) {
+TEST(Migration, new_segments_start_with_a_version_3_record) {
   constexpr std::size_t version_offset = 12;
   MigratingCluster cluster;
   ASSERT_TRUE(cluster.wait_for_progress({1}, 1s));
-  EXPECT_EQ(cluster.get_node(1).disk.read_file(format_segment_name(4)).at(version_offset), 2);
+  EXPECT_EQ(cluster.get_node(1).disk.read_file(format_segment_name(4)).at(version_offset), 3);
 }
 
 }  // namespace

@@ -13,7 +13,10 @@ constexpr std::string_view segment_hex =
 constexpr std::string_view snapshot_hex =
     "5457524c4d04ad0b2a000000010200000000000000280000000000000001000000000000000105000000000000000361"
     "3a3101026f6b";
-constexpr std::string_view version_3_hex = "5457524c37be0b4b0100000003";
+constexpr std::string_view version_3_snapshot_hex =
+    "5457524ca721539233000000030200000000000000280000000000000001000000000000000105000000000000000361"
+    "3a3101828080808080808080006f6b";
+constexpr std::string_view version_4_hex = "5457524c942b6fd50100000004";
 
 Bytes parse_hex(std::string_view text) {
   Bytes bytes;
@@ -47,21 +50,24 @@ TEST_F(Storage, writes_the_pinned_format) {
   std::ranges::copy(encode_log_record(7, EntryRecord{{2, 40}, 39, {3, EntryKind::command, entry_data}}),
                     std::back_inserter(segment));
   EXPECT_EQ(segment, parse_hex(segment_hex));
-  EXPECT_EQ(encode_snapshot({{2, 40}, {1, {{5, "a:1", true}}}, Bytes{'o', 'k'}}), parse_hex(snapshot_hex));
+  SnapshotFileBuilder builder({{2, 40}, {1, {{5, "a:1", true}}}});
+  std::ranges::copy(std::string_view("ok"), std::back_inserter(builder.get_output()));
+  EXPECT_EQ(builder.finish_file(), parse_hex(version_3_snapshot_hex));
 }
 
 TEST_F(Storage, loads_the_pinned_format) {
-  const LogStore store =
-      load_files({{"log-000000000007", parse_hex(segment_hex)}, {"snapshot", parse_hex(snapshot_hex)}});
-  EXPECT_EQ(store.get_term(), 3);
-  EXPECT_EQ(store.get_log().get_last_position(), (LogPosition{3, 41}));
-  EXPECT_TRUE(std::ranges::equal(store.get_log().get_entry(41).data, entry_data));
-  EXPECT_EQ(store.get_log().get_latest_members(), (Membership{{5, "a:1", true}}));
-  EXPECT_TRUE(store.get_damaged_files().empty());
+  for (const std::string_view hex : {snapshot_hex, version_3_snapshot_hex}) {
+    const LogStore store = load_files({{"log-000000000007", parse_hex(segment_hex)}, {"snapshot", parse_hex(hex)}});
+    EXPECT_EQ(store.get_term(), 3);
+    EXPECT_EQ(store.get_log().get_last_position(), (LogPosition{3, 41}));
+    EXPECT_TRUE(std::ranges::equal(store.get_log().get_entry(41).data, entry_data));
+    EXPECT_EQ(store.get_log().get_latest_members(), (Membership{{5, "a:1", true}}));
+    EXPECT_TRUE(store.get_damaged_files().empty());
+  }
 }
 
 TEST_F(Storage, refuses_another_format_version) {
-  EXPECT_THROW(load_files({{"snapshot", parse_hex(version_3_hex)}}), DiskError);
+  EXPECT_THROW(load_files({{"snapshot", parse_hex(version_4_hex)}}), DiskError);
 }
 
 TEST_F(Storage, detects_every_inverted_bit) {

@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace twinrender {
-namespace {
-
-constexpr Duration idle_timeout = 30s;
-/// Bounds the memory that a link slower than the log can occupy.
-constexpr std::size_t retained_size_max = std::size_t{1} << 30U;
-
-}  // namespace
 
 CopyReply CopyServer::serve_request(TimePoint now, NodeId requester_id, const CopyRequest& request) {
   const MemoryLog& log = store_.get_log();
@@ -38,8 +31,25 @@ CopyReply CopyServer::serve_request(TimePoint now, NodeId requester_id, const Co
   return reply;
 }
 
+void CopyServer::record_replication(TimePoint now, NodeId peer_id, LogIndex match_index) {
+  const auto copy = copies_.find(peer_id);
+  if (copy == copies_.end() || match_index <= copy->second.retained_index) {
+    return;
+  }
+  if (match_index >= store_.get_log().get_commit_index()) {
+    copies_.erase(copy);
+  } else {
+    copy->second = {now, match_index};
+  }
+}
+
 LogIndex CopyServer::update_retained_index(TimePoint now, LogIndex snapshot_index) {
   const MemoryLog& log = store_.get_log();
+  const ByteView snapshot = store_.get_encoded_snapshot();
+  // A peer that receives the snapshot faster than the log grows falls behind by less than its size, and by as much
+  // again while it stores and loads it. A slower one can never catch up.
+  const std::size_t retained_size_max = limits_.retained_size + 2 * snapshot.size();
+  const Duration idle_timeout = limits_.idle_timeout + limits_.load_time_per_byte * std::ssize(snapshot);
   LogIndex lowest_index = snapshot_index;
   for (std::size_t size = 0; !copies_.empty() && lowest_index > log.get_base_index() && size < retained_size_max;) {
     size += log.get_entry(lowest_index--).data.size();

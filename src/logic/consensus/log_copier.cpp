@@ -11,7 +11,6 @@ namespace {
 constexpr Duration retry_interval_max = 8s;
 /// The copy fails after this many intervals without a reply.
 constexpr int silent_interval_count_max = 7;
-constexpr std::size_t snapshot_size_max = std::size_t{1} << 30U;
 
 }  // namespace
 
@@ -143,7 +142,7 @@ void LogCopier::store_chunk(TimePoint now, const SnapshotChunk& chunk) {
   if (chunk.offset == 0) {
     partial_snapshot.clear();
   }
-  if (chunk.offset != partial_snapshot.size() || chunk.offset > snapshot_size_max) {
+  if (chunk.offset != partial_snapshot.size()) {
     has_failed_ = true;
     return;
   }

@@ -50,6 +50,7 @@ void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, Append
     can_peer_vote_[sender_id] = reply.can_vote;
     if (reply.rejected_index == 0) {
       relay_selector_.confirm_route(now, sender_id);
+      context_.copy_server.record_replication(now, sender_id, reply.last_index);
     } else {
       sent_indexes_.erase(sender_id);
     }

@@ -14,16 +14,17 @@ namespace {
 
 constexpr std::array<std::uint8_t, 4> record_marker{'T', 'W', 'R', 'L'};
 constexpr SegmentNumber whole_file_salt = 0;
-/// A record has the version that introduced its payload.
+/// Terms and entries have first_version. The first record of each file has current_version, so that an earlier
+/// program refuses the file instead of taking it for damage.
 constexpr std::uint8_t first_version = 1;
-constexpr std::uint8_t identity_version = 2;
-/// LEB128 permits leading zeros, so a length that is not known yet can take this many bytes.
-constexpr std::size_t padded_length_size = 5;
+constexpr std::uint8_t current_version = 3;
+/// LEB128 permits leading zeros, so a 64-bit length that is not known yet can take this many bytes.
+constexpr std::size_t padded_length_size = 10;
 
 struct RecordHeader {
   std::array<std::uint8_t, 4> marker = record_marker;
   std::uint32_t checksum = 0;
-  std::uint32_t body_size = 0;  ///< The body is the format version and the payload.
+  std::uint32_t body_size = 0;  ///< Modulo 2^32. The body is the format version and the payload.
 };
 static_assert(sizeof(RecordHeader) == 12 && sizeof(RecordHeader) <= append_padding_size);
 
@@ -32,7 +33,7 @@ std::uint32_t compute_checksum(SegmentNumber salt, ByteView body) {
   return crc32_gzip_refl(static_cast<std::uint32_t>(salt), body.data(), body.size());
 }
 
-Bytes start_record(const auto& payload, std::size_t data_size, std::uint8_t version = first_version) {
+Bytes start_record(const auto& payload, std::size_t data_size, std::uint8_t version = current_version) {
   constexpr std::size_t metadata_size_estimate = 4096;
   Bytes output;
   output.reserve(data_size + std::min(data_size, metadata_size_estimate));
@@ -70,11 +71,15 @@ template <typename Payload>
 std::optional<Payload> decode_payload(ByteView input) {
   Payload payload;
   WireReader reader(input);
-  reader(payload);
   if constexpr (std::is_same_v<Payload, SnapshotView>) {
+    Varint state_size;
+    reader(payload.position, payload.membership, state_size);
+    payload.state = reader.read_raw(state_size.value);
     if (!reader.get_remainder().empty()) {
       reader(payload.term_starts);
     }
+  } else {
+    reader(payload);
   }
   return reader.is_valid() ? std::optional(std::move(payload)) : std::nullopt;
 }
@@ -85,13 +90,19 @@ std::optional<Payload> decode_record(SegmentNumber salt, ByteView& input) {
   WireReader reader(input);
   RecordHeader header;
   reader(header.marker, header.checksum, header.body_size);
-  const ByteView body = reader.read_raw(header.body_size);
+  std::size_t body_size = header.body_size;
+  if constexpr (std::is_same_v<Payload, SnapshotView>) {
+    // A snapshot is the only record of its file, whose size therefore supplies the upper bits.
+    const std::size_t remaining_size = reader.get_remainder().size();
+    body_size += (remaining_size - std::min(body_size, remaining_size)) >> 32U << 32U;
+  }
+  const ByteView body = reader.read_raw(body_size);
   if (header.marker != record_marker || body.empty() || compute_checksum(salt, body) != header.checksum) {
     return std::nullopt;
   }
-  if (body.front() != first_version && body.front() != identity_version) {
+  if (body.front() < first_version || body.front() > current_version) {
     throw DiskError(fmt::format("the data directory has format version {}, but this program reads only up to {}",
-                                body.front(), identity_version));
+                                body.front(), current_version));
   }
   std::optional<Payload> payload = decode_payload<Payload>(body.subspan(1));
   if (!payload || !is_well_formed(*payload)) {
@@ -134,7 +145,7 @@ std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
 Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
   const auto* entry_record = std::get_if<EntryRecord>(&record);
   Bytes output = start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size(),
-                              std::holds_alternative<SegmentHeader>(record) ? identity_version : first_version);
+                              std::holds_alternative<SegmentHeader>(record) ? current_version : first_version);
   finish_record(number, output);
   return output;
 }
@@ -147,7 +158,7 @@ Bytes encode_snapshot(const SnapshotView& snapshot) {
 }
 
 Bytes encode_identity_file(const IdentityFile& file) {
-  Bytes output = start_record(file, 0, identity_version);
+  Bytes output = start_record(file, 0);
   finish_record(whole_file_salt, output);
   return output;
 }

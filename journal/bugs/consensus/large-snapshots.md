@@ -1,0 +1,22 @@
+# Large snapshots could not be copied or read
+
+**Found by** a study of scale. A voter with an empty directory had not joined a world of 16 million entities after 420 s, and a state
+of 4.30 GB did not decode although one of 4.29 GB did.
+
+**Causes and fixes.** Every size between taking a snapshot and loading its copy was reviewed.
+
+| Limit | Effect | Fix |
+| --- | --- | --- |
+| `LogCopier` abandoned a snapshot above 1 GiB | The copy restarted without end. | No limit |
+| A record's size has 32 bits | The snapshot loaded as damaged, after the segments that it covered were deleted. | The file's size supplies the upper bits. |
+| The state's length was padded to 35 bits | The same above 32 GiB | Ten bytes, in version 3 |
+| The source retained 1 GiB of entries | A copy restarted if the log grew by more meanwhile. | 1 GiB plus twice the snapshot's size |
+| The source forgot a copy after 30 s without a request | Loading takes 7 s per GB and blocks the requester, which then needed a new snapshot. | 30 s plus 100 s per GB |
+| The source forgot a copy while the peer still caught up through Raft | On a link little faster than the log, the copy repeated. | Each acknowledged append renews the retention. |
+
+A header with a 64-bit size was rejected. Released programs wrote such files whole, with a valid checksum and only the size truncated,
+so taking the upper bits from the file also opens those. An earlier program still finds the version byte, and refuses the directory.
+
+A table's record count keeps 32 bits, and `IdTable` hashes to 31. That is 146 GB of entities.
+
+**Tests.** `LargeSnapshot.*` and `CopyRetention.*`.
