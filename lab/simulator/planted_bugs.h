@@ -12,7 +12,7 @@ enum class PlantedBug : std::uint8_t {
   no_input_deduplication,
   acknowledge_before_commit,  ///< PeerLinks plants it with forge_append_reply().
   no_rejoin_gate,             ///< PeerLinks plants it with forge_position_reply().
-  old_disk_skips_gate,        ///< SimulatedIntactDiskRecord plants it.
+  old_disk_skips_gate,        ///< SimulatedLogicNode plants it with SafetyRule::gate.
   switch_to_older_tick,
   no_lease_expiry,
 };

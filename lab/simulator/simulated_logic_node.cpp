@@ -19,10 +19,12 @@ SimulatedLogicNode::SimulatedLogicNode(SimulationContext& context, NodeClock clo
       observer_(std::move(observer)),
       crash_observer_(std::move(crash_observer)),
       disk_([this] { return read_clock(); }, context.random()),
-      disk_record_(context.planted_bug == PlantedBug::old_disk_skips_gate),
       peer_links_(context, *this),
       installed_game_(&context.game) {
-  settings_.consensus.intact_disk_record = &disk_record_;
+  settings_.consensus.position_record = &disk_record_;
+  if (context.planted_bug == PlantedBug::old_disk_skips_gate) {
+    settings_.consensus.disabled_rule = SafetyRule::gate;
+  }
   settings_.consensus.read_wall_clock_offset = [this] { return get_clock().get_wall_clock_offset(); };
   set_disk_stalled(false);
 }
@@ -82,7 +84,7 @@ void SimulatedLogicNode::replace_disk(SimulatedDisk::Files files, DiskContents c
   disk_contents_ = contents;
 }
 
-void SimulatedLogicNode::restore_record(const SimulatedIntactDiskRecord& record) {
+void SimulatedLogicNode::restore_record(const SimulatedPositionRecord& record) {
   get_context().trace.count_event("stale records");
   get_context().trace.log("{} has a stale record", get_name());
   disk_record_ = record;
@@ -104,19 +106,6 @@ void SimulatedLogicNode::rewind_monotonic_clock(TimePoint time) {
 void SimulatedLogicNode::step_wall_clock(Duration step) {
   get_context().trace.log("{} has a wall clock step_ms={}", get_name(), step / 1ms);
   SimulatedServer::step_wall_clock(step);
-  has_wall_clock_stepped_ = true;
-  if (!is_running()) {
-    check_recorded_wall_clock();
-  }
-}
-
-/// A step invalidates the record, unless the process has run until a majority of the voters refuted lost time.
-void SimulatedLogicNode::check_recorded_wall_clock() {
-  const std::optional<RecordContents> record = disk_record_.load_contents({});
-  if (std::exchange(has_wall_clock_stepped_, false) && disk_contents_ == DiskContents::intact &&
-      (!record || record->freshness.clock_offsets.wall_clock_offset != get_clock().get_wall_clock_offset())) {
-    disk_contents_ = DiskContents::unproven;
-  }
 }
 
 void SimulatedLogicNode::corrupt_disk() {
@@ -152,7 +141,7 @@ void SimulatedLogicNode::handle_crash() {
   connections_.clear();
   observed_status_ = {};
   has_unnoticed_lost_time_ = false;
-  check_recorded_wall_clock();
+  disk_contents_ = disk_contents_ == DiskContents::intact ? DiskContents::unproven : disk_contents_;
   crash_observer_();
 }
 

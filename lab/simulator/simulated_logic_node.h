@@ -7,7 +7,7 @@
 #include "simulator/observed_game.h"
 #include "simulator/peer_links.h"
 #include "simulator/simulated_disk.h"
-#include "simulator/simulated_intact_disk_record.h"
+#include "simulator/simulated_position_record.h"
 #include "simulator/simulated_server.h"
 
 namespace twinrender {
@@ -19,7 +19,7 @@ using LogicNodeList = std::vector<std::unique_ptr<SimulatedLogicNode>>;
 /// What a node's data directory holds, as far as the injected faults tell.
 enum class DiskContents : std::uint8_t {
   unproven,  ///< The node's own data, but the node has not caught up since a power loss or a replacement.
-  intact,    ///< The node has caught up, and only its process has stopped since.
+  intact,    ///< The node has caught up, and has not stopped since.
   corrupt,
   foreign,  ///< The data of another cluster.
 };
@@ -27,7 +27,7 @@ enum class DiskContents : std::uint8_t {
 /// What a memory snapshot of a logic node's machine holds, apart from the process.
 struct MachineImage {
   SimulatedDisk::Files files;
-  SimulatedIntactDiskRecord record;
+  SimulatedPositionRecord record;
   NodeClock clock;
   TimePoint time;
 };
@@ -63,14 +63,14 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   /// Messages to this node also go to duplicate, which may be null.
   void set_duplicate(SimulatedLogicNode* duplicate) { duplicate_ = duplicate; }
 
-  /// Crashes the machine, which loses the IntactDiskRecord.
+  /// Crashes the machine, which loses the PositionRecord.
   void cut_power();
-  /// These crash the process first, and leave the IntactDiskRecord as it is.
+  /// These crash the process first, and leave the PositionRecord as it is.
   void replace_disk(SimulatedDisk::Files files, DiskContents contents = DiskContents::unproven);
   void corrupt_disk();
   [[nodiscard]] MachineImage save_machine() { return {disk_.get_files(), disk_record_, get_clock(), read_clock()}; }
   /// These two require a stopped process. The wall clock does not return to the image's time.
-  void restore_record(const SimulatedIntactDiskRecord& record);
+  void restore_record(const SimulatedPositionRecord& record);
   void restore_clocks(const MachineImage& image);
   /// The process must not have read a later time.
   void rewind_monotonic_clock(TimePoint time);
@@ -117,7 +117,6 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   void send_to_peer(const Member& peer, Bytes message) override;
   void send_message(ConnectionId connection_id, Bytes message) override;
   void check_divergence(const ConsensusStatus& status, const ConsensusStatus& previous);
-  void check_recorded_wall_clock();
   void crash_on_expected_error(const auto& action);
 
   LogicSettings settings_;
@@ -126,11 +125,10 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   TickObserver observer_;
   CrashObserver crash_observer_;
   SimulatedDisk disk_;
-  SimulatedIntactDiskRecord disk_record_;
+  SimulatedPositionRecord disk_record_;
   DiskContents disk_contents_ = DiskContents::unproven;
   bool has_stored_log_ = false;
   /// These two describe the time since the process started.
-  bool has_wall_clock_stepped_ = false;
   bool has_unnoticed_lost_time_ = false;
   std::uint64_t event_count_ = 0;
   bool is_disk_stalled_ = false;

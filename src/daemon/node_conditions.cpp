@@ -22,22 +22,10 @@ bool is_outside_known_membership(const LogicStatus& status) {
   return !status.members.empty() && !is_member(status, status.id);
 }
 
-std::string describe_restore_conflict(const LogicStatus& status, NodeId holder_id) {
-  return fmt::format(
-      "node {0} has commits that most voters lack, and this node cannot tell whether you abandoned them. If you have "
-      "put a cold copy back, first stop all nodes that kept their data directories, such as node {0}. Then start them "
-      "with empty ones, or restart the waiting nodes. If the voters' directories are old by accident, put the current "
-      "ones back. To continue from the log of node {0} instead, {1}. Keep each directory that you replace",
-      holder_id,
-      std::ranges::count_if(status.members, &Member::is_voter) == 1
-          ? "restart the voter once with an empty directory and --accept-data-loss"
-          : "restart all but one of the outdated voters with empty directories");
-}
-
 std::string describe_awaited_voters(const LogicStatus& status) {
-  if (const std::optional<NodeId> holder_id = status.diagnostics.restore_conflict_id;
-      holder_id && !status.replica.halt) {
-    return describe_restore_conflict(status, *holder_id);
+  if (status.diagnostics.needs_recovery && !status.replica.halt) {
+    return "a quorum of the voters has empty data directories, so the remaining logs may lack acknowledged inputs. Put "
+           "the directories back, or run `recover` to continue from the best remaining log";
   }
   const std::vector<NodeId>& ids = status.diagnostics.awaited_voter_ids;
   // A halted node asks no voter, so starting one would change nothing.

@@ -31,8 +31,6 @@ constexpr std::uint32_t initial_size_limit_factor = 4;
 constexpr std::size_t in_flight_entry_count_max = ticks_per_second;
 /// After a cold restart, edges reconnect within this time and report whether the log is an older copy.
 constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
-/// While the tier is stalled, a running edge contacts every voter within this time.
-constexpr Duration edge_search_duration = 3s;
 /// A member can announce another address while no entry commits.
 constexpr Duration members_refresh_interval = 100ms;
 constexpr std::size_t commit_latency_count_max = 4096;
@@ -160,16 +158,6 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                        hash_bytes(encode_message(state.get_sites())));
   }
 
-  [[nodiscard]] std::vector<BootId> list_lease_holders() const override { return state_.list_lease_holders(); }
-
-  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(
-      TimePoint start_time, std::span<const BootId> lease_holder_ids) const override {
-    if (lease_holder_ids.empty() && now_ < start_time + edge_search_duration) {
-      return std::nullopt;
-    }
-    return edge_positions_.find_latest_position(start_time, lease_holder_ids);
-  }
-
   [[nodiscard]] LogPosition get_latest_edge_position() const override { return edge_positions_.get_latest_position(); }
 
   [[nodiscard]] LoadLimits get_applied_limits() const {
@@ -287,7 +275,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       return;
     }
     if (consensus_.get_status().needs_edge_positions) {
-      edge_positions_.record_request(now_, *request, cluster_id_);
+      edge_positions_.record_request(*request, cluster_id_);
     }
     if (!is_refused) {
       report_edge_lead(*request);
@@ -433,7 +421,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const std::vector<Member>& members = consensus_.get_members();
     reports_.add_report(now_, settings_.consensus.node_id, create_report());
     const std::optional<Checkpoint> checkpoint =
-        reports_.find_majority_checkpoint(now_, members, sealed_checkpoint_tick_);
+        reports_.find_agreed_checkpoint(now_, members, sealed_checkpoint_tick_);
     if (replica_.is_disputed() && !checkpoint) {
       // As in any outage, no session expires and the log does not grow.
       yield_in_dispute(members);
@@ -543,7 +531,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::vector<Member> resolved_members_;
   ReplicaReports reports_;
   RulesRollout rollout_{reports_};
-  StateConfirmation confirmation_{settings_.consensus.node_id};
+  StateConfirmation confirmation_{settings_.consensus.node_id, settings_.consensus.disabled_rule};
   LogicClock clock_;
   /// Each peer's ReplicaReport::replica_id at its last reply to this process.
   std::map<NodeId, std::uint32_t> live_replica_ids_;

@@ -31,7 +31,7 @@ RulesRollout::Step RulesRollout::choose_step(TimePoint now, const std::vector<Me
   if (trial_.version > leader.sealed_version && trial_.state_tick == leader.applied_tick &&
       !leader.has_in_flight_entries) {
     const auto has_passed = [&](NodeId id) { return reports_.get_last_report(id).migration_trial == trial_; };
-    if (version == trial_.version && trial_.has_passed && has_voter_majority(members, has_passed)) {
+    if (version == trial_.version && trial_.has_passed && has_voter_quorum(members, has_passed)) {
       return Step::activate_rules;
     }
     const auto has_rules = [&](NodeId id) { return reports_.get_last_report(id).rules_version_max == trial_.version; };
@@ -44,7 +44,7 @@ RulesRollout::Step RulesRollout::choose_step(TimePoint now, const std::vector<Me
     return reports_.get_last_report(id).applied_state.tick + count_ticks(result_timeout) >= leader.applied_tick;
   };
   if (version == leader.sealed_version || !leader.has_applied_entry || now < result_deadline_ + retry_delay_ ||
-      !std::ranges::all_of(members, has_state, &Member::id) || !has_voter_majority(members, is_current)) {
+      !std::ranges::all_of(members, has_state, &Member::id) || !has_voter_quorum(members, is_current)) {
     return Step::keep_rules;
   }
   return leader.has_in_flight_entries ? Step::postpone_entry : Step::start_trial;

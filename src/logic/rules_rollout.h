@@ -4,7 +4,7 @@
 
 namespace twinrender {
 
-/// Decides when a leader activates newer rules: only directly after a state that a majority of the voters has migrated
+/// Decides when a leader activates newer rules: only directly after a state that a quorum of the voters has migrated
 /// in a trial. Every member has passed one on an earlier state. See journal/bugs/state/throwing-migration.md.
 class RulesRollout {
  public:

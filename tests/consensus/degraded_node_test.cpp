@@ -143,7 +143,7 @@ TEST(SoleVoter, refuses_to_start_without_any_one_of_its_log_files) {
     };
     expect_refusal("log-");
     for (const auto& [name, data] : files) {
-      if (name != identity_file_name && name != generation_file_name) {
+      if (name != identity_file_name && name != "record-generation") {
         expect_refusal(name);
       }
     }

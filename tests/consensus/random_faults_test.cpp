@@ -158,7 +158,7 @@ class FaultInjector {
     const NodeId id = 1 + draw_number(get_odd_voter_count());
     TestCluster::Node& node = cluster_.get_node(id);
     const SimulatedDisk::Files files = node.disk.get_files();
-    const SimulatedIntactDiskRecord record = node.record;
+    const SimulatedPositionRecord record = node.record;
     const bool is_snapshot = draw_number(2) == 0;
     if (!is_snapshot) {
       reboot_machine(id);
@@ -309,7 +309,7 @@ TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress_with_distant_vote
 }
 
 TEST_P(RandomFaults, expose_each_planted_bug) {
-  for (const ConsensusBug bug : {ConsensusBug::record_confirms_any_disk, ConsensusBug::acknowledge_before_commit}) {
+  for (const ConsensusBug bug : {ConsensusBug::acknowledge_before_commit}) {
     const auto seeds = get_seed_range(30);
     const auto violation_count = std::ranges::count_if(
         seeds, [&](std::uint64_t seed) { return find_failure(seed, GetParam(), bug).starts_with("safety"); });

@@ -107,7 +107,7 @@ TEST(RejoinOfFive, replies_of_successive_empty_disks_do_not_suffice) {
 
 class RejoinWithoutGate : public Rejoin {
  protected:
-  RejoinWithoutGate() : Rejoin({.planted_bug = ConsensusBug::record_confirms_any_disk}) {}
+  RejoinWithoutGate() : Rejoin({.disabled_rule = SafetyRule::gate}) {}
 };
 
 TEST_F(RejoinWithoutGate, old_disk_loses_applied_entries) {
@@ -154,8 +154,7 @@ TEST_F(Rejoin, cold_restart_copies_the_log_before_any_election) {
 TEST_F(Rejoin, corrupt_files_are_set_aside_and_recovered_from_peers) {
   cluster.run_for(5s);
   SimulatedDisk::Files files = cluster.get_node(follower_id).disk.get_files();
-  // A corrupt record-generation only invalidates the intact-disk record.
-  const std::size_t file_count = files.size() - files.count("record-generation");
+  const std::size_t file_count = files.size();
   for (auto& [name, data] : files) {
     data[data.size() / 2] ^= 1U;
   }

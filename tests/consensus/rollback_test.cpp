@@ -106,7 +106,7 @@ void revert_minority(TestCluster& cluster, Duration age, const std::function<voi
   const NodeId voter_count = get_voters(cluster.get_node(1).settings.seed_members).size();
   cluster.run_for(2s);
   cluster.isolate_node(voter_count);
-  std::map<NodeId, std::pair<SimulatedDisk::Files, SimulatedIntactDiskRecord>> images;
+  std::map<NodeId, std::pair<SimulatedDisk::Files, SimulatedPositionRecord>> images;
   for (NodeId id = 1; id <= voter_count / 2; ++id) {
     images.try_emplace(id, cluster.get_node(id).disk.get_files(), cluster.get_node(id).record);
   }
@@ -206,7 +206,6 @@ TEST(RevertedVoter, is_not_confirmed_by_a_voter_that_lost_as_much_time_just_befo
     cluster.isolate_node(holder_id);
     rewind_clock(reverted_id);
     node.record = record;
-    cluster.are_edges_reachable = false;
     cluster.restart_with_files(reverted_id, files);
     cluster.run_for(2s);
     EXPECT_EQ(cluster.get_leader_id(), 0);
@@ -248,30 +247,8 @@ TEST(RevertedVoter, recovers_reported_commits_from_a_holder_that_takes_the_gate)
   EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre());
 }
 
-TEST(RevertedVoter, awaits_its_own_lease_holder_after_restarts_with_copied_entries) {
-  TestCluster cluster({.snapshot_interval_entry_count = 3000, .entry_size = 8192, .keeps_records = true});
-  revert_minority(cluster, snapshot_age, [&] { cluster.silent_lease_entry_count = cluster.get_history_size() + 10; });
-  const TestCluster::Node& node = cluster.get_node(1);
-  cluster.network = {.blocked_links = {{2, 3}, {3, 2}}};
-  ASSERT_TRUE(cluster.run_until([&] { return node.applied_count > cluster.silent_lease_entry_count + 10; }, 1s));
-  cluster.stop_node(2);
-  cluster.run_for(100ms);
-  // Only the silent edge has received the commits.
-  cluster.acknowledged_position = {};
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    cluster.start_node(1);
-    cluster.run_for(3s);
-    ASSERT_GT(node.applied_count, cluster.silent_lease_entry_count);
-    ASSERT_LT(node.applied_count, cluster.get_history_size());
-    EXPECT_FALSE(cluster.is_caught_up(1));
-  }
-  cluster.start_node(2);
-  EXPECT_TRUE(cluster.wait_for_progress({1}, 2s));
-}
-
 TEST(PausedVoter, resumes_beside_a_dead_voter_and_silent_edges) {
   TestCluster cluster({.keeps_records = true});
-  cluster.are_edges_reachable = false;
   cluster.run_for(2s);
   cluster.stop_node(3);
   for (const bool is_leader : {false, true}) {
@@ -293,7 +270,6 @@ TEST(RevertedVoter, remains_unconfirmed_after_a_restart) {
 
 TEST(InactiveVoter, takes_the_full_gate_while_an_edge_is_silent) {
   TestCluster cluster({.keeps_records = true});
-  cluster.are_edges_reachable = false;
   cluster.run_for(2s);
   cluster.pause_node(1, snapshot_age);
   cluster.stop_node(2);
@@ -301,24 +277,6 @@ TEST(InactiveVoter, takes_the_full_gate_while_an_edge_is_silent) {
   EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre(2));
   cluster.start_node(2);
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
-}
-
-TEST(InactiveVoter, awaits_no_dead_voter_whose_last_reply_had_the_best_log) {
-  TestCluster cluster({.keeps_records = true});
-  cluster.are_edges_reachable = false;
-  cluster.run_for(2s);
-  const NodeId leader_id = cluster.get_leader_id();
-  const NodeId inactive_id = leader_id % 3 + 1;
-  const NodeId restarted_id = inactive_id % 3 + 1;
-  cluster.pause_node(inactive_id, snapshot_age);
-  cluster.run_for(snapshot_age - 300ms);
-  cluster.stop_node(restarted_id);
-  cluster.run_for(400ms);
-  cluster.stop_node(leader_id);
-  cluster.start_node(restarted_id);
-  cluster.run_for(200ms);
-  cluster.are_edges_reachable = true;
-  EXPECT_TRUE(cluster.wait_for_progress({inactive_id, restarted_id}, 2s));
 }
 
 TEST(RevertedVoter, long_isolation_is_no_pause) {
@@ -333,7 +291,7 @@ TEST(RevertedVoter, long_isolation_is_no_pause) {
 }
 
 TEST(Fork, only_holder_of_lost_commits_keeps_them_through_restarts) {
-  TestCluster cluster({.keeps_records = true, .planted_bug = ConsensusBug::record_confirms_any_disk});
+  TestCluster cluster({.keeps_records = true, .disabled_rule = SafetyRule::gate});
   revert_minority(cluster, 1s);
   for (const NodeId id : {1, 2, 3}) {
     cluster.get_node(id).has_foreign_data = true;
@@ -513,7 +471,6 @@ TEST(SoleVoter, empty_disk_continues_from_its_learner_only_if_the_operator_accep
 
 TEST(SoleVoter, resumes_after_a_long_inactivity_beside_a_dead_learner_and_silent_edges) {
   TestCluster cluster({.voter_count = 1, .learner_count = 1, .keeps_records = true});
-  cluster.are_edges_reachable = false;
   cluster.run_for(2s);
   cluster.stop_node(2);
   cluster.pause_node(1, 10s);

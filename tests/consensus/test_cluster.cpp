@@ -21,14 +21,14 @@ std::uint64_t extend_hash(std::uint64_t hash, std::uint64_t entry_number) {
 
 TestCluster::Node::Node(TestCluster& owner, NodeId node_id)
     : cluster(owner),
-      disk([&owner] { return owner.now_; }, owner.random()),
-      record(owner.settings_.planted_bug == ConsensusBug::record_confirms_any_disk) {
+      disk([&owner] { return owner.now_; }, owner.random()) {
   const ClusterSettings& common = cluster.settings_;
   settings = {.node_id = node_id,
               .should_bootstrap = true,
               .snapshot_interval_entry_count = common.snapshot_interval_entry_count,
-              .intact_disk_record = &record,
-              .read_wall_clock_offset = [this] { return wall_clock_offset; }};
+              .position_record = &record,
+              .read_wall_clock_offset = [this] { return wall_clock_offset; },
+ .disabled_rule = common.disabled_rule};
   for (NodeId id = 1; id <= common.voter_count + common.learner_count; ++id) {
     settings.seed_members.push_back(make_member(id, id <= common.voter_count));
   }
@@ -336,7 +336,7 @@ void TestCluster::run_node_event(Node& node) {
     return;
   }
   // The planted bug must be caught by its consequences.
-  if (settings_.planted_bug == ConsensusBug::none && node.applied_count < node.history_size_at_start &&
+  if (settings_.planted_bug == ConsensusBug::none && settings_.disabled_rule == SafetyRule::none && node.applied_count < node.history_size_at_start &&
       is_caught_up(node.settings.node_id)) {
     throw SafetyViolation(fmt::format("node {} reports that it is caught up at {} of {} entries", node.settings.node_id,
                                       node.applied_count, node.history_size_at_start));

@@ -7,7 +7,7 @@
 
 #include "logic/consensus/consensus.h"
 #include "simulator/simulated_disk.h"
-#include "simulator/simulated_intact_disk_record.h"
+#include "simulator/simulated_position_record.h"
 
 namespace twinrender {
 
@@ -18,7 +18,7 @@ class SafetyViolation : public std::runtime_error {
 };
 
 /// A bug that the cluster plants in its nodes from outside.
-enum class ConsensusBug { none, record_confirms_any_disk, acknowledge_before_commit };
+enum class ConsensusBug { none, acknowledge_before_commit };
 
 struct ClusterSettings {
   std::uint64_t seed = 1;
@@ -27,9 +27,10 @@ struct ClusterSettings {
   std::uint64_t snapshot_interval_entry_count = 100;
   std::size_t entry_size = 16;
   std::size_t snapshot_size = 16;
-  /// Whether stop_node() only kills the process. Otherwise the machine reboots and loses its intact-disk record.
+  /// Whether stop_node() only kills the process. Otherwise the machine reboots and loses a sole voter's PositionRecord.
   bool keeps_records = false;
   ConsensusBug planted_bug = ConsensusBug::none;
+  SafetyRule disabled_rule = SafetyRule::none;
 };
 
 struct NetworkConditions {
@@ -67,14 +68,6 @@ class TestCluster {
     void restore_snapshot(ByteView snapshot) override;
     [[nodiscard]] std::uint64_t compute_replay_hash(ByteView snapshot,
                                                     std::span<const ByteView> entries) const override;
-    [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(
-        TimePoint /*start_time*/, std::span<const BootId> lease_holder_ids) const override {
-      return cluster.are_edges_reachable && lease_holder_ids.empty() ? std::optional(cluster.acknowledged_position)
-                                                                     : std::nullopt;
-    }
-    [[nodiscard]] std::vector<BootId> list_lease_holders() const override {
-      return std::vector<BootId>(applied_count < cluster.silent_lease_entry_count ? 1 : 0);
-    }
     [[nodiscard]] LogPosition get_latest_edge_position() const override {
       return cluster.reports_edge_position ? cluster.acknowledged_position : LogPosition{};
     }
@@ -86,7 +79,7 @@ class TestCluster {
     TestCluster& cluster;
     ConsensusSettings settings;
     SimulatedDisk disk;
-    SimulatedIntactDiskRecord record;
+    SimulatedPositionRecord record;
     std::unique_ptr<Consensus> consensus;
     /// How far the monotonic clock is behind the cluster's time.
     Duration lost_time{};
@@ -152,12 +145,8 @@ class TestCluster {
 
   NetworkConditions network;
   LogPosition acknowledged_position;  ///< The latest that any node has applied.
-  /// Whether each node can learn acknowledged_position.
-  bool are_edges_reachable = true;
-  /// Whether a ResumptionCheck learns it too. That would hide a defect of the rejoin gate.
+  /// Whether a ResumptionCheck learns acknowledged_position. That would hide a defect of the quorums or the gate.
   bool reports_edge_position = false;
-  /// A state with fewer applied entries lists a lease holder that never reports.
-  std::uint64_t silent_lease_entry_count = 0;
   bool submits_entries = true;
   std::mt19937_64 random;
 

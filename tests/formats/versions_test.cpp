@@ -48,8 +48,6 @@ std::vector<Format> list_formats() {
            describe_snapshot().version},
       {"storage_records", std::to_string(encode_log_record(1, SegmentHeader{}).at(record_version_offset)),
        describe_layout<LogRecord, SnapshotView, IdentityFile>()},
-      {"intact_disk_record", std::to_string(intact_disk_record_version),
-       describe_layout<RecordFreshness>() + std::to_string(sizeof(DiskState))},
       {"log_entry", std::to_string(tick_entry_version), describe_layout<TickEntry, Command>()},
       describe_snapshot(),
       {"backup", std::to_string(encode_backup({}).at(backup_version_offset)), describe_layout<Backup>()}};

@@ -36,9 +36,9 @@ class DivergedReplica : public testing::Test, public GameBuilds {
 TEST_F(DivergedReplica, loses_its_hashes_at_a_restart) {
   apply_log(correct, 32);
   reports.add_report(now, 1, correct.get_report());
-  EXPECT_EQ(reports.find_majority_checkpoint(now, members, 0), std::nullopt);
+  EXPECT_EQ(reports.find_agreed_checkpoint(now, members, 0), std::nullopt);
   reports.add_report(now, 2, correct.get_report());
-  EXPECT_EQ(reports.find_majority_checkpoint(now, members, 0), correct.get_report().checkpoint);
+  EXPECT_EQ(reports.find_agreed_checkpoint(now, members, 0), correct.get_report().checkpoint);
 }
 
 TEST_F(DivergedReplica, loses_its_hashes_when_it_copies_a_snapshot) {
@@ -46,7 +46,7 @@ TEST_F(DivergedReplica, loses_its_hashes_when_it_copies_a_snapshot) {
   diverged.restore_snapshot(correct.get_state().save_snapshot());
   apply_log(diverged, 32);
   reports.add_report(now, 1, diverged.get_report());
-  EXPECT_EQ(reports.find_majority_checkpoint(now, members, 0), std::nullopt);
+  EXPECT_EQ(reports.find_agreed_checkpoint(now, members, 0), std::nullopt);
 }
 
 TEST_F(DivergedReplica, learns_of_a_stopped_log_after_its_restart) {

@@ -1,6 +1,7 @@
 #include "logic/consensus/acknowledgement_exchange.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "logic/consensus/membership.h"
 
@@ -19,10 +20,15 @@ void AcknowledgementExchange::record_generations(NodeId sender_id, const Generat
 }
 
 void AcknowledgementExchange::record_acknowledgement(NodeId sender_id, Term term, const AppendReply& reply) {
-  if (reply.rejected_index == 0 && has_voter(context_.log.get_latest_members(), sender_id)) {
-    LogPosition& position = acknowledged_positions_[sender_id];
-    position = std::max(position, LogPosition{term, reply.last_index});
+  if (reply.rejected_index != 0 || term != context_.store.get_term() || !has_voter(context_.log.get_latest_members(), sender_id)) {
+    return;
   }
+  if (std::exchange(term_, term) != term) {
+    acknowledgements_.clear();
+  }
+  NamedEntries& entries = acknowledgements_[sender_id];
+  entries.add_entry({term, reply.last_index}, context_.is_enabled(SafetyRule::reply_hash) ? reply.last_hash : 0);
+  entries.update_matched_index(context_.log);
 }
 
 void AcknowledgementExchange::send_acknowledgement(LogIndex index, const auto& is_receiver) {
@@ -30,10 +36,11 @@ void AcknowledgementExchange::send_acknowledgement(LogIndex index, const auto& i
   if (index <= get_acknowledged_index(own_id) || !is_uncommitted_in_current_term(index)) {
     return;
   }
-  acknowledged_positions_[own_id] = context_.log.get_position(index);
+  const AppendReply reply{.last_index = index, .can_vote = true, .last_hash = context_.log.find_hash(index)};
+  record_acknowledgement(own_id, context_.store.get_term(), reply);
   for (const Member& member : context_.log.get_latest_members()) {
     if (member.is_voter && member.id != own_id && is_receiver(member.id)) {
-      context_.channel.send_message(member.id, AppendReply{.last_index = index, .can_vote = true});
+      context_.channel.send_message(member.id, reply);
     }
   }
 }
@@ -52,6 +59,9 @@ void AcknowledgementExchange::acknowledge_as_leader(LogIndex confirmed_index) {
 
 void AcknowledgementExchange::acknowledge_as_follower(NodeId leader_id) {
   const MemoryLog& log = context_.log;
+  for (auto& [id, entries] : acknowledgements_) {
+    entries.update_matched_index(log);
+  }
   const LogIndex leader_index = get_acknowledged_index(leader_id);
   if (leader_index == 0 || log.get_membership_at(log.get_last_index()).index > log.get_commit_index()) {
     return;
@@ -60,23 +70,22 @@ void AcknowledgementExchange::acknowledge_as_follower(NodeId leader_id) {
   const NodeId own_id = context_.settings.node_id;
   const LogIndex durable_index = context_.store.get_durable_index();
   if (durable_index <= leader_index + trailing_entry_count &&
-      !has_voter_majority(members, [&](NodeId id) { return id == own_id || id == leader_id; })) {
+      !context_.has_quorum(members, [&](NodeId id) { return id == own_id || id == leader_id; })) {
     send_acknowledgement(durable_index, [&](NodeId id) { return id != leader_id; });
   }
   for (LogIndex index = std::min(leader_index, durable_index); is_uncommitted_in_current_term(index); --index) {
-    if (has_voter_majority(members, [&](NodeId id) { return id == own_id || get_acknowledged_index(id) >= index; })) {
+    if (context_.has_quorum(members, [&](NodeId id) { return id == own_id || get_acknowledged_index(id) >= index; })) {
       context_.store.advance_commit_index(index);
     }
   }
 }
 
 LogIndex AcknowledgementExchange::get_acknowledged_index(NodeId node_id) const {
-  const auto entry = acknowledged_positions_.find(node_id);
-  const bool is_current = entry != acknowledged_positions_.end() && entry->second.term == context_.store.get_term();
-  return is_current ? entry->second.index : 0;
+  const auto entries = acknowledgements_.find(node_id);
+  return entries != acknowledgements_.end() && term_ == context_.store.get_term() ? entries->second.get_matched_index() : 0;
 }
 
-/// A majority commits only an entry of the current term, and only that proves a log equal to the leader's.
+/// A quorum commits only an entry of the current term, and only that proves a log equal to the leader's.
 bool AcknowledgementExchange::is_uncommitted_in_current_term(LogIndex index) const {
   return index > context_.log.get_commit_index() && context_.log.has_position({context_.store.get_term(), index});
 }

@@ -18,18 +18,19 @@ class AcknowledgementExchange {
 
   /// For a leader whose membership is settled. It must never discard the entries up to confirmed_index.
   void acknowledge_as_leader(LogIndex confirmed_index);
-  /// For a follower that is a voter. It also commits what the leader and a majority have stored.
+  /// For a follower that is a voter. It also commits what the leader and a quorum have stored.
   void acknowledge_as_follower(NodeId leader_id);
 
  private:
-  /// Returns the last index that node_id has acknowledged in the current term, or 0.
+  /// Returns the last index that node_id has acknowledged in the current term and that this log holds, or 0.
   [[nodiscard]] LogIndex get_acknowledged_index(NodeId node_id) const;
   [[nodiscard]] bool is_uncommitted_in_current_term(LogIndex index) const;
   [[nodiscard]] bool knows_generations(NodeId node_id) const;
   void send_acknowledgement(LogIndex index, const auto& is_receiver);
 
   ConsensusContext& context_;
-  std::map<NodeId, LogPosition> acknowledged_positions_;  ///< Includes this node's.
+  Term term_ = 0;
+  std::map<NodeId, NamedEntries> acknowledgements_;  ///< Those of term_, including this node's.
   std::map<NodeId, GenerationTable> peer_generations_;
 };
 

@@ -36,7 +36,7 @@ constexpr Duration new_member_gossip_interval = 50ms;
 constexpr Duration reply_latency_max = 1s;
 /// A node that suspects lost time leaves Raft unless the voters refute that within this time.
 constexpr Duration suspension_timeout = 200ms;
-/// An idle node runs and updates its record this often, so that LostTimeDetector can tell it from a paused one.
+/// An idle node runs this often, so that it can tell itself from a paused one.
 constexpr Duration activity_interval = 200ms;
 /// A longer time between two calls starts a ResumptionCheck.
 constexpr Duration unchecked_pause_max = activity_interval + LostTimeDetector::tolerance;
@@ -63,7 +63,7 @@ class Consensus::Implementation {
  public:
   Implementation(TimePoint now, ConsensusSettings settings, Disk& disk, PeerSender& peers,
                  ReplicatedStateMachine& state_machine)
-      : context(now, validate_settings(std::move(settings)), disk, peers),
+      : context(validate_settings(std::move(settings)), disk, peers),
         recovery(now, context, state_machine),
         applier(context, state_machine),
         state_machine_(state_machine),
@@ -72,12 +72,13 @@ class Consensus::Implementation {
   /// Begins every call that can change state.
   void start_call(TimePoint now) {
     context.channel.set_time(now);
-    if (now > std::exchange(call_time_, now) + unchecked_pause_max) {
+    const TimePoint previous_time = std::exchange(call_time_, now);
+    if (now > previous_time + unchecked_pause_max) {
       resumption_check.emplace(now);
       gossip_time_ = now;
       advance_resumption_check(now);
     }
-    if (context.lost_time_detector.update_activity_time(now) && context.store.get_identity().cluster_id != 0) {
+    if (previous_time != distant_past && now > previous_time + LostTimeDetector::inactivity_max && context.store.get_identity().cluster_id != 0) {
       // The node has appended nothing since, so it has no entries to discard.
       participant.reset();
       return_to_gate(now);
@@ -88,7 +89,6 @@ class Consensus::Implementation {
     }
     if (now >= activity_deadline_) {
       activity_deadline_ = now + activity_interval;
-      context.update_record();
       context.fork_detector.expire_peers(now);
     }
   }
@@ -170,7 +170,6 @@ class Consensus::Implementation {
         resumption_check->handle_reply(sender_id, *reply);
       }
       resolve_suspicion();
-      context.update_record();
     }
     if (const auto* position_request = std::get_if<PositionRequest>(&message.body)) {
       answer_position_request(now, sender_id, message.send_time, *position_request);
@@ -223,11 +222,10 @@ class Consensus::Implementation {
   }
 
   void answer_position_request(TimePoint now, NodeId sender_id, Duration send_time, const PositionRequest& request) {
-    // A record that this start cannot see will lack these generations, so it must not confirm the directory again.
-    context.store.set_generation(context.generation);
     learn_generations(now, request.known_generations);
     PositionReply reply = make_position_reply(context, request.nonce);
     reply.has_recovered = is_in_raft() && recovery.can_vote();
+    reply.is_ready = recovery.is_ready();
     reply.is_leader = is_in_raft() && participant.value().get_leader() != nullptr;
     reply.request_time = send_time;
     if (fork_exit_time_ == never) {
@@ -238,7 +236,8 @@ class Consensus::Implementation {
     reply.last_position = {};
     reply.commit_index = 0;
     reply.commits = {};
-    reply.is_disk_intact = reply.has_valid_record = false;
+    reply.is_ready = false;
+    reply.is_log_suspect = true;
     context.channel.send_message(sender_id, 0, std::move(reply));
   }
 
@@ -251,7 +250,7 @@ class Consensus::Implementation {
       return;
     }
     if (std::holds_alternative<VoteRequest>(message.body) && get_voters(context.log.get_latest_members()).size() > 3) {
-      // Only a majority of the other voters must know a generation, and it is the candidate that counts the votes.
+      // Not every voter must know a generation, and it is the candidate that counts the votes.
       context.channel.send_message(sender_id, context.make_position_request(0));
     }
     RaftParticipant& raft = participant.value();
@@ -278,7 +277,8 @@ class Consensus::Implementation {
     if (is_in_raft()) {
       participant.value().handle_timeout(now);
     } else if (participant && now >= get_suspension_deadline()) {
-      return_to_gate(now);
+      leave_raft();
+      recovery.suspect_lost_time(now);
     } else if (!participant && !applier.is_halted()) {
       recovery.handle_timeout(now);
     }
@@ -317,15 +317,17 @@ class Consensus::Implementation {
       }
       participant.reset();
     }
-    context.acknowledged_position = find_acknowledged_position(now);
+    if (!context.lost_time_detector.is_suspect()) {
+      recovery.withdraw_suspicion();
+    }
     if (!participant && recovery.advance_phase(now)) {
-      context.update_record();
       context.has_participated = true;
       participant.emplace(now, context, recovery.can_vote());
     }
     if (!context.lost_time_detector.is_suspect()) {
       context.channel.release_held_messages();
     }
+    record_position();
     if (is_in_raft()) {
       participant.value().flush_outputs(now);
     }
@@ -343,7 +345,7 @@ class Consensus::Implementation {
     }
     context.disk_monitor.update_wait(now, context.store.has_pending_write());
     context.disk_monitor.update_write_latency(now, context.store.get_submitted_counter(),
-                                              context.store.get_durable_state().write_counter);
+                                              context.store.get_durable_counter());
     // A log without an identity may yet be discarded. The state machine may submit an entry while it applies one.
     if (context.store.get_identity().cluster_id != 0 && !std::exchange(is_applying_, true)) {
       apply_entries(now);
@@ -412,31 +414,34 @@ class Consensus::Implementation {
     }
   }
 
-  /// For a node that may lack promises that were made under its id.
-  void return_to_gate(TimePoint now) {
+  void leave_raft() {
     if (participant) {
       participant->discard_unconfirmed_entries();
       participant.reset();
     }
+  }
+
+  /// For a node that may lack promises that were made under its id.
+  void return_to_gate(TimePoint now) {
+    leave_raft();
     if (!applier.is_halted()) {
       recovery.restart_gate(now);
     }
   }
 
-  /// The delay lets edges connect that the state does not list, and outlasts the reports that a memory snapshot held.
-  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(TimePoint now) const {
-    const std::optional<TimePoint> end_time = context.lost_time_detector.get_inactivity_end_time();
-    if (!end_time || now < *end_time + RejoinGate::contact_timeout ||
-        applier.get_applied_position().index < context.log.get_commit_index()) {
-      return std::nullopt;
+  /// Must precede a sole voter's commits. The last record of a cluster that grows includes the promotion.
+  void record_position() {
+    PositionRecord* record = context.settings.position_record;
+    const NodeId node_id = context.settings.node_id;
+    if (record == nullptr || !participant ||
+        !(is_sole_voter(context.log.get_latest_members(), node_id) ||
+          is_sole_voter(context.log.get_membership_at(context.log.get_commit_index()).members, node_id))) {
+      return;
     }
-    const TimePoint start_time = *end_time + RejoinGate::contact_timeout;
-    if (const std::optional<LogBeforeCopy>& own_log = context.log_before_copy;
-        own_log && (!own_log->lease_holder_ids ||
-                    !state_machine_.find_acknowledged_position(start_time, *own_log->lease_holder_ids))) {
-      return std::nullopt;
+    if (const LogPosition position = context.store.get_durable_position();
+        std::exchange(recorded_position_, position) != position) {
+      record->store_position({context.store.get_identity().cluster_id, node_id, position});
     }
-    return state_machine_.find_acknowledged_position(start_time, state_machine_.list_lease_holders());
   }
 
   /// Barriers hold no input and change no state, so a fork that consists of them needs no operator. The node takes the
@@ -452,8 +457,6 @@ class Consensus::Implementation {
       return false;
     }
     participant.reset();
-    context.covers_record = false;
-    context.erase_record();
     context.store.truncate_log(index);
     applier.rewind_to(index);
     context.fork_detector.clear_peers();
@@ -478,13 +481,11 @@ class Consensus::Implementation {
 
   void suspect_lost_time(TimePoint now, NodeId jumped_peer_id) {
     context.lost_time_detector.start_suspicion(now, context.random(), jumped_peer_id);
-    context.erase_record();
     if (!participant && !applier.is_halted()) {
-      recovery.restart_gate(now);
+      recovery.suspect_lost_time(now);
     }
     send_gossip(now);
     resolve_suspicion();
-    context.update_record();
   }
 
   /// A candidate stores its term while its voters store theirs, so the slower disk counts.
@@ -518,7 +519,6 @@ class Consensus::Implementation {
         gossip_time_ = offset_request_time_ = now;
       }
     }
-    context.update_record();
     if (recovery.get_gate_passage() != GatePassage::waiting && recovery.can_vote() &&
         context.generation < find_generation(context.known_generations, context.settings.node_id)) {
       // Another process has run as this node.
@@ -559,16 +559,7 @@ class Consensus::Implementation {
   }
 
   void apply_entries(TimePoint now) {
-    LogIndex last_index = context.log.get_commit_index();
-    if (std::optional<LogBeforeCopy>& own_log = context.log_before_copy) {
-      const LogIndex applied_index = applier.get_applied_position().index;
-      if (applied_index < own_log->commit_index) {
-        last_index = std::min(last_index, own_log->commit_index);
-      } else if (applied_index == own_log->commit_index) {
-        own_log->lease_holder_ids = state_machine_.list_lease_holders();
-      }
-    }
-    applier.apply_entries(now, last_index);
+    applier.apply_entries(now);
     if (participant && applier.advance_snapshot(now)) {
       participant->report_snapshot(now);
     }
@@ -579,6 +570,7 @@ class Consensus::Implementation {
   TimePoint call_time_ = distant_past;
   TimePoint activity_deadline_ = distant_past;
   TimePoint fork_exit_time_ = never;
+  LogPosition recorded_position_;
   bool is_applying_ = false;
   OutdatedAppendQueue outdated_appends_;
   TimePoint gossip_time_ = distant_past;
@@ -610,7 +602,6 @@ bool Consensus::is_from_forked_peer(TimePoint now, NodeId sender_id, ByteView me
 void Consensus::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
   implementation_->start_call(now);
   implementation_->context.store.handle_completion(completion);
-  implementation_->context.update_record();
   if (completion.queue == DiskQueue::log) {
     implementation_->context.disk_monitor.handle_completion(now);
   }
@@ -707,7 +698,7 @@ ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
           .foreign_peers = std::move(foreign_peers),
           .is_disk_blocked = node.context.disk_monitor.is_blocked(now),
           .forked_peer_ids = node.context.fork_detector.list_forked_peers(),
-          .restore_conflict_id = node.recovery.find_restore_conflict()};
+          .needs_recovery = node.recovery.needs_recovery()};
 }
 
 LogPosition Consensus::get_applied_position() const {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "logic/consensus/disk.h"
-#include "logic/consensus/intact_disk_record.h"
+#include "logic/consensus/position_record.h"
 #include "protocol/identifiers.h"
 #include "protocol/log_position.h"
 #include "protocol/time.h"
@@ -51,14 +51,23 @@ class ReplicatedStateMachine {
   /// Returns the hash of a separate state that starts from snapshot, which may be empty, and applies entries.
   [[nodiscard]] virtual std::uint64_t compute_replay_hash(ByteView snapshot,
                                                           std::span<const ByteView> entries) const = 0;
-  /// Returns the ids of the edge processes that may acknowledge an entry to a client, according to the applied state.
-  [[nodiscard]] virtual std::vector<BootId> list_lease_holders() const { return {}; }
-  /// Returns a position after which none of lease_holder_ids has acknowledged an entry, if all of them have reported to
-  /// this node at or after start_time.
-  [[nodiscard]] virtual std::optional<LogPosition> find_acknowledged_position(
-      TimePoint start_time, std::span<const BootId> lease_holder_ids) const = 0;
   /// Returns the latest position that any edge has reported while ConsensusStatus::needs_edge_positions was set.
   [[nodiscard]] virtual LogPosition get_latest_edge_position() const = 0;
+};
+
+/// The rules of docs/storage.md, and their parts.
+enum class SafetyRule : std::uint8_t {
+  none,
+  quorum_overlap,    ///< Without it, a majority is a quorum.
+  joint_quorum,      ///< Without it, an uncommitted membership change needs no quorum of the old voters.
+  append_hash,       ///< Without it, a follower compares only terms and indexes.
+  reply_hash,        ///< Without it, acknowledgements and votes count whichever log they concern.
+  branches,          ///< Without it, the longer of two branches wins an election.
+  gate,              ///< Without it, a node with a log votes as soon as it starts.
+  gate_ready_count,  ///< Without it, the replies of any quorum open the gate.
+  gate_term,         ///< Without it, a node may vote again in the term after the highest that the gate found.
+  pre_vote_term,     ///< Without it, a pre-vote stores no term.
+  confirmation,      ///< Without it, edges get a state as soon as this node has applied it.
 };
 
 struct ConsensusSettings {
@@ -73,10 +82,13 @@ struct ConsensusSettings {
   bool accepts_data_loss = false;
   std::uint64_t snapshot_interval_entry_count = 450;
   std::uint32_t random_seed = 0;
-  /// Must outlive the node. If it is null, every start takes the full rejoin gate.
-  IntactDiskRecord* intact_disk_record = nullptr;
+  /// Must outlive the node. It may be null.
+  PositionRecord* position_record = nullptr;
   /// Returns the wall clock minus the monotonic clock.
   std::function<Duration()> read_wall_clock_offset = [] { return Duration{}; };
+  /// Only for tests, which show that acknowledged entries are lost without the rule. No configuration sets it, since it
+  /// gains nothing. See journal/quorums.md.
+  SafetyRule disabled_rule = SafetyRule::none;
 };
 
 struct ConsensusStatus {
@@ -91,7 +103,7 @@ struct ConsensusStatus {
   std::uint64_t malformed_message_count = 0;
   ClusterId cluster_id = 0;  ///< Never changes once it is nonzero.
   bool is_halted = false;
-  /// This node leads, no change is uncommitted, and a majority has durably stored that get_members() has committed.
+  /// This node leads, no change is uncommitted, and a quorum has durably stored that get_members() has committed.
   /// Until then a restart of all nodes may wait for a voter that has just been removed.
   bool is_membership_settled = false;
   /// The monotonic clock may have lost time. See LostTimeDetector.
@@ -106,7 +118,7 @@ enum class GatePassage : std::uint8_t {
   waiting,
   all_voters,        ///< All other voters replied.
   new_commit,        ///< A leader committed a new entry without this node.
-  intact_disk,       ///< The disks of this node and of a majority of the voters are provably intact.
+  quorum,            ///< Enough voters replied to include a holder of every commit.
   learner_majority,  ///< A majority replied, which suffices for a learner.
 };
 
@@ -123,8 +135,8 @@ struct ConsensusDiagnostics {
   bool is_disk_blocked = false;
   /// The peers whose committed entries contradict this node's.
   std::vector<NodeId> forked_peer_ids;
-  /// The node whose log may date from before the restore of a cold copy, if the rejoin gate is closed for that reason.
-  std::optional<NodeId> restore_conflict_id;
+  /// The rejoin gate stays closed, because a quorum of the voters is empty and may have held commits that no other has.
+  bool needs_recovery = false;
 };
 
 /// One member of the Raft group, without I/O: the log, snapshots, the rejoin gate and membership changes.

@@ -12,47 +12,44 @@
 
 namespace twinrender {
 
-/// The log with which a long inactivity ended, once a copy has extended or replaced it. The copied state need not list
-/// its lease holders, which may have acknowledged entries that the node has forgotten.
-struct LogBeforeCopy {
-  LogIndex commit_index = 0;
-  /// The record names no later entry, so that the next start can tell the copied entries from this log's.
-  LogPosition last_position;
-  std::optional<std::vector<BootId>> lease_holder_ids;  ///< Absent until commit_index is applied.
-  /// False once a copied snapshot omits one of lease_holder_ids. No record may then confirm the disk.
-  bool is_recoverable = true;
-};
-
 /// What all parts of one Consensus share.
 struct ConsensusContext {
-  ConsensusContext(TimePoint now, ConsensusSettings initial_settings, Disk& disk, PeerSender& peers)
+  ConsensusContext(ConsensusSettings initial_settings, Disk& disk, PeerSender& peers)
       : settings(std::move(initial_settings)),
         store(disk),
         log(store.get_log()),
         channel(settings, store, generation, peers),
         copy_server(store),
         random(settings.random_seed ^ (settings.node_id << 32U)),
-        lost_time_detector(now, settings.read_wall_clock_offset()),
+        lost_time_detector(settings.read_wall_clock_offset()),
         fork_detector(settings.node_id, log) {}
 
-  /// Returns whether the store holds every promise that this node has made, as far as the node alone can tell.
-  [[nodiscard]] bool is_disk_intact() const {
-    return has_valid_record() && !lost_time_detector.get_inactivity_end_time();
-  }
-  /// Returns whether the disk is intact, unless a long inactivity hides a return to a memory snapshot.
-  [[nodiscard]] bool has_valid_record() const { return covers_record && !lost_time_detector.is_suspect(); }
+  [[nodiscard]] bool is_enabled(SafetyRule rule) const { return rule != settings.disabled_rule; }
 
-  /// Must precede every message that depends on the store's progress or on known_generations.
-  void update_record() const {
-    IntactDiskRecord* record = settings.intact_disk_record;
-    if (record != nullptr && has_valid_record() && (!log_before_copy || log_before_copy->is_recoverable)) {
-      DiskState state = store.get_durable_state();
-      if (log_before_copy) {
-        state.last_entry_term = std::min(state.last_entry_term, log_before_copy->last_position.term);
-        state.last_entry_index = std::min(state.last_entry_index, log_before_copy->last_position.index);
+  [[nodiscard]] bool has_quorum(const Membership& members, const auto& is_counted) const {
+    return is_enabled(SafetyRule::quorum_overlap) ? has_voter_quorum(members, is_counted)
+                                                  : has_voter_majority(members, is_counted);
+  }
+
+  /// A rolled back leader can begin two different membership changes, whose new quorums need not overlap. So an
+  /// uncommitted change needs a quorum of the old voters too, unless it leaves a sole voter, which can ask no other.
+  [[nodiscard]] bool has_joint_quorum(const auto& is_counted) const {
+    const Membership& latest = log.get_latest_members();
+    const Membership& committed = log.get_membership_at(log.get_commit_index()).members;
+    return has_quorum(latest, is_counted) && (&committed == &latest || committed.empty() || count_voters(latest) == 1 ||
+                                              !is_enabled(SafetyRule::joint_quorum) || has_quorum(committed, is_counted));
+  }
+
+  /// Returns the voter that an uncommitted change adds or removes, or 0.
+  [[nodiscard]] NodeId find_changing_voter() const {
+    const Membership& latest = log.get_latest_members();
+    const Membership& committed = log.get_membership_at(log.get_commit_index()).members;
+    for (const Member& member : committed) {
+      if (member.is_voter != has_voter(latest, member.id)) {
+        return member.id;
       }
-      record->store_contents({state, {generation, known_generations, lost_time_detector.get_offsets()}});
     }
+    return 0;
   }
 
   [[nodiscard]] PositionRequest make_position_request(Nonce nonce) const {
@@ -68,16 +65,10 @@ struct ConsensusContext {
     });
   }
 
-  void erase_record() const {
-    if (settings.intact_disk_record != nullptr) {
-      settings.intact_disk_record->erase_contents(store.get_durable_state());
-    }
-  }
-
   const ConsensusSettings settings;
   LogStore store;
   const MemoryLog& log;
-  RecordGeneration generation;
+  Generation generation;
   PeerChannel channel;
   CopyServer copy_server;
   DiskMonitor disk_monitor;
@@ -87,18 +78,10 @@ struct ConsensusContext {
   ForkDetector fork_detector;
   /// This process has taken part in Raft, so its log's membership is more recent than settings.seed_members.
   bool has_participated = false;
-  /// The store holds every promise that this node has made under generation: its record says so, or it has passed the
-  /// gate as a voter must and has copied what it lacked.
-  bool covers_record = false;
   /// It has a row for this node only once a peer has reported one, or the node has passed the gate.
   GenerationTable known_generations;
   /// Those of the last reply from a peer with a more up-to-date log.
   Membership reported_voters;
-  /// After a long inactivity, the result of ReplicatedStateMachine::find_acknowledged_position().
-  std::optional<LogPosition> acknowledged_position;
-  std::optional<LogBeforeCopy> log_before_copy;
-  /// Set by the EntryApplier. It must receive a copied snapshot before the store does.
-  std::function<void(TimePoint, const SnapshotView&)> check_copied_snapshot;
 };
 
 }  // namespace twinrender

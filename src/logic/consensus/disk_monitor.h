@@ -3,9 +3,17 @@
 #include <algorithm>
 #include <utility>
 
-#include "logic/consensus/intact_disk_record.h"
+#include "protocol/time.h"
 
 namespace twinrender {
+
+/// Counts the records of a node's log. Each start begins a new segment, so the counter never repeats.
+struct WriteCounter {
+  std::uint64_t segment_number = 0;
+  std::uint64_t record_count = 0;
+
+  auto operator<=>(const WriteCounter&) const = default;
+};
 
 /// Tells a blocked disk from a slow one, by comparing the current wait for a completion with the recent ones.
 class DiskMonitor {

@@ -24,7 +24,7 @@ class ElectionTimer {
   }
 
   /// A pre-vote postpones only once, so that a candidate that cannot receive does not suppress all others.
-  /// vote_latency is the measured time in which a majority answers a candidate.
+  /// vote_latency is the measured time in which a quorum answers a candidate.
   void handle_granted_vote(TimePoint now, bool is_pre_vote, Duration vote_latency) {
     if (can_postpone_ || !is_pre_vote) {
       deadline_ = std::max(deadline_, now + get_retry_interval(vote_latency));

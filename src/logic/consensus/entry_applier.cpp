@@ -20,15 +20,15 @@ constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
 
 }  // namespace
 
-EntryApplier::EntryApplier(ConsensusContext& context, ReplicatedStateMachine& state_machine)
-    : context_(context), state_machine_(state_machine) {
-  context.check_copied_snapshot = std::bind_front(&EntryApplier::check_copied_snapshot, this);
-}
-
-void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
+void EntryApplier::apply_entries(TimePoint now) {
   const MemoryLog& log = context_.log;
+  const LogIndex last_index = log.get_commit_index();
   if (applied_position_.index < log.get_snapshot_position().index) {
-    restore_snapshot(decode_snapshot(context_.store.get_encoded_snapshot()).value());
+    const SnapshotView snapshot = decode_snapshot(context_.store.get_encoded_snapshot()).value();
+    partial_snapshot_.reset();
+    state_machine_.restore_snapshot(snapshot.state);
+    applied_position_ = snapshot.position;
+    snapshot_apply_time_ = state_machine_.get_total_apply_time();
   }
   if (postponed_index_ == last_index && applied_position_.index < last_index) {
     return;
@@ -42,37 +42,6 @@ void EntryApplier::apply_entries(TimePoint now, LogIndex last_index) {
   }
   deadline_ = applied_position_.index < last_index ? now : never;
   postponed_index_ = deadline_ != never ? last_index : 0;
-}
-
-void EntryApplier::restore_snapshot(const SnapshotView& snapshot) {
-  partial_snapshot_.reset();
-  state_machine_.restore_snapshot(snapshot.state);
-  applied_position_ = snapshot.position;
-  snapshot_apply_time_ = state_machine_.get_total_apply_time();
-}
-
-void EntryApplier::check_copied_snapshot(TimePoint now, const SnapshotView& snapshot) {
-  if (!context_.log_before_copy || !context_.covers_record) {
-    return;
-  }
-  LogBeforeCopy& own_log = *context_.log_before_copy;
-  if (!own_log.lease_holder_ids) {
-    while (!is_halted_ && applied_position_.index < own_log.commit_index) {
-      handle_timeout();
-      apply_entries(now, own_log.commit_index);
-    }
-    own_log.lease_holder_ids = state_machine_.list_lease_holders();
-  }
-  if (!is_halted_) {
-    restore_snapshot(snapshot);
-  }
-  own_log.last_position = snapshot.position;
-  const std::vector<BootId> copied_ids = state_machine_.list_lease_holders();
-  const auto is_omitted = [&](BootId id) { return std::ranges::find(copied_ids, id) == copied_ids.end(); };
-  if (is_halted_ || std::ranges::any_of(own_log.lease_holder_ids.value(), is_omitted)) {
-    own_log.is_recoverable = false;
-    context_.erase_record();
-  }
 }
 
 void EntryApplier::rewind_to(LogIndex index) {
@@ -89,7 +58,8 @@ bool EntryApplier::advance_snapshot(TimePoint now) {
     const std::span<const TermStart> term_starts = context_.log.get_term_starts(applied_index);
     partial_snapshot_ = PartialSnapshot{{.position = applied_position_,
                                          .membership = context_.log.get_membership_at(applied_index),
-                                         .term_starts = {term_starts.begin(), term_starts.end()}}};
+                                         .term_starts = {term_starts.begin(), term_starts.end()},
+ .link = context_.log.get_link(applied_index)}};
     partial_snapshot_->last_part_apply_time = snapshot_apply_time_;
   }
   if (!partial_snapshot_ || std::exchange(partial_snapshot_->last_part_index, applied_index) == applied_index ||

@@ -7,15 +7,16 @@ namespace twinrender {
 /// Passes committed entries to the state machine, and takes its snapshots.
 class EntryApplier {
  public:
-  EntryApplier(ConsensusContext& context, ReplicatedStateMachine& state_machine);
+  EntryApplier(ConsensusContext& context, ReplicatedStateMachine& state_machine)
+      : context_(context), state_machine_(state_machine) {}
   EntryApplier(const EntryApplier&) = delete;
   EntryApplier& operator=(const EntryApplier&) = delete;
 
-  /// Applies the entries up to last_index, after the store's snapshot if that is ahead of the state machine.
+  /// Applies the committed entries, after the store's snapshot if that is ahead of the state machine.
   /// It stops early after a bounded amount of data, so that the node can send and answer heartbeats in between.
-  /// After such a stop, it does nothing until handle_timeout() or a higher last_index. Otherwise every message would
+  /// After such a stop, it does nothing until handle_timeout() or a higher commit index. Otherwise every message would
   /// lengthen the event loop's turn by that amount, and a restarted node with many peers would miss Raft's timeouts.
-  void apply_entries(TimePoint now, LogIndex last_index);
+  void apply_entries(TimePoint now);
   void handle_timeout() { postponed_index_ = 0; }
   /// Starts a snapshot if one is due, or adds parts if an entry has been applied since the last. Returns true if
   /// that has passed the snapshot to the store.
@@ -41,10 +42,6 @@ class EntryApplier {
     Duration last_part_apply_time{};  ///< The state machine's total.
   };
 
-  void restore_snapshot(const SnapshotView& snapshot);
-  /// Erases the record if snapshot omits a lease holder of ConsensusContext::log_before_copy. To compare them, it
-  /// applies the rest of that log and then restores snapshot.
-  void check_copied_snapshot(TimePoint now, const SnapshotView& snapshot);
   /// Returns true after the last part.
   [[nodiscard]] bool append_due_parts(PartialSnapshot& snapshot);
   [[nodiscard]] bool is_snapshot_due() const;
@@ -55,7 +52,7 @@ class EntryApplier {
   std::optional<PartialSnapshot> partial_snapshot_;
   Duration snapshot_apply_time_{};  ///< The state machine's total at the start of the last snapshot.
   TimePoint deadline_ = never;
-  LogIndex postponed_index_ = 0;  ///< The last_index of an early stop, or 0.
+  LogIndex postponed_index_ = 0;  ///< The commit index at an early stop, or 0.
   bool is_halted_ = false;
 };
 

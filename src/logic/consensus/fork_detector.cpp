@@ -51,7 +51,7 @@ CommitSummary summarize_log(const MemoryLog& log, NodeId node_id, std::size_t te
   std::span<const TermStart> term_starts = log.get_term_starts(log.get_commit_index());
   term_starts = term_starts.last(std::min(term_starts.size(), term_count_max));
   return {
-      log.get_commit_index(), {term_starts.begin(), term_starts.end()}, has_voter(log.get_latest_members(), node_id)};
+      log.get_commit_index(), {term_starts.begin(), term_starts.end()}, has_voter(log.get_latest_members(), node_id), log.find_hash(log.get_commit_index())};
 }
 
 CommitSummary ForkDetector::summarize_commits() const {
@@ -59,6 +59,10 @@ CommitSummary ForkDetector::summarize_commits() const {
 }
 
 std::optional<bool> ForkDetector::detect_fork_with(const CommitSummary& commits) const {
+  if (commits.commit_index <= log_.get_commit_index() &&
+      do_hashes_conflict(log_.find_hash(commits.commit_index), commits.commit_hash)) {
+    return true;
+  }
   return detect_fork(log_.get_commit_index(), log_.get_term_starts(log_.get_commit_index()), commits.commit_index,
                      commits.term_starts);
 }

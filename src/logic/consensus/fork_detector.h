@@ -25,8 +25,8 @@ inline constexpr std::string_view fork_remedy =
 /// Includes the latest term_count_max term starts.
 [[nodiscard]] CommitSummary summarize_log(const MemoryLog& log, NodeId node_id, std::size_t term_count_max);
 
-/// Tracks the peers whose committed entries contradict this node's, as after the restore of a cold copy or a rollback
-/// that no node could detect. Each side may hold the only copy of acknowledged inputs, so neither follows, elects or
+/// Tracks the peers whose committed entries contradict this node's, as after more rollbacks than the quorums
+/// tolerate. Each side may hold the only copy of acknowledged inputs, so neither follows, elects or
 /// copies the other. A node that a majority of the voters contradicts stops, and keeps its log.
 class ForkDetector {
  public:

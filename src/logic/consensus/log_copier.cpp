@@ -14,12 +14,10 @@ constexpr int silent_interval_count_max = 7;
 
 }  // namespace
 
-LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target,
-                     bool must_compare)
+LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target)
     : context_(context),
       progress_(progress),
       target_(target),
-      must_compare_(must_compare),
       previous_index_(context.log.get_commit_index()),
       start_term_(context.store.get_term()),
       source_message_time_(now) {
@@ -48,9 +46,9 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
   // The source's term keeps out an earlier leader, whose log may lack what the source knows to be committed.
   context_.store.advance_term(term);
   if (const auto* batch = std::get_if<EntryBatch>(&reply.content)) {
-    store_entries(*batch, reply.commit_index);
+    store_entries(*batch, reply);
   } else {
-    store_chunk(now, std::get<SnapshotChunk>(reply.content));
+    store_chunk(std::get<SnapshotChunk>(reply.content));
     target_ = reply.last_position;
   }
   progress_.retry_interval = std::clamp(2 * (now - send_times_[attempt_index]), retry_interval_min, retry_interval_max);
@@ -96,7 +94,7 @@ void LogCopier::handle_timeout(TimePoint now) {
 }
 
 LogCopier::State LogCopier::get_state() const {
-  if (context_.log.get_last_position() >= target_ && (!must_compare_ || previous_index_ >= target_.index)) {
+  if (context_.log.get_last_position() >= target_) {
     return State::finished;
   }
   return has_failed_ ? State::failed : State::running;
@@ -120,24 +118,31 @@ void LogCopier::send_request(TimePoint now) {
   }
 }
 
-void LogCopier::store_entries(const EntryBatch& batch, LogIndex commit_index) {
-  if (batch.entries.empty() || batch.previous.index != previous_index_ || !context_.log.has_position(batch.previous)) {
+void LogCopier::store_entries(const EntryBatch& batch, const CopyReply& reply) {
+  const MemoryLog& log = context_.log;
+  if (batch.entries.empty() || batch.previous.index != previous_index_ ||
+      !log.has_entry(batch.previous, batch.previous_hash)) {
     has_failed_ = true;
     return;
   }
+  const std::optional<LogPosition> divergence = find_divergence(log, batch);
+  if (divergence && reply.last_position.term <= log.get_last_position().term) {
+    // Only an election can choose between the branches. The later term deposes their leader.
+    context_.store.advance_term(log.get_last_position().term + 1);
+    target_ = log.get_last_position();
+    return;
+  }
   for (const EntryView& entry : batch.entries) {
-    context_.store.advance_commit_index(std::min(commit_index, previous_index_));
+    context_.store.advance_commit_index(std::min(reply.commit_index, previous_index_));
     const LogIndex index = ++previous_index_;
-    // A leader that returned to a memory snapshot has appended other data at positions that it had used.
-    if (!context_.log.has_position({entry.term, index}) ||
-        !std::ranges::equal(context_.log.get_entry(index).data, entry.data)) {
+    if (index > log.get_last_index() || (divergence && index == divergence->index)) {
       context_.store.put_entry(index, entry);
     }
   }
-  context_.store.advance_commit_index(std::min(commit_index, previous_index_));
+  context_.store.advance_commit_index(std::min(reply.commit_index, previous_index_));
 }
 
-void LogCopier::store_chunk(TimePoint now, const SnapshotChunk& chunk) {
+void LogCopier::store_chunk(const SnapshotChunk& chunk) {
   Bytes& partial_snapshot = progress_.partial_snapshot;
   if (chunk.offset == 0) {
     partial_snapshot.clear();
@@ -162,7 +167,6 @@ void LogCopier::store_chunk(TimePoint now, const SnapshotChunk& chunk) {
     return;
   }
   previous_index_ = snapshot->position.index;
-  context_.check_copied_snapshot(now, *snapshot);
   context_.store.put_snapshot(*snapshot, std::move(encoded_snapshot), 0);
 }
 

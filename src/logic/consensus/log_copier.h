@@ -7,8 +7,8 @@
 namespace twinrender {
 
 /// Copies entries, and a snapshot if necessary, from one peer in any role. This node must not take part in Raft
-/// meanwhile. A conflicting entry is replaced only while the peer's log is more up-to-date, which proves that the
-/// entry never committed.
+/// meanwhile. A conflicting entry is replaced only if the peer's log ends in a later term, which proves that the entry
+/// never committed.
 class LogCopier {
  public:
   enum class State { running, finished, failed };
@@ -29,10 +29,8 @@ class LogCopier {
     std::optional<TimePoint> silence_start_time;
   };
 
-  /// The copy finishes when the log's last position is at least target.
-  /// With must_compare, it also fetches the uncommitted entries whose positions the log already has.
-  LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target,
-            bool must_compare = false);
+  /// The copy finishes when the log's last position is at least target, or when the two logs prove to be branches.
+  LogCopier(TimePoint now, ConsensusContext& context, Progress& progress, NodeId source_id, LogPosition target);
 
   void handle_reply(TimePoint now, Term term, const CopyReply& reply);
   /// Takes every message. The copy fails if the source is silent while this node's vote or a new leader waits.
@@ -44,13 +42,12 @@ class LogCopier {
  private:
   void start_request(TimePoint now);
   void send_request(TimePoint now);
-  void store_entries(const EntryBatch& batch, LogIndex commit_index);
-  void store_chunk(TimePoint now, const SnapshotChunk& chunk);
+  void store_entries(const EntryBatch& batch, const CopyReply& reply);
+  void store_chunk(const SnapshotChunk& chunk);
 
   ConsensusContext& context_;
   Progress& progress_;
   LogPosition target_;
-  bool must_compare_;
   /// The log equals the source's up to here.
   LogIndex previous_index_;
   /// Each repetition of the current request has the next nonce, so that its reply measures the round trip.

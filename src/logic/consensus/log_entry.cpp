@@ -1,9 +1,28 @@
 #include "logic/consensus/log_entry.h"
 
+#include <isa-l/crc64.h>
+
 #include "logic/consensus/membership.h"
 #include "protocol/wire.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
+
+ChainLink extend_chain(LogPosition previous_position, ChainLink previous_link, const EntryView& entry) {
+  if (entry.term != previous_position.term) {
+    const std::optional<Barrier> barrier =
+        entry.kind == EntryKind::barrier ? decode_message<Barrier>(entry.data) : std::nullopt;
+    if (!barrier) {
+      return {};
+    }
+    previous_link = {extend_hash(entry.term, previous_position.index), barrier->leader_id};
+  } else if (previous_link.hash == 0) {
+    return {};
+  }
+  const std::uint64_t checksum =
+      crc64_ecma_refl(static_cast<std::uint64_t>(entry.kind), entry.data.data(), entry.data.size());
+  return {std::max<EntryHash>(extend_hash(previous_link.hash, checksum), 1), previous_link.leader_id};
+}
 
 bool EntryBatch::is_well_formed() const {
   if (!previous.is_well_formed()) {

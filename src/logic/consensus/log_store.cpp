@@ -21,10 +21,6 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   if (std::ranges::find(names, identity_file_name) != names.end()) {
     load_identity_file();
   }
-  if (std::ranges::find(names, generation_file_name) != names.end()) {
-    // A corrupt generation matches no record.
-    generation_ = decode_message<RecordGeneration>(disk_.read_file(generation_file_name)).value_or(RecordGeneration{});
-  }
   std::optional<Bytes> damaged_segment;
   for (const std::string& name : names) {
     if (const std::optional<SegmentNumber> number = parse_segment_name(name)) {
@@ -39,7 +35,7 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   }
   term_ = std::max(term_, log_.get_last_position().term);
   durable_index_ = log_.get_last_index();
-  durable_record_ = {0, submitted_counter_, term_};
+  durable_counter_ = submitted_counter_;
   has_lost_entries_ = has_lost_entries_ || commit_index_after_gap_ > log_.get_last_index();
   find_missing_files();
   if (identity_.cluster_id == 0) {
@@ -121,7 +117,6 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
   }
   submitted_counter_ = {number, contents.records.size()};
   segment_count_since_snapshot_ += segment.index_max > log_.get_snapshot_position().index ? 1 : 0;
-  has_gap_ = has_gap_ || contents.has_gap;
   commit_index_after_gap_ = std::max(commit_index_after_gap_, contents.commit_index_after_gap);
   if (!contents.records.empty()) {
     last_readable_segment_number_ = number;
@@ -138,7 +133,7 @@ void LogStore::load_entry(const EntryRecord& record) {
   const LogIndex snapshot_index = log_.get_snapshot_position().index;
   if (record.previous.index < snapshot_index || record.entry.term < log_.get_snapshot_position().term) {
     log_.rewind_to(snapshot_index);
-  } else if (log_.has_position(record.previous)) {
+  } else if (log_.has_entry(record.previous, record.previous_hash)) {
     log_.rewind_to(record.previous.index);
     log_.put_entry(record.previous.index + 1, record.entry);
     log_.advance_commit_index(record.commit_index);
@@ -147,24 +142,14 @@ void LogStore::load_entry(const EntryRecord& record) {
   }
 }
 
-DiskState LogStore::get_durable_state() const {
-  const LogPosition position =
-      position_before_copy_.value_or(log_.get_position(std::max(durable_index_, log_.get_base_index())));
-  return {identity_.cluster_id,    identity_.node_id, durable_record_.term,
-          durable_record_.counter, position.term,     position.index};
+LogPosition LogStore::get_durable_position() const {
+  return position_before_copy_.value_or(log_.get_position(std::max(durable_index_, log_.get_base_index())));
 }
 
 void LogStore::set_identity(const NodeIdentity& identity) {
   identity_ = identity;
   start_segment(log_.get_last_index());
   identity_sequence_ = term_sequence_ = last_sequence_;
-}
-
-void LogStore::set_generation(RecordGeneration generation) {
-  if (std::exchange(generation_, generation) != generation) {
-    auto file = std::make_shared<Bytes>(encode_message(generation));
-    term_sequence_ = submit_operation(DiskQueue::log, ReplaceFile{generation_file_name, std::move(file)});
-  }
 }
 
 void LogStore::discard_log() {
@@ -176,7 +161,7 @@ void LogStore::discard_log() {
   }
   encoded_snapshot_ = std::make_shared<Bytes>();
   log_ = {};
-  term_ = durable_record_.term = durable_index_ = segment_count_since_snapshot_ = 0;
+  term_ = durable_index_ = segment_count_since_snapshot_ = 0;
 }
 
 void LogStore::advance_term(Term term) {
@@ -201,17 +186,17 @@ void LogStore::write_last_entry() {
   std::erase_if(pending_entries_, [&](const PendingEntry& pending) { return pending.index >= index; });
   durable_index_ = std::min(durable_index_, index - 1);
   const EntryRecord record{log_.get_position(index - 1), std::min(log_.get_commit_index(), index - 1),
-                           log_.get_entry(index)};
+                           log_.get_entry(index), log_.find_hash(index - 1)};
   pending_entries_.push_back({append_record(record), index});
   segments_.back().index_max = std::max(segments_.back().index_max, index);
 }
 
 void LogStore::put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapshot, std::size_t trailing_count) {
-  if (!log_.has_position(snapshot.position) || snapshot.position.index > durable_index_ + trailing_count) {
-    const DiskState durable = get_durable_state();
-    position_before_copy_ = {durable.last_entry_term, durable.last_entry_index};
+  const bool has_last_entry = log_.has_entry(snapshot.position, snapshot.link.hash);
+  if (!has_last_entry || snapshot.position.index > durable_index_ + trailing_count) {
+    position_before_copy_ = get_durable_position();
   }
-  if (!log_.has_position(snapshot.position)) {
+  if (!has_last_entry) {
     pending_entries_.clear();
     durable_index_ = snapshot.position.index;
   }
@@ -233,12 +218,12 @@ void LogStore::handle_completion(const DiskCompletion& completion) {
       pending_entries_.pop_front();
     }
     while (!pending_records_.empty() && pending_records_.front().sequence <= completion.sequence) {
-      durable_record_ = pending_records_.front();
+      durable_counter_ = pending_records_.front().counter;
       pending_records_.pop_front();
     }
     if (identity_.cluster_id != 0 && is_identity_durable() &&
-        durable_record_.counter.segment_number > identity_file_segment_number_) {
-      identity_file_segment_number_ = durable_record_.counter.segment_number;
+        durable_counter_.segment_number > identity_file_segment_number_) {
+      identity_file_segment_number_ = durable_counter_.segment_number;
       auto file = std::make_shared<Bytes>(encode_identity_file({identity_, identity_file_segment_number_}));
       submit_operation(DiskQueue::background,
                        ReplaceFile{.name = identity_file_name, .data = std::move(file), .has_origin_stamp = true});
@@ -296,7 +281,7 @@ std::uint64_t LogStore::write_record(const LogRecord& record) {
   ++submitted_counter_.record_count;
   const std::uint64_t sequence =
       submit_operation(DiskQueue::log, AppendToFile{format_segment_name(segments_.back().number), std::move(data)});
-  pending_records_.push_back({sequence, submitted_counter_, term_});
+  pending_records_.push_back({sequence, submitted_counter_});
   return sequence;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "logic/consensus/disk_monitor.h"
 #include "logic/consensus/memory_log.h"
 #include "logic/consensus/storage_format.h"
 
@@ -17,8 +18,6 @@ class LogStore {
   [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
   /// Returns a checksum of the data that was loaded without an identity.
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
-  /// Returns the generation of the only IntactDiskRecord that may confirm this directory.
-  [[nodiscard]] RecordGeneration get_generation() const { return generation_; }
   [[nodiscard]] Term get_term() const { return term_; }
   /// Returns the contents of the snapshot file, or nothing.
   [[nodiscard]] ByteView get_encoded_snapshot() const { return *encoded_snapshot_; }
@@ -28,14 +27,13 @@ class LogStore {
   [[nodiscard]] const std::vector<std::string>& get_damaged_files() const { return damaged_files_; }
   /// The directory is a copy of the one that a node last wrote, so that node may have written more since.
   [[nodiscard]] bool is_copy() const { return is_copy_; }
-  /// A valid record follows an invalid one in some segment.
-  [[nodiscard]] bool has_gap() const { return has_gap_; }
   /// Loading found damage that an interrupted last write does not explain.
   [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
   /// Describes the files whose absence shortened the loaded log. Empty if none is known.
   [[nodiscard]] const std::string& get_missing_files() const { return missing_files_; }
 
-  [[nodiscard]] DiskState get_durable_state() const;
+  [[nodiscard]] LogPosition get_durable_position() const;
+  [[nodiscard]] WriteCounter get_durable_counter() const { return durable_counter_; }
   [[nodiscard]] WriteCounter get_submitted_counter() const { return submitted_counter_; }
   /// The records that wait for a copied snapshot do not count.
   [[nodiscard]] bool has_pending_write() const {
@@ -51,8 +49,6 @@ class LogStore {
 
   /// Only for a store without an identity. The term counts as durable only once the identity is.
   void set_identity(const NodeIdentity& identity);
-  /// The term counts as durable only once the generation is.
-  void set_generation(RecordGeneration generation);
   /// Removes the term, the log and the snapshot. Only before the first write.
   void discard_log();
   /// Has no effect if term is not higher than the current one.
@@ -81,7 +77,6 @@ class LogStore {
   struct PendingRecord {
     std::uint64_t sequence = 0;
     WriteCounter counter;
-    Term term = 0;
   };
 
   void load_snapshot();
@@ -104,7 +99,6 @@ class LogStore {
   MemoryLog log_;
   NodeIdentity identity_;
   std::uint64_t fingerprint_ = 0;
-  RecordGeneration generation_;
   Term term_ = 0;
   std::shared_ptr<const Bytes> encoded_snapshot_ = std::make_shared<Bytes>();
   std::vector<std::string> damaged_files_;
@@ -112,7 +106,6 @@ class LogStore {
   std::vector<ReplaceFile> damaged_copies_;
   bool has_lost_entries_ = false;
   bool is_copy_ = false;
-  bool has_gap_ = false;
   LogIndex commit_index_after_gap_ = 0;
   SegmentNumber last_readable_segment_number_ = 0;
   std::string missing_files_;
@@ -136,7 +129,7 @@ class LogStore {
   LogIndex durable_index_ = 0;
   WriteCounter submitted_counter_;
   std::deque<PendingRecord> pending_records_;
-  PendingRecord durable_record_;
+  WriteCounter durable_counter_;
   /// While a copied snapshot is being written: the last position that is durable without it, and the log queue's
   /// operations, whose records would not attach to the log on disk.
   std::optional<LogPosition> position_before_copy_;

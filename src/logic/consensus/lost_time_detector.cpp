@@ -17,45 +17,21 @@ Duration get_drift_max(TimePoint now, const PeerClockOffset& offset) {
 
 }  // namespace
 
-void LostTimeDetector::resume_from_record(const ClockOffsets& recorded) {
-  if (activity_time_ - TimePoint(recorded.activity_time) > inactivity_max) {
-    inactivity_end_time_ = activity_time_;
-    offsets_.activity_time = recorded.activity_time;
-  }
-  offsets_.wall_clock_offset = recorded.wall_clock_offset;
-  offsets_.peers = recorded.peers;
-}
-
-bool LostTimeDetector::update_activity_time(TimePoint now) {
-  const bool was_inactive = now - std::exchange(activity_time_, now) > inactivity_max;
-  if (was_inactive) {
-    inactivity_end_time_ = now;
-  } else if (!inactivity_end_time_) {
-    offsets_.activity_time = now.time_since_epoch();
-  }
-  return was_inactive;
-}
-
-void LostTimeDetector::accept_inactivity() {
-  inactivity_end_time_.reset();
-  offsets_.activity_time = activity_time_.time_since_epoch();
-}
-
 bool LostTimeDetector::update_wall_clock(Duration wall_clock_offset) {
-  return std::chrono::abs(wall_clock_offset - std::exchange(offsets_.wall_clock_offset, wall_clock_offset)) >=
+  return std::chrono::abs(wall_clock_offset - std::exchange(wall_clock_offset_, wall_clock_offset)) >=
          tolerance;
 }
 
 bool LostTimeDetector::has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const {
   // A message's delay only lowers the apparent offset.
-  const auto known = std::ranges::find(offsets_.peers, sender_id, &PeerClockOffset::node_id);
-  return !suspicion_ && known != offsets_.peers.end() &&
+  const auto known = std::ranges::find(peer_offsets_, sender_id, &PeerClockOffset::node_id);
+  return !suspicion_ && known != peer_offsets_.end() &&
          message.send_time - now.time_since_epoch() >= known->offset_max + get_drift_max(now, *known) + tolerance;
 }
 
 bool LostTimeDetector::is_outdated(TimePoint now, NodeId sender_id, const PeerMessage& message) const {
-  const auto known = std::ranges::find(offsets_.peers, sender_id, &PeerClockOffset::node_id);
-  return known != offsets_.peers.end() && message.send_time - now.time_since_epoch() <= known->offset_min - tolerance;
+  const auto known = std::ranges::find(peer_offsets_, sender_id, &PeerClockOffset::node_id);
+  return known != peer_offsets_.end() && message.send_time - now.time_since_epoch() <= known->offset_min - tolerance;
 }
 
 void LostTimeDetector::start_suspicion(TimePoint now, Nonce nonce, NodeId jumped_peer_id) {
@@ -65,23 +41,23 @@ void LostTimeDetector::start_suspicion(TimePoint now, Nonce nonce, NodeId jumped
 void LostTimeDetector::handle_reply(TimePoint now, NodeId sender_id, Duration send_time, const PositionReply& reply) {
   const Duration receive_time = now.time_since_epoch();
   const PeerClockOffset sample{sender_id, receive_time, send_time - receive_time, send_time - reply.request_time};
-  const auto known = std::ranges::find(offsets_.peers, sender_id, &PeerClockOffset::node_id);
+  const auto known = std::ranges::find(peer_offsets_, sender_id, &PeerClockOffset::node_id);
   if (sample.offset_max < sample.offset_min) {
     return;
   }
   if (suspicion_) {
-    if (reply.nonce == suspicion_->nonce && known != offsets_.peers.end() &&
+    if (reply.nonce == suspicion_->nonce && known != peer_offsets_.end() &&
         sample.offset_max < known->offset_min + tolerance && sample.offset_min > known->offset_min - tolerance) {
       suspicion_->refuting_ids.insert(sender_id);
     }
-  } else if (known != offsets_.peers.end()) {
+  } else if (known != peer_offsets_.end()) {
     // A delayed reply must not widen the interval.
     const Duration drift = get_drift_max(now, *known);
     const PeerClockOffset intersection{sender_id, receive_time, std::max(sample.offset_min, known->offset_min - drift),
                                        std::min(sample.offset_max, known->offset_max + drift)};
     *known = intersection.offset_min <= intersection.offset_max ? intersection : sample;
-  } else if (offsets_.peers.size() < member_count_max) {
-    offsets_.peers.push_back(sample);
+  } else if (peer_offsets_.size() < member_count_max) {
+    peer_offsets_.push_back(sample);
   }
 }
 
@@ -95,20 +71,20 @@ void LostTimeDetector::resolve_suspicion(NodeId node_id, const Membership& membe
 
 void LostTimeDetector::accept_lost_time() {
   if (std::exchange(suspicion_, std::nullopt)) {
-    offsets_.peers.clear();
+    peer_offsets_.clear();
   }
 }
 
 bool LostTimeDetector::has_offset(NodeId id) const {
-  return std::ranges::count(offsets_.peers, id, &PeerClockOffset::node_id) > 0;
+  return std::ranges::count(peer_offsets_, id, &PeerClockOffset::node_id) > 0;
 }
 
 bool LostTimeDetector::erase_offset(NodeId id) {
-  return std::erase_if(offsets_.peers, [id](const PeerClockOffset& peer) { return peer.node_id == id; }) > 0;
+  return std::erase_if(peer_offsets_, [id](const PeerClockOffset& peer) { return peer.node_id == id; }) > 0;
 }
 
 void LostTimeDetector::retain_voters(const Membership& members) {
-  std::erase_if(offsets_.peers, [&](const PeerClockOffset& peer) { return !has_voter(members, peer.node_id); });
+  std::erase_if(peer_offsets_, [&](const PeerClockOffset& peer) { return !has_voter(members, peer.node_id); });
 }
 
 }  // namespace twinrender

@@ -25,15 +25,6 @@ bool is_sole_voter(const Membership& members, NodeId id) {
   return has_voter(members, id) && std::ranges::count_if(members, &Member::is_voter) == 1;
 }
 
-bool is_provisional_voter(const MemoryLog& log, NodeId id) {
-  const IndexedMembership& latest = log.get_membership_at(log.get_last_index());
-  if (latest.index <= log.get_commit_index() || !has_voter(latest.members, id)) {
-    return false;
-  }
-  const Membership previous_voters = get_voters(log.get_membership_at(latest.index - 1).members);
-  return !previous_voters.empty() && previous_voters.size() % 2 == 0 && !has_voter(previous_voters, id);
-}
-
 void put_member(Membership& members, const Member& member) {
   const auto position = std::ranges::lower_bound(members, member.id, {}, &Member::id);
   if (position != members.end() && position->id == member.id) {

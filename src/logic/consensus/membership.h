@@ -13,15 +13,24 @@ inline constexpr std::size_t member_count_max = 64;
 [[nodiscard]] bool has_voter(const Membership& members, NodeId id);
 [[nodiscard]] Membership get_voters(Membership members);
 [[nodiscard]] bool is_sole_voter(const Membership& members, NodeId id);
-[[nodiscard]] bool has_voter_majority(const Membership& members, const auto& is_counted) {
-  return 2 * std::ranges::count_if(members,
-                                   [&](const Member& member) { return member.is_voter && is_counted(member.id); }) >
-         std::ranges::count_if(members, &Member::is_voter);
+[[nodiscard]] inline std::size_t count_voters(std::span<const Member> members) {
+  return std::ranges::count_if(members, &Member::is_voter);
 }
-/// True while the uncommitted latest membership adds id to an even number of voters. With id, half of those would be a
-/// majority, and could all forget the promotion that the rejoin gate needs to know. So id does not campaign,
-/// and neither its acknowledgements nor its votes count.
-[[nodiscard]] bool is_provisional_voter(const MemoryLog& log, NodeId id);
+[[nodiscard]] std::size_t count_voters(std::span<const Member> members, const auto& is_counted) {
+  return std::ranges::count_if(members, [&](const Member& member) { return member.is_voter && is_counted(member.id); });
+}
+[[nodiscard]] bool has_voter_majority(const Membership& members, const auto& is_counted) {
+  return 2 * count_voters(members, is_counted) > count_voters(members);
+}
+/// From this many voters on, any two quorums share two of them, so one may forget anything.
+inline constexpr std::size_t rollback_tolerant_voter_count_min = 4;
+/// Returns how many of voter_count voters a commit, an election or the confirmation of a state needs.
+[[nodiscard]] constexpr std::size_t get_quorum_size(std::size_t voter_count) {
+  return voter_count < rollback_tolerant_voter_count_min ? voter_count / 2 + 1 : (voter_count + 3) / 2;
+}
+[[nodiscard]] bool has_voter_quorum(const Membership& members, const auto& is_counted) {
+  return count_voters(members, is_counted) >= get_quorum_size(count_voters(members));
+}
 /// Inserts member in order of id, or replaces the member that has its id.
 void put_member(Membership& members, const Member& member);
 /// Returns the reason why members cannot form a cluster, if there is one.

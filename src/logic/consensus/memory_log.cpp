@@ -16,6 +16,18 @@ bool MemoryLog::has_position(LogPosition position) const {
          get_position(position.index) == position;
 }
 
+ChainLink MemoryLog::get_link(LogIndex index) const {
+  return index == get_base_index() ? base_link_ : entries_.at(index - get_base_index() - 1).link;
+}
+
+EntryHash MemoryLog::find_hash(LogIndex index) const {
+  return index >= get_base_index() && index <= get_last_index() ? get_link(index).hash : 0;
+}
+
+bool MemoryLog::has_entry(LogPosition position, EntryHash hash) const {
+  return has_position(position) && !do_hashes_conflict(find_hash(position.index), hash);
+}
+
 EntryView MemoryLog::get_entry(LogIndex index) const {
   check_invariant(index > get_base_index() && index <= get_last_index(),
                   "index={} must be above base_index={} and at most last_index={}", index, get_base_index(),
@@ -25,7 +37,7 @@ EntryView MemoryLog::get_entry(LogIndex index) const {
 }
 
 EntryBatch MemoryLog::get_batch(LogIndex previous_index, LogIndex last_index) const {
-  EntryBatch batch{get_position(previous_index)};
+  EntryBatch batch{.previous = get_position(previous_index), .previous_hash = find_hash(previous_index)};
   std::size_t size = 0;
   for (LogIndex index = previous_index + 1; index <= last_index && size < batch_size_limit; ++index) {
     const EntryView entry = get_entry(index);
@@ -70,7 +82,7 @@ void MemoryLog::put_entry(LogIndex index, const EntryView& entry) {
     const ByteView tag = entry.kind == EntryKind::barrier ? entry.data : ByteView{};
     term_starts_.push_back({entry.term, index, decode_message<std::uint32_t>(tag).value_or(0)});
   }
-  entries_.push_back({entry.term, entry.kind, Bytes(entry.data.begin(), entry.data.end())});
+  entries_.push_back({entry.term, entry.kind, Bytes(entry.data.begin(), entry.data.end()), extend_chain(get_last_position(), get_link(index - 1), entry)});
   if (entry.kind == EntryKind::membership) {
     // A leader appends a membership only after the previous one has committed.
     advance_commit_index(memberships_.back().index);
@@ -82,8 +94,9 @@ void MemoryLog::compact_to(const SnapshotView& snapshot, std::size_t trailing_co
   const LogIndex index = snapshot.position.index;
   check_invariant(index >= snapshot_position_.index, "snapshot_index={} precedes the current one, {}", index,
                   snapshot_position_.index);
-  if (has_position(snapshot.position)) {
+  if (has_entry(snapshot.position, snapshot.link.hash)) {
     const std::size_t removed_count = index - get_base_index() - std::min(trailing_count, index - get_base_index());
+    base_link_ = get_link(get_base_index() + removed_count);
     base_position_ = get_position(get_base_index() + removed_count);
     entries_.erase(entries_.begin(), entries_.begin() + removed_count);
     std::erase_if(memberships_, [&](const IndexedMembership& membership) { return membership.index <= index; });
@@ -93,6 +106,7 @@ void MemoryLog::compact_to(const SnapshotView& snapshot, std::size_t trailing_co
     check_invariant(index > commit_index_, "snapshot_index={} conflicts with the log, whose commit_index={}", index,
                     commit_index_);
     base_position_ = snapshot.position;
+    base_link_ = snapshot.link;
     entries_.clear();
     memberships_.clear();
     term_starts_ = snapshot.term_starts;

@@ -17,6 +17,12 @@ class MemoryLog {
   /// index is from get_base_index() to get_last_index().
   [[nodiscard]] LogPosition get_position(LogIndex index) const;
   [[nodiscard]] bool has_position(LogPosition position) const;
+  /// index is from get_base_index() to get_last_index().
+  [[nodiscard]] ChainLink get_link(LogIndex index) const;
+  /// Returns 0 for an index outside that range.
+  [[nodiscard]] EntryHash find_hash(LogIndex index) const;
+  [[nodiscard]] EntryHash get_last_hash() const { return find_hash(get_last_index()); }
+  [[nodiscard]] bool has_entry(LogPosition position, EntryHash hash) const;
   /// The view is valid until the entry is removed.
   [[nodiscard]] EntryView get_entry(LogIndex index) const;
   /// Returns entries after previous_index up to last_index. It stops once their data reaches batch_size_limit, and
@@ -38,7 +44,7 @@ class MemoryLog {
   void rewind_to(LogIndex index);
   /// Removes the entries from index on, and appends entry there.
   void put_entry(LogIndex index, const EntryView& entry);
-  /// Adopts a later snapshot. If the log contains its position, trailing_count entries up to it and all later ones
+  /// Adopts a later snapshot. If the log contains its last entry, trailing_count entries up to it and all later ones
   /// remain. Otherwise none does.
   void compact_to(const SnapshotView& snapshot, std::size_t trailing_count);
 
@@ -51,10 +57,12 @@ class MemoryLog {
     Term term = 0;
     EntryKind kind = EntryKind::command;
     Bytes data;
+    ChainLink link;
   };
 
   LogPosition snapshot_position_;
   LogPosition base_position_;
+  ChainLink base_link_;
   std::deque<Entry> entries_;
   /// The snapshot's membership, followed by that of each later membership entry.
   std::deque<IndexedMembership> memberships_{IndexedMembership{}};

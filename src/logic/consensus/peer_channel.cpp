@@ -8,7 +8,7 @@
 
 namespace twinrender {
 
-PeerChannel::PeerChannel(const ConsensusSettings& settings, const LogStore& store, const RecordGeneration& generation,
+PeerChannel::PeerChannel(const ConsensusSettings& settings, const LogStore& store, const Generation& generation,
                          PeerSender& sender)
     : node_id_(settings.node_id),
       seed_members_(settings.seed_members),

@@ -10,7 +10,7 @@ namespace twinrender {
 /// Addresses and encodes outgoing messages, and holds them until the term that they depend on is durable.
 class PeerChannel {
  public:
-  PeerChannel(const ConsensusSettings& settings, const LogStore& store, const RecordGeneration& generation,
+  PeerChannel(const ConsensusSettings& settings, const LogStore& store, const Generation& generation,
               PeerSender& sender);
 
   /// Sets the send_time of the following messages.
@@ -45,7 +45,7 @@ class PeerChannel {
   const Membership& seed_members_;
   Membership configured_members_;  ///< The seed members whose address takes precedence.
   const LogStore& store_;
-  const RecordGeneration& generation_;
+  const Generation& generation_;
   PeerSender& sender_;
   TimePoint now_;
   std::map<NodeId, std::string> learned_addresses_;

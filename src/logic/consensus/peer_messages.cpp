@@ -34,6 +34,7 @@ bool is_valid_message(const PeerMessage& message) {
                    const auto* batch = std::get_if<EntryBatch>(&reply.content);
                    return batch == nullptr || is_valid_batch(*batch, message.term);
                  },
+                 [](const VoteReply& reply) { return reply.tail.is_well_formed(); },
                  [](const PositionRequest& request) {
                    return request.known_generations.size() <= member_count_max &&
                           are_term_starts_ordered(request.commits.term_starts);

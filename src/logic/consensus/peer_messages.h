@@ -1,7 +1,8 @@
 // Messages between the members of the Raft group. Views point into the received bytes.
 #pragma once
 
-#include "logic/consensus/log_entry.h"
+#include "logic/consensus/generation_table.h"
+#include "logic/consensus/log_branches.h"
 
 namespace twinrender {
 
@@ -24,9 +25,10 @@ struct RelayRequest {
   LogIndex previous_index = 0;
   LogPosition last_position;
   LogIndex commit_index = 0;
+  EntryHash last_hash = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.learner_id, self.previous_index, self.last_position, self.commit_index);
+    visit(self.learner_id, self.previous_index, self.last_position, self.commit_index, self.last_hash);
   }
 };
 
@@ -43,8 +45,9 @@ struct AppendReply {
   /// On success, the log is durable and equal to the leader's up to here. Otherwise the leader should resume here.
   LogIndex last_index = 0;
   bool can_vote = false;  ///< The sender has passed the rejoin gate of a voter.
+  EntryHash last_hash = 0;  ///< The sender's, at last_index.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.rejected_index, self.last_index, self.can_vote); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.rejected_index, self.last_index, self.can_vote, self.last_hash); }
 };
 
 /// Tells a learner to pass the rejoin gate of a voter, before any commit depends on it.
@@ -55,8 +58,9 @@ struct PromotionNotice {
 /// Has no reply.
 struct CommitNotice {
   LogPosition position;
+  EntryHash hash = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.position); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.position, self.hash); }
 };
 
 struct VoteRequest {
@@ -64,9 +68,10 @@ struct VoteRequest {
   LogPosition last_position;
   bool is_pre_vote = false;
   bool is_transfer = false;
+  EntryHash last_hash = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.nonce, self.last_position, self.is_pre_vote, self.is_transfer);
+    visit(self.nonce, self.last_position, self.is_pre_vote, self.is_transfer, self.last_hash);
   }
 };
 
@@ -74,8 +79,11 @@ struct VoteReply {
   Nonce nonce = 0;
   bool is_pre_vote = false;
   bool is_granted = false;
+  /// The request's last_hash. Two continuations of one memory snapshot draw the same nonce.
+  EntryHash candidate_hash = 0;
+  LogTail tail;  ///< Of the voter's log.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.is_pre_vote, self.is_granted); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.is_pre_vote, self.is_granted, self.candidate_hash, self.tail); }
 };
 
 /// Tells a voter to start an election at once.
@@ -90,8 +98,9 @@ struct CommitSummary {
   LogIndex commit_index = 0;
   std::vector<TermStart> term_starts;  ///< The latest ones up to commit_index.
   bool is_voter = false;               ///< In the node's own log.
+  EntryHash commit_hash = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.commit_index, self.term_starts, self.is_voter); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.commit_index, self.term_starts, self.is_voter, self.commit_hash); }
 };
 
 struct PositionRequest {
@@ -108,14 +117,13 @@ struct PositionReply {
   LogIndex commit_index = 0;
   /// The voters of the committed and of the latest membership. For an empty log, the seed members.
   Membership members;
-  /// The sender has passed the rejoin gate as a voter must, so it has forgotten nothing.
+  /// The sender has passed the rejoin gate as a voter must, and takes part in Raft.
   bool has_recovered = false;
   bool is_leader = false;
   /// Differs between starts of the sender.
   std::uint32_t start_id = 0;
-  /// The sender's log holds every promise that it has made under generation, although it may still be in the gate.
-  bool is_disk_intact = false;
-  RecordGeneration generation;
+  /// The sender holds a committed entry that was created after it last entered the gate, so it has forgotten nothing.
+  bool is_ready = false;
   /// Includes those of the request.
   GenerationTable known_generations;
   Duration request_time{};  ///< The request's PeerMessage::send_time.
@@ -123,15 +131,19 @@ struct PositionReply {
   /// The sender's committed entries contradict those of the request.
   bool is_forked = false;
   Duration write_latency{};  ///< Of the sender's log.
-  /// See ConsensusContext::has_valid_record().
-  bool has_valid_record = false;
+  /// The sender has a reason to think that it has forgotten entries, such as an empty, damaged or copied directory.
+  bool is_log_suspect = false;
+  /// The one of members that an uncommitted change adds or removes, or 0.
+  NodeId changing_voter_id = 0;
+  /// No leader has extended the log since a bootstrap, a recovery or an upgrade, so its last entry has no hash.
+  bool is_founding_log = false;
 
   /// The most up-to-date log has the highest rank.
   [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
-          self.start_id, self.is_disk_intact, self.generation, self.known_generations, self.request_time, self.commits,
-          self.is_forked, self.write_latency, self.has_valid_record);
+          self.start_id, self.is_ready, self.known_generations, self.request_time, self.commits,
+          self.is_forked, self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log);
   }
 };
 
@@ -230,7 +242,7 @@ struct PeerMessage {
   ClusterId cluster_id = 0;
   Duration send_time{};  ///< On the sender's monotonic clock.
   /// The sender's. Raft ignores a process whose node has since started a later one.
-  RecordGeneration generation;
+  Generation generation;
   /// With only the last term start. It reveals a fork before the next PositionRequest does.
   CommitSummary commits;
 

@@ -183,9 +183,17 @@ void RaftCore::receive_message(TimePoint now, NodeId sender_id, Term term, const
   receive(now, sender_id, message);
 }
 
+/// The library has no such event, but adopts the term of a candidate whose empty log it refuses.
+void RaftCore::advance_term(TimePoint now, Term term) {
+  std::vector<Output> outputs = take_outputs();
+  receive_message(now, raft_->id, term, VoteRequest{});
+  outputs_ = std::move(outputs);
+}
+
 void RaftCore::start_election(TimePoint now) {
-  if (get_role() == Role::candidate && std::exchange(raft_->candidate_state.disrupt_leader, false)) {
-    // A transfer authorizes one election. The library would skip the pre-vote and depose a leader with every retry.
+  if (get_role() == Role::candidate) {
+    // The library would retry without a pre-vote. The rejoin gate relies on a quorum having stored the previous term.
+    raft_->candidate_state.disrupt_leader = false;
     raft_->candidate_state.in_pre_vote = true;
   }
   // The caller owns the election timer. The library's own becomes 1 or 2 ms, which has always elapsed.
@@ -208,12 +216,13 @@ void RaftCore::submit_entry(TimePoint now, EntryKind kind, ByteView data) {
 }
 
 void RaftCore::submit_barrier(TimePoint now) {
-  submit_entry(now, EntryKind::barrier, encode_term_tag(now));
+  submit_entry(now, EntryKind::barrier, encode_barrier(now));
 }
 
 /// The time distinguishes two continuations of one memory snapshot.
-Bytes RaftCore::encode_term_tag(TimePoint now) const {
-  return encode_message(std::max(random_seed_ ^ static_cast<std::uint32_t>(now.time_since_epoch().count()), 1U));
+Bytes RaftCore::encode_barrier(TimePoint now) const {
+  const std::uint32_t tag = std::max(random_seed_ ^ static_cast<std::uint32_t>(now.time_since_epoch().count()), 1U);
+  return encode_message(Barrier{tag, raft_->id, store_.get_log().get_last_hash()});
 }
 
 void RaftCore::report_store_progress(TimePoint now) {
@@ -244,6 +253,10 @@ RaftCore::Role RaftCore::get_role() const {
   return raft_->state == RAFT_CANDIDATE ? Role::candidate : Role::follower;
 }
 
+bool RaftCore::is_in_pre_vote() const {
+  return get_role() == Role::candidate && raft_->candidate_state.in_pre_vote;
+}
+
 LogIndex RaftCore::get_match_index(NodeId peer_id) const {
   raft_index index = 0;
   raft_match_index(raft_.get(), peer_id, &index);
@@ -255,13 +268,17 @@ void RaftCore::step(TimePoint now, raft_event event, LogIndex first_index, std::
   raft_update update{};
   check_result(raft_step(raft_.get(), &event, &update), "raft_step");
   store_.advance_term(raft_current_term(raft_.get()));
+  if (get_role() == Role::leader) {
+    // The first entry is committed by definition. The library's majority commits no other.
+    raft_->commit_index = std::max<LogIndex>(store_.get_log().get_commit_index(), 1);
+  }
   if ((update.flags & (RAFT_UPDATE_ENTRIES)) != 0) {
     raft_free(update.entries.batch->batch);
     for (LogIndex index = update.entries.index; index < update.entries.index + update.entries.n; ++index) {
       // The entry's record stores the commit index that came with it.
       store_.advance_commit_index(std::min<LogIndex>(raft_commit_index(raft_.get()), index - 1));
       // The only entry that the library makes itself is a new leader's barrier.
-      store_.put_entry(index, data.empty() ? EntryView{store_.get_term(), EntryKind::barrier, encode_term_tag(now)}
+      store_.put_entry(index, data.empty() ? EntryView{store_.get_term(), EntryKind::barrier, encode_barrier(now)}
                                            : data[index - first_index]);
     }
   }

@@ -13,6 +13,7 @@ namespace twinrender {
 
 /// The only user of libraft. It passes events to raft_step(), and writes the resulting term, entries and commit index
 /// to the store. The library sees no entry data apart from memberships, and never installs a snapshot.
+/// It counts majorities, so the caller decides when a candidate has won and what a leader has committed.
 class RaftCore {
  public:
   enum class Role { follower, candidate, leader };
@@ -24,7 +25,7 @@ class RaftCore {
     /// The peer needs entries up to previous_index that the log no longer has.
     bool requires_copy = false;
   };
-  /// Nonces are not set.
+  /// Nonces and hashes are not set.
   struct Output {
     NodeId peer_id = 0;
     Term term = 0;
@@ -45,7 +46,9 @@ class RaftCore {
   void receive_message(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply);
   void receive_message(TimePoint now, NodeId sender_id, Term term, const TransferRequest& request);
 
-  /// Only for a voter that does not lead and whose log is durable.
+  /// Becomes a follower in term, which must be later than the store's, without voting in it.
+  void advance_term(TimePoint now, Term term);
+  /// Starts with a pre-vote. Only for a voter that does not lead and whose log is durable.
   void start_election(TimePoint now);
   /// Only for a leader. A peer that has not replied since the previous call gets its unacknowledged entries again.
   void send_heartbeats(TimePoint now);
@@ -60,6 +63,7 @@ class RaftCore {
 
   [[nodiscard]] std::vector<Output> take_outputs();
   [[nodiscard]] Role get_role() const;
+  [[nodiscard]] bool is_in_pre_vote() const;
   /// Only for a leader. Returns 0 for an unknown peer.
   [[nodiscard]] LogIndex get_match_index(NodeId peer_id) const;
 
@@ -73,7 +77,7 @@ class RaftCore {
   void receive(TimePoint now, NodeId sender_id, raft_message message, const EntryBatch& batch = {});
   void report_membership(TimePoint now, const IndexedMembership& membership);
   void queue_output(const raft_message& message);
-  [[nodiscard]] Bytes encode_term_tag(TimePoint now) const;
+  [[nodiscard]] Bytes encode_barrier(TimePoint now) const;
 
   LogStore& store_;
   TimePoint start_time_;

@@ -19,11 +19,11 @@ constexpr Duration transfer_timeout_min = 80ms;
 constexpr Duration transfer_timeout_max = 400ms;
 /// A transfer suspends new entries, so one that fails must not repeat at once.
 constexpr Duration yield_delay = 3 * transfer_timeout_min;
-/// Bounds the entries that wait for a majority, and those that wait for this node's disk.
+/// Bounds the entries that wait for a quorum, and those that wait for this node's disk.
 constexpr LogIndex pending_entry_count_max = 512;
 /// A learner that trails the commit index by more than this is not promoted yet.
 constexpr LogIndex promotion_lag_max = 8;
-/// A voter whose disk trails the commit index by more than this cannot be part of the majority that a removal leaves.
+/// A voter whose disk trails the commit index by more than this cannot be part of the quorum that a removal leaves.
 constexpr LogIndex removal_lag_max = reply_timeout / tick_period;
 
 }  // namespace
@@ -34,6 +34,7 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
       start_time_(now),
       quorum_check_time_(now + RaftCore::quorum_timeout),
       heartbeat_time_(now + heartbeat_interval),
+      quorum_contact_time_(now),
       relay_selector_(context.settings.node_id, context.log, core),
       successor_search_(context, core),
       round_trip_comparison_(context, core),
@@ -61,11 +62,11 @@ void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, Append
       send_entries(now, sender_id, {index, index, true});
       return;
     }
-    if (const MemoryLog& log = context_.log;
-        is_provisional_voter(log, sender_id) ||
-        (sender_id == promotion_candidate_id_ && !has_voter(log.get_latest_members(), sender_id))) {
-      // The library counts a new voter's match index for every entry, also for those before its promotion.
-      reply.last_index = std::min(reply.last_index, log.get_commit_index());
+    if (reply.rejected_index == 0 && context_.is_enabled(SafetyRule::reply_hash) &&
+        (reply.last_index > context_.log.get_last_index() ||
+         do_hashes_conflict(context_.log.find_hash(reply.last_index), reply.last_hash))) {
+      // The peer acknowledges the entries of another process that has led this term.
+      reply.last_index = 0;
     }
     reply.last_index = std::max(reply.last_index, match_index);
   }
@@ -80,6 +81,13 @@ void RaftLeader::handle_timeout(TimePoint now) {
     heartbeat_time_ = now + heartbeat_interval;
     quorum_check_time_ = now + RaftCore::quorum_timeout;
     core_.send_heartbeats(now);
+    const auto has_replied = [this](NodeId id) {
+      return id == context_.settings.node_id || (reply_times_.contains(id) && reply_times_.at(id) >= quorum_contact_time_);
+    };
+    if (has_commit_quorum(has_replied)) {
+      quorum_contact_time_ = now;
+    }
+    has_lost_quorum_ = now > quorum_contact_time_ + reply_timeout;
   }
 }
 
@@ -103,7 +111,7 @@ void RaftLeader::send_entries(TimePoint now, NodeId peer_id, RaftCore::Replicati
   if (const NodeId relay_id = replication.requires_copy ? 0 : relay_selector_.select_relay(now, peer_id)) {
     relay_requests_.emplace_back(
         relay_id, RelayRequest{peer_id, replication.previous_index, log.get_position(replication.last_index),
-                               log.get_commit_index()});
+                               log.get_commit_index(), log.find_hash(replication.last_index)});
     return;
   }
   do {
@@ -122,6 +130,29 @@ void RaftLeader::send_relay_requests() {
   }
 }
 
+void RaftLeader::advance_commit_index() {
+  const MemoryLog& log = context_.log;
+  // A quorum commits only an entry of the current term.
+  for (LogIndex index = std::max(first_index_, log.get_commit_index() + 1);
+       index <= log.get_last_index() && has_commit_quorum([&](NodeId id) { return get_stored_index(id) >= index; });
+       ++index) {
+    context_.store.advance_commit_index(index);
+  }
+}
+
+/// A removed voter gets no more entries, so a death among the others can block its removal. The next leader then needs
+/// no quorum of the old voters: they have elected it, with the removed one's vote, which rules out any other change.
+bool RaftLeader::has_commit_quorum(absl::FunctionRef<bool(NodeId)> is_counted) const {
+  const IndexedMembership& latest = context_.log.get_membership_at(context_.log.get_last_index());
+  return latest.index < first_index_ && !has_voter(latest.members, context_.find_changing_voter())
+             ? context_.has_quorum(latest.members, is_counted)
+             : context_.has_joint_quorum(is_counted);
+}
+
+LogIndex RaftLeader::get_stored_index(NodeId id) const {
+  return id == context_.settings.node_id ? context_.store.get_durable_index() : core_.get_match_index(id);
+}
+
 void RaftLeader::send_commit_notices() {
   const MemoryLog& log = context_.log;
   if (log.get_commit_index() == announced_commit_index_) {
@@ -134,7 +165,7 @@ void RaftLeader::send_commit_notices() {
   }
   for (const Member& member : log.get_latest_members()) {
     if (member.id != context_.settings.node_id) {
-      context_.channel.send_message(member.id, CommitNotice{log.get_position(announced_commit_index_)});
+      context_.channel.send_message(member.id, CommitNotice{log.get_position(announced_commit_index_), log.find_hash(announced_commit_index_)});
     }
   }
 }
@@ -208,12 +239,6 @@ std::optional<std::string> RaftLeader::promote_member(TimePoint now, const Membe
     context_.channel.send_message(member.id, PromotionNotice{});
     return std::nullopt;
   }
-  if (get_voters(members).size() % 2 == 0) {
-    promotion_candidate_id_ = member.id;
-    if (core_.get_match_index(member.id) > context_.log.get_commit_index()) {
-      return std::nullopt;
-    }
-  }
   put_member(members, member);
   return submit_membership(now, members);
 }
@@ -226,19 +251,18 @@ std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
   if (std::optional<std::string> error = find_membership_error(members)) {
     return error;
   }
-  const Membership voters = get_voters(members);
   // A voter with a blocked disk still answers heartbeats.
-  const std::size_t usable_count = std::ranges::count_if(voters, [&](const Member& voter) {
-    const LogIndex stored_index =
-        voter.id == context_.settings.node_id ? context_.store.get_durable_index() : core_.get_match_index(voter.id);
-    return is_responsive(now, voter.id) && stored_index + removal_lag_max >= context_.log.get_commit_index();
+  const std::size_t usable_count = count_voters(members, [&](NodeId voter_id) {
+    return is_responsive(now, voter_id) && get_stored_index(voter_id) + removal_lag_max >= context_.log.get_commit_index();
   });
-  if (2 * usable_count <= voters.size()) {
+  const std::size_t voter_count = count_voters(members);
+  const std::size_t required_count = voter_count == 1 ? 1 : get_quorum_size(count_voters(context_.log.get_latest_members()));
+  if (usable_count < required_count) {
     return now < start_time_ + reply_timeout
                ? std::nullopt
                : std::optional(fmt::format("without member {}, only {} of {} voters reply and have stored the recent "
-                                           "commits, which is no majority",
-                                           id, usable_count, voters.size()));
+                                           "commits, which is no quorum: the removal needs {}",
+                                           id, usable_count, voter_count, required_count));
   }
   if (id == context_.settings.node_id) {
     // A node whose log holds its own removal refuses all votes, and the others may need its vote to elect a leader.

@@ -8,7 +8,7 @@
 
 namespace twinrender {
 
-/// One term of leadership: replication, commit notices, membership changes and leadership transfer.
+/// One term of leadership: replication, commits, membership changes and leadership transfer.
 class RaftLeader {
  public:
   /// Appends a barrier, unless the library has done so.
@@ -21,6 +21,8 @@ class RaftLeader {
   void send_entries(TimePoint now, NodeId peer_id, RaftCore::Replication replication);
   /// Call it after a series of send_entries(), so that a follower receives each entry before it must relay it.
   void send_relay_requests();
+  /// Commits the entries that a quorum has stored.
+  void advance_commit_index();
   /// Tells all peers the commit index if it has risen.
   void send_commit_notices();
   /// Transfers leadership if commits are slow and a follower could do better. Returns true if it has found one.
@@ -32,6 +34,8 @@ class RaftLeader {
 
   /// Returns the index of this term's barrier.
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
+  /// True if only a majority replies, with which the library would continue to lead.
+  [[nodiscard]] bool has_lost_quorum() const { return has_lost_quorum_; }
   /// See ConsensusStatus::is_membership_settled.
   [[nodiscard]] bool is_membership_settled() const;
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
@@ -41,6 +45,8 @@ class RaftLeader {
   void transfer_leadership(TimePoint now, NodeId transferee_id = 0);
 
  private:
+  [[nodiscard]] bool has_commit_quorum(absl::FunctionRef<bool(NodeId)> is_counted) const;
+  [[nodiscard]] LogIndex get_stored_index(NodeId id) const;
   [[nodiscard]] bool is_responsive(TimePoint now, NodeId id) const;
   [[nodiscard]] bool has_pending_membership() const;
   std::optional<std::string> promote_member(TimePoint now, const Member& member);
@@ -54,6 +60,9 @@ class RaftLeader {
   TimePoint start_time_;
   TimePoint quorum_check_time_;
   TimePoint heartbeat_time_;
+  /// The last check that found replies of a quorum since the previous such check.
+  TimePoint quorum_contact_time_;
+  bool has_lost_quorum_ = false;
   std::map<NodeId, TimePoint> reply_times_;
   std::map<NodeId, bool> can_peer_vote_;  ///< From each peer's last reply.
   /// The last entry sent to each peer since it last rejected a request.
@@ -68,8 +77,6 @@ class RaftLeader {
   /// holds the commit index on every node.
   LogIndex membership_index_ = 0;
   LogIndex settling_index_ = 0;
-  /// The learner that is about to become a provisional voter. Its match index no longer passes the commit index.
-  NodeId promotion_candidate_id_ = 0;
   NodeId transferee_id_ = 0;
   TimePoint transfer_deadline_ = distant_past;
   TimePoint next_yield_time_ = distant_past;

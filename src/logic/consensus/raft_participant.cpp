@@ -25,6 +25,16 @@ void skip_compacted_entries(EntryBatch& batch, LogPosition snapshot_position) {
   }
 }
 
+/// The library asks only the latest voters, but a voter counts among the old ones until its removal commits.
+void add_request_to_removed_voter(const ConsensusContext& context, std::vector<RaftCore::Output>& outputs) {
+  const auto request = std::ranges::find_if(
+      outputs, [](const RaftCore::Output& output) { return std::holds_alternative<VoteRequest>(output.body); });
+  const NodeId voter_id = request == outputs.end() ? 0 : context.find_changing_voter();
+  if (voter_id != 0 && !has_voter(context.log.get_latest_members(), voter_id)) {
+    outputs.push_back({voter_id, request->term, request->body});
+  }
+}
+
 }  // namespace
 
 RaftParticipant::RaftParticipant(TimePoint now, ConsensusContext& context, bool can_vote)
@@ -52,7 +62,7 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
           [&](PositionReply& reply) { acknowledgements_.record_generations(sender_id, reply.known_generations); },
           [&](CommitNotice& notice) {
             if (term == term_) {
-              announced_position_ = std::max(announced_position_, notice.position);
+              announced_commits_.add_entry(notice.position, context_.is_enabled(SafetyRule::append_hash) ? notice.hash : 0);
               apply_commit_notice();
             }
           },
@@ -90,6 +100,9 @@ void RaftParticipant::handle_append_request(TimePoint now, NodeId sender_id, Ter
     return;
   }
   check_invariant(!leader_ || term > term_, "nodes {} and {} both lead term {}", leader_id_, sender_id, term);
+  if (context_.is_enabled(SafetyRule::append_hash) && !check_branch(now, sender_id, term, request)) {
+    return;
+  }
   skip_compacted_entries(request.batch, context_.log.get_snapshot_position());
   if (request.copy_target && !context_.log.has_position(request.batch.previous)) {
     copy_source_ = {sender_id, *request.copy_target};
@@ -108,10 +121,31 @@ void RaftParticipant::handle_append_request(TimePoint now, NodeId sender_id, Ter
   apply_commit_notice();
 }
 
-/// By the log matching property, a log that contains last_position equals the leader's up to it.
+bool RaftParticipant::check_branch(TimePoint now, NodeId sender_id, Term term, const AppendRequest& request) {
+  const MemoryLog& log = context_.log;
+  const std::optional<LogPosition> divergence = find_divergence(log, request.batch);
+  if (!divergence) {
+    return true;
+  }
+  if (divergence->index <= log.get_commit_index()) {
+    context_.fork_detector.add_forked_peer(now, sender_id, true);
+  } else if (log.get_last_position().term == term) {
+    // The leader has been rolled back or cloned. The later term deposes it, and an election chooses a branch.
+    core_.advance_term(now, term + 1);
+    context_.channel.send_message(sender_id, AppendReply{});
+  } else if (log.has_position(*divergence)) {
+    // The sender's election has ruled out this log's branch, but the library sees no conflict between equal terms.
+    copy_source_ = {sender_id, {term, divergence->index}};
+  } else {
+    return true;
+  }
+  return false;
+}
+
+/// A log that contains the request's last entry equals the leader's up to it.
 void RaftParticipant::relay_entries(NodeId leader_id, Term term, const RelayRequest& request) {
   const MemoryLog& log = context_.log;
-  if (term != term_ || request.previous_index < log.get_base_index() || !log.has_position(request.last_position)) {
+  if (term != term_ || request.previous_index < log.get_base_index() || !log.has_entry(request.last_position, request.last_hash)) {
     return;
   }
   LogIndex previous_index = request.previous_index;
@@ -137,16 +171,11 @@ void RaftParticipant::handle_route_probe(TimePoint now, RouteProbe probe) {
   }
 }
 
-/// An entry with the announced term and at most the announced index precedes the committed one in its leader's log.
 void RaftParticipant::apply_commit_notice() {
-  const LogPosition position{announced_position_.term,
-                             std::min(announced_position_.index, context_.log.get_last_index())};
-  if (context_.log.has_position(position)) {
-    context_.store.advance_commit_index(position.index);
-  }
+  context_.store.advance_commit_index(announced_commits_.update_matched_index(context_.log));
 }
 
-void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request) {
+void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term term, VoteRequest request) {
   if (!request.is_transfer && (leader_ || election_timer_.is_leader_alive(now))) {
     return;
   }
@@ -155,27 +184,51 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
     copy_source_ = {sender_id, request.last_position};
     return;
   }
+  if (request.is_pre_vote && term > term_ + 1 && context_.is_enabled(SafetyRule::pre_vote_term)) {
+    // The reply waits until the term is durable. The rejoin gate therefore finds the term before any forgotten vote.
+    core_.advance_term(now, term - 1);
+    update_role(now);
+  }
   if (request.is_pre_vote && term == term_ + 1 && election_timer_.can_postpone() &&
       std::pair(request.last_position, context_.settings.node_id) >
           std::pair(context_.log.get_last_position(), sender_id)) {
     // Of two simultaneous pre-votes, the one with the shorter log or else the higher id discards its replies.
     nonce_ = context_.random();
   }
-  vote_request_nonce_ = request.nonce;
+  answered_request_ = request;
+  if (const MemoryLog& log = context_.log;
+      request.last_position.term == log.get_last_position().term &&
+      request.last_position.index > log.get_commit_index() &&
+      do_hashes_conflict(log.find_hash(request.last_position.index), request.last_hash) &&
+      context_.is_enabled(SafetyRule::branches)) {
+    // The library must not rank two branches by length. See VoteTally.
+    request.last_position = log.get_last_position();
+  }
   core_.receive_message(now, sender_id, term, request);
 }
 
 void RaftParticipant::handle_vote_reply(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply) {
-  if (reply.nonce != nonce_ || is_provisional_voter(context_.log, sender_id)) {
+  if (reply.nonce != nonce_ || core_.get_role() != RaftCore::Role::candidate) {
     return;
   }
-  if (reply.is_granted && !reply.is_pre_vote && !context_.store.is_term_durable()) {
-    // A candidate that could still forget its own vote must not lead.
-    if (term == term_ && has_voter(context_.log.get_latest_members(), sender_id)) {
-      early_votes_[sender_id] = reply;
+  if (reply.is_pre_vote == core_.is_in_pre_vote() && term == term_ + (reply.is_pre_vote ? 1 : 0)) {
+    if (reply.candidate_hash == context_.log.get_last_hash() || !context_.is_enabled(SafetyRule::reply_hash)) {
+      votes_.add_reply(sender_id, reply);
     }
-  } else {
+  } else if (!reply.is_granted) {
+    // It may have a later term.
     core_.receive_message(now, sender_id, term, reply);
+  }
+}
+
+void RaftParticipant::release_votes(TimePoint now) {
+  // A candidate that could still forget its own vote must not lead.
+  if (core_.get_role() == RaftCore::Role::candidate && context_.store.is_term_durable()) {
+    const Term term = term_ + (core_.is_in_pre_vote() ? 1 : 0);
+    for (const auto& [voter_id, reply] : votes_.take_winning_replies()) {
+      core_.receive_message(now, voter_id, term, reply);
+    }
+    update_role(now);
   }
 }
 
@@ -186,8 +239,8 @@ void RaftParticipant::handle_timeout(TimePoint now) {
     leader_id_ = 0;
     election_timer_.schedule_retry(now, context_.random());
     // The library cannot handle a disk completion as candidate.
-    if (is_voter() && !is_provisional_voter(context_.log, context_.settings.node_id) &&
-        context_.store.is_log_durable()) {
+    if (is_voter() && context_.store.is_log_durable()) {
+      votes_.clear_replies();
       core_.start_election(now);
     }
   }
@@ -202,14 +255,14 @@ void RaftParticipant::flush_outputs(TimePoint now) {
     return;
   }
   update_role(now);
-  if (!early_votes_.empty() && context_.store.is_term_durable()) {
-    for (const auto& [voter_id, reply] : std::exchange(early_votes_, {})) {
-      handle_vote_reply(now, voter_id, term_, reply);
-    }
-    update_role(now);
+  release_votes(now);
+  if (leader_) {
+    leader_->advance_commit_index();
   }
   core_.report_store_progress(now);
-  for (RaftCore::Output& output : core_.take_outputs()) {
+  std::vector<RaftCore::Output> outputs = core_.take_outputs();
+  add_request_to_removed_voter(context_, outputs);
+  for (RaftCore::Output& output : outputs) {
     send_output(now, output);
   }
   if (leader_) {
@@ -232,7 +285,7 @@ bool RaftParticipant::must_stop() const {
   // The library makes a sole voter leader without a new term, so that must happen through a restart.
   const bool is_deposed_sole_voter = core_.get_role() != RaftCore::Role::leader &&
                                      is_sole_voter(context_.log.get_latest_members(), context_.settings.node_id);
-  return copy_source_ || (is_voter() && !can_vote_) || is_deposed_sole_voter;
+  return copy_source_ || (is_voter() && !can_vote_) || is_deposed_sole_voter || (leader_ && leader_->has_lost_quorum());
 }
 
 void RaftParticipant::update_role(TimePoint now) {
@@ -244,7 +297,8 @@ void RaftParticipant::update_role(TimePoint now) {
   }
   if (context_.store.get_term() != term_) {
     term_ = context_.store.get_term();
-    early_votes_.clear();
+    votes_.clear_replies();
+    announced_commits_ = {};
     leader_id_ = 0;
     election_timer_.handle_new_term();
     if (core_.get_role() == RaftCore::Role::candidate) {
@@ -271,19 +325,21 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                             reply.last_index = std::min(reply.last_index, context_.log.get_commit_index());
                           }
                           reply.can_vote = can_vote_;
+                          reply.last_hash = context_.log.find_hash(reply.last_index);
                           send(reply);
                         },
-                        [&](VoteRequest& request) {
-                          request.nonce = nonce_;
-                          context_.channel.send_message(
-                              output.peer_id, output.term, request,
-                              context_.disk_monitor.get_write_latency() >= parallel_vote_latency_min);
+                        [&](VoteRequest& request) { request.nonce = nonce_;
+  request.last_hash = context_.log.get_last_hash();
+  context_.channel.send_message(output.peer_id, output.term, request,
+                                context_.disk_monitor.get_write_latency() >= parallel_vote_latency_min);
                         },
                         [&](VoteReply& reply) {
                           if (reply.is_granted) {
                             election_timer_.handle_granted_vote(now, reply.is_pre_vote, get_vote_latency());
                           }
-                          reply.nonce = vote_request_nonce_;
+                          reply.nonce = answered_request_.nonce;
+ reply.candidate_hash = answered_request_.last_hash;
+ reply.tail = describe_tail(context_.log);
                           // The library answers a pre-vote in the request's term. A candidate whose term is too low
                           // would never learn that, and its log may be the only one that can win.
                           if (!reply.is_granted) {

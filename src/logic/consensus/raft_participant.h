@@ -3,6 +3,7 @@
 #include "logic/consensus/acknowledgement_exchange.h"
 #include "logic/consensus/election_timer.h"
 #include "logic/consensus/raft_leader.h"
+#include "logic/consensus/vote_tally.h"
 
 namespace twinrender {
 
@@ -37,11 +38,15 @@ class RaftParticipant {
 
  private:
   void handle_append_request(TimePoint now, NodeId sender_id, Term term, AppendRequest& request);
+  /// Returns false if request diverges from the log in a way that the library would miss or resolve wrongly.
+  bool check_branch(TimePoint now, NodeId sender_id, Term term, const AppendRequest& request);
   void relay_entries(NodeId leader_id, Term term, const RelayRequest& request);
   void handle_route_probe(TimePoint now, RouteProbe probe);
   void apply_commit_notice();
-  void handle_vote_request(TimePoint now, NodeId sender_id, Term term, const VoteRequest& request);
+  void handle_vote_request(TimePoint now, NodeId sender_id, Term term, VoteRequest request);
   void handle_vote_reply(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply);
+  /// Passes the votes to the library once they elect this node.
+  void release_votes(TimePoint now);
   void update_role(TimePoint now);
   void send_output(TimePoint now, RaftCore::Output& output);
   [[nodiscard]] Duration get_vote_latency() const;
@@ -52,7 +57,7 @@ class RaftParticipant {
   ConsensusContext& context_;
   bool can_vote_;
   Nonce nonce_;
-  Nonce vote_request_nonce_ = 0;
+  VoteRequest answered_request_;
   RaftCore core_;
   std::unique_ptr<RaftLeader> leader_;
   /// The last term in which this node found a successor. The cooldown applies only in later terms.
@@ -60,11 +65,10 @@ class RaftParticipant {
   TimePoint search_cooldown_end_ = distant_past;
   ElectionTimer election_timer_;
   Term term_;
-  /// The votes for this node in term_ that arrived before the term was durable.
-  std::map<NodeId, VoteReply> early_votes_;
+  VoteTally votes_{context_};
   NodeId leader_id_ = 0;
-  /// The highest committed position that a leader has announced. It may arrive before a relayed entry.
-  LogPosition announced_position_;
+  /// The commits that the leader of term_ has announced. A notice may arrive before a relayed entry.
+  NamedEntries announced_commits_;
   std::optional<CopySource> copy_source_;
   LogIndex confirmed_index_;
   AcknowledgementExchange acknowledgements_{context_};

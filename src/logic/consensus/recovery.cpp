@@ -15,14 +15,6 @@ namespace {
 /// A learner that awaits its promotion feeds no edge for at most this long.
 constexpr Duration promotion_gate_timeout = 2s;
 
-bool holds_recorded_state(const LogStore& store, const DiskState& recorded) {
-  // A damaged segment remains on disk until a snapshot covers it, also after its entries were copied again. Damage can
-  // bring back replaced entries of a higher term, so only the recorded position itself proves such a log complete.
-  const bool is_log_complete = (!store.has_lost_entries() && !store.has_gap()) ||
-                               store.get_log().has_position({recorded.last_entry_term, recorded.last_entry_index});
-  return is_log_complete && store.get_missing_files().empty() && store.get_durable_state().covers_state(recorded);
-}
-
 }  // namespace
 
 Recovery::Recovery(TimePoint now, ConsensusContext& context, const ReplicatedStateMachine& state_machine)
@@ -55,41 +47,36 @@ Recovery::Recovery(TimePoint now, ConsensusContext& context, const ReplicatedSta
 }
 
 void Recovery::start_first_gate(TimePoint now) {
-  const LogStore& store = context_.store;
-  IntactDiskRecord* record = context_.settings.intact_disk_record;
-  const std::optional<RecordContents> recorded =
-      record != nullptr ? record->load_contents(store.get_durable_state()) : std::nullopt;
-  if (recorded && recorded->disk_state.cluster_id == store.get_identity().cluster_id) {
-    recorded_position_ = {recorded->disk_state.last_entry_term, recorded->disk_state.last_entry_index};
+  if (PositionRecord* record = context_.settings.position_record) {
+    recorded_position_ = record->load_position(
+        {context_.store.get_identity().cluster_id, context_.settings.node_id, context_.log.get_last_position()});
   }
-  if (recorded && recorded->freshness.generation == store.get_generation() &&
-      holds_recorded_state(store, recorded->disk_state)) {
-    context_.lost_time_detector.resume_from_record(recorded->freshness.clock_offsets);
-    if (const DiskState& state = recorded->disk_state; context_.lost_time_detector.get_inactivity_end_time() &&
-                                                       state.last_entry_index < context_.log.get_last_index()) {
-      // The previous process may have copied the later entries. Its snapshot omits no lease holder, since it kept the
-      // record.
-      const LogPosition position = std::ranges::max({state.last_entry_term, state.last_entry_index},
-                                                    context_.log.get_snapshot_position(), {}, &LogPosition::index);
-      context_.log_before_copy = LogBeforeCopy{std::min(position.index, context_.log.get_commit_index()), position};
-    }
-    context_.covers_record = true;
-    context_.generation = recorded->freshness.generation;
-    // A record cannot confirm itself.
-    std::ranges::copy_if(recorded->freshness.known_generations, std::back_inserter(context_.known_generations),
-                         [this](const NodeGeneration& row) { return row.node_id != context_.settings.node_id; });
-  } else if (!is_sole_voter(context_.log.get_latest_members(), context_.settings.node_id)) {
-    // A sole voter's record is the only proof of a loss, so it remains until the gate opens.
-    context_.erase_record();
-  }
-  gate_.emplace(now, context_);
+  restart_gate(now);
 }
 
 void Recovery::restart_gate(TimePoint now) {
   copier_.reset();
   is_copy_required_ = false;
+  is_gate_required_ = true;
   has_advanced_term_ = false;
   gate_.emplace(now, context_);
+}
+
+void Recovery::suspect_lost_time(TimePoint now) {
+  const bool is_required = gate_ ? is_gate_required_ : is_copy_required_;
+  restart_gate(now);
+  is_gate_required_ = is_required;
+}
+
+void Recovery::withdraw_suspicion() {
+  if (gate_ && !is_gate_required_ && !gate_->has_announced_generation()) {
+    gate_.reset();
+  }
+}
+
+bool Recovery::is_ready() const {
+  return can_vote_ && !gate_ && !context_.lost_time_detector.is_suspect() &&
+         context_.log.get_position(context_.log.get_commit_index()) > ready_position_;
 }
 
 void Recovery::expect_promotion(TimePoint now) {
@@ -107,7 +94,7 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
   // A bootstrap needs every voter to hold the cluster id.
   if (const auto* reply = std::get_if<PositionReply>(&message.body);
       reply != nullptr && gate_ && (message.cluster_id != 0 || gate_->has_found_log())) {
-    gate_->handle_reply(now, sender_id, message.term, *reply);
+    gate_->handle_reply(sender_id, message.term, *reply);
   }
   if (gate_ && std::holds_alternative<AppendRequest>(message.body)) {
     gate_->handle_contact(sender_id);
@@ -116,9 +103,6 @@ void Recovery::handle_message(TimePoint now, NodeId sender_id, const PeerMessage
     copier_->observe_message(now, sender_id, message);
   }
   if (const auto* reply = std::get_if<CopyReply>(&message.body); reply != nullptr && copier_) {
-    if (context_.lost_time_detector.get_inactivity_end_time() && !context_.log_before_copy) {
-      context_.log_before_copy = LogBeforeCopy{context_.log.get_commit_index(), context_.log.get_last_position()};
-    }
     copier_->handle_reply(now, message.term, *reply);
   }
 }
@@ -147,32 +131,29 @@ bool Recovery::advance_phase(TimePoint now) {
       adopt_identity(now, *result);
     }
   }
-  if (gate_ && !copier_ && context_.store.is_identity_durable()) {
+  if (gate_ && context_.store.is_identity_durable()) {
     if (const std::optional<RejoinGate::Result> result = gate_->try_pass(now);
         result && (result->permits_voting() || now >= promotion_deadline_)) {
       gate_.reset();
       adopt_gate_result(now, *result);
-    } else if (const auto copy = gate_->find_preliminary_copy()) {
-      start_copy(now, copy->first, copy->second);
-    } else if (gate_->is_preliminary_source_silent(now)) {
-      gate_.emplace(now, context_);
     }
   }
   if (copier_ && copier_->get_state() != LogCopier::State::running) {
-    if ((std::exchange(is_copy_required_, false) && copier_->get_state() == LogCopier::State::failed) || gate_) {
-      gate_.emplace(now, context_);
-    }
-    if (copier_->get_state() == LogCopier::State::finished) {
+    const bool has_finished = copier_->get_state() == LogCopier::State::finished;
+    copier_.reset();
+    if (has_finished) {
       copy_progress_ = {};
     }
-    copier_.reset();
+    if (std::exchange(is_copy_required_, false) && !has_finished) {
+      restart_gate(now);
+    }
   }
   if (resolver_ || gate_ || copier_) {
     return false;
   }
   const Membership& members = context_.log.get_latest_members();
   if (!can_vote_ && has_voter(members, context_.settings.node_id)) {
-    gate_.emplace(now, context_);
+    restart_gate(now);
     return false;
   }
   LogStore& store = context_.store;
@@ -184,9 +165,6 @@ bool Recovery::advance_phase(TimePoint now) {
     return false;
   }
   has_advanced_term_ = false;
-  context_.covers_record = context_.covers_record || can_vote_;
-  context_.lost_time_detector.accept_inactivity();
-  context_.log_before_copy.reset();
   return true;
 }
 
@@ -209,14 +187,9 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   if (result.is_sole_voter && !context_.has_participated && !context_.settings.accepts_data_loss) {
     check_sole_voter_log(result.recovery_position);
   }
-  context_.covers_record = context_.has_valid_record() && result.generation == context_.generation;
   context_.generation = result.generation;
-  context_.store.set_generation(result.generation);
   context_.add_generations({{context_.settings.node_id, result.generation}});
   context_.lost_time_detector.accept_lost_time();
-  if (!context_.covers_record) {
-    context_.erase_record();
-  }
   context_.store.advance_term(result.term);
   if (result.recovery_position.index == 0) {
     bootstrap_log();
@@ -224,9 +197,9 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   can_vote_ = result.permits_voting();
   passage_ = result.passage;
   recovery_position_ = result.recovery_position;
+  ready_position_ = result.ready_position;
   is_copy_required_ = true;
-  copier_.emplace(now, context_, copy_progress_, result.holder_id,
-                  result.compared_position.value_or(result.recovery_position), result.compared_position.has_value());
+  start_copy(now, result.holder_id, result.recovery_position);
 }
 
 void Recovery::check_sole_voter_log(LogPosition best_position) const {

@@ -16,6 +16,10 @@ class Recovery {
 
   /// Discards the replies and the copy so far, since they may date from before lost time.
   void restart_gate(TimePoint now);
+  /// Like restart_gate(), but withdraw_suspicion() may end that gate, unless the node has another reason to take it.
+  void suspect_lost_time(TimePoint now);
+  /// Call it while no suspicion of lost time is open.
+  void withdraw_suspicion();
   /// Makes a learner's gate wait longer for the replies that a voter needs.
   void expect_promotion(TimePoint now);
   /// Leaves Raft to copy a peer's log. If the copy fails, the node may return with the log that it has.
@@ -32,9 +36,9 @@ class Recovery {
   /// The node answers no edge before it has applied this position, or an entry of a later term.
   [[nodiscard]] LogPosition get_recovery_position() const { return recovery_position_; }
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
-  [[nodiscard]] std::optional<NodeId> find_restore_conflict() const {
-    return gate_ ? gate_->find_restore_conflict() : std::nullopt;
-  }
+  /// See PositionReply::is_ready.
+  [[nodiscard]] bool is_ready() const;
+  [[nodiscard]] bool needs_recovery() const { return gate_ && gate_->needs_recovery(); }
 
  private:
   void start_first_gate(TimePoint now);
@@ -53,11 +57,13 @@ class Recovery {
   std::optional<LogCopier> copier_;
   /// The copy in progress is the one that the gate demands.
   bool is_copy_required_ = false;
+  bool is_gate_required_ = true;
   bool can_vote_ = false;
   TimePoint promotion_deadline_ = distant_past;
   bool has_advanced_term_ = false;
   LogPosition recovery_position_;
-  /// The last position in the record that this start found, even if that record does not confirm the disk.
+  LogPosition ready_position_;
+  /// From the PositionRecord at this start.
   std::optional<LogPosition> recorded_position_;
 };
 

@@ -4,7 +4,6 @@
 
 #include "logic/consensus/generation_table.h"
 #include "logic/consensus/membership.h"
-#include "logic/consensus/restore_conflict.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -14,15 +13,23 @@ bool are_forked(const CommitSummary& first, const CommitSummary& second) {
   return detect_fork(first.commit_index, first.term_starts, second.commit_index, second.term_starts).value_or(false);
 }
 
+/// A torn last write is no reason, since any power loss can leave one.
+bool is_log_suspect(const ConsensusContext& context) {
+  const LogStore& store = context.store;
+  return context.lost_time_detector.is_suspect() ||
+         (!context.has_participated && (context.log.get_last_index() == 0 || store.is_copy() || store.has_lost_entries() ||
+                                        !store.get_missing_files().empty()));
+}
+
 }  // namespace
 
 PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) {
   const MemoryLog& log = context.log;
   PositionReply reply{nonce, log.get_last_position(), log.get_commit_index()};
   reply.start_id = context.settings.random_seed;
-  reply.is_disk_intact = context.is_disk_intact();
-  reply.has_valid_record = context.has_valid_record();
-  reply.generation = context.generation;
+  reply.is_log_suspect = is_log_suspect(context);
+  reply.changing_voter_id = context.find_changing_voter();
+  reply.is_founding_log = log.get_last_hash() == 0;
   reply.known_generations = context.known_generations;
   reply.commits = context.fork_detector.summarize_commits();
   reply.write_latency = context.disk_monitor.get_write_latency();
@@ -65,21 +72,16 @@ RejoinGate::RejoinGate(TimePoint now, ConsensusContext& context)
       term_(context.store.get_term()),
       replies_{{context.settings.node_id, make_position_reply(context, first_nonce_)}} {}
 
-void RejoinGate::handle_reply(TimePoint now, NodeId sender_id, Term term, const PositionReply& reply) {
-  commit_indexes_[sender_id] = reply.commit_index;
+void RejoinGate::handle_reply(NodeId sender_id, Term term, const PositionReply& reply) {
   const auto previous = replies_.find(sender_id);
   if (is_forked_peer(sender_id, reply.commits) || get_round(reply) > round_ ||
       (previous != replies_.end() && get_round(reply) < get_round(previous->second))) {
     return;
   }
   const bool is_new_start = previous == replies_.end() || previous->second.start_id != reply.start_id;
-  if (is_new_start || previous->second.last_position != reply.last_position) {
-    growth_time_ = std::max(growth_time_, TimePoint(reply.request_time));
-  }
   term_ = std::max(term_, term);
   replies_[sender_id] = reply;
-  reply_times_[sender_id] = now;
-  // A leader that lacks this node's committed entries is deposed, or check_committed_position() will refuse this log.
+  // A leader that lacks this node's committed entries is deposed, or its next commit will reveal a fork.
   if (reply.is_leader && !lacks_committed_entries(reply)) {
     record_leader_reply(term, reply);
   }
@@ -133,78 +135,112 @@ bool RejoinGate::is_forked_peer(NodeId id, const CommitSummary& commits) const {
           has_voter_majority(members, contradicts_peer));
 }
 
-std::optional<NodeId> RejoinGate::find_restore_conflict() const {
-  const NodeId holder_id = get_best_reply(has_intact_majority()).first;
-  return has_restore_conflict(context_, replies_, holder_id) ? std::optional(holder_id) : std::nullopt;
+bool RejoinGate::needs_recovery() const {
+  const PositionReply& best = get_best_reply().second;
+  const auto is_empty = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).last_position.index == 0; };
+  // IdentityResolver refuses an empty sole voter.
+  return !best.is_founding_log && count_voters(best.members) > 1 && has_voter_quorum(best.members, is_empty);
 }
 
 std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   std::erase_if(replies_, [this](const auto& reply) { return is_forked_peer(reply.first, reply.second.commits); });
-  check_committed_position();
-  if (find_restore_conflict()) {
+  const NodeId node_id = context_.settings.node_id;
+  if (!context_.is_enabled(SafetyRule::gate) && context_.log.get_last_index() != 0) {
+    return Result{term_, context_.log.get_last_position(), node_id, GatePassage::all_voters};
+  }
+  const auto& [holder_id, best] = get_best_reply();
+  Result result{term_, best.last_position, holder_id, choose_passage(now), best.last_position};
+  result.is_sole_voter = is_sole_voter(best.members, node_id);
+  // A sole voter's disk may date from before other nodes became voters.
+  const bool awaits_peers = has_found_log() ? now < start_time_ + contact_timeout
+                                            : now < start_time_ + optional_reply_timeout && replies_.size() < seed_members_.size();
+  const bool is_open = has_found_log() ? result.passage != GatePassage::waiting : result.permits_voting() && can_bootstrap();
+  if (!is_open || (result.is_sole_voter && awaits_peers) || !list_awaited_seeds().empty() || needs_recovery()) {
     return std::nullopt;
   }
-  const auto& [holder_id, best] = get_best_reply(has_intact_majority());
-  const bool awaits_optional_replies = now < start_time_ + optional_reply_timeout;
-  const bool awaits_seeds = awaits_optional_replies && replies_.size() < seed_members_.size();
-  const bool awaits_contact = has_found_log() && !context_.is_disk_intact() && now < start_time_ + contact_timeout;
-  if (!list_awaited_seeds().empty() ||
-      ((awaits_seeds || awaits_contact) && is_sole_voter(best.members, context_.settings.node_id))) {
-    // The disk may date from before other nodes became voters.
-    return std::nullopt;
-  }
-  Result result{term_, best.last_position, holder_id, get_passage(awaits_optional_replies)};
-  result.is_sole_voter = is_sole_voter(best.members, context_.settings.node_id);
-  const bool is_open = best.last_position.index == 0 ? result.permits_voting() && can_bootstrap()
-                                                     : result.passage != GatePassage::waiting;
-  if (!is_open || (result.passage == GatePassage::intact_disk && find_preliminary_source())) {
-    return std::nullopt;
-  }
-  if (has_intact_majority()) {
-    result.generation = context_.generation;
-    if (result.passage == GatePassage::intact_disk && !context_.is_disk_intact()) {
-      // A silent voter may have led a term of which no edge has received an entry.
-      result.term = std::max(result.term, best.last_position.term + cold_start_term_step);
-    }
-  } else if (result.permits_voting()) {
+  if (result.permits_voting()) {
     announce_generation(best.last_position.index);
     if (!is_generation_established()) {
       return std::nullopt;
     }
     result.generation = announced_generation_;
-    if (is_cold_start()) {
-      result.term = std::max(result.term, best.last_position.term + cold_start_term_step);
-    }
-    choose_comparison(result);
+  }
+  if (result.passage == GatePassage::new_commit) {
+    result.ready_position = leader_start_;
+  } else if (result.passage == GatePassage::quorum) {
+    result.ready_position = {term_ + 1, 0};
+    result.term += context_.is_enabled(SafetyRule::gate_term) ? 1 : 0;
   }
   return result;
 }
 
-bool RejoinGate::is_cold_start() const {
-  return get_best_reply().second.last_position.term > bootstrap_term &&
-         has_voter_majority(get_required_voters(seed_members_, get_best_reply().second),
-                            [this](NodeId id) { return !has_current_record(id); });
+GatePassage RejoinGate::choose_passage(TimePoint now) {
+  if (list_silent_voters().empty()) {
+    return GatePassage::all_voters;
+  }
+  if (has_new_commit_) {
+    return GatePassage::new_commit;
+  }
+  const Membership& voters = get_best_reply().second.members;
+  if (has_voter(voters, context_.settings.node_id)) {
+    const std::optional<Duration> delay = find_quorum_delay();
+    quorum_time_ = delay ? std::min(quorum_time_, now) : quorum_time_;
+    return delay && now >= quorum_time_ + *delay ? GatePassage::quorum : GatePassage::waiting;
+  }
+  // A learner that gets all replies needs no second pass when it is promoted.
+  const auto has_recovered = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).has_recovered; };
+  return has_voter_majority(voters, has_recovered) && now >= start_time_ + optional_reply_timeout
+             ? GatePassage::learner_majority
+             : GatePassage::waiting;
 }
 
-/// A leader that returned to a memory snapshot may have appended other data at positions that it had used.
-void RejoinGate::choose_comparison(Result& result) const {
-  const auto& [peer_id, peer] = get_best_reply(true);
-  const LogPosition own_position = context_.log.get_last_position();
-  if (!has_intact_disk(context_.settings.node_id) && has_intact_disk(peer_id) &&
-      own_position >= result.recovery_position && own_position.term == peer.last_position.term) {
-    result.holder_id = peer_id;
-    result.compared_position = peer.last_position;
+std::array<Membership, 2> RejoinGate::list_voter_sets() const {
+  const PositionReply& best = get_best_reply().second;
+  std::array sets{get_voters(best.members), get_voters(best.members)};
+  std::erase_if(sets.back(), [&](const Member& voter) { return voter.id == best.changing_voter_id; });
+  return sets;
+}
+
+bool RejoinGate::are_enough_ready(const Membership& voters) const {
+  return !has_voter_quorum(voters, [this](NodeId id) {
+    return !replies_.contains(id) || !replies_.at(id).is_ready || is_contradicted(id);
+  });
+}
+
+bool RejoinGate::have_enough_replied(const Membership& voters) const {
+  const std::vector<NodeId> silent_ids = list_silent_voters();
+  const auto is_silent = [&](NodeId id) { return std::ranges::count(silent_ids, id) > 0; };
+  if (!context_.is_enabled(SafetyRule::gate_ready_count)) {
+    return has_voter_quorum(voters, std::not_fn(is_silent));
   }
+  const std::size_t silent_count = count_voters(voters, is_silent);
+  const auto may_lack_commits = [&](NodeId id) { return is_silent(id) || replies_.at(id).is_log_suspect; };
+  // Two of three voters could be an old disk and a lagging one.
+  return silent_count == 0 || (silent_count == 1 && voters.size() >= rollback_tolerant_voter_count_min &&
+                               !has_voter_quorum(voters, may_lack_commits));
+}
+
+std::optional<Duration> RejoinGate::find_quorum_delay() const {
+  const std::array<Membership, 2> sets = list_voter_sets();
+  if (!has_found_log() || sets.front().size() < rollback_tolerant_voter_count_min) {
+    return std::nullopt;
+  }
+  if (std::ranges::all_of(sets, std::bind_front(&RejoinGate::are_enough_ready, this))) {
+    // The later term would depose a leader, which may be about to commit.
+    const bool has_leader = std::ranges::any_of(replies_, [](const auto& reply) { return reply.second.is_leader; });
+    return has_leader ? last_voter_timeout : optional_reply_timeout;
+  }
+  const auto is_covered = [this](const Membership& voters) { return are_enough_ready(voters) || have_enough_replied(voters); };
+  return std::ranges::all_of(sets, is_covered) ? std::optional(last_voter_timeout) : std::nullopt;
 }
 
 std::vector<NodeId> RejoinGate::list_awaited_seeds() const {
   std::vector<NodeId> ids;
-  // Inactivity alone is no reason to await a learner: a sole voter refuses the edges that have received more.
-  const bool awaits_all =
-      !context_.has_valid_record() && is_sole_voter(get_best_reply().second.members, context_.settings.node_id);
-  const bool awaits_voters = !has_new_commit_ && !context_.has_participated &&
-                             !has_voter_majority(seed_members_, [this](NodeId id) { return replies_.contains(id); });
-  if (has_found_log() && !is_own_disk_confirmed() && (awaits_all || awaits_voters)) {
+  // A pause is no reason to await a learner: a sole voter refuses the edges that have received more.
+  const bool awaits_all = is_sole_voter(get_best_reply().second.members, context_.settings.node_id);
+  const bool awaits_voters =
+      !has_new_commit_ && !has_voter_majority(seed_members_, [this](NodeId id) { return replies_.contains(id); });
+  if (has_found_log() && !context_.has_participated && (awaits_all || awaits_voters)) {
     for (const Member& seed : seed_members_) {
       if (!replies_.contains(seed.id) && (awaits_all || seed.is_voter)) {
         ids.push_back(seed.id);
@@ -226,113 +262,14 @@ bool RejoinGate::lacks_committed_entries(const PositionReply& reply) const {
   return reply.last_position.term < committed.term || reply.last_position.index < committed.index;
 }
 
-void RejoinGate::check_committed_position() const {
-  const LogPosition committed = context_.log.get_position(context_.log.get_commit_index());
-  const auto lacks_entry = [&](NodeId id) { return has_intact_disk(id) && lacks_committed_entries(replies_.at(id)); };
-  // Voters that have had no leader without the entry may await this log, as ResumptionCheck makes them after a revert.
-  const auto has_continued = [&](NodeId id) {
-    return lacks_entry(id) && (replies_.at(id).is_leader || replies_.at(id).last_position.term > committed.term);
-  };
-  const Membership& members = context_.log.get_latest_members();
-  // announce_generation() gives such a number to a voter that passed the gate on an unconfirmed disk with this log.
-  const auto has_restarted_without_entry = [&](NodeId id) {
-    return lacks_entry(id) && replies_.at(id).generation.number > replies_.at(id).last_position.index;
-  };
-  if (has_voter_majority(members, has_restarted_without_entry) ||
-      (has_voter_majority(members, lacks_entry) && std::ranges::any_of(members, has_continued, &Member::id))) {
-    throw InputError(
-        fmt::format("the data directory of node {} has committed index={} in term={}, which a majority of the voters "
-                    "never had. {}",
-                    context_.settings.node_id, committed.index, committed.term, fork_remedy));
-  }
-}
-
-bool RejoinGate::has_current_record(NodeId id) const {
-  const RecordGeneration latest = find_generation(context_.known_generations, id);
-  if (id == context_.settings.node_id) {
-    return context_.has_valid_record() && context_.generation == latest;
-  }
-  return replies_.contains(id) && replies_.at(id).has_valid_record && replies_.at(id).generation == latest;
-}
-
-bool RejoinGate::is_confirmed_by_edges() const {
-  const std::optional<LogPosition> acknowledged = context_.acknowledged_position;
-  if (!acknowledged || !context_.has_valid_record()) {
-    return false;
-  }
-  const std::optional<NodeId> holder_id =
-      find_best_voter([this](NodeId id) { return id == context_.settings.node_id || has_current_record(id); });
-  return holder_id && replies_.at(*holder_id).last_position >= *acknowledged;
-}
-
-std::optional<NodeId> RejoinGate::find_best_voter(const std::function<bool(NodeId)>& is_eligible) const {
-  std::optional<NodeId> best_id;
-  for (const Member& voter : get_required_voters(seed_members_, get_best_reply().second)) {
-    if (is_eligible(voter.id) && (!best_id || replies_.at(voter.id).get_rank() > replies_.at(*best_id).get_rank())) {
-      best_id = voter.id;
-    }
-  }
-  return best_id;
-}
-
-std::optional<NodeId> RejoinGate::find_preliminary_source() const {
-  // An intact majority implies that the lease holders of this log have reported. The copy may expire their leases.
-  if (context_.is_disk_intact() || !has_intact_majority()) {
-    return std::nullopt;
-  }
-  const NodeId holder_id = find_best_voter(std::bind_front(&RejoinGate::has_intact_disk, this)).value();
-  const PositionReply& holder = replies_.at(holder_id);
-  if (holder.last_position <= context_.log.get_last_position() || is_contradicted(holder_id) ||
-      lacks_committed_entries(holder)) {
-    return std::nullopt;
-  }
-  return holder_id;
-}
-
-std::optional<std::pair<NodeId, LogPosition>> RejoinGate::find_preliminary_copy() const {
-  const std::optional<NodeId> source_id = find_preliminary_source();
-  // Copies of a growing log would restart the gate without end.
-  if (!source_id || TimePoint(replies_.at(*source_id).request_time) < growth_time_ + optional_reply_timeout) {
-    return std::nullopt;
-  }
-  return std::pair(*source_id, replies_.at(*source_id).last_position);
-}
-
-bool RejoinGate::is_preliminary_source_silent(TimePoint now) const {
-  const auto reply_time = reply_times_.find(find_preliminary_source().value_or(0));
-  return reply_time != reply_times_.end() && now >= reply_time->second + contact_timeout;
-}
-
-bool RejoinGate::has_intact_disk(NodeId id) const {
-  return has_current_record(id) &&
-         ((id == context_.settings.node_id ? context_.is_disk_intact() : replies_.at(id).is_disk_intact) ||
-          is_confirmed_by_edges());
-}
-
-bool RejoinGate::has_intact_majority() const {
-  // Some intact voter holds every commit, so a later one disproves the records, as after two equal losses of time.
-  // A learner's log does not count, since it need not hold the last commits.
-  const std::optional<NodeId> holder_id = find_best_voter(std::bind_front(&RejoinGate::has_intact_disk, this));
-  const LogIndex intact_index = holder_id ? replies_.at(*holder_id).last_position.index : 0;
-  const auto has_later_commit = [&](const auto& peer) {
-    return peer.second > intact_index && !context_.fork_detector.is_forked(peer.first);
-  };
-  return has_intact_disk(context_.settings.node_id) && std::ranges::none_of(commit_indexes_, has_later_commit) &&
-         has_voter_majority(get_required_voters(seed_members_, get_best_reply().second),
-                            std::bind_front(&RejoinGate::has_intact_disk, this));
-}
-
 void RejoinGate::announce_generation(LogIndex recovery_index) {
   const NodeId node_id = context_.settings.node_id;
-  const RecordGeneration latest = find_generation(context_.known_generations, node_id);
+  const Generation latest = find_generation(context_.known_generations, node_id);
   if (latest.number != 0 && latest == announced_generation_) {
     return;
   }
-  const bool is_record_current = context_.has_valid_record() && (latest.number == 0 || latest == context_.generation);
-  // recovery_index keeps the numbers rising after all voters have rebooted and forgotten them.
-  announced_generation_ = is_record_current
-                              ? context_.generation
-                              : RecordGeneration{std::max(latest.number, recovery_index) + 1, context_.random()};
+  // recovery_index keeps the numbers rising after all voters have restarted and forgotten them.
+  announced_generation_ = {std::max(latest.number, recovery_index) + 1, context_.random()};
   context_.add_generations({{node_id, announced_generation_}});
   send_requests();
 }
@@ -342,29 +279,11 @@ bool RejoinGate::knows_generation(NodeId id) const {
          find_generation(replies_.at(id).known_generations, context_.settings.node_id) == announced_generation_;
 }
 
-/// Unless all reply, only intact voters count: this node also learns from them the generations that it has forgotten.
 bool RejoinGate::is_generation_established() const {
-  const Membership voters = get_other_voters();
-  return std::ranges::all_of(voters, std::bind_front(&RejoinGate::knows_generation, this), &Member::id) ||
-         has_voter_majority(voters, [this](NodeId id) { return knows_generation(id) && has_intact_disk(id); });
-}
-
-GatePassage RejoinGate::get_passage(bool awaits_optional_replies) const {
-  const PositionReply& best = get_best_reply().second;
-  const auto has_recovered = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).has_recovered; };
-  if (list_silent_voters().empty()) {
-    return GatePassage::all_voters;
-  }
-  if (has_new_commit_) {
-    return GatePassage::new_commit;
-  }
-  if (has_intact_majority()) {
-    return GatePassage::intact_disk;
-  }
-  // A learner that gets all replies needs no second pass when it is promoted.
-  const bool is_learner_admitted = !has_voter(best.members, context_.settings.node_id) &&
-                                   has_voter_majority(best.members, has_recovered) && !awaits_optional_replies;
-  return is_learner_admitted ? GatePassage::learner_majority : GatePassage::waiting;
+  const auto is_uninformed = [this](NodeId id) { return id == context_.settings.node_id || !knows_generation(id); };
+  return std::ranges::none_of(get_other_voters(), is_uninformed, &Member::id) ||
+         (count_voters(get_best_reply().second.members) > 1 &&
+          std::ranges::none_of(list_voter_sets(), [&](const Membership& voters) { return has_voter_quorum(voters, is_uninformed); }));
 }
 
 std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {
@@ -400,10 +319,8 @@ std::vector<NodeId> RejoinGate::list_silent_voters() const {
   return ids;
 }
 
-const std::pair<const NodeId, PositionReply>& RejoinGate::get_best_reply(bool prefers_intact_disk) const {
-  return *std::ranges::max_element(replies_, {}, [&](const auto& reply) {
-    return std::pair(prefers_intact_disk && has_intact_disk(reply.first), reply.second.get_rank());
-  });
+const std::pair<const NodeId, PositionReply>& RejoinGate::get_best_reply() const {
+  return *std::ranges::max_element(replies_, {}, [](const auto& reply) { return reply.second.get_rank(); });
 }
 
 bool RejoinGate::can_bootstrap() const {

@@ -27,7 +27,7 @@ class ReplyLatencies {
     return entry == samples_.end() ? Duration{} : std::min(entry->second.previous, entry->second.latest);
   }
 
-  /// Returns the time in which node_id gets the votes of a majority, even if the fastest other voter has failed.
+  /// Returns the time in which node_id gets the votes of a quorum, even if the fastest other voter has failed.
   [[nodiscard]] Duration get_election_latency(NodeId node_id, const Membership& members) const {
     std::vector<Duration> latencies;
     for (const Member& member : members) {
@@ -36,7 +36,7 @@ class ReplyLatencies {
       }
     }
     std::ranges::sort(latencies);
-    return latencies.empty() ? Duration{} : latencies[std::min((latencies.size() + 1) / 2, latencies.size() - 1)];
+    return latencies.empty() ? Duration{} : latencies[std::min(get_quorum_size(latencies.size() + 1) - 1, latencies.size() - 1)];
   }
 
  private:

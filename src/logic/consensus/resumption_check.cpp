@@ -8,8 +8,6 @@ namespace {
 /// Spans an edge's reconnection and the ping interval of its standby, and leaves time for an election before the
 /// edges' prediction ends.
 constexpr Duration edge_report_timeout = 300ms;
-/// The reports in a memory snapshot's socket buffers are read within this time.
-constexpr Duration buffered_report_duration = 100ms;
 
 }  // namespace
 
@@ -37,9 +35,7 @@ void ResumptionCheck::evaluate_reports(TimePoint now, const ConsensusContext& co
     }
   }
   edge_position_ = state_machine.get_latest_edge_position();
-  is_waiting_ = is_waiting_ && !have_all_voters_replied() && now < start_time_ + edge_report_timeout &&
-                !state_machine.find_acknowledged_position(start_time_ + buffered_report_duration,
-                                                          state_machine.list_lease_holders());
+  is_waiting_ = is_waiting_ && !have_all_voters_replied() && now < start_time_ + edge_report_timeout;
 }
 
 bool ResumptionCheck::permits_leader(LogPosition last_position) const {

@@ -6,7 +6,8 @@ namespace twinrender {
 
 /// A start or a short pause may hide a return to a memory snapshot. Until this node has every commit that the other
 /// voters and the edges report, it must neither lead nor elect a leader that lacks one. Without such a return, Raft
-/// elects no such leader anyway. Unlike RejoinGate, the check awaits silent nodes only until a timeout.
+/// elects no such leader anyway. Unlike RejoinGate, the check awaits silent nodes only until a timeout. It matters only
+/// beyond the one rollback that four or more voters tolerate.
 class ResumptionCheck {
  public:
   explicit ResumptionCheck(TimePoint now) : start_time_(now) {}

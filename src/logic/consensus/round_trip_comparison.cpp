@@ -13,8 +13,8 @@ constexpr Duration window_duration = 500ms;
 /// A successor must save at least this, and a quarter of the leader's round trip.
 constexpr Duration gain_min = 50ms;
 
-/// Returns the time in which a voter with these round trips to the others hears a majority, if it does.
-std::optional<Duration> find_majority_round_trip(const std::map<NodeId, Duration>& round_trips,
+/// Returns the time in which a voter with these round trips to the others hears a quorum, if it does.
+std::optional<Duration> find_quorum_round_trip(const std::map<NodeId, Duration>& round_trips,
                                                  const Membership& voters) {
   std::vector<Duration> durations{Duration{}};
   for (const auto& [id, round_trip] : round_trips) {
@@ -23,7 +23,7 @@ std::optional<Duration> find_majority_round_trip(const std::map<NodeId, Duration
     }
   }
   std::ranges::sort(durations);
-  const std::size_t index = voters.size() / 2;
+  const std::size_t index = get_quorum_size(voters.size()) - 1;
   return index < durations.size() ? std::optional(durations[index]) : std::nullopt;
 }
 
@@ -76,14 +76,14 @@ void RoundTripComparison::record_route(TimePoint now, const RouteProbe& probe) {
 }
 
 std::optional<RoundTripComparison::Successor> RoundTripComparison::choose_successor(const Membership& voters) const {
-  const std::optional<Duration> own = find_majority_round_trip(own_round_trips_, voters);
+  const std::optional<Duration> own = find_quorum_round_trip(own_round_trips_, voters);
   if (!own) {
     return std::nullopt;
   }
   std::optional<Successor> successor;
   Duration round_trip_max = *own - std::max(gain_min, *own / 4);
   for (const auto& [id, round_trips] : follower_round_trips_) {
-    const std::optional<Duration> round_trip = find_majority_round_trip(round_trips, voters);
+    const std::optional<Duration> round_trip = find_quorum_round_trip(round_trips, voters);
     // New entries would wait in vain for a transferee whose disk lags.
     if (round_trip && *round_trip < round_trip_max && has_voter(voters, id) &&
         core_.get_match_index(id) >= context_.log.get_commit_index()) {

@@ -18,7 +18,7 @@ class RoundTripComparison {
 
   RoundTripComparison(ConsensusContext& context, const RaftCore& core) : context_(context), core_(core) {}
 
-  /// Sends probes while is_commit_slow. Returns a follower that reaches a majority much sooner than this node.
+  /// Sends probes while is_commit_slow. Returns a follower that reaches a quorum much sooner than this node.
   [[nodiscard]] std::optional<Successor> find_successor(TimePoint now, bool is_commit_slow);
   /// Takes a probe that has completed its route.
   void record_route(TimePoint now, const RouteProbe& probe);

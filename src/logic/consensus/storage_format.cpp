@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::array<std::uint8_t, 4> record_marker{'T', 'W', 'R', 'L'};
 constexpr SegmentNumber whole_file_salt = 0;
-/// Terms and entries have first_version. The first record of each file has current_version, so that an earlier
+/// Terms and entries without a hash have first_version. The first record of each file has current_version, so that an earlier
 /// program refuses the file instead of taking it for damage.
 constexpr std::uint8_t first_version = 1;
 constexpr std::uint8_t current_version = 3;
@@ -61,9 +61,12 @@ bool is_well_formed(const IdentityFile& file) {
   return file.identity.node_id != 0 && file.identity.cluster_id != 0;
 }
 
-void append_term_starts(Bytes& snapshot_file, const std::vector<TermStart>& term_starts) {
-  if (!term_starts.empty()) {
-    WireWriter{snapshot_file}(term_starts);
+void append_snapshot_trailer(Bytes& file, const SnapshotView& snapshot) {
+  if (!snapshot.term_starts.empty() || snapshot.link.hash != 0) {
+    WireWriter{file}(snapshot.term_starts);
+  }
+  if (snapshot.link.hash != 0) {
+    WireWriter{file}(snapshot.link);
   }
 }
 
@@ -78,8 +81,16 @@ std::optional<Payload> decode_payload(ByteView input) {
     if (!reader.get_remainder().empty()) {
       reader(payload.term_starts);
     }
+    if (!reader.get_remainder().empty()) {
+      reader(payload.link);
+    }
   } else {
     reader(payload);
+  }
+  if constexpr (std::is_same_v<Payload, LogRecord>) {
+    if (auto* record = std::get_if<EntryRecord>(&payload); record != nullptr && !reader.get_remainder().empty()) {
+      reader(record->previous_hash);
+    }
   }
   return reader.is_valid() ? std::optional(std::move(payload)) : std::nullopt;
 }
@@ -144,15 +155,19 @@ std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
 
 Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
   const auto* entry_record = std::get_if<EntryRecord>(&record);
+  const bool has_hash = entry_record != nullptr && entry_record->previous_hash != 0;
   Bytes output = start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size(),
-                              std::holds_alternative<SegmentHeader>(record) ? current_version : first_version);
+                              has_hash || std::holds_alternative<SegmentHeader>(record) ? current_version : first_version);
+  if (has_hash) {
+    WireWriter{output}(entry_record->previous_hash);
+  }
   finish_record(number, output);
   return output;
 }
 
 Bytes encode_snapshot(const SnapshotView& snapshot) {
   Bytes file = start_record(snapshot, snapshot.state.size());
-  append_term_starts(file, snapshot.term_starts);
+  append_snapshot_trailer(file, snapshot);
   finish_record(whole_file_salt, file);
   return file;
 }
@@ -164,7 +179,7 @@ Bytes encode_identity_file(const IdentityFile& file) {
 }
 
 SnapshotFileBuilder::SnapshotFileBuilder(const SnapshotView& snapshot)
-    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)), term_starts_(snapshot.term_starts) {
+    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)), description_{.term_starts = snapshot.term_starts, .link = snapshot.link} {
   // The empty state's length is the last byte.
   file_.resize(file_.size() - 1 + padded_length_size);
   state_offset_ = file_.size();
@@ -175,7 +190,7 @@ Bytes SnapshotFileBuilder::finish_file() {
   for (std::size_t offset = state_offset_ - padded_length_size; offset < state_offset_; ++offset, length >>= 7U) {
     file_[offset] = (length & 0x7FU) | (offset + 1 < state_offset_ ? 0x80U : 0U);
   }
-  append_term_starts(file_, term_starts_);
+  append_snapshot_trailer(file_, description_);
   finish_record(whole_file_salt, file_);
   return std::move(file_);
 }

@@ -9,7 +9,6 @@ using SegmentNumber = std::uint64_t;
 
 inline constexpr const char* snapshot_file_name = "snapshot";
 inline constexpr const char* identity_file_name = "node-identity";
-inline constexpr const char* generation_file_name = "record-generation";
 
 struct TermRecord {
   Term term = 0;
@@ -22,6 +21,8 @@ struct EntryRecord {
   LogPosition previous;
   LogIndex commit_index = 0;  ///< At most previous.index.
   EntryView entry;
+  /// It follows the visited fields in the file, unless it is 0.
+  EntryHash previous_hash = 0;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.previous, self.commit_index, self.entry); }
 };
@@ -75,7 +76,7 @@ class SnapshotFileBuilder {
  private:
   Bytes file_;
   std::size_t state_offset_ = 0;
-  std::vector<TermStart> term_starts_;
+  SnapshotView description_;  ///< Only what follows the state.
 };
 
 /// The decoders throw DiskError on a record that has a valid checksum and an unknown format version.

@@ -28,14 +28,14 @@ NodeId SuccessorSearch::poll(TimePoint now, absl::FunctionRef<bool(NodeId)> is_r
   }
   slow_commit_end_ = now + slow_commit_lifetime;
   Membership voters = get_voters(log.get_latest_members());
-  const std::size_t majority_count = voters.size() / 2 + 1;
+  const std::size_t quorum_size = get_quorum_size(voters.size());
   std::erase_if(voters, [&](const Member& voter) { return is_responsive(voter.id) && !has_stored_entry(voter.id); });
   for (const auto& [follower_id, ids] : reached_ids_) {
-    if (1 + ids.size() >= majority_count && has_voter(voters, follower_id)) {
+    if (1 + ids.size() >= quorum_size && has_voter(voters, follower_id)) {
       return follower_id;
     }
   }
-  if (now >= next_probe_time_ && voters.size() >= majority_count) {
+  if (now >= next_probe_time_ && voters.size() >= quorum_size) {
     next_probe_time_ = now + probe_interval;
     for (const Member& follower : voters) {
       for (const Member& target : voters) {

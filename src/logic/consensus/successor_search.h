@@ -10,9 +10,9 @@
 
 namespace twinrender {
 
-/// Finds a better leader when the only majority that this one reaches includes a slow voter, which may be itself.
+/// Finds a better leader when the only quorum that this one reaches includes a slow voter, which may be itself.
 /// A silent voter may be dead, and an election would then need the slow one. So a follower qualifies only once probes
-/// have shown that it reaches a majority without it. A wrong choice costs time and never safety.
+/// have shown that it reaches a quorum without it. A wrong choice costs time and never safety.
 class SuccessorSearch {
  public:
   SuccessorSearch(ConsensusContext& context, const RaftCore& core) : context_(context), core_(core) {}

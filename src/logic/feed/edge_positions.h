@@ -1,42 +1,24 @@
 #pragma once
 
-#include <map>
+#include <algorithm>
 
 #include "protocol/feed_messages.h"
 
 namespace twinrender {
 
-/// How far each edge has received the log. Only an edge acknowledges inputs, so this bounds what was acknowledged.
+/// How far the edges have received the log. Only an edge acknowledges inputs.
 class EdgePositions {
  public:
-  void record_request(TimePoint now, const FeedRequest& request, std::uint64_t cluster_id) {
-    reports_[request.boot_id] = {
-        now, request.seen_cluster_id == cluster_id ? request.seen_position.position : LogPosition{}};
-  }
-  void clear_reports() { reports_.clear(); }
-
-  /// Returns the latest position of any edge, if each of required_ids has reported its own at or after start_time.
-  [[nodiscard]] std::optional<LogPosition> find_latest_position(TimePoint start_time,
-                                                                std::span<const BootId> required_ids) const {
-    const auto has_reported = [&](BootId id) { return reports_.contains(id) && reports_.at(id).time >= start_time; };
-    return std::ranges::all_of(required_ids, has_reported) ? std::optional(get_latest_position()) : std::nullopt;
-  }
-
-  [[nodiscard]] LogPosition get_latest_position() const {
-    LogPosition position;
-    for (const auto& [id, report] : reports_) {
-      position = std::max(position, report.position);
+  void record_request(const FeedRequest& request, std::uint64_t cluster_id) {
+    if (request.seen_cluster_id == cluster_id) {
+      latest_position_ = std::max(latest_position_, request.seen_position.position);
     }
-    return position;
   }
+  void clear_reports() { latest_position_ = {}; }
+  [[nodiscard]] LogPosition get_latest_position() const { return latest_position_; }
 
  private:
-  struct Report {
-    TimePoint time;
-    LogPosition position;
-  };
-
-  std::map<BootId, Report> reports_;
+  LogPosition latest_position_;
 };
 
 }  // namespace twinrender

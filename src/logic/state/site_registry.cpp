@@ -48,17 +48,6 @@ const SiteLease* SiteRegistry::find_lease(const std::string& site_id) const {
   return entry == records_.end() ? nullptr : &entry->second.lease;
 }
 
-std::vector<BootId> SiteRegistry::list_lease_holders() const {
-  std::vector<BootId> boot_ids;
-  for (const auto& [site_id, record] : records_) {
-    // The owner of an expired lease can renew it and acknowledge inputs. Only a removal tells that it has stopped.
-    if (record.lease.owner.boot_id != 0 && !(record.lease.is_removed && has_expired(record))) {
-      boot_ids.push_back(record.lease.owner.boot_id);
-    }
-  }
-  return boot_ids;
-}
-
 void SiteRegistry::save(WireWriter& writer) const {
   writer(sites_, entry_number_, Varint{records_.size()});
   for (const auto& [site_id, record] : records_) {

@@ -20,8 +20,6 @@ class SiteRegistry {
   /// In ascending id order.
   [[nodiscard]] const SiteList& get_sites() const { return sites_; }
   [[nodiscard]] const SiteLease* find_lease(const std::string& site_id) const;
-  /// Returns the last owner of each lease, unless that lease has expired and its site is removed.
-  [[nodiscard]] std::vector<BootId> list_lease_holders() const;
 
   void save(WireWriter& writer) const;
   void load(WireReader& reader, std::uint32_t snapshot_version);

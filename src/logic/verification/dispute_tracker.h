@@ -4,7 +4,7 @@
 
 namespace twinrender {
 
-/// Follows the disagreements of nodes about a checkpoint, until the log holds a majority's hash of it or a later one.
+/// Follows the disagreements of nodes about a checkpoint, until the log holds a quorum's hash of it or a later one.
 class DisputeTracker {
  public:
   /// Two nodes have computed different hashes of tick.
@@ -15,7 +15,7 @@ class DisputeTracker {
     }
   }
 
-  /// A majority of the voters agree on the state of tick.
+  /// A quorum of the voters agree on the state of tick.
   void record_settlement(Tick tick) {
     settled_tick_ = std::max(settled_tick_, tick);
     if (first_open_tick_ <= settled_tick_) {

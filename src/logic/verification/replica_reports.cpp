@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "logic/consensus/membership.h"
 #include "logic/verification/checkpoint_history.h"
 
 namespace twinrender {
@@ -32,9 +33,9 @@ void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaRepo
   }
 }
 
-std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(TimePoint now, std::span<const Member> members,
+std::optional<Checkpoint> ReplicaReports::find_agreed_checkpoint(TimePoint now, std::span<const Member> members,
                                                                    Tick previous_tick) const {
-  const auto majority = std::ranges::count(members, true, &Member::is_voter) / 2 + 1;
+  const auto quorum_size = static_cast<std::ptrdiff_t>(get_quorum_size(count_voters(members)));
   for (auto entry = hashes_.rbegin(); entry != hashes_.rend() && entry->first > previous_tick; ++entry) {
     const auto& [tick, node_hashes] = *entry;
     absl::InlinedVector<std::uint64_t, 8> votes;
@@ -45,7 +46,7 @@ std::optional<Checkpoint> ReplicaReports::find_majority_checkpoint(TimePoint now
       }
     }
     const auto agreed =
-        std::ranges::find_if(votes, [&](std::uint64_t hash) { return std::ranges::count(votes, hash) >= majority; });
+        std::ranges::find_if(votes, [&](std::uint64_t hash) { return std::ranges::count(votes, hash) >= quorum_size; });
     if (agreed != votes.end()) {
       return Checkpoint{tick, *agreed};
     }

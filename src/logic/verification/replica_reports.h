@@ -11,9 +11,9 @@ class ReplicaReports {
  public:
   void add_report(TimePoint now, NodeId node_id, const ReplicaReport& report);
 
-  /// Returns the newest checkpoint after previous_tick on which a majority of the voters agree. A silent voter
+  /// Returns the newest checkpoint after previous_tick on which a quorum of the voters agree. A silent voter
   /// does not count, since voters that diverge in turn could otherwise commit a hash that halts every correct replica.
-  [[nodiscard]] std::optional<Checkpoint> find_majority_checkpoint(TimePoint now, std::span<const Member> members,
+  [[nodiscard]] std::optional<Checkpoint> find_agreed_checkpoint(TimePoint now, std::span<const Member> members,
                                                                    Tick previous_tick) const;
   /// Returns every member's newest version if they are equal, and at least current_version. A new cluster, whose
   /// current_version is 0, does not wait for members that have not reported.

@@ -8,7 +8,7 @@ namespace {
 /// A replica that trails its peers by more entries than this confirms nothing.
 constexpr std::size_t unconfirmed_tick_count_max = 16 * ticks_per_second;
 /// The key in NodeHashes of a hash that a peer has confirmed. No node has this id.
-constexpr NodeId majority_id = 0;
+constexpr NodeId quorum_id = 0;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ void StateConfirmation::add_own_state(Checkpoint state) {
 
 void StateConfirmation::add_report(NodeId peer_id, const ReplicaReport& report) {
   add_hash(peer_id, report.applied_state);
-  add_hash(majority_id, report.confirmed_state);
+  add_hash(quorum_id, report.confirmed_state);
 }
 
 void StateConfirmation::add_hash(NodeId node_id, Checkpoint state) {
@@ -48,7 +48,8 @@ void StateConfirmation::compare_states(const std::vector<Member>& members) {
       continue;
     }
     const auto has_equal_hash = [&](NodeId id) { return hashes.contains(id) && hashes.at(id) == own->second; };
-    if (has_equal_hash(majority_id) || has_voter_majority(members, has_equal_hash)) {
+    const bool has_quorum = disabled_rule_ == SafetyRule::quorum_overlap ? has_voter_majority(members, has_equal_hash) : has_voter_quorum(members, has_equal_hash);
+    if (has_equal_hash(quorum_id) || has_quorum || disabled_rule_ == SafetyRule::confirmation) {
       confirmed_state_ = {entry->first, own->second};
       rejected_tick_ = std::max(rejected_tick_, suspect_tick);
     } else if (hashes.size() == 1 ||

@@ -6,10 +6,10 @@
 
 namespace twinrender {
 
-/// Finds the newest state of this replica that a majority of the voters has computed too. Edges get no later one.
+/// Finds the newest state of this replica that a quorum of the voters has computed too. Edges get no later one.
 class StateConfirmation {
  public:
-  explicit StateConfirmation(NodeId own_id) : own_id_(own_id) {}
+  explicit StateConfirmation(NodeId own_id, SafetyRule disabled_rule = SafetyRule::none) : own_id_(own_id), disabled_rule_(disabled_rule) {}
 
   /// Call it after each entry.
   void add_own_state(Checkpoint state);
@@ -31,6 +31,7 @@ class StateConfirmation {
   void add_hash(NodeId node_id, Checkpoint state);
 
   NodeId own_id_;
+  SafetyRule disabled_rule_;
   Tick own_tick_ = 0;
   std::map<Tick, NodeHashes> hashes_;  ///< Of the ticks after confirmed_state_.
   Checkpoint confirmed_state_;

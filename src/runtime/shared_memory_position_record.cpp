@@ -1,4 +1,4 @@
-#include "runtime/shared_memory_disk_record.h"
+#include "runtime/shared_memory_position_record.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -11,7 +11,6 @@
 #include <map>
 #include <utility>
 
-#include "logic/consensus/disk.h"
 #include "protocol/wire.h"
 #include "world/state_hash.h"
 
@@ -21,14 +20,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t boot_id_size = 36;
-constexpr std::size_t path_offset = sizeof(DiskState) + boot_id_size;
+constexpr std::size_t path_offset = sizeof(RecordedPosition) + boot_id_size;
 /// One page, so that a killed process leaves either the previous contents or the new ones.
 constexpr std::size_t record_size_max = 4096;
 
 /// A copy of a data directory has the same ids, and may run on the same machine.
-std::string format_record_name(const DiskState& state, const std::string& origin) {
-  return fmt::format("{:016x}-{:016x}-{}", state.cluster_id, hash_bytes(Bytes(origin.begin(), origin.end())),
-                     state.node_id);
+std::string format_record_name(const RecordedPosition& node, const std::string& origin) {
+  return fmt::format("{:016x}-{:016x}-{}", node.cluster_id, hash_bytes(Bytes(origin.begin(), origin.end())),
+                     node.node_id);
 }
 
 /// Returns an empty string if the file cannot be read. The path in a record ends with a zero byte.
@@ -40,17 +39,17 @@ std::string read_record(int directory_descriptor, const std::string& name) {
   return contents;
 }
 
-/// Returns the records with the cluster id and node id of state, by name. A running node locks its record.
-std::map<fs::path, DiskState> list_unlocked_records(const fs::path& directory, int directory_descriptor,
-                                                    const DiskState& state) {
-  std::map<fs::path, DiskState> records;
+/// Returns the records with the cluster id and node id of node, by name. A running node locks its record.
+std::map<fs::path, RecordedPosition> list_unlocked_records(const fs::path& directory, int directory_descriptor,
+                                                    const RecordedPosition& node) {
+  std::map<fs::path, RecordedPosition> records;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
     const fs::path name = entry.path().filename();
     const int descriptor = ::openat(directory_descriptor, name.c_str(), O_RDONLY | O_CLOEXEC);
-    DiskState recorded;
-    if (::read(descriptor, &recorded, sizeof recorded) == sizeof recorded && recorded.cluster_id == state.cluster_id &&
-        recorded.node_id == state.node_id && ::flock(descriptor, LOCK_EX | LOCK_NB) == 0) {
+    RecordedPosition recorded;
+    if (::read(descriptor, &recorded, sizeof recorded) == sizeof recorded && recorded.cluster_id == node.cluster_id &&
+        recorded.node_id == node.node_id && ::flock(descriptor, LOCK_EX | LOCK_NB) == 0) {
       records[name] = recorded;
     }
     ::close(descriptor);
@@ -72,19 +71,19 @@ int open_private_directory(const fs::path& directory) {
 
 }  // namespace
 
-SharedMemoryDiskRecord::SharedMemoryDiskRecord(const fs::path& data_directory,
+SharedMemoryPositionRecord::SharedMemoryPositionRecord(const fs::path& data_directory,
                                                std::function<void(const std::string&)> log_warning,
                                                const fs::path& parent_directory)
     : log_warning_(std::move(log_warning)),
-      record_directory_(parent_directory / fmt::format("twinrender-{}", ::geteuid())) {
+      record_directory_(parent_directory / fmt::format("twinrender-positions-{}", ::geteuid())) {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> origin_;
   if (origin_.size() == boot_id_size) {
     directory_descriptor_ = open_private_directory(record_directory_);
   }
   if (directory_descriptor_ < 0) {
     log_warning_(fmt::format(
-        "the boot id is unreadable, or {} is not a directory of this user with mode 0700; every start of this "
-        "node takes the full rejoin gate",
+        "the boot id is unreadable, or {} is not a directory of this user with mode 0700; as the only voter, this "
+        "node would not notice an old image of its data directory",
         record_directory_.string()));
     return;
   }
@@ -92,76 +91,57 @@ SharedMemoryDiskRecord::SharedMemoryDiskRecord(const fs::path& data_directory,
   remove_orphaned_records();
 }
 
-SharedMemoryDiskRecord::~SharedMemoryDiskRecord() {
+SharedMemoryPositionRecord::~SharedMemoryPositionRecord() {
   ::close(file_descriptor_);
   ::close(directory_descriptor_);
 }
 
-std::optional<RecordContents> SharedMemoryDiskRecord::load_contents(const DiskState& loaded) {
+std::optional<LogPosition> SharedMemoryPositionRecord::load_position(const RecordedPosition& loaded) {
   const std::string file = read_record(directory_descriptor_, format_record_name(loaded, origin_));
-  DiskState recorded;
-  if (file.size() < sizeof recorded || !std::string_view(file).substr(sizeof recorded).starts_with(origin_)) {
-    // The record of another directory confirms nothing, but can prove that this one is old.
-    for (const auto& [name, other] : list_unlocked_records(record_directory_, directory_descriptor_, loaded)) {
-      if (std::pair(other.last_entry_term, other.last_entry_index) >
-          std::pair(loaded.last_entry_term, loaded.last_entry_index)) {
-        return RecordContents{other, {}};
-      }
-    }
-    return std::nullopt;
+  RecordedPosition recorded;
+  if (file.size() >= sizeof recorded && std::string_view(file).substr(sizeof recorded) == origin_) {
+    std::memcpy(&recorded, file.data(), sizeof recorded);
+    return recorded.position;
   }
-  std::memcpy(&recorded, file.data(), sizeof recorded);
-  const Bytes remainder(file.begin() + sizeof recorded + std::ssize(origin_), file.end());
-  WireReader reader(remainder);
-  std::uint8_t version = 0;
-  RecordFreshness freshness;
-  reader(version, freshness);
-  return reader.is_valid() && version == intact_disk_record_version
-             ? std::optional(RecordContents{recorded, std::move(freshness)})
-             : std::nullopt;
+  // The record of another directory can prove that this one is old.
+  for (const auto& [name, other] : list_unlocked_records(record_directory_, directory_descriptor_, loaded)) {
+    if (other.position > loaded.position) {
+      return other.position;
+    }
+  }
+  return std::nullopt;
 }
 
-void SharedMemoryDiskRecord::store_contents(const RecordContents& contents) {
-  const DiskState& state = contents.disk_state;
+void SharedMemoryPositionRecord::store_position(const RecordedPosition& recorded) {
   if (directory_descriptor_ < 0) {
     return;
   }
   if (file_descriptor_ < 0) {
-    file_descriptor_ = ::openat(directory_descriptor_, format_record_name(state, origin_).c_str(),
+    file_descriptor_ = ::openat(directory_descriptor_, format_record_name(recorded, origin_).c_str(),
                                 O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
     ::flock(file_descriptor_, LOCK_SH);
-    remove_superseded_records(state);
+    remove_superseded_records(recorded);
   }
   Bytes file;
   WireWriter writer(file);
-  writer.write_raw(&state, sizeof state);
+  writer.write_raw(&recorded, sizeof recorded);
   writer.write_raw(origin_.data(), origin_.size());
-  writer(intact_disk_record_version, contents.freshness);
   if (file.size() > record_size_max || ::pwrite(file_descriptor_, file.data(), file.size(), 0) != std::ssize(file)) {
-    log_warning_(fmt::format("cannot write the intact-disk record {}; the next start takes the full rejoin gate",
-                             format_record_name(state, origin_)));
-    erase_contents(state);
+    const std::string name = format_record_name(recorded, origin_);
+    log_warning_(fmt::format("cannot write the position record {}; the next start would not notice an old log", name));
+    ::unlinkat(directory_descriptor_, name.c_str(), 0);
     ::close(std::exchange(directory_descriptor_, -1));
   }
 }
 
-void SharedMemoryDiskRecord::erase_contents(const DiskState& loaded) {
-  ::close(std::exchange(file_descriptor_, -1));
-  const std::string name = format_record_name(loaded, origin_);
-  if (directory_descriptor_ >= 0 && ::unlinkat(directory_descriptor_, name.c_str(), 0) != 0 && errno != ENOENT) {
-    const std::string cause = std::generic_category().message(errno);
-    throw DiskError(fmt::format("cannot remove the intact-disk record {}: {}", name, cause));
-  }
-}
-
 /// A stopped node may have moved to this directory, which makes its earlier one old.
-void SharedMemoryDiskRecord::remove_superseded_records(const DiskState& state) const {
-  for (const auto& [name, recorded] : list_unlocked_records(record_directory_, directory_descriptor_, state)) {
+void SharedMemoryPositionRecord::remove_superseded_records(const RecordedPosition& recorded) const {
+  for (const auto& [name, other] : list_unlocked_records(record_directory_, directory_descriptor_, recorded)) {
     ::unlinkat(directory_descriptor_, name.c_str(), 0);
   }
 }
 
-void SharedMemoryDiskRecord::remove_orphaned_records() const {
+void SharedMemoryPositionRecord::remove_orphaned_records() const {
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(record_directory_, error)) {
     const std::string contents = read_record(directory_descriptor_, entry.path().filename());
