@@ -1,0 +1,1 @@
+twinrender_add_test(quorum_model absl::flat_hash_set absl::hash fmt::fmt)

@@ -1,0 +1,111 @@
+// Schedules that are too long for the exhaustive search, and that sampling does not draw.
+#include <gtest/gtest.h>
+
+#include "quorum_model/model_search.h"
+
+namespace twinrender::quorum_model {
+namespace {
+
+using enum ActionKind;
+using Processes = std::initializer_list<std::uint8_t>;
+
+class ScriptedSchedule : public testing::Test {
+ protected:
+  void add_actions(ActionKind kind, Processes processes, std::uint16_t argument = 0, EntryId target = 0) {
+    for (const std::uint8_t process : processes) {
+      schedule_.push_back({kind, process, target, argument});
+    }
+  }
+
+  void add_appends(Processes processes, EntryId entry) { add_actions(append, processes, entry, entry); }
+
+  /// The node has seen highest_term in its first round of replies.
+  void add_gate(std::uint8_t process, Processes repliers, Term highest_term) {
+    add_actions(fence_terms, {process}, highest_term);
+    add_actions(raise_term, repliers, highest_term + 1);
+    add_actions(open_gate, {process});
+  }
+
+  void add_election(std::uint8_t candidate, Processes voters, int election_index) {
+    add_actions(campaign, {candidate});
+    add_actions(vote, voters, election_index);
+    add_actions(win, {candidate}, election_index);
+  }
+
+  Violation run_with_defect(Defect defect) {
+    settings.defect = defect;
+    const SearchResult result = run_schedule(settings, schedule_);
+    std::cout << result.trace << '\n';
+    return result.violation;
+  }
+
+  Settings settings{.voter_count = 6,
+                    .faults = Faults::old_disks,
+                    .entry_count_max = 8,
+                    .election_count_max = election_capacity,
+                    .restart_count_max = 1,
+                    .rollback_count_max = 2,
+                    .commit_notice_count_max = 8,
+                    .dead_node_count = -1};
+
+ private:
+  std::vector<Action> schedule_;
+};
+
+TEST_F(ScriptedSchedule, gate_does_not_trust_a_quorum_with_two_old_disks) {
+  add_actions(propose, {0}, 0b111111);
+  add_appends({1, 2, 3}, 1);
+  add_actions(load_disk, {2, 3}, 1, 0);
+  add_gate(2, {3, 4, 5}, 1);
+  add_gate(3, {2, 4, 5}, 2);
+  add_election(2, {3, 4, 5}, 0);
+  add_appends({3, 4, 5}, 2);
+  EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+  EXPECT_EQ(run_with_defect(Defect::gate_counts_any_quorum), Violation::loss);
+}
+
+TEST_F(ScriptedSchedule, gate_counts_both_memberships_of_an_uncommitted_change) {
+  settings.voter_count_min = 5;
+  add_actions(propose, {0}, 0b011111);
+  add_appends({1}, 1);
+  add_election(2, {3, 4, 5}, 0);
+  add_appends({3, 4, 5}, 2);
+  add_actions(load_disk, {3, 4}, 1, 0);
+  add_actions(copy_log, {3, 4}, 0, 1);
+  add_gate(3, {0, 1}, 1);
+  add_gate(4, {0, 1, 3}, 2);
+  add_election(0, {1, 3, 4}, 1);
+  add_appends({1, 3, 4}, 3);
+  EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+  EXPECT_EQ(run_with_defect(Defect::gate_ignores_old_membership), Violation::loss);
+}
+
+/// Two voters forget their votes in a term that no gate can know, while a further request is delayed.
+TEST_F(ScriptedSchedule, pre_vote_bounds_the_term_of_a_forgotten_vote) {
+  add_actions(campaign, {1, 1, 1});
+  add_election(1, {2, 3}, 3);
+  add_actions(load_disk, {2, 3}, 1, 0);
+  add_gate(2, {0, 4, 5}, 1);
+  add_gate(3, {0, 4, 5}, 2);
+  add_election(0, {2, 3, 4}, 4);
+  add_appends({2, 3, 4}, 1);
+  add_actions(vote, {5}, 3);
+  add_actions(win, {1}, 3);
+  add_appends({2, 3, 4}, 2);
+  EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+  EXPECT_EQ(run_with_defect(Defect::pre_vote_without_term), Violation::loss);
+}
+
+/// The guarantee excludes a memory snapshot from a time with three voters.
+TEST_F(ScriptedSchedule, clone_from_three_voters_and_a_lagging_voter_fork_four_voters) {
+  settings = {.voter_count = 3, .voter_count_max = 4};
+  add_actions(copy_memory, {0});
+  add_actions(propose, {0}, 0b1111);
+  add_appends({1, 3}, 1);
+  add_actions(propose, {4}, 0b0111);
+  add_appends({2}, 2);
+  EXPECT_EQ(run_with_defect(Defect::none), Violation::loss);
+}
+
+}  // namespace
+}  // namespace twinrender::quorum_model
