@@ -110,7 +110,7 @@ def set_key(scenario_path: Path, key: str, value: float) -> None:
 def generate_scenario(arguments: argparse.Namespace, generator_options: list[str], name: str, preset: str) -> Path:
     directory: Path = arguments.output_directory / name
     subprocess.run([arguments.program, "scenario", "generate", preset, "--output", directory,
-                    f"--players={arguments.players}", f"--duration={arguments.duration}", "--logic-voters=5",
+                    f"--players={arguments.players}", f"--duration={arguments.duration}", "--logic-voters=6",
                     f"--logic-learners={arguments.logic_learners}",
                     f"--handovers-per-s={arguments.handovers_per_s}",
                     f"--players-per-server={arguments.players_per_server}", *generator_options], check=True)

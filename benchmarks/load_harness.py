@@ -87,8 +87,8 @@ class LoadCluster:
         return f'address = "{self.address}:{port}"\nadmin_address = "{self.address}:{port + ADMIN_PORT_OFFSET}"\n'
 
     def start_servers(self, edges: Sequence[Edge], logic_cores: Sequence[int]) -> None:
-        """Starts three voters and the sites s1, s2, ..., and moves the calling process to logic_cores."""
-        node_ids = (1, 2, 3)
+        """Starts four voters and the sites s1, s2, ..., and moves the calling process to logic_cores."""
+        node_ids = (1, 2, 3, 4)
         config = 'keys_directory = "keys"\n'
         if any("admission = false" in edge.extra_toml for edge in edges):
             config += "emulation = true\n"

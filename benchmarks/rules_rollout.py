@@ -16,7 +16,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-NODE_IDS = (1, 2, 3)
+NODE_IDS = (1, 2, 3, 4)
 TIMEOUT_S = 60
 FIGURE_NAMES = ("handover_count", "freeze_p99_ms", "freeze_p999_ms", "freeze_max_ms", "freeze_nothing_excluded_p99_ms",
                 "missed_refreshes_percent", "predicted_frames_percent", "ungated_switch_count", "tap_count",

@@ -39,7 +39,7 @@ void add_benchmark_command(CLI::App& app, CommandContext& context) {
       ->check(CLI::Range(0.001, 50.0));
   command->add_option("--crowd", settings->crowd_player_count, "Number of sessions in the crowd; 0 to follow the load");
   command->add_option("--duration", settings->duration_s, "Measured seconds")->check(CLI::Range(1.0, 3600.0));
-  command->add_option("--voters", settings->voter_count, "Number of voters")->check(CLI::IsMember({1, 3, 5, 7}));
+  command->add_option("--voters", settings->voter_count, "Number of voters")->check(CLI::IsMember({1, 3, 4, 5, 6, 7}));
   command->add_option("--learners", settings->learner_count, "Number of learners, which then feed all edges")
       ->check(CLI::Range(0, 32));
   command->add_option("--edges", settings->edge_count, "Number of edges that share the sites; 0 for one per site")

@@ -130,7 +130,8 @@ void read_settings(TomlReader& reader, Scenario& scenario) {
     reader.throw_error("warmup_s", fmt::format("warmup_s is {}; expected less than duration_s, which is {}",
                                                scenario.warmup_s, scenario.duration_s));
   }
-  scenario.logic_voters = reader.find_integer("logic_voters", 1, logic_voter_count_max).value_or(scenario.logic_voters);
+  scenario.logic_voters =
+      reader.find_integer("logic_voters", 1, logic_voter_count_max).value_or(default_logic_voter_count);
   scenario.logic_learners = reader.find_integer("logic_learners", 0, logic_learner_count_max).value_or(0);
   reader.read_table("client", [&](TomlReader& client) { read_client_tuning(client, scenario.client); });
   reader.read_table("edge", [&](TomlReader& edge) {

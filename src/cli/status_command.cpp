@@ -169,6 +169,19 @@ bool is_cluster_healthy(const LogicReplies& logic_nodes, const EdgeReplies& edge
          (edges.empty() || std::ranges::any_of(edges, is_admitting));
 }
 
+/// Returns an empty text if leader has enough voters to tolerate a rollback.
+std::string describe_voter_shortage(const LogicStatus& leader) {
+  constexpr std::ptrdiff_t recommended_voter_count_min = 4;
+  const std::ptrdiff_t voter_count = std::ranges::count(leader.members, true, &Member::is_voter);
+  if (voter_count >= recommended_voter_count_min) {
+    return "";
+  }
+  return fmt::format(
+      "hint: with voter_count={}, the rollback of one voter's machine can lose acknowledged inputs. Add voters with "
+      "`member add`: at least {} in total, and in production 6 in three zones.",
+      voter_count, recommended_voter_count_min);
+}
+
 /// Returns is_cluster_healthy(). With a position, config has only the edges there.
 bool print_status(ClusterConfig config, std::optional<GeoPosition> position, bool is_json, bool is_by_site) {
   const ClusterAdmin admin(config);
@@ -200,10 +213,11 @@ bool print_status(ClusterConfig config, std::optional<GeoPosition> position, boo
                     config.edges, edges);
     }
     print_conditions(logic_nodes, edges);
-    if (!outage.empty()) {
+    if (const std::string advice = outage.empty() && leader ? describe_voter_shortage(*leader) : outage;
+        !advice.empty()) {
       // Scripts expect only tables on standard output.
       std::fflush(stdout);
-      fmt::print(stderr, "\n{}\n", outage);
+      fmt::print(stderr, "\n{}\n", advice);
     }
   }
   return is_cluster_healthy(logic_nodes, edges);

@@ -67,6 +67,18 @@ class DefaultsTest(ProcessFixture):
         self.assertEqual([event["resource"] for event in events if event["event"] == "resource_warning"],
                          ["socket_buffers", "cpu"])
 
+    def test_a_new_cluster_has_four_voters_and_status_advises_against_fewer(self) -> None:
+        self.write_scenario(["a"], settings="")
+        self.create_cluster()
+        self.assertEqual([member["is_voter"] for member in self.get_leader_status()["members"]], [True] * 4)
+        self.assertNotIn("hint:", self.run_command("status", expected_statuses=(0, 1)))
+
+        self.run_on_leader("member", "remove", 4)
+        self.stop_nodes("--node", "logic-4")
+        self.delete_table("id = 4")
+        wait_until(lambda: "hint: with voter_count=3" in self.run_command("status", expected_statuses=(0, 1)))
+        wait_until(lambda: subprocess.run([PROGRAM, "status", "--config", self.config_path]).returncode == 0)
+
     def test_concurrent_first_starts_create_one_cluster(self) -> None:
         self.addCleanup(self.stop_nodes)
         processes = [self.start_process(name, "cluster", "up", self.cluster_directory, "--scenario", self.scenario_path,

@@ -115,6 +115,9 @@ class UpgradeTest(ProcessFixture):
     def test_data_and_backup_of_version_0_5_0_open_whole(self) -> None:
         self.check_data_and_backup("e2e1d90")
 
+    def test_data_and_backup_of_version_0_5_2_open_whole(self) -> None:
+        self.check_data_and_backup("25d9a97")
+
 
 if __name__ == "__main__":
     unittest.main()

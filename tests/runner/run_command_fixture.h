@@ -85,7 +85,7 @@ class RunCommandTest : public testing::Test {
           return run->get_wait_status() || (!edges.empty() && read_proc_value(edges[0] / "status", "State")[0] == 'T');
         },
         test_timeout);
-    EXPECT_EQ(list_processes().size(), 6) << read_log();
+    EXPECT_EQ(list_processes().size(), 7) << read_log();
     return run;
   }
 

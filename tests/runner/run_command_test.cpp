@@ -144,8 +144,9 @@ TEST_F(RunCommandTest, report_merges_several_hosts_and_notices_a_missing_one) {
   EXPECT_FALSE(read_json("out/previous-1/report.json")["have_promises_held"]);
   const nlohmann::json report = nlohmann::json::parse(std::ifstream(get_path("out/report.json")));
   EXPECT_EQ(report["faults"][0]["target"], "logic:2");
-  EXPECT_EQ(report["faults"][1]["target"], "edge:../b");
-  EXPECT_EQ(report["hosts"][1]["nodes"], nlohmann::json({"logic:2", "edge:../b"}));
+  EXPECT_EQ(report["faults"][1]["target"], "logic:4");
+  EXPECT_EQ(report["faults"][2]["target"], "edge:../b");
+  EXPECT_EQ(report["hosts"][1]["nodes"], nlohmann::json({"logic:2", "logic:4", "edge:../b"}));
   EXPECT_EQ(report["player_groups"].size(), 2);
 }
 

@@ -78,7 +78,7 @@ TEST_F(VerdictTest, report_refuses_invalid_faults_and_an_edited_scenario) {
   write_scenario(2);
   run_hosts();
   for (const auto& [row, cause] : {std::pair("kill,edge:c,1,2", "\"edge:c\" names no node"),
-                                   {"kill,logic:4,1,2", "\"logic:4\" names no node"},
+                                   {"kill,logic:5,1,2", "\"logic:5\" names no node"},
                                    {"Drain,edge:a,1,2", "faults.csv:2"},
                                    {"kill,edge:a,2,1", "end_us=1 is before start_us=2"}}) {
     EXPECT_EQ(run_report(row), 2) << row;

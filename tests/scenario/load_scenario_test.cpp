@@ -38,7 +38,7 @@ TEST_F(LoadScenarioTest, required_keys_give_the_reference_profile) {
   EXPECT_EQ(scenario.name, "example");
   EXPECT_EQ(scenario.seed, 7U);
   EXPECT_EQ(scenario.duration_s, 30);
-  EXPECT_EQ(scenario.logic_voters, 3U);
+  EXPECT_EQ(scenario.logic_voters, 4U);
   EXPECT_EQ(scenario.link.loss_percent, 0.1);
   EXPECT_EQ(scenario.client.strategy, HandoverStrategy::gated);
   EXPECT_EQ(scenario.sites.at(1).id, "a:b, <c>");
@@ -132,7 +132,7 @@ TEST_F(LoadScenarioTest, toml_errors_name_the_line_and_cause) {
       {"[[faults]]\nat_s = 31", "9: at_s is 31; expected 0 to 30"},
       {"[[faults]]\nat_s = 1", "8: missing key action"},
       {"[[faults]]\nat_s = 1\naction = 'kill'\ntarget = 'edge:x'", "11: target names the unknown identifier \"x\""},
-      {"[[faults]]\nat_s = 1\naction = 'kill'\ntarget = 'logic:4'", "11: target is \"logic:4\""},
+      {"[[faults]]\nat_s = 1\naction = 'kill'\ntarget = 'logic:5'", "11: target is \"logic:5\""},
       {"[[faults]]\nat_s = 1\naction = 'drain'\ntarget = 'logic:all'", "11: action drain needs an edge target"},
       {"[[faults]]\nat_s = 1\naction = 'throttle_feed'\ntarget = 'edge:s1'", "8: missing key feed_kbit_per_s"},
       {"logic_voters = 1\nfaults = [{at_s = 1, action = 'kill', target = 'logic:follower'}]",

@@ -14,7 +14,7 @@ struct LogicBenchmarkSettings {
   /// 0 for the multiple of 5,000.
   std::size_t crowd_player_count = 0;
   double duration_s = 30;
-  std::size_t voter_count = 5;
+  std::size_t voter_count = 6;
   std::size_t learner_count = 0;
   /// 0 for one per site.
   std::size_t edge_count = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "scenario/scenario.h"
+#include "scenario/scenario_limits.h"
 
 namespace twinrender {
 
@@ -15,7 +16,7 @@ struct GeneratorOptions {
   std::optional<std::size_t> player_count;
   std::optional<std::size_t> site_count;
   std::optional<double> duration_s;
-  std::size_t logic_voters = 3;
+  std::size_t logic_voters = scenario_limits::default_logic_voter_count;
   std::size_t logic_learners = 0;
   /// rush-hour and crowd-event: above 1, the city consists of this many suburbs that no vehicle leaves.
   std::size_t suburb_count = 1;
