@@ -5,7 +5,7 @@
 namespace twinrender {
 
 /// An entry is applied as the release that wrote its version applied it.
-inline constexpr std::uint8_t tick_entry_version = 7;
+inline constexpr std::uint8_t tick_entry_version = 8;
 /// The first version with the current layout. Older entries are migrated to it.
 inline constexpr std::uint8_t tick_entry_layout_version = 5;
 

@@ -96,7 +96,8 @@ TEST_F(DownlinkOutage, keeps_the_session_after_a_cold_restart_has_set_the_tick_c
 }
 
 TEST_F(DownlinkOutage, replayed_probes_renew_the_session_for_at_most_3_s) {
-  start_outage();
+  // The restart of the only edge would renew every session.
+  start_outage(2);
   restart_edge();
   cluster->advance_time(25s);
   cluster->set_datagram_filter([](const RadioDatagram&) { return false; });

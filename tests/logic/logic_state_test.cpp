@@ -95,22 +95,22 @@ TEST_F(LogicStateTest, expiry_counts_entries_since_the_last_activity) {
   for (const Command& activity :
        std::vector<Command>{RenewCommand{session_id}, make_tap(session_id, 1), AttachCommand{session_id, 2, 1, 20}}) {
     apply_commands({activity});
-    apply_empty_entries(session_timeout_entry_count - 1);
+    apply_entries_with_connected_edge(session_timeout_entry_count - 1);
     ASSERT_NE(find_session(session_id), nullptr);
   }
-  apply_empty_entries(expiry_slice_count);
+  apply_entries_with_connected_edge(expiry_slice_count);
   EXPECT_EQ(find_session(session_id), nullptr);
 }
 
 TEST_F(LogicStateTest, session_outlasts_120_seconds_of_silence_that_begin_just_before_a_renewal) {
   apply_commands({RenewCommand{session_id}});
-  apply_empty_entries((session_renewal_interval + 120s) / 1s * ticks_per_second - 1);
+  apply_entries_with_connected_edge((session_renewal_interval + 120s) / 1s * ticks_per_second - 1);
   EXPECT_NE(find_session(session_id), nullptr);
 }
 
 TEST_F(LogicStateTest, session_outlasts_120_seconds_of_silence_after_a_lost_renewal) {
   apply_commands({RenewCommand{session_id}});
-  apply_empty_entries((2 * session_renewal_interval + 120s) / 1s * ticks_per_second - 1);
+  apply_entries_with_connected_edge((2 * session_renewal_interval + 120s) / 1s * ticks_per_second - 1);
   EXPECT_NE(find_session(session_id), nullptr);
 }
 
@@ -129,7 +129,7 @@ TEST(SessionTable, snapshot_of_many_tombstones_and_no_session_takes_less_than_a_
 }
 
 TEST_F(LogicStateTest, restore_renews_sessions_and_revives_no_tombstone) {
-  apply_empty_entries(110 * ticks_per_second);
+  apply_entries_with_connected_edge(110 * ticks_per_second);
   AttachCommand join = make_join(900, 10);
   apply_commands({join, CloseCommand{900, 1}});
   Backup backup = state.create_backup_header();
@@ -142,12 +142,12 @@ TEST_F(LogicStateTest, restore_renews_sessions_and_revives_no_tombstone) {
   join.request_tick = state.get_tick();
   apply_commands({join});
   EXPECT_NE(find_session(900), nullptr);
-  apply_empty_entries(119 * ticks_per_second);
+  apply_entries_with_connected_edge(119 * ticks_per_second);
   EXPECT_NE(find_session(session_id), nullptr);
 }
 
 TEST_F(LogicStateTest, cold_copy_renews_sessions_and_revives_no_tombstone) {
-  apply_empty_entries(110 * ticks_per_second);
+  apply_entries_with_connected_edge(110 * ticks_per_second);
   AttachCommand join = make_join(900, 10);
   apply_commands({join, CloseCommand{900, 1}});
   apply_commands({AdvanceClockCommand{1, state.get_tick() + 5}});
@@ -157,7 +157,7 @@ TEST_F(LogicStateTest, cold_copy_renews_sessions_and_revives_no_tombstone) {
   join.request_tick = state.get_tick();
   apply_commands({join});
   EXPECT_NE(find_session(900), nullptr);
-  apply_empty_entries(119 * ticks_per_second);
+  apply_entries_with_connected_edge(119 * ticks_per_second);
   EXPECT_NE(find_session(session_id), nullptr);
 }
 
@@ -165,8 +165,10 @@ TEST_F(LogicStateTest, state_shrinks_back_after_sessions_expire) {
   for (SessionId id = 100; id < 1100; ++id) {
     apply_commands({make_join(id, 10, {static_cast<std::int32_t>(id) * 999, 0}), make_tap(id, 1)});
   }
-  apply_empty_entries(2 * session_timeout_entry_count + tombstone_entry_count);
-  EXPECT_EQ(state.save_snapshot().size(), LogicScript().state.save_snapshot().size());
+  apply_entries_with_connected_edge(2 * session_timeout_entry_count + tombstone_entry_count);
+  LogicScript unused;
+  unused.apply_entries_with_connected_edge(1);
+  EXPECT_EQ(state.save_snapshot().size(), unused.state.save_snapshot().size());
   EXPECT_EQ(state.get_sessions().get_instance_count(), 0U);
 }
 

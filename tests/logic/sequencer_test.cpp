@@ -189,7 +189,7 @@ TEST_F(IndexedInputTest, inputs_reach_their_sessions_after_expiries_in_flight) {
   for (SessionId id = session_count / 2; id <= session_count; ++id) {
     renewals.emplace_back(RenewCommand{id});
   }
-  apply_empty_entries(session_timeout_entry_count - 3);
+  apply_entries_with_connected_edge(session_timeout_entry_count - 3);
   apply_commands(renewals);
   apply_empty_entries(2);
   sealed_tick = state.get_tick();

@@ -213,7 +213,7 @@ TEST_F(SlowNodeTest, session_outlasts_120_seconds_of_silence_after_several_lost_
   EXPECT_EQ(version->find_session(1), nullptr);
 }
 
-TEST_F(SlowNodeTest, known_issue_session_outlasts_120_seconds_of_silence_after_its_edge_is_lost_in_a_partition) {
+TEST_F(SlowNodeTest, session_outlasts_120_seconds_of_silence_after_its_edge_is_lost_in_a_partition) {
   client.submit_command(RenewCommand{1});
   run_edge(1s);
   for (const auto& node : nodes) {
@@ -224,7 +224,7 @@ TEST_F(SlowNodeTest, known_issue_session_outlasts_120_seconds_of_silence_after_i
   run_for(110s);
   ASSERT_EQ(nodes[0]->logic->get_statistics().session_count, 1U);
   run_for(10s);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(nodes[0]->logic->get_statistics().session_count, 1U));
+  EXPECT_EQ(nodes[0]->logic->get_statistics().session_count, 1U);
 }
 
 }  // namespace

@@ -38,6 +38,13 @@ class LogicScript {
     }
   }
 
+  /// In each entry, an edge without instances renews its lease, so sessions can expire.
+  void apply_entries_with_connected_edge(std::uint64_t entry_count) {
+    for (std::uint64_t index = 0; index < entry_count; ++index) {
+      apply_commands({RegisterSiteCommand{.site = {.id = "connected"}, .boot_id = 9999}});
+    }
+  }
+
   [[nodiscard]] const Session* find_session(SessionId session_id) const {
     return state.get_sessions().find(session_id);
   }

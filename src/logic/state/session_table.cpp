@@ -48,10 +48,14 @@ void SessionTable::index_instances(const Session& session) {
   }
 }
 
-void SessionTable::reset_lifetimes(std::uint64_t entry_number) {
+void SessionTable::renew_all_sessions(std::uint64_t entry_number) {
   for (std::size_t index = 0; index < get_session_count(); ++index) {
     get_mutable_record(index).activity_entry_number = entry_number;
   }
+}
+
+void SessionTable::reset_lifetimes(std::uint64_t entry_number) {
+  renew_all_sessions(entry_number);
   discard_tombstones(entry_number + tombstone_entry_count);
 }
 

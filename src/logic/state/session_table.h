@@ -76,7 +76,9 @@ class SessionTable {
   void set_instances(Session& session, std::span<const Instance> instances);
   void set_incarnation_numbers(IncarnationNumber number);
 
-  /// Gives every session a whole timeout from entry_number, and discards every tombstone.
+  /// Gives every session a whole timeout from entry_number.
+  void renew_all_sessions(std::uint64_t entry_number);
+  /// Renews all sessions, and discards every tombstone.
   void reset_lifetimes(std::uint64_t entry_number);
   void discard_tombstones(std::uint64_t entry_number);
   /// Returns the expired sessions of this entry's slice.

@@ -8,6 +8,8 @@ namespace {
 /// An edge at the owner's address gets the lease this much earlier than any other, so that a restarted edge, which
 /// already serves, does not race a duplicate for it.
 constexpr std::uint64_t restart_lead_entry_count = site_lease_entry_count / 4;
+static_assert(disconnection_entry_count + disconnection_check_entry_count + restart_lead_entry_count <=
+              site_lease_entry_count);
 
 }  // namespace
 
@@ -53,6 +55,22 @@ std::vector<BootId> SiteRegistry::list_lease_holders() const {
   for (const auto& [site_id, record] : records_) {
     // The owner of an expired lease can renew it and acknowledge inputs. Only a removal tells that it has stopped.
     if (record.lease.owner.boot_id != 0 && !(record.lease.is_removed && has_expired(record))) {
+      boot_ids.push_back(record.lease.owner.boot_id);
+    }
+  }
+  return boot_ids;
+}
+
+bool SiteRegistry::has_connected_edge() const {
+  return std::ranges::any_of(
+      records_, [&](const auto& entry) { return get_renewal_age(entry.second) < disconnection_entry_count; });
+}
+
+std::vector<BootId> SiteRegistry::list_disconnected_edges() const {
+  std::vector<BootId> boot_ids;
+  for (const auto& [site_id, record] : records_) {
+    if (const std::uint64_t age = get_renewal_age(record);
+        age >= disconnection_entry_count && age < disconnection_entry_count_max) {
       boot_ids.push_back(record.lease.owner.boot_id);
     }
   }

@@ -9,6 +9,14 @@ namespace twinrender {
 /// A lease counts log entries, so that it does not expire during an outage.
 inline constexpr std::uint64_t site_lease_entry_count = 2 * ticks_per_second;
 
+/// An edge whose lease has had no renewal for this long is disconnected: it may still hear its clients, but cannot
+/// renew their sessions.
+inline constexpr std::uint64_t disconnection_entry_count = site_lease_entry_count / 2;
+/// After this long without a renewal, an edge is presumed to have stopped.
+inline constexpr std::uint64_t disconnection_entry_count_max = 10min / 1s * ticks_per_second;
+/// LogicState looks for disconnected edges at this interval, so it finds each before another edge can take its lease.
+inline constexpr std::uint64_t disconnection_check_entry_count = site_lease_entry_count / 8;
+
 /// The replicated list of sites, and the running edge that holds each site's id.
 class SiteRegistry {
  public:
@@ -23,6 +31,10 @@ class SiteRegistry {
   /// Returns the last owner of each lease, unless that lease has expired and its site is removed.
   [[nodiscard]] std::vector<BootId> list_lease_holders() const;
 
+  [[nodiscard]] bool has_connected_edge() const;
+  /// Omits the edges that are presumed to have stopped.
+  [[nodiscard]] std::vector<BootId> list_disconnected_edges() const;
+
   void save(WireWriter& writer) const;
   void load(WireReader& reader, std::uint32_t snapshot_version);
 
@@ -34,8 +46,11 @@ class SiteRegistry {
     static void visit_fields(auto& self, auto& visit) { visit(self.lease, self.renewal_entry_number); }
   };
 
+  [[nodiscard]] std::uint64_t get_renewal_age(const Record& record) const {
+    return entry_number_ - record.renewal_entry_number;
+  }
   [[nodiscard]] bool has_expired(const Record& record, std::uint64_t lead_entry_count = 0) const {
-    return entry_number_ + lead_entry_count - record.renewal_entry_number >= site_lease_entry_count;
+    return get_renewal_age(record) + lead_entry_count >= site_lease_entry_count;
   }
 
   std::uint64_t entry_number_ = 0;

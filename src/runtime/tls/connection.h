@@ -12,7 +12,7 @@
 
 namespace twinrender {
 
-inline constexpr std::uint32_t connection_protocol_version = 7;
+inline constexpr std::uint32_t connection_protocol_version = 8;
 /// Bound the messages that a logic node and an edge send.
 inline constexpr std::size_t logic_message_size_max = 512U << 20U;
 inline constexpr std::size_t edge_message_size_max = 16U << 20U;

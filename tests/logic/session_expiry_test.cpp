@@ -1,0 +1,85 @@
+// A session must not expire while an edge that may hear its client cannot commit renewals.
+#include <gtest/gtest.h>
+
+#include "support/logic_script.h"
+
+namespace twinrender {
+namespace {
+
+constexpr BootId serving_boot_id = 10;
+constexpr BootId restarted_boot_id = 11;
+constexpr SessionId served_session_id = 1;
+constexpr SessionId unserved_session_id = 2;
+
+constexpr std::uint64_t count_entries(Duration duration) {
+  return duration * ticks_per_second / 1s;
+}
+
+RegisterSiteCommand make_registration(BootId boot_id) {
+  return {.site = {.id = "serving"}, .boot_id = boot_id};
+}
+
+/// The serving edge commits nothing after the constructor, unless a test submits its registration.
+class SessionExpiry : public testing::Test, public LogicScript {
+ protected:
+  SessionExpiry() {
+    apply_commands({make_registration(serving_boot_id), make_join(served_session_id, serving_boot_id),
+                    make_join(unserved_session_id, serving_boot_id), DetachCommand{unserved_session_id, 1}});
+  }
+
+  void apply_registrations(BootId boot_id, Duration duration) {
+    for (std::uint64_t index = 0; index < count_entries(duration); ++index) {
+      apply_commands({make_registration(boot_id)});
+    }
+  }
+
+  [[nodiscard]] std::size_t count_sessions() const { return state.get_sessions().get_session_count(); }
+};
+
+TEST_F(SessionExpiry, is_suspended_while_no_edge_is_connected) {
+  apply_empty_entries(2 * disconnection_entry_count_max);
+  apply_registrations(serving_boot_id, 120s);
+  EXPECT_EQ(count_sessions(), 2U);
+  apply_registrations(serving_boot_id, 4s);
+  EXPECT_EQ(count_sessions(), 0U);
+}
+
+TEST_F(SessionExpiry, is_suspended_only_for_the_sessions_of_a_disconnected_edge) {
+  apply_entries_with_connected_edge(count_entries(124s));
+  EXPECT_EQ(find_session(unserved_session_id), nullptr);
+  apply_entries_with_connected_edge(count_entries(5min));
+  apply_registrations(serving_boot_id, 120s);
+  EXPECT_NE(find_session(served_session_id), nullptr);
+  apply_registrations(serving_boot_id, 4s);
+  EXPECT_EQ(count_sessions(), 0U);
+}
+
+TEST_F(SessionExpiry, resumes_once_a_disconnected_edge_is_presumed_to_have_stopped) {
+  apply_entries_with_connected_edge(disconnection_entry_count_max + count_entries(120s));
+  EXPECT_NE(find_session(served_session_id), nullptr);
+  apply_entries_with_connected_edge(count_entries(4s));
+  EXPECT_EQ(count_sessions(), 0U);
+}
+
+TEST_F(SessionExpiry, counts_from_the_time_at_which_a_restarted_edge_takes_the_lease) {
+  apply_registrations(serving_boot_id, 100s);
+  apply_entries_with_connected_edge(1);
+  // Both edges stay connected, and the first 1.5 s of the successor's registrations are refused.
+  for (std::uint64_t index = 0; index < count_entries(121500ms); index += 2) {
+    apply_commands({make_registration(restarted_boot_id)});
+    apply_entries_with_connected_edge(1);
+  }
+  EXPECT_NE(find_session(served_session_id), nullptr);
+  apply_entries_with_connected_edge(count_entries(4s));
+  EXPECT_EQ(count_sessions(), 0U);
+}
+
+TEST_F(SessionExpiry, ignores_disconnected_edges_in_entries_of_version_7) {
+  for (std::uint64_t index = 0; index < session_timeout_entry_count + 2 * expiry_slice_count; ++index) {
+    state.apply_entry({.version = 7, .tick = state.get_tick() + 1, .clock_epoch = 1});
+  }
+  EXPECT_EQ(count_sessions(), 0U);
+}
+
+}  // namespace
+}  // namespace twinrender
