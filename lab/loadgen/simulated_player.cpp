@@ -201,6 +201,9 @@ void SimulatedPlayer::create_client() {
                           .first_packet_number = options_.first_packet_number};
   if (options_.configure_client) {
     options_.configure_client(settings);
+    if (settings.sites != context_.sites) {
+      context_.add_sites(*settings.sites);
+    }
   }
   DatagramSender& link_sender = *this;
   client_ = std::make_unique<Client>(std::move(settings), options_.codec ? *options_.codec : *context_.codec,

@@ -234,8 +234,8 @@ std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_ind
   }
   const auto route_datagram = [this, site_index, address](const Address& destination, ByteView datagram) {
     const std::optional<std::size_t> player_index = find_index(AddressKind::player, destination);
-    if (player_index && devices_.at(*player_index)->get_address() == destination &&
-        can_pass({LinkDirection::downlink, *player_index, site_index, datagram})) {
+    if (player_index && devices_.at(*player_index)->is_receiving_at(destination) &&
+        can_pass({LinkDirection::downlink, *player_index, site_index, datagram, destination})) {
       devices_[*player_index]->receive_datagram(address, datagram);
     }
   };
@@ -278,7 +278,7 @@ void SimulatedCluster::start_device(const SessionCredentials& credentials) {
   };
   const auto route_datagram = [this, player_index](const Address& destination, ByteView datagram) {
     const std::size_t site_index = find_index(AddressKind::site, destination).value();
-    if (can_pass({LinkDirection::uplink, player_index, site_index, datagram})) {
+    if (can_pass({LinkDirection::uplink, player_index, site_index, datagram, destination})) {
       edges_[site_index]->receive_datagram(devices_[player_index]->get_address(), datagram);
     }
   };

@@ -17,6 +17,7 @@ struct RadioDatagram {
   std::size_t player_index = 0;
   std::size_t site_index = 0;
   ByteView data;
+  Address destination;
 };
 
 /// By index into Scenario::faults.

@@ -20,15 +20,21 @@ ClientStatus SimulatedDevice::get_status() {
   return client != nullptr ? client->get_status() : ClientStatus{};
 }
 
+bool SimulatedDevice::is_receiving_at(const Address& address) const {
+  return address.ip == address_.ip && static_cast<std::uint16_t>(address_.port - address.port) < open_flow_count_;
+}
+
 void SimulatedDevice::change_address() {
   get_context().trace.log("{} changes its address", get_name());
   ++address_.port;
+  open_flow_count_ = 1;
 }
 
 void SimulatedDevice::change_ip_address() {
   get_context().trace.log("{} changes its IP address", get_name());
   // SimulatedCluster does not route by this byte.
   ++address_.ip[1];
+  open_flow_count_ = 1;
 }
 
 void SimulatedDevice::record_outage(Duration duration, bool is_suspension) {
@@ -66,6 +72,10 @@ void SimulatedDevice::receive_datagram(const Address& source, ByteView datagram)
 }
 
 void SimulatedDevice::send_segments(const Address& destination, ByteView data, std::size_t /*segment_size*/) {
+  if (const FlowId flow_id = get_client().get_flow_id(); std::exchange(flow_id_, flow_id) != flow_id) {
+    ++address_.port;
+    open_flow_count_ = std::min(open_flow_count_ + 1, open_flow_count_max);
+  }
   // SimulatedPlayer sends one datagram per call.
   if (read_clock() >= radio_return_time_) {
     datagram_handler_(destination, data);

@@ -33,8 +33,10 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   [[nodiscard]] const SessionCredentials& get_credentials() const { return credentials_; }
   [[nodiscard]] bool has_left() const { return player_.is_finished(); }
 
+  /// Returns the address of the client's current flow.
   [[nodiscard]] const Address& get_address() const { return address_; }
-  /// Datagrams to the previous address are lost from now on.
+  [[nodiscard]] bool is_receiving_at(const Address& address) const;
+  /// Datagrams to the previous addresses are lost from now on.
   void change_address();
   void change_ip_address();
   void set_refresh_interval(Duration refresh_interval) { player_.set_refresh_interval(refresh_interval); }
@@ -72,6 +74,8 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   std::size_t player_index_;
   SessionCredentials credentials_;
   Address address_;
+  FlowId flow_id_ = 0;
+  std::size_t open_flow_count_ = 1;  ///< Their ports are consecutive, and end with that of address_.
   DatagramHandler datagram_handler_;
   SimulatedPlayer player_;
   std::vector<Outage> outages_;

@@ -32,7 +32,11 @@ class Client::Implementation {
     }
     for (const Stream* stream : attempts.get_streams()) {
       if (stream != nullptr && stream->get_route().matches_datagram(datagram)) {
-        return attempts.handle_stream_datagram(now, stream->get_stream_epoch(), datagram);
+        const bool is_authentic = attempts.handle_stream_datagram(now, stream->get_stream_epoch(), datagram);
+        if (is_authentic) {
+          flows.record_stream_datagram(now);
+        }
+        return is_authentic;
       }
     }
     // A released instance's last datagrams are still in flight.
@@ -45,6 +49,12 @@ class Client::Implementation {
     if (!opened) {
       return false;
     }
+    flows.record_handshake_reply(now);
+    const std::optional<std::uint32_t> tag = context.addresses.accept_reply(now, opened->reply.prefix.tag);
+    if (!tag) {
+      return true;
+    }
+    opened->reply.prefix.tag = *tag;
     if (const Stream* source = attempts.get_source()) {
       history_filter.record_state_tick(source->get_status().state_tick);
     }
@@ -94,6 +104,7 @@ class Client::Implementation {
   TimePoint deadline;
   std::uint64_t rejected_datagram_count = 0;
   std::array<std::optional<StreamRoute>, 4> recent_routes;  ///< Of the latest streams.
+  FlowMonitor flows;
   HistoryFilter history_filter;
   AttemptStateMachine attempts{context};
   Presenter presenter{context, attempts};
@@ -193,6 +204,11 @@ void Client::handle_timeout(TimePoint now) {
   if (now < get_deadline()) {
     return;
   }
+  if (client.context.selector.has_position()) {
+    const Stream* source = client.attempts.get_source();
+    client.flows.handle_timeout(
+        now, source != nullptr ? source->get_round_trip() : client.context.session.get_reply_round_trip());
+  }
   client.context.selector.handle_timeout(now);
   client.attempts.advance_state(now);
   if (!client.attempts.is_closed()) {
@@ -212,6 +228,10 @@ void Client::handle_timeout(TimePoint now) {
 
 TimePoint Client::get_deadline() const {
   return implementation_->attempts.is_closed() ? never : implementation_->deadline;
+}
+
+FlowId Client::get_flow_id() const {
+  return implementation_->flows.get_flow_id();
 }
 
 std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display_time, MutableByteView pixels) {

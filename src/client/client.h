@@ -6,6 +6,7 @@
 #include "client/api/client_results.h"
 #include "client/api/client_settings.h"
 #include "client/api/unlocked_runner.h"
+#include "client/transport/flow_monitor.h"
 #include "protocol/environment.h"
 #include "twinrender/game.h"
 
@@ -44,6 +45,8 @@ class Client {
   void handle_timeout(TimePoint now);
   /// May change with every other call.
   [[nodiscard]] TimePoint get_deadline() const;
+  /// When it rises, the host sends from a new local port, and keeps receiving on the last open_flow_count_max.
+  [[nodiscard]] FlowId get_flow_id() const;
 
   /// Call it once per refresh, at most 1 ms before display_time or as late as the application can. Returns the new
   /// frame for that refresh, copied to pixels, or nothing if the previous image stays. pixels has

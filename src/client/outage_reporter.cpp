@@ -53,13 +53,14 @@ void OutageReporter::record_reply(TimePoint now, const OpenedReply& opened) {
     record_evidence(time, *mismatch);
   } else if (status.unavailability) {
     record_evidence(time, convert_refusal(*status.unavailability));
-  } else if (refusal != nullptr) {
+  } else if (refusal != nullptr && refusal->reason != AttemptReason::stale_request) {
     // Only a request shows this, and the next one waits for retry_delay.
     const Duration delay = refusal->reason == AttemptReason::incompatible ? refusal->retry_delay : Duration{};
     record_evidence(time + std::clamp(delay, Duration{}, penalty_max), convert_refusal(refusal->reason));
   } else if (!reply.attach && (context_.is_session_open ? status.recovery_spare_count : status.join_spare_count) == 0) {
     record_evidence(time, OutageReason::no_capacity);
   } else {
+    // A stale_request, as with a resume hint, is a step of an attach. The site admits the request that follows it.
     record_path(time, round_trip);
   }
 }

@@ -9,12 +9,14 @@
 
 namespace twinrender {
 
-/// The client library's only I/O: a UDP socket with an interruptible wait. A port to another system replaces
-/// linux_client_socket.cpp.
+/// The client library's only I/O: one UDP socket per flow, with an interruptible wait. A port to another system
+/// replaces linux_client_socket.cpp.
 class ClientSocket {
  public:
   virtual ~ClientSocket() = default;
 
+  /// Sends from a new socket, and closes the oldest of open_flow_count_max. It has no effect if the system refuses one.
+  virtual void open_flow() = 0;
   /// Drops datagram if the system refuses it.
   virtual void send_datagram(const Address& destination, ByteView datagram) = 0;
   /// Returns the size of the next datagram, truncated to buffer, or nothing if none waits.

@@ -77,15 +77,20 @@ void ThreadedClient::run_video_thread(const std::stop_token& stop_token) noexcep
 
 Duration ThreadedClient::send_due_datagrams(bool should_close) {
   std::vector<QueuedDatagrams> outbox;
+  const FlowId previous_flow_id = flow_id_;
   const Duration timeout = run_locked([&](Client& client, TimePoint now) {
     if (should_close) {
       client.close(now);
     }
     client.handle_timeout(now);
     outbox.swap(outbox_);
+    flow_id_ = client.get_flow_id();
     deadline_ = std::clamp(client.get_deadline(), now, now + sleep_time_max);
     return deadline_ - now;
   });
+  if (flow_id_ != previous_flow_id) {
+    socket_->open_flow();
+  }
   for (const QueuedDatagrams& queued : outbox) {
     for (ByteView data = queued.data; !data.empty();) {
       const ByteView datagram = data.first(std::min(data.size(), queued.segment_size));

@@ -66,6 +66,7 @@ class ThreadedClient final : private DatagramSender {
   Clock clock_;
   SystemRandom random_;
   std::unique_ptr<ClientSocket> socket_ = open_client_socket();
+  FlowId flow_id_ = 0;  ///< Of socket_.
 
   /// Guards the members from here to network_thread_id_.
   std::mutex mutex_;

@@ -1,1 +1,1 @@
-twinrender_add_test(client twinrender_client)
+twinrender_add_test(client twinrender_client twinrender_system)

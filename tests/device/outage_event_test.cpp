@@ -1,6 +1,5 @@
 // Each reason for which no frame comes, through the real client in virtual time.
 #include "radios/radio_fixture.h"
-#include "support/known_issue.h"
 #include "video/stream_codecs.h"
 
 namespace twinrender {
@@ -174,8 +173,8 @@ TEST_F(OutageEventTest, logic_outage_at_the_join) {
   expect_resumption();
 }
 
-// The edge still sends a resume hint. That is a stale_request refusal, whose evidence lasts two more round trips.
-TEST_F(OutageEventTest, known_issue_logic_outage_at_an_application_restart) {
+// The edge still sends a resume hint, which is a refusal with the reason stale_request.
+TEST_F(OutageEventTest, logic_outage_at_an_application_restart) {
   scenario = create_street(2, 20);
   add_player(scenario, 0, 0);
   scenario.link.base_delay_ms = 40;
@@ -188,7 +187,7 @@ TEST_F(OutageEventTest, known_issue_logic_outage_at_an_application_restart) {
   cluster->restart_player(player);
   cluster->advance_time(2500ms);
   ASSERT_THAT(events, testing::Contains("logic_outage"));
-  EXPECT_KNOWN_FAILURE(EXPECT_THAT(events, testing::Not(testing::Contains("refused"))));
+  EXPECT_THAT(events, testing::Each(testing::Eq("logic_outage")));
   EXPECT_TRUE(cluster->run_until([&] { return events.back() == "resumed"; }, 3s));
 }
 

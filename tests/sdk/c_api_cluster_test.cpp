@@ -246,6 +246,40 @@ TEST_F(CApiClusterTest, destroying_a_failed_handle_leaves_its_session_resumable)
   play_until_event(TWINRENDER_EVENT_SESSION_STARTED, "", "session_resumed");
 }
 
+/// Returns the UDP sockets of this process that are bound to IPv6's wildcard address, as only a client's are.
+std::vector<int> find_client_sockets() {
+  std::vector<int> descriptors;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(path.filename());
+    SocketAddress address{};
+    socklen_t size = sizeof address;
+    if (getsockname(descriptor, &address.generic, &size) == 0 && address.generic.sa_family == AF_INET6 &&
+        from_socket_address(address).ip == Address{}.ip) {
+      descriptors.push_back(descriptor);
+    }
+  }
+  return descriptors;
+}
+
+TEST_F(CApiClusterTest, a_socket_that_has_been_shut_down_is_replaced) {
+  start_session(0);
+  expect_taps_applied(1);
+  const std::vector<int> descriptors = find_client_sockets();
+  if (descriptors.empty()) {
+    GTEST_SKIP() << "the host has no IPv6";
+  }
+  for (const int descriptor : descriptors) {
+    shutdown(descriptor, SHUT_RDWR);
+  }
+  const std::uint8_t tap = 1;
+  ASSERT_EQ(twinrender_client_send_input(client.get(), &tap, 1, nullptr), TWINRENDER_OK);
+  play_until([&] { return frame.input_sequence == 2; });
+  // A socket that is still polled would keep the network thread busy, and count as empty datagrams.
+  twinrender_status status{};
+  ASSERT_EQ(twinrender_client_get_status(client.get(), &status), TWINRENDER_OK);
+  EXPECT_LT(status.rejected_datagram_count, 1000);
+}
+
 TEST_F(CApiClusterTest, hands_over_between_ipv4_and_ipv6) {
   try {
     config.edges[1].address = format_address(UdpSocket(resolve_address("[::1]:0")).get_local_address());

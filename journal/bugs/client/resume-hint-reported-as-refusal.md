@@ -12,6 +12,7 @@ A hint just after the outage's start can outlast the 1 s until the first report.
 new sessions did. A drained site made no difference. With the default link, 3 of 28 restarts did. The cause is from reading the code.
 The testers' runs were not traced, so they may include other triggers: the 50 ms between a session's admissions uses the same refusal.
 
-**Open.** No fix was tried. The reporter could ignore the `stale_request` refusals after which the client retries at the same site.
+**Fix.** No `stale_request` counts as a refusal, since it concerns one request and the site admits the next. It is evidence that the
+site answers, which every other reason outranks.
 
-**Test.** `OutageEventTest.known_issue_logic_outage_at_an_application_restart`.
+**Test.** `OutageEventTest.logic_outage_at_an_application_restart`, which fails without the fix.

@@ -425,6 +425,10 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
                                 admission.attempt_id,
                                 context_.settings.credentials.mask_key};
   SiteDescriptor site = identify_site(*context_.settings.sites, attempt_->destination.site, admission.site_id);
+  site.address = context_.addresses.get_address(attempt_->destination.site);
+  if (site.id != attempt_->destination.site.id) {
+    context_.addresses.record_other_server(attempt_->destination.site.id);
+  }
   attempt_->summary.destination_site_id = site.id;
   attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender, std::move(site),
                                             identity, attempt_->destination.round_trip);

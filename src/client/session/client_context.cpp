@@ -94,6 +94,7 @@ void ClientContext::handle_site_update(const std::string& site_id, const SiteUpd
   stalls.set_site_stalls(site_id, update.stalls);
   stalls.set_hotspots(update.hotspots);
   if (std::shared_ptr<const SiteList> sites = merge_site_update(*settings.sites, update)) {
+    addresses.record_advertised_sites(update.sites);
     settings.sites = sites;
     has_unlisted_sites_ = false;
     selector.set_sites(std::move(sites));

@@ -8,6 +8,7 @@
 #include "client/rate/clock_filter.h"
 #include "client/rate/rate_controller.h"
 #include "client/rate/uplink_controller.h"
+#include "client/sites/address_selector.h"
 #include "client/transport/input_queue.h"
 #include "client/transport/session_tracker.h"
 #include "client/transport/stream.h"
@@ -56,6 +57,7 @@ struct ClientContext {
   SessionTracker session;
   EventQueue events;
   SiteSelector selector;
+  AddressSelector addresses{settings.sites};
   StallPrior stalls{selector};
   /// Random until the first attach request. See create_incarnation_id().
   IncarnationId incarnation_id;

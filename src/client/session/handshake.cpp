@@ -22,7 +22,6 @@ std::optional<OutageReason> find_mismatch(const ClientSettings& settings, const 
 }  // namespace
 
 void send_handshake(TimePoint now, ClientContext& context, const Candidate& destination, HandshakeRequest request) {
-  request.prefix = {.tag = destination.tag, .send_time = now.time_since_epoch()};
   // A site is probed again when its status has become old, which leaves its cookie valid.
   if (destination.status && now - destination.status_time < 2 * status_lifetime &&
       destination.status->unavailability != AttemptReason::feed_lagging && context.session.try_start_renewal(now)) {
@@ -36,11 +35,13 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
       request.renewal_cookie = {get_tick_duration(static_cast<std::int64_t>(arrival_tick)), tick_time_cookie_value};
     }
   }
-  Bytes plaintext = encode_message(request);
-  plaintext.resize(std::max(plaintext.size(), request.attach ? attach_plaintext_size : handshake_plaintext_size));
-  context.sender.send_datagram(destination.site.address,
-                               seal_handshake(DatagramType::handshake_request, context.settings.credentials, plaintext,
-                                              context.random, context.draw_routing_id()));
+  for (const auto& [address, tag] : context.addresses.select_routes(now, destination.site, destination.tag)) {
+    request.prefix = {.tag = tag, .send_time = now.time_since_epoch()};
+    Bytes plaintext = encode_message(request);
+    plaintext.resize(std::max(plaintext.size(), request.attach ? attach_plaintext_size : handshake_plaintext_size));
+    context.sender.send_datagram(address, seal_handshake(DatagramType::handshake_request, context.settings.credentials,
+                                                         plaintext, context.random, context.draw_routing_id()));
+  }
 }
 
 std::optional<OpenedReply> open_handshake_reply(ClientContext& context, ByteView datagram) {
