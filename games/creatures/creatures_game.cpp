@@ -57,7 +57,8 @@ class CreaturesGame final : public Game {
                        // Scaled frames are meant for h264, which takes most of this time. See journal/h264.md.
                        .expected_frame_cost_us =
                            frame_scale_ == 1 ? GameProfile{}.expected_frame_cost_us : 85 * frame_scale_ * frame_scale_,
-                       .default_codec_name = "inter"};
+                       .default_codec_name = "inter",
+                       .has_inline_renderers = true};
   creatures::Rules rules_;
 };
 

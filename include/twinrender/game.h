@@ -6,40 +6,12 @@
 #include <memory>
 #include <string>
 
+#include "twinrender/entity.h"
+#include "twinrender/renderer.h"
 #include "twinrender/stream_codec.h"
 #include "twinrender/types.h"
 
 namespace twinrender {
-
-/// An avatar has the id of its session. Every other entity has game_entity_bit set.
-using EntityId = std::uint64_t;
-inline constexpr EntityId game_entity_bit = EntityId{1} << 63U;
-
-struct WorldPosition {
-  std::int32_t east_cm = 0;
-  std::int32_t north_cm = 0;
-
-  bool operator==(const WorldPosition&) const = default;
-};
-
-struct WorldVelocity {
-  std::int16_t east_cm_per_s = 0;
-  std::int16_t north_cm_per_s = 0;
-
-  bool operator==(const WorldVelocity&) const = default;
-};
-
-/// The unit of logical state. The service reads only id and position.
-struct Entity {
-  EntityId id = 0;
-  WorldPosition position;
-  WorldVelocity velocity;
-  std::uint32_t kind = 0;
-  api::Tick position_tick = 0;  ///< When the entity was at position. A renderer extrapolates from it with velocity.
-  std::array<std::uint8_t, 32> data{};
-
-  bool operator==(const Entity&) const = default;
-};
 
 /// All logical state of the game. The service snapshots, hashes and replicates it.
 /// A returned pointer is valid until the next change. Two pointers to one entity may differ, so compare ids.
@@ -92,36 +64,6 @@ class GameLogic {
   virtual void migrate_state(World& /*world*/, std::span<const EntityId> /*entity_ids*/) const {}
 };
 
-/// The input of one frame. It depends only on logical state and pose, so it is equal on both twins.
-struct Scene {
-  api::Tick tick = 0;
-  api::Tick state_tick = 0;  ///< Last committed tick applied. The frame is predicted if it is below tick.
-  ViewPose pose;
-  const Entity* avatar = nullptr;
-  /// The nearest entities in view range, without the avatar, in unspecified order.
-  std::span<const Entity* const> entities;
-};
-
-/// One session's renderer. It may keep temporal state, such as exposure, that converges when two renderers get the
-/// same scenes. Calls come from one thread. Ticks rise, and may be skipped.
-class Renderer {
- public:
-  virtual ~Renderer() = default;
-
-  /// False while assets load. No other function is called until it is true.
-  [[nodiscard]] virtual bool is_ready() const { return true; }
-  /// Advances temporal state by one tick without rasterizing. A twin warms up through it: first with the client's
-  /// recent poses, no entities and the present avatar, whose position_tick is lowered to the scene's state_tick, then
-  /// with GameProfile::warmup_tick_count live scenes. It also gets up to 5 skipped ticks before each frame, so it must
-  /// cost much less than render(). A skipped tick whose state the edge no longer has is like a recent pose.
-  virtual void advance(const Scene& scene) = 0;
-  /// A hint that render() may follow soon, after at most one frame of another session. It can load memory
-  /// into the cache, and must not change any result.
-  virtual void prefetch() const {}
-  /// Advances temporal state by one tick and writes FrameFormat::get_frame_size() bytes to frame.
-  virtual void render(const Scene& scene, MutableByteView frame) = 0;
-};
-
 /// Compresses frames, each independently of the others. One object serves all sessions of one thread.
 class FrameCodec {
  public:
@@ -147,16 +89,10 @@ struct GameProfile {
   std::uint32_t expected_frame_cost_us = 20;
   /// The name of the codec that an empty name selects, which `client-settings` tells clients.
   std::string default_codec_name;
-};
-
-struct RendererSettings {
-  std::string site_id;
-  /// Units of additional rendering work per frame, for load tests. One unit takes 1 to 2 µs.
-  std::uint32_t extra_cost = 0;
-  /// Name of a defect to render, for tests of the similarity gate. Empty for none.
-  std::string defect;
-  /// As extra_cost, but latency-bound, so that its duration hardly depends on another thread of the physical core.
-  std::uint32_t serial_cost = 0;
+  /// true makes the workers create and call each Renderer themselves, without a pool or its own thread. That saves two
+  /// thread switches per frame, but a slow call delays all sessions of a worker, so it is off by default. Set it if
+  /// every call takes microseconds and never blocks. See journal/renderer-pool.md.
+  bool has_inline_renderers = false;
 };
 
 /// Everything that the service needs from a game. All functions are thread-safe.
@@ -166,9 +102,17 @@ class Game {
 
   [[nodiscard]] virtual const GameProfile& get_profile() const = 0;
   [[nodiscard]] virtual const GameLogic& get_logic() const = 0;
-  /// Throws std::invalid_argument if settings.defect is unknown. It may block: the thread that creates a renderer also
-  /// calls and destroys it, and an edge gives each renderer its own thread if creations take over 4 ms.
-  [[nodiscard]] virtual std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const = 0;
+  /// A game overrides this function or create_async_renderer(). It may block, and may run before any session needs the
+  /// renderer. Throws std::invalid_argument if settings.defect is unknown.
+  [[nodiscard]] virtual std::unique_ptr<Renderer> create_renderer(const RendererSettings& /*settings*/) const {
+    return nullptr;
+  }
+  /// The same for an AsyncRenderer. It blocks until the renderer has loaded. If it returns null, create_renderer()
+  /// applies.
+  [[nodiscard]] virtual std::unique_ptr<AsyncRenderer> create_async_renderer(const RendererSettings& /*settings*/,
+                                                                             RendererListener& /*listener*/) const {
+    return nullptr;
+  }
   /// An empty name selects the game's default. Throws std::invalid_argument if name is unknown.
   [[nodiscard]] virtual std::unique_ptr<FrameCodec> create_codec(const std::string& name) const = 0;
 

@@ -40,11 +40,18 @@ struct EncoderControl {
   std::uint32_t unacknowledged_tick_count_max = 6;
 };
 
+/// The base of a game's own image type, such as a GPU texture, which its renderer passes to its encoder.
+class FrameSurface {
+ public:
+  virtual ~FrameSurface() = default;
+};
+
 struct EncoderInput {
   api::Tick tick = 0;  ///< Above that of the previous input.
   ViewPose pose;       ///< A motion hint. A wrong one only costs bytes.
-  ByteView frame;
+  ByteView frame;      ///< May be empty if StreamCodec::can_encode_surfaces().
   EncoderControl control;
+  const FrameSurface* surface = nullptr;  ///< See RenderResult. It is set if frame is empty.
 };
 
 struct EncodedFrame {
@@ -82,6 +89,8 @@ class StreamCodec {
   [[nodiscard]] virtual std::size_t get_encoded_size_max() const = 0;
   /// If false, the similarity gate compares signatures that the edges take before encoding.
   [[nodiscard]] virtual bool is_lossless() const { return true; }
+  /// If true, an AsyncRenderer is asked for pixels only when the gate or a checksum needs them.
+  [[nodiscard]] virtual bool can_encode_surfaces() const { return false; }
   [[nodiscard]] virtual std::unique_ptr<StreamEncoder> create_encoder() = 0;
   [[nodiscard]] virtual std::unique_ptr<StreamDecoder> create_decoder() = 0;
   /// False while create_decoder() would wait for a decoder's destruction. A client then requests no further stream. It

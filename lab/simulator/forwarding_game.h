@@ -16,6 +16,10 @@ class ForwardingGame : public Game {
   [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
     return game_.create_renderer(settings);
   }
+  [[nodiscard]] std::unique_ptr<AsyncRenderer> create_async_renderer(const RendererSettings& settings,
+                                                                     RendererListener& listener) const override {
+    return game_.create_async_renderer(settings, listener);
+  }
   [[nodiscard]] std::unique_ptr<FrameCodec> create_codec(const std::string& name) const override {
     return game_.create_codec(name);
   }

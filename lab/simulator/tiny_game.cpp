@@ -148,7 +148,11 @@ class TinyGame final : public Game {
   [[nodiscard]] Bytes encode_tap(const ViewPose& pose) const override { return encode_message(pose.yaw); }
 
  private:
-  GameProfile profile_{.name = "tiny", .compatibility_id = 1, .frame_format = frame_format, .warmup_tick_count = 6};
+  GameProfile profile_{.name = "tiny",
+                       .compatibility_id = 1,
+                       .frame_format = frame_format,
+                       .warmup_tick_count = 6,
+                       .has_inline_renderers = true};
   TinyLogic logic_;
 };
 

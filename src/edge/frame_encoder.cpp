@@ -20,13 +20,20 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
   handle_feedback(update.feedback);
 }
 
-MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamStatus& status) {
+FrameNeeds FrameEncoder::get_frame_needs(Tick tick) const {
+  const bool is_compared = has_signature(tick, signature_percent_);
+  return {.has_pixels = is_compared || should_send_checksum_ || !context_.codec->can_encode_surfaces(),
+          .is_compared = is_compared};
+}
+
+MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamStatus& status,
+                                             const RenderedFrame& frame) {
   const bool is_lossless = context_.codec->is_lossless();
   Bytes signature;
-  if (is_lossless && should_send_checksum_) {
-    header.pixel_checksum = compute_pixel_checksum(context_.pixels);
-  } else if (!is_lossless && has_signature(header.tick, signature_percent_)) {
-    signature = compute_signature(context_.game.get_profile().frame_format, context_.pixels);
+  if (is_lossless && should_send_checksum_ && !frame.pixels.empty()) {
+    header.pixel_checksum = compute_pixel_checksum(frame.pixels);
+  } else if (!is_lossless && frame.is_compared) {
+    signature = compute_signature(context_.game.get_profile().frame_format, frame.pixels);
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
   // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.
@@ -39,7 +46,7 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
   const std::size_t prefix_size_max = get_frame_prefix_size_max(signature.size());
   const MutableByteView buffer = context_.payload;
   const EncodedFrame encoded =
-      encoder_->encode({header.tick, header.pose.pose, context_.pixels, control},
+      encoder_->encode({header.tick, header.pose.pose, frame.pixels, control, frame.surface},
                        buffer.subspan(prefix_size_max, context_.codec->get_encoded_size_max()));
   header.previous_tick = encoded.link.previous_tick;
   header.reference_tick = encoded.link.reference_tick;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/renderers/rendered_frame.h"
 #include "edge/worker_context.h"
 #include "protocol/prefetch.h"
 #include "protocol/stream_messages.h"
@@ -16,9 +17,12 @@ class FrameEncoder {
   void handle_update(const StreamUpdate& update);
   void handle_feedback(const DecoderFeedback& feedback) { encoder_->handle_feedback(feedback); }
 
-  /// Encodes WorkerContext::pixels and returns the payload, which lies in WorkerContext::payload and is followed there
-  /// by room for padding. Propagates the encoder's exceptions.
-  [[nodiscard]] MutableByteView encode_payload(FrameHeader header, const StreamStatus& status);
+  /// Returns what the renderer must supply for the frame of tick.
+  [[nodiscard]] FrameNeeds get_frame_needs(Tick tick) const;
+  /// Returns the payload, which lies in WorkerContext::payload and is followed there by room for padding. Propagates
+  /// the encoder's exceptions.
+  [[nodiscard]] MutableByteView encode_payload(FrameHeader header, const StreamStatus& status,
+                                               const RenderedFrame& frame);
 
  private:
   WorkerContext& context_;

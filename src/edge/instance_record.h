@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "edge/replica/world_version.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
@@ -66,6 +67,12 @@ struct InstanceRecord {
       return rejection;
     }
     return {has_renderer_failed ? AttemptReason::renderer_failed : AttemptReason::twin_ended};
+  }
+
+  /// Returns the session if version shows this instance as attached, with its incarnation and epoch.
+  [[nodiscard]] const SessionView* find_attached_session(const WorldVersion& version) const {
+    const SessionView* session = version.find_session(identity.session_id);
+    return session != nullptr && session->has_instance(incarnation_id, identity.epoch) ? session : nullptr;
   }
 
   [[nodiscard]] bool has_ended() const { return state == InstanceState::ended; }

@@ -7,7 +7,7 @@ constexpr TickCount replayed_tick_count_max = pose_history_count_max * pose_hist
 
 }  // namespace
 
-void advance_without_state(Renderer& renderer, Scene scene) {
+void advance_without_state(InstanceRenderer& renderer, Scene scene) {
   Entity avatar = *scene.avatar;
   avatar.position_tick = std::min(avatar.position_tick, scene.state_tick);
   scene.avatar = &avatar;
@@ -23,7 +23,7 @@ void ReplayBudget::refill(TimePoint now, const EdgeHost& host) {
   }
 }
 
-void ReplayBudget::advance_renderer(Renderer& renderer, const Scene& scene) {
+void ReplayBudget::advance_renderer(InstanceRenderer& renderer, const Scene& scene) {
   const TimePoint start_time = host_->read_work_clock();
   advance_without_state(renderer, scene);
   balance_ -= host_->read_work_clock() - start_time;
@@ -48,7 +48,7 @@ void PoseReplay::follow_scene(const Scene& scene) {
   avatar_ = *scene.avatar;
 }
 
-void PoseReplay::advance_renderer(Renderer& renderer, ReplayBudget& budget) {
+void PoseReplay::advance_renderer(InstanceRenderer& renderer, ReplayBudget& budget) {
   for (; tick_ != 0 && !has_ended() && !budget.is_exhausted(); poses_.pop_front()) {
     const Tick tick = tick_ - poses_.size();
     budget.advance_renderer(renderer, {tick, std::min(tick, state_tick_), poses_.front(), &avatar_});

@@ -3,13 +3,14 @@
 #include <deque>
 
 #include "edge/edge_host.h"
+#include "edge/renderers/instance_renderer.h"
 #include "protocol/stream_messages.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
 
 /// Passes renderer a past scene whose state the edge lacks. It has no entities, and scene.avatar is a later state.
-void advance_without_state(Renderer& renderer, Scene scene);
+void advance_without_state(InstanceRenderer& renderer, Scene scene);
 
 /// The time that a worker's PoseReplays may take between two polls, so that they do not delay its frames.
 class ReplayBudget {
@@ -20,7 +21,7 @@ class ReplayBudget {
   void refill(TimePoint now, const EdgeHost& host);
   [[nodiscard]] bool is_exhausted() const { return balance_ <= Duration{}; }
   /// Calls advance_without_state(), and deducts its time.
-  void advance_renderer(Renderer& renderer, const Scene& scene);
+  void advance_renderer(InstanceRenderer& renderer, const Scene& scene);
 
  private:
   Duration poll_interval_;
@@ -38,7 +39,7 @@ class PoseReplay {
   /// pose, unless the replay has ended.
   void follow_scene(const Scene& scene);
   /// Passes the oldest poses to renderer while budget lasts. It has no effect before the first follow_scene().
-  void advance_renderer(Renderer& renderer, ReplayBudget& budget);
+  void advance_renderer(InstanceRenderer& renderer, ReplayBudget& budget);
   [[nodiscard]] bool has_ended() const { return poses_.empty(); }
 
  private:

@@ -129,6 +129,9 @@ struct WorkerContext {
   /// Scratch buffers, so that a frame allocates nothing.
   std::vector<const Entity*> entities;
   AlignedBytes pixels;
+  Bytes cosmetic_mask;
+  /// The frame in the two buffers above, until its instance takes it in the same tick.
+  std::optional<CompletedFrame> inline_frame;
   Bytes payload;
   Bytes parity;
   Bytes plaintext;

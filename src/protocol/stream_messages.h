@@ -202,6 +202,14 @@ struct PathChallenge {
 using UplinkMessage = std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge,
                                    AttemptSummary, FrameFeedback, Freeze, InputRange, FinalInputs>;
 
+/// How far an instance is from its frames.
+enum class StreamPhase : std::uint8_t {
+  awaiting_state,  ///< The edge has no state of the session for the requested tick.
+  loading,         ///< The instance has that state, but no ready renderer.
+  warming_up,      ///< The renderer advances through past or live scenes, or works on its first frame.
+  rendering,       ///< The instance has sent a frame.
+};
+
 /// Part of every frame, and sent alone for a tick without a frame.
 struct StreamStatus {
   /// The latest StreamUpdate::send_time plus the time that the edge has held it.

@@ -1,0 +1,219 @@
+#include "edge/frame_pipeline.h"
+
+#include "edge/game_calls.h"
+
+namespace twinrender {
+namespace {
+
+/// A twin is granted before the gate can have seen enough matching frames.
+constexpr std::uint64_t ungranted_frame_count = 4;
+/// Covers the ticks that 10 frames per second omit. Catching up a whole outage would stall the worker's other sessions.
+constexpr TickCount advanced_tick_count_max = 5;
+/// A twin waits this many ticks for the pose history, then warms up without it.
+constexpr std::uint32_t pose_history_wait_tick_count = 30;
+/// A worker counts as late for lateness_memory after a frame has waited for longer than wait_time_max.
+constexpr Duration wait_time_max = 10ms;
+constexpr Duration lateness_memory = 250ms;
+
+}  // namespace
+
+FramePipeline::FramePipeline(InstanceRecord& record, WorkerContext& context) : context_(context), record_(record) {
+  run_game_code(context_, record_, [&] {
+    encoder_.emplace(context);
+    renderer_.emplace(context);
+  });
+}
+
+void FramePipeline::prefetch_objects() const {
+  if (renderer_) {
+    encoder_->prefetch_encoder();
+    renderer_->prefetch_renderer();
+  }
+}
+
+void FramePipeline::prefetch_frame_state() const {
+  if (const std::optional<StateAtTick> state =
+          context_.view->find_state(get_pending_tick(), schedule_.get_state_tick_max())) {
+    if (const SessionView* session = state->version->find_session(record_.identity.session_id)) {
+      prefetch_object(*session);
+    }
+  }
+  if (renderer_) {
+    run_game_code(context_, record_, [&] {
+      renderer_->prefetch_state();
+      encoder_->prefetch_reference();
+    });
+  }
+}
+
+void FramePipeline::handle_update(TimePoint now, const StreamUpdate& update) {
+  client_clock_epoch_ = update.clock_epoch;
+  frame_rate_ = std::max<std::uint8_t>(update.frame_rate, 1);
+  const TickClock& clock = context_.view->clock;
+  const bool has_same_clock =
+      clock.get_epoch() != 0 && update.clock_epoch == static_cast<std::uint8_t>(clock.get_epoch());
+  schedule_.add_update(now, update, context_.poll_interval,
+                       has_same_clock ? std::optional(clock.get_seal_time(update.request.tick)) : std::nullopt);
+  encoder_->handle_update(update);
+}
+
+void FramePipeline::handle_pose_history(const PoseHistory& history) {
+  if (renderer_tick_ == 0) {
+    replay_ = std::make_unique<PoseReplay>(history);
+  }
+}
+
+TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
+  const Tick first_tick = get_pending_tick();
+  schedule_.skip_late_ticks(now, context_.poll_interval);
+  const PendingFrame pending = schedule_.get_pending_frame();
+  if (wait_time > wait_time_max) {
+    context_.lateness_end_time = now + lateness_memory;
+    context_.counters.missed_ticks.add(std::max(pending.tick, first_tick) - first_tick +
+                                       (schedule_.is_too_late(now) ? 1 : 0));
+  }
+  if (!pending.is_due(now, context_.view->get_state_tick(), context_.poll_interval)) {
+    return TickOutcome::omitted;
+  }
+  const SessionId session_id = record_.identity.session_id;
+  TickOutcome outcome = TickOutcome::omitted;
+  if (!record_.has_ended() && is_tick_rendered(pending.tick, frame_rate_, session_id)) {
+    outcome = TickOutcome::no_frame;
+    run_game_code(context_, record_, [&] {
+      if (try_submit_frame(now, pending.tick, wait_time)) {
+        outcome = TickOutcome::submitted;
+      }
+    });
+  }
+  // An overloaded worker does not visit the ticks that its own limit omits.
+  Tick tick = pending.tick;
+  do {
+    schedule_.finish_tick();
+  } while (frame_rate_ == record_.frame_rate_max && !is_tick_rendered(++tick, frame_rate_, session_id));
+  return outcome;
+}
+
+bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_time) {
+  // A cold restart of the logic tier sets the clock back. A tick that the client requested on the previous clock would
+  // block all earlier ticks, since none is rendered after a later one.
+  const TickClock& clock = context_.view->clock;
+  preparation_phase_ = StreamPhase::awaiting_state;
+  if (client_clock_epoch_ != static_cast<std::uint8_t>(clock.get_epoch()) &&
+      std::cmp_greater(tick.get_value(), count_ticks(clock.read(now).tick_time))) {
+    return false;
+  }
+  const std::optional<StateAtTick> state = context_.view->find_state(tick, schedule_.get_state_tick_max());
+  const SessionView* session = state ? record_.find_attached_session(*state->version) : nullptr;
+  if (session == nullptr) {
+    return false;
+  }
+  const PoseSample& pose = schedule_.get_pose();
+  const Tick previous_state_tick = schedule_.get_recorded_state_tick();
+  schedule_.record_frame(state->state_tick);
+  Scene scene{.tick = tick, .state_tick = state->state_tick, .pose = pose.pose, .avatar = &session->avatar};
+  if (!try_finish_replay(scene)) {
+    return false;
+  }
+  advance_skipped_ticks(scene, previous_state_tick);
+  const std::uint64_t state_hash =
+      state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
+  scene.entities = context_.entities;
+  if (count_missing_warmup_ticks() > 0) {
+    renderer_->advance(scene);
+    ++warmup_tick_count_;
+    return false;
+  }
+  FrameHeader header{tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose};
+  header.is_session_resumed = session->incarnation_start.is_resumption();
+  header.edge_delay_ms = to_saturated_ms(wait_time);
+  renderer_->submit_frame(scene, header, encoder_->get_frame_needs(tick));
+  return true;
+}
+
+std::optional<CompletedFrame> FramePipeline::take_completed_frame() {
+  std::optional<CompletedFrame> frame = renderer_ ? renderer_->take_completed_frame() : std::nullopt;
+  if (frame) {
+    const bool should_grant = ++frame_count_ > ungranted_frame_count || record_.role != StreamRole::twin;
+    frame->header.is_granted = should_grant && record_.try_grant();
+  }
+  return frame;
+}
+
+MutableByteView FramePipeline::encode_payload(const CompletedFrame& frame, const StreamStatus& status) {
+  const MutableByteView payload = encoder_->encode_payload(frame.header, status, frame.image);
+  context_.counters.rendered_frames.add(1);
+  context_.counters.predicted_frames.add(frame.header.state_tick < frame.header.tick ? 1 : 0);
+  return payload;
+}
+
+std::uint32_t FramePipeline::count_missing_warmup_ticks() const {
+  if (frame_count_ > 0 || record_.role != StreamRole::twin) {
+    return 0;
+  }
+  return std::max(context_.game.get_profile().warmup_tick_count, warmup_tick_count_) - warmup_tick_count_;
+}
+
+std::uint32_t FramePipeline::get_ready_delay_ms() const {
+  if (get_phase() != StreamPhase::warming_up) {
+    return 0;
+  }
+  return static_cast<std::uint32_t>(get_tick_duration(count_missing_warmup_ticks() + 1) / 1ms);
+}
+
+void FramePipeline::advance_skipped_ticks(const Scene& scene, Tick previous_state_tick) {
+  const Tick previous_tick = std::exchange(renderer_tick_, scene.tick);
+  if (previous_tick == 0) {
+    return;
+  }
+  const Tick oldest_tick = subtract_saturated(renderer_tick_, advanced_tick_count_max);
+  for (Tick tick = std::max(previous_tick + 1, oldest_tick); tick < renderer_tick_; ++tick) {
+    const std::optional<StateAtTick> state = context_.view->find_state(
+        tick, std::max(previous_state_tick, subtract_saturated(tick, scene.tick - scene.state_tick)));
+    if (const SessionView* session = state ? record_.find_attached_session(*state->version) : nullptr) {
+      previous_state_tick = state->state_tick;
+      state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
+      renderer_->advance({tick, state->state_tick, scene.pose, &session->avatar, context_.entities});
+    } else {
+      advance_without_state(*renderer_, {tick, previous_state_tick, scene.pose, scene.avatar});
+    }
+    ++warmup_tick_count_;
+  }
+}
+
+bool FramePipeline::try_finish_replay(const Scene& scene) {
+  if (replay_) {
+    replay_->follow_scene(scene);
+    replay_poses();
+  }
+  const bool is_history_pending =
+      replay_ ? !replay_->has_ended()
+              : renderer_tick_ == 0 && history_wait_tick_count_++ < pose_history_wait_tick_count;
+  const bool is_ready = renderer_->is_ready();
+  preparation_phase_ = is_ready ? StreamPhase::warming_up : StreamPhase::loading;
+  // A player without a working stream waits for no history.
+  if (!is_ready || (is_history_pending && record_.role == StreamRole::twin)) {
+    return false;
+  }
+  replay_.reset();
+  return true;
+}
+
+void FramePipeline::replay_poses() {
+  if (renderer_->is_ready()) {
+    replay_->advance_renderer(*renderer_, context_.replay_budget);
+    context_.has_pending_replay |= !replay_->has_ended() && context_.replay_budget.is_exhausted();
+  }
+}
+
+void FramePipeline::continue_replay() {
+  if (replay_ && !record_.has_ended()) {
+    run_game_code(context_, record_, [&] { replay_poses(); });
+  }
+}
+
+void FramePipeline::release_renderer() {
+  replay_.reset();
+  run_game_code(context_, record_, [&] { renderer_.reset(); });
+}
+
+}  // namespace twinrender
