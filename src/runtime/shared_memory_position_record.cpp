@@ -41,7 +41,7 @@ std::string read_record(int directory_descriptor, const std::string& name) {
 
 /// Returns the records with the cluster id and node id of node, by name. A running node locks its record.
 std::map<fs::path, RecordedPosition> list_unlocked_records(const fs::path& directory, int directory_descriptor,
-                                                    const RecordedPosition& node) {
+                                                           const RecordedPosition& node) {
   std::map<fs::path, RecordedPosition> records;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
@@ -72,8 +72,8 @@ int open_private_directory(const fs::path& directory) {
 }  // namespace
 
 SharedMemoryPositionRecord::SharedMemoryPositionRecord(const fs::path& data_directory,
-                                               std::function<void(const std::string&)> log_warning,
-                                               const fs::path& parent_directory)
+                                                       std::function<void(const std::string&)> log_warning,
+                                                       const fs::path& parent_directory)
     : log_warning_(std::move(log_warning)),
       record_directory_(parent_directory / fmt::format("twinrender-positions-{}", ::geteuid())) {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> origin_;

@@ -14,8 +14,8 @@ class SharedMemoryPositionRecord final : public PositionRecord {
   /// Removes the records of data directories that no longer exist. If the private directory under parent_directory is
   /// unusable, it calls log_warning and records nothing.
   SharedMemoryPositionRecord(const std::filesystem::path& data_directory,
-                         std::function<void(const std::string&)> log_warning,
-                         const std::filesystem::path& parent_directory = "/dev/shm");
+                             std::function<void(const std::string&)> log_warning,
+                             const std::filesystem::path& parent_directory = "/dev/shm");
   SharedMemoryPositionRecord(const SharedMemoryPositionRecord&) = delete;
   SharedMemoryPositionRecord& operator=(const SharedMemoryPositionRecord&) = delete;
   ~SharedMemoryPositionRecord() override;

@@ -33,7 +33,8 @@ TEST_F(SharedMemoryRecord, belongs_to_one_cluster_node_and_directory) {
   EXPECT_EQ(open_record().load_position({7, 1, {6, 99}}), recorded.position);
   EXPECT_FALSE(open_record().load_position({8, 1, {}}));
   EXPECT_FALSE(open_record().load_position({7, 2, {}}));
-  EXPECT_FALSE(SharedMemoryPositionRecord(parent_directory / "dat", ignore_warning, parent_directory).load_position(recorded));
+  EXPECT_FALSE(
+      SharedMemoryPositionRecord(parent_directory / "dat", ignore_warning, parent_directory).load_position(recorded));
 }
 
 TEST_F(SharedMemoryRecord, is_kept_while_a_copy_of_the_directory_runs_on_the_same_machine) {

@@ -20,7 +20,8 @@ void AcknowledgementExchange::record_generations(NodeId sender_id, const Generat
 }
 
 void AcknowledgementExchange::record_acknowledgement(NodeId sender_id, Term term, const AppendReply& reply) {
-  if (reply.rejected_index != 0 || term != context_.store.get_term() || !has_voter(context_.log.get_latest_members(), sender_id)) {
+  if (reply.rejected_index != 0 || term != context_.store.get_term() ||
+      !has_voter(context_.log.get_latest_members(), sender_id)) {
     return;
   }
   if (std::exchange(term_, term) != term) {
@@ -82,7 +83,8 @@ void AcknowledgementExchange::acknowledge_as_follower(NodeId leader_id) {
 
 LogIndex AcknowledgementExchange::get_acknowledged_index(NodeId node_id) const {
   const auto entries = acknowledgements_.find(node_id);
-  return entries != acknowledgements_.end() && term_ == context_.store.get_term() ? entries->second.get_matched_index() : 0;
+  return entries != acknowledgements_.end() && term_ == context_.store.get_term() ? entries->second.get_matched_index()
+                                                                                  : 0;
 }
 
 /// A quorum commits only an entry of the current term, and only that proves a log equal to the leader's.

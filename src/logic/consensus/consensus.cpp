@@ -78,7 +78,8 @@ class Consensus::Implementation {
       gossip_time_ = now;
       advance_resumption_check(now);
     }
-    if (previous_time != distant_past && now > previous_time + LostTimeDetector::inactivity_max && context.store.get_identity().cluster_id != 0) {
+    if (previous_time != distant_past && now > previous_time + LostTimeDetector::inactivity_max &&
+        context.store.get_identity().cluster_id != 0) {
       // The node has appended nothing since, so it has no entries to discard.
       participant.reset();
       return_to_gate(now);

@@ -36,8 +36,9 @@ struct ConsensusContext {
   [[nodiscard]] bool has_joint_quorum(const auto& is_counted) const {
     const Membership& latest = log.get_latest_members();
     const Membership& committed = log.get_membership_at(log.get_commit_index()).members;
-    return has_quorum(latest, is_counted) && (&committed == &latest || committed.empty() || count_voters(latest) == 1 ||
-                                              !is_enabled(SafetyRule::joint_quorum) || has_quorum(committed, is_counted));
+    return has_quorum(latest, is_counted) &&
+           (&committed == &latest || committed.empty() || count_voters(latest) == 1 ||
+            !is_enabled(SafetyRule::joint_quorum) || has_quorum(committed, is_counted));
   }
 
   /// Returns the voter that an uncommitted change adds or removes, or 0.

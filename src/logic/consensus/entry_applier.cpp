@@ -59,7 +59,7 @@ bool EntryApplier::advance_snapshot(TimePoint now) {
     partial_snapshot_ = PartialSnapshot{{.position = applied_position_,
                                          .membership = context_.log.get_membership_at(applied_index),
                                          .term_starts = {term_starts.begin(), term_starts.end()},
- .link = context_.log.get_link(applied_index)}};
+                                         .link = context_.log.get_link(applied_index)}};
     partial_snapshot_->last_part_apply_time = snapshot_apply_time_;
   }
   if (!partial_snapshot_ || std::exchange(partial_snapshot_->last_part_index, applied_index) == applied_index ||

@@ -50,8 +50,10 @@ bool contradicts_commits(const MemoryLog& log, const EntryBatch& batch) {
 CommitSummary summarize_log(const MemoryLog& log, NodeId node_id, std::size_t term_count_max) {
   std::span<const TermStart> term_starts = log.get_term_starts(log.get_commit_index());
   term_starts = term_starts.last(std::min(term_starts.size(), term_count_max));
-  return {
-      log.get_commit_index(), {term_starts.begin(), term_starts.end()}, has_voter(log.get_latest_members(), node_id), log.find_hash(log.get_commit_index())};
+  return {log.get_commit_index(),
+          {term_starts.begin(), term_starts.end()},
+          has_voter(log.get_latest_members(), node_id),
+          log.find_hash(log.get_commit_index())};
 }
 
 CommitSummary ForkDetector::summarize_commits() const {

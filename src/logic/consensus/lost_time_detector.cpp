@@ -18,8 +18,7 @@ Duration get_drift_max(TimePoint now, const PeerClockOffset& offset) {
 }  // namespace
 
 bool LostTimeDetector::update_wall_clock(Duration wall_clock_offset) {
-  return std::chrono::abs(wall_clock_offset - std::exchange(wall_clock_offset_, wall_clock_offset)) >=
-         tolerance;
+  return std::chrono::abs(wall_clock_offset - std::exchange(wall_clock_offset_, wall_clock_offset)) >= tolerance;
 }
 
 bool LostTimeDetector::has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const {

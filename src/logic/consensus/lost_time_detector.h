@@ -24,8 +24,8 @@ class LostTimeDetector {
   /// Shorter steps and losses are ignored. It exceeds the round trip between voters.
   static constexpr Duration tolerance = 250ms;
 
-  /// A return to a memory snapshot whose clocks are advanced equals a pause as long as the snapshot's age, and no peer's
-  /// clock can refute it. After a longer pause than this, a node takes the rejoin gate.
+  /// A return to a memory snapshot whose clocks are advanced equals a pause as long as the snapshot's age, and no
+  /// peer's clock can refute it. After a longer pause than this, a node takes the rejoin gate.
   static constexpr Duration inactivity_max = 2500ms;
 
   /// wall_clock_offset is the wall clock minus the monotonic clock.

@@ -82,7 +82,8 @@ void MemoryLog::put_entry(LogIndex index, const EntryView& entry) {
     const ByteView tag = entry.kind == EntryKind::barrier ? entry.data : ByteView{};
     term_starts_.push_back({entry.term, index, decode_message<std::uint32_t>(tag).value_or(0)});
   }
-  entries_.push_back({entry.term, entry.kind, Bytes(entry.data.begin(), entry.data.end()), extend_chain(get_last_position(), get_link(index - 1), entry)});
+  entries_.push_back({entry.term, entry.kind, Bytes(entry.data.begin(), entry.data.end()),
+                      extend_chain(get_last_position(), get_link(index - 1), entry)});
   if (entry.kind == EntryKind::membership) {
     // A leader appends a membership only after the previous one has committed.
     advance_commit_index(memberships_.back().index);

@@ -44,10 +44,12 @@ struct AppendReply {
   LogIndex rejected_index = 0;  ///< The request's previous index, or 0 on success.
   /// On success, the log is durable and equal to the leader's up to here. Otherwise the leader should resume here.
   LogIndex last_index = 0;
-  bool can_vote = false;  ///< The sender has passed the rejoin gate of a voter.
+  bool can_vote = false;    ///< The sender has passed the rejoin gate of a voter.
   EntryHash last_hash = 0;  ///< The sender's, at last_index.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.rejected_index, self.last_index, self.can_vote, self.last_hash); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.rejected_index, self.last_index, self.can_vote, self.last_hash);
+  }
 };
 
 /// Tells a learner to pass the rejoin gate of a voter, before any commit depends on it.
@@ -83,7 +85,9 @@ struct VoteReply {
   EntryHash candidate_hash = 0;
   LogTail tail;  ///< Of the voter's log.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.is_pre_vote, self.is_granted, self.candidate_hash, self.tail); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.nonce, self.is_pre_vote, self.is_granted, self.candidate_hash, self.tail);
+  }
 };
 
 /// Tells a voter to start an election at once.
@@ -100,7 +104,9 @@ struct CommitSummary {
   bool is_voter = false;               ///< In the node's own log.
   EntryHash commit_hash = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.commit_index, self.term_starts, self.is_voter, self.commit_hash); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.commit_index, self.term_starts, self.is_voter, self.commit_hash);
+  }
 };
 
 struct PositionRequest {
@@ -142,8 +148,8 @@ struct PositionReply {
   [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
-          self.start_id, self.is_ready, self.known_generations, self.request_time, self.commits,
-          self.is_forked, self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log);
+          self.start_id, self.is_ready, self.known_generations, self.request_time, self.commits, self.is_forked,
+          self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log);
   }
 };
 

@@ -82,7 +82,8 @@ void RaftLeader::handle_timeout(TimePoint now) {
     quorum_check_time_ = now + RaftCore::quorum_timeout;
     core_.send_heartbeats(now);
     const auto has_replied = [this](NodeId id) {
-      return id == context_.settings.node_id || (reply_times_.contains(id) && reply_times_.at(id) >= quorum_contact_time_);
+      return id == context_.settings.node_id ||
+             (reply_times_.contains(id) && reply_times_.at(id) >= quorum_contact_time_);
     };
     if (has_commit_quorum(has_replied)) {
       quorum_contact_time_ = now;
@@ -165,7 +166,8 @@ void RaftLeader::send_commit_notices() {
   }
   for (const Member& member : log.get_latest_members()) {
     if (member.id != context_.settings.node_id) {
-      context_.channel.send_message(member.id, CommitNotice{log.get_position(announced_commit_index_), log.find_hash(announced_commit_index_)});
+      context_.channel.send_message(
+          member.id, CommitNotice{log.get_position(announced_commit_index_), log.find_hash(announced_commit_index_)});
     }
   }
 }
@@ -253,10 +255,12 @@ std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
   }
   // A voter with a blocked disk still answers heartbeats.
   const std::size_t usable_count = count_voters(members, [&](NodeId voter_id) {
-    return is_responsive(now, voter_id) && get_stored_index(voter_id) + removal_lag_max >= context_.log.get_commit_index();
+    return is_responsive(now, voter_id) &&
+           get_stored_index(voter_id) + removal_lag_max >= context_.log.get_commit_index();
   });
   const std::size_t voter_count = count_voters(members);
-  const std::size_t required_count = voter_count == 1 ? 1 : get_quorum_size(count_voters(context_.log.get_latest_members()));
+  const std::size_t required_count =
+      voter_count == 1 ? 1 : get_quorum_size(count_voters(context_.log.get_latest_members()));
   if (usable_count < required_count) {
     return now < start_time_ + reply_timeout
                ? std::nullopt

@@ -62,7 +62,8 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
           [&](PositionReply& reply) { acknowledgements_.record_generations(sender_id, reply.known_generations); },
           [&](CommitNotice& notice) {
             if (term == term_) {
-              announced_commits_.add_entry(notice.position, context_.is_enabled(SafetyRule::append_hash) ? notice.hash : 0);
+              announced_commits_.add_entry(notice.position,
+                                           context_.is_enabled(SafetyRule::append_hash) ? notice.hash : 0);
               apply_commit_notice();
             }
           },
@@ -145,7 +146,8 @@ bool RaftParticipant::check_branch(TimePoint now, NodeId sender_id, Term term, c
 /// A log that contains the request's last entry equals the leader's up to it.
 void RaftParticipant::relay_entries(NodeId leader_id, Term term, const RelayRequest& request) {
   const MemoryLog& log = context_.log;
-  if (term != term_ || request.previous_index < log.get_base_index() || !log.has_entry(request.last_position, request.last_hash)) {
+  if (term != term_ || request.previous_index < log.get_base_index() ||
+      !log.has_entry(request.last_position, request.last_hash)) {
     return;
   }
   LogIndex previous_index = request.previous_index;
@@ -328,18 +330,20 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                           reply.last_hash = context_.log.find_hash(reply.last_index);
                           send(reply);
                         },
-                        [&](VoteRequest& request) { request.nonce = nonce_;
-  request.last_hash = context_.log.get_last_hash();
-  context_.channel.send_message(output.peer_id, output.term, request,
-                                context_.disk_monitor.get_write_latency() >= parallel_vote_latency_min);
+                        [&](VoteRequest& request) {
+                          request.nonce = nonce_;
+                          request.last_hash = context_.log.get_last_hash();
+                          context_.channel.send_message(
+                              output.peer_id, output.term, request,
+                              context_.disk_monitor.get_write_latency() >= parallel_vote_latency_min);
                         },
                         [&](VoteReply& reply) {
                           if (reply.is_granted) {
                             election_timer_.handle_granted_vote(now, reply.is_pre_vote, get_vote_latency());
                           }
                           reply.nonce = answered_request_.nonce;
- reply.candidate_hash = answered_request_.last_hash;
- reply.tail = describe_tail(context_.log);
+                          reply.candidate_hash = answered_request_.last_hash;
+                          reply.tail = describe_tail(context_.log);
                           // The library answers a pre-vote in the request's term. A candidate whose term is too low
                           // would never learn that, and its log may be the only one that can win.
                           if (!reply.is_granted) {

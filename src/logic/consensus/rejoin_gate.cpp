@@ -17,8 +17,8 @@ bool are_forked(const CommitSummary& first, const CommitSummary& second) {
 bool is_log_suspect(const ConsensusContext& context) {
   const LogStore& store = context.store;
   return context.lost_time_detector.is_suspect() ||
-         (!context.has_participated && (context.log.get_last_index() == 0 || store.is_copy() || store.has_lost_entries() ||
-                                        !store.get_missing_files().empty()));
+         (!context.has_participated && (context.log.get_last_index() == 0 || store.is_copy() ||
+                                        store.has_lost_entries() || !store.get_missing_files().empty()));
 }
 
 }  // namespace
@@ -152,9 +152,11 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   Result result{term_, best.last_position, holder_id, choose_passage(now), best.last_position};
   result.is_sole_voter = is_sole_voter(best.members, node_id);
   // A sole voter's disk may date from before other nodes became voters.
-  const bool awaits_peers = has_found_log() ? now < start_time_ + contact_timeout
-                                            : now < start_time_ + optional_reply_timeout && replies_.size() < seed_members_.size();
-  const bool is_open = has_found_log() ? result.passage != GatePassage::waiting : result.permits_voting() && can_bootstrap();
+  const bool awaits_peers = has_found_log()
+                                ? now < start_time_ + contact_timeout
+                                : now < start_time_ + optional_reply_timeout && replies_.size() < seed_members_.size();
+  const bool is_open =
+      has_found_log() ? result.passage != GatePassage::waiting : result.permits_voting() && can_bootstrap();
   if (!is_open || (result.is_sole_voter && awaits_peers) || !list_awaited_seeds().empty() || needs_recovery()) {
     return std::nullopt;
   }
@@ -202,9 +204,8 @@ std::array<Membership, 2> RejoinGate::list_voter_sets() const {
 }
 
 bool RejoinGate::are_enough_ready(const Membership& voters) const {
-  return !has_voter_quorum(voters, [this](NodeId id) {
-    return !replies_.contains(id) || !replies_.at(id).is_ready || is_contradicted(id);
-  });
+  return !has_voter_quorum(
+      voters, [this](NodeId id) { return !replies_.contains(id) || !replies_.at(id).is_ready || is_contradicted(id); });
 }
 
 bool RejoinGate::have_enough_replied(const Membership& voters) const {
@@ -230,7 +231,9 @@ std::optional<Duration> RejoinGate::find_quorum_delay() const {
     const bool has_leader = std::ranges::any_of(replies_, [](const auto& reply) { return reply.second.is_leader; });
     return has_leader ? last_voter_timeout : optional_reply_timeout;
   }
-  const auto is_covered = [this](const Membership& voters) { return are_enough_ready(voters) || have_enough_replied(voters); };
+  const auto is_covered = [this](const Membership& voters) {
+    return are_enough_ready(voters) || have_enough_replied(voters);
+  };
   return std::ranges::all_of(sets, is_covered) ? std::optional(last_voter_timeout) : std::nullopt;
 }
 
@@ -283,7 +286,8 @@ bool RejoinGate::is_generation_established() const {
   const auto is_uninformed = [this](NodeId id) { return id == context_.settings.node_id || !knows_generation(id); };
   return std::ranges::none_of(get_other_voters(), is_uninformed, &Member::id) ||
          (count_voters(get_best_reply().second.members) > 1 &&
-          std::ranges::none_of(list_voter_sets(), [&](const Membership& voters) { return has_voter_quorum(voters, is_uninformed); }));
+          std::ranges::none_of(list_voter_sets(),
+                               [&](const Membership& voters) { return has_voter_quorum(voters, is_uninformed); }));
 }
 
 std::vector<NodeId> RejoinGate::get_awaited_voter_ids() const {

@@ -36,7 +36,8 @@ class ReplyLatencies {
       }
     }
     std::ranges::sort(latencies);
-    return latencies.empty() ? Duration{} : latencies[std::min(get_quorum_size(latencies.size() + 1) - 1, latencies.size() - 1)];
+    return latencies.empty() ? Duration{}
+                             : latencies[std::min(get_quorum_size(latencies.size() + 1) - 1, latencies.size() - 1)];
   }
 
  private:

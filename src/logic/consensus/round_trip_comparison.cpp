@@ -15,7 +15,7 @@ constexpr Duration gain_min = 50ms;
 
 /// Returns the time in which a voter with these round trips to the others hears a quorum, if it does.
 std::optional<Duration> find_quorum_round_trip(const std::map<NodeId, Duration>& round_trips,
-                                                 const Membership& voters) {
+                                               const Membership& voters) {
   std::vector<Duration> durations{Duration{}};
   for (const auto& [id, round_trip] : round_trips) {
     if (has_voter(voters, id)) {

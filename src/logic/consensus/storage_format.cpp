@@ -14,8 +14,8 @@ namespace {
 
 constexpr std::array<std::uint8_t, 4> record_marker{'T', 'W', 'R', 'L'};
 constexpr SegmentNumber whole_file_salt = 0;
-/// Terms and entries without a hash have first_version. The first record of each file has current_version, so that an earlier
-/// program refuses the file instead of taking it for damage.
+/// Terms and entries without a hash have first_version. The first record of each file has current_version, so that an
+/// earlier program refuses the file instead of taking it for damage.
 constexpr std::uint8_t first_version = 1;
 constexpr std::uint8_t current_version = 3;
 /// LEB128 permits leading zeros, so a 64-bit length that is not known yet can take this many bytes.
@@ -156,8 +156,9 @@ std::optional<SegmentNumber> parse_segment_name(std::string_view name) {
 Bytes encode_log_record(SegmentNumber number, const LogRecord& record) {
   const auto* entry_record = std::get_if<EntryRecord>(&record);
   const bool has_hash = entry_record != nullptr && entry_record->previous_hash != 0;
-  Bytes output = start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size(),
-                              has_hash || std::holds_alternative<SegmentHeader>(record) ? current_version : first_version);
+  Bytes output =
+      start_record(record, entry_record == nullptr ? 0 : entry_record->entry.data.size(),
+                   has_hash || std::holds_alternative<SegmentHeader>(record) ? current_version : first_version);
   if (has_hash) {
     WireWriter{output}(entry_record->previous_hash);
   }
@@ -179,7 +180,8 @@ Bytes encode_identity_file(const IdentityFile& file) {
 }
 
 SnapshotFileBuilder::SnapshotFileBuilder(const SnapshotView& snapshot)
-    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)), description_{.term_starts = snapshot.term_starts, .link = snapshot.link} {
+    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)),
+      description_{.term_starts = snapshot.term_starts, .link = snapshot.link} {
   // The empty state's length is the last byte.
   file_.resize(file_.size() - 1 + padded_length_size);
   state_offset_ = file_.size();

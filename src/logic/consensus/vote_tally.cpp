@@ -28,7 +28,8 @@ bool VoteTally::may_other_branch_be_committed() const {
       known_ids.insert(id);
     }
     const std::optional<LogIndex> index = has_same_term ? find_divergence(log, reply.tail) : std::nullopt;
-    if (index == reply.tail.get_commit_index() || (has_same_term && reply.tail.get_commit_index() > log.get_last_index())) {
+    if (index == reply.tail.get_commit_index() ||
+        (has_same_term && reply.tail.get_commit_index() > log.get_last_index())) {
       // The voter has committed an entry that this log lacks.
       return true;
     }

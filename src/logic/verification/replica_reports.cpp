@@ -34,7 +34,7 @@ void ReplicaReports::add_report(TimePoint now, NodeId node_id, const ReplicaRepo
 }
 
 std::optional<Checkpoint> ReplicaReports::find_agreed_checkpoint(TimePoint now, std::span<const Member> members,
-                                                                   Tick previous_tick) const {
+                                                                 Tick previous_tick) const {
   const auto quorum_size = static_cast<std::ptrdiff_t>(get_quorum_size(count_voters(members)));
   for (auto entry = hashes_.rbegin(); entry != hashes_.rend() && entry->first > previous_tick; ++entry) {
     const auto& [tick, node_hashes] = *entry;

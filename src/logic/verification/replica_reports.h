@@ -14,7 +14,7 @@ class ReplicaReports {
   /// Returns the newest checkpoint after previous_tick on which a quorum of the voters agree. A silent voter
   /// does not count, since voters that diverge in turn could otherwise commit a hash that halts every correct replica.
   [[nodiscard]] std::optional<Checkpoint> find_agreed_checkpoint(TimePoint now, std::span<const Member> members,
-                                                                   Tick previous_tick) const;
+                                                                 Tick previous_tick) const;
   /// Returns every member's newest version if they are equal, and at least current_version. A new cluster, whose
   /// current_version is 0, does not wait for members that have not reported.
   [[nodiscard]] RulesVersion choose_rules_version(TimePoint now, std::span<const Member> members,

@@ -48,7 +48,8 @@ void StateConfirmation::compare_states(const std::vector<Member>& members) {
       continue;
     }
     const auto has_equal_hash = [&](NodeId id) { return hashes.contains(id) && hashes.at(id) == own->second; };
-    const bool has_quorum = disabled_rule_ == SafetyRule::quorum_overlap ? has_voter_majority(members, has_equal_hash) : has_voter_quorum(members, has_equal_hash);
+    const bool has_quorum = disabled_rule_ == SafetyRule::quorum_overlap ? has_voter_majority(members, has_equal_hash)
+                                                                         : has_voter_quorum(members, has_equal_hash);
     if (has_equal_hash(quorum_id) || has_quorum || disabled_rule_ == SafetyRule::confirmation) {
       confirmed_state_ = {entry->first, own->second};
       rejected_tick_ = std::max(rejected_tick_, suspect_tick);

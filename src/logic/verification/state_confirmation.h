@@ -9,7 +9,8 @@ namespace twinrender {
 /// Finds the newest state of this replica that a quorum of the voters has computed too. Edges get no later one.
 class StateConfirmation {
  public:
-  explicit StateConfirmation(NodeId own_id, SafetyRule disabled_rule = SafetyRule::none) : own_id_(own_id), disabled_rule_(disabled_rule) {}
+  explicit StateConfirmation(NodeId own_id, SafetyRule disabled_rule = SafetyRule::none)
+      : own_id_(own_id), disabled_rule_(disabled_rule) {}
 
   /// Call it after each entry.
   void add_own_state(Checkpoint state);
