@@ -6,6 +6,8 @@
 #include <set>
 
 #include "history/definitions.h"
+#include "history/fault_records.h"
+#include "history/logic_outages.h"
 #include "scenario/link_schedule.h"
 
 namespace twinrender {
@@ -13,15 +15,6 @@ namespace {
 
 constexpr double recovery_limit_us = 2 * second_us;
 constexpr double logic_restart_limit_us = 5 * second_us;
-
-bool has_action(const FaultRecord& fault, FaultAction action) {
-  return fault.action == get_enum_name(fault_action_names, action);
-}
-
-TimeInterval get_fault_interval(const FaultRecord& fault) {
-  return {static_cast<double>(fault.start_us),
-          fault.end_us ? static_cast<double>(*fault.end_us) : std::numeric_limits<double>::infinity()};
-}
 
 /// Returns whether a fault of the serving edge can have caused a gap. A limit may be harmless, so it needs evidence.
 bool can_cause_gap(std::string_view action, FreezeCause observed_cause) {
@@ -45,26 +38,6 @@ std::vector<std::pair<double, double>> list_intervals(const std::set<double>& bo
   return intervals;
 }
 
-/// Returns the fault intervals of each distinct voter.
-std::map<std::string, std::vector<TimeInterval>> group_voter_faults(std::span<const FaultRecord> faults,
-                                                                    std::size_t voter_count) {
-  std::map<std::string, std::vector<TimeInterval>> intervals;
-  for (const FaultRecord& fault : faults) {
-    const bool is_role = fault.target == "logic:leader" || fault.target == "logic:follower";
-    if (is_role && !fault.node_id) {
-      // A role never selects a voter with an active fault.
-      intervals[fmt::format("{} {}", fault.target, intervals.size())].push_back(get_fault_interval(fault));
-    }
-    for (std::size_t node_id = 1; node_id <= voter_count; ++node_id) {
-      const std::string target = fmt::format("{}{}", logic_target_prefix, node_id);
-      if (fault.target == target || fault.target == all_logic_target || (is_role && fault.node_id == node_id)) {
-        intervals[target].push_back(get_fault_interval(fault));
-      }
-    }
-  }
-  return intervals;
-}
-
 }  // namespace
 
 FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults)
@@ -84,19 +57,7 @@ FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultReco
 }
 
 void FaultSchedule::add_quorum_losses(std::span<const FaultRecord> faults) {
-  const auto voter_faults = group_voter_faults(faults, scenario_.logic_voters);
-  std::set<double> boundaries_us;
-  for (const TimeInterval& interval : voter_faults | std::views::values | std::views::join) {
-    boundaries_us.insert({interval.start_us, interval.end_us});
-  }
-  const auto is_quorum_lost = [&](double time_us) {
-    const std::size_t failed_count = std::ranges::count_if(voter_faults, [&](const auto& voter) {
-      return std::ranges::any_of(
-          voter.second, [&](const TimeInterval& fault) { return fault.start_us <= time_us && time_us < fault.end_us; });
-    });
-    return 2 * failed_count >= scenario_.logic_voters;
-  };
-  for (const auto& [start_us, end_us] : list_intervals(boundaries_us, is_quorum_lost)) {
+  for (const auto& [start_us, end_us] : list_logic_outages(faults, scenario_.logic_voters)) {
     const double deadline_us = end_us + logic_restart_limit_us;
     quorum_losses_.push_back({{start_us, deadline_us}, deadline_us, "logic_outage"});
   }

@@ -215,7 +215,7 @@ std::vector<HistoryCase> get_quorum_cases() {
   const auto create_role_kill_case = [](std::string name, std::vector<Promise> expected_violations,
                                         std::optional<std::int64_t> end_us) {
     return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
-                         test.scenario.logic_voters = 5;
+                         test.scenario.logic_voters = 6;
                          test.scenario.faults = {{10, FaultAction::kill, FaultTarget::logic_follower, 0, 1},
                                                  {10, FaultAction::kill, FaultTarget::logic_follower}};
                          test.faults = {{"kill", "logic:follower", 10 * second_us, end_us, 1},
@@ -235,6 +235,24 @@ std::vector<HistoryCase> get_quorum_cases() {
       create_case("two_voters_by_role_and_by_id", {}, 3, {create_pause("logic:leader", 2), create_pause("logic:1")}),
       create_case("two_learners", {recovery}, 3, {create_pause("logic:4"), create_pause("logic:5")}),
       create_case("half_of_the_voters", {}, 4, {create_pause("logic:1"), create_pause("logic:4")}),
+      create_case("two_of_five_voters", {}, 5, {create_pause("logic:1"), create_pause("logic:4")}),
+      create_case("two_of_six_voters", {recovery}, 6, {create_pause("logic:1"), create_pause("logic:4")}),
+      create_case("gate_awaits_the_dead_one_of_three_voters", {}, 3,
+                  {{"kill", "logic:3", second_us}, {"kill", "logic:2", 2'000'000, 2'010'000}}),
+      create_case("gate_after_a_long_pause_awaits_the_dead_one_of_three_voters", {}, 3,
+                  {{"kill", "logic:3", 0}, {"pause", "logic:2", second_us, 4 * second_us}}),
+      create_case("gate_does_not_await_the_dead_one_of_four_voters", {recovery}, 4,
+                  {{"kill", "logic:3", second_us}, {"kill", "logic:all", 2'000'000, 2'010'000}}),
+      create_case("gate_does_not_await_two_dead_voters_of_six", {recovery}, 6,
+                  {{"kill", "logic:1", 0},
+                   {"kill", "logic:2", 0},
+                   {"kill", "logic:3", 1'000'000, 2'000'000},
+                   {"kill", "logic:4", 3'000'000, 4'000'000}}),
+      create_case("gates_of_two_voters_await_one_of_two_dead_voters_of_six", {}, 6,
+                  {{"kill", "logic:1", 0},
+                   {"kill", "logic:2", 0},
+                   {"kill", "logic:3", 1'000'000, 3'500'000},
+                   {"kill", "logic:4", 3'000'000, 4'000'000}}),
       create_case("outage_begins_before_the_limit_of_a_gap", {}, 3, {{"pause", "logic:all", 12'000'000, 12'010'000}}),
       create_case("outage_begins_after_the_limit_of_a_gap", {recovery}, 3,
                   {{"pause", "logic:all", 14'000'000, 14'010'000}}),

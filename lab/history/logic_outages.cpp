@@ -1,0 +1,104 @@
+#include "history/logic_outages.h"
+
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "history/fault_records.h"
+#include "history/fault_schedule.h"
+#include "history/quorum_rules.h"
+
+namespace twinrender {
+namespace {
+
+struct Voter {
+  std::vector<const FaultRecord*> faults;
+  bool has_failed = false;
+  bool is_in_gate = false;
+  bool is_ready = true;
+};
+
+/// Returns the distinct voters that have faults.
+std::map<std::string, Voter> group_voter_faults(std::span<const FaultRecord> faults, std::size_t voter_count) {
+  std::map<std::string, Voter> voters;
+  for (const FaultRecord& fault : faults) {
+    const bool is_role = fault.target == "logic:leader" || fault.target == "logic:follower";
+    if (is_role && !fault.node_id) {
+      // A role never selects a voter with an active fault.
+      voters[fmt::format("{} {}", fault.target, voters.size())].faults.push_back(&fault);
+    }
+    for (std::size_t node_id = 1; node_id <= voter_count; ++node_id) {
+      const std::string target = fmt::format("{}{}", logic_target_prefix, node_id);
+      if (fault.target == target || fault.target == all_logic_target || (is_role && fault.node_id == node_id)) {
+        voters[target].faults.push_back(&fault);
+      }
+    }
+  }
+  return voters;
+}
+
+/// The record of a lost disk ends only when the voter has caught up, and so includes its gate.
+bool ends_in_gate(const FaultRecord& fault) {
+  return has_action(fault, FaultAction::kill) || has_action(fault, FaultAction::restart) ||
+         (has_action(fault, FaultAction::pause) && (*fault.end_us - fault.start_us) * 1us > pause_without_gate_max);
+}
+
+void update_voter(Voter& voter, double time_us) {
+  voter.has_failed = false;
+  for (const FaultRecord* fault : voter.faults) {
+    const TimeInterval interval = get_fault_interval(*fault);
+    voter.has_failed |= interval.start_us <= time_us && time_us < interval.end_us;
+    if (fault->end_us && interval.end_us == time_us && ends_in_gate(*fault)) {
+      voter.is_in_gate = true;
+      voter.is_ready = false;
+    }
+  }
+}
+
+/// Lets the voters pass their gates and become ready where they can. Returns whether they have a quorum.
+bool try_commit(std::map<std::string, Voter>& voters, std::size_t voter_count) {
+  const auto count_voters_except = [&](const auto& is_excluded) {
+    const auto has_fault = [&](const Voter& voter) { return voter.has_failed || is_excluded(voter); };
+    return voter_count -
+           std::min<std::size_t>(voter_count, std::ranges::count_if(std::views::values(voters), has_fault));
+  };
+  const std::size_t running_count = count_voters_except([](const Voter& /*voter*/) { return false; });
+  const std::size_t ready_count = count_voters_except([](const Voter& voter) { return !voter.is_ready; });
+  const bool can_pass_gate = can_pass_rejoin_gate(voter_count, running_count, ready_count);
+  const bool has_quorum = count_voters_except([&](const Voter& voter) { return voter.is_in_gate && !can_pass_gate; }) >=
+                          get_expected_quorum_size(voter_count);
+  for (Voter& voter : std::views::values(voters)) {
+    voter.is_in_gate &= voter.has_failed || !(can_pass_gate || has_quorum);
+    voter.is_ready |= !voter.has_failed && has_quorum;
+  }
+  return has_quorum;
+}
+
+}  // namespace
+
+std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults, std::size_t voter_count) {
+  std::map<std::string, Voter> voters = group_voter_faults(faults, voter_count);
+  std::set<double> boundaries_us;
+  for (const Voter& voter : std::views::values(voters)) {
+    for (const FaultRecord* fault : voter.faults) {
+      boundaries_us.insert({get_fault_interval(*fault).start_us, get_fault_interval(*fault).end_us});
+    }
+  }
+  std::vector<TimeInterval> outages;
+  bool had_quorum = true;
+  for (const double time_us : boundaries_us) {
+    for (Voter& voter : std::views::values(voters)) {
+      update_voter(voter, time_us);
+    }
+    const bool has_quorum = try_commit(voters, voter_count);
+    if (had_quorum && !has_quorum) {
+      outages.push_back({time_us, std::numeric_limits<double>::infinity()});
+    } else if (!had_quorum && has_quorum) {
+      outages.back().end_us = time_us;
+    }
+    had_quorum = has_quorum;
+  }
+  return outages;
+}
+
+}  // namespace twinrender
