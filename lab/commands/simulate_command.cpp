@@ -21,7 +21,7 @@ const std::map<std::string, PlantedBug> planted_bugs(planted_bug_names.begin(), 
 struct SimulateArguments {
   std::optional<std::uint64_t> seed;
   std::size_t seed_count = 1;
-  std::size_t voter_count = 3;
+  std::size_t voter_count = SimulationSettings{}.voter_count;
   std::size_t job_count = std::max(1U, std::thread::hardware_concurrency());
   std::string bug_name;
   bool is_verbose = false;
@@ -139,7 +139,7 @@ void add_simulate_command(CLI::App& app, CommandContext& context) {
       ->check(CLI::Range(std::size_t{1}, seed_count_max))
       ->excludes(scenario);
   command->add_option("--voters", arguments->voter_count, "Number of logic voters")
-      ->check(CLI::IsMember({3, 5}))
+      ->check(CLI::Range(3, 6))
       ->excludes(scenario);
   command->add_option("--jobs", arguments->job_count, "Number of threads (default: one per core)")
       ->check(CLI::Range(1, 1024));

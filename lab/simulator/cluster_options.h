@@ -19,6 +19,12 @@ struct ClusterOptions {
   std::uint32_t entry_size_limit_min = LogicSettings{}.entry_size_limit_min;
   /// The invariants of the logic tier are checked at multiples of this. Each check reads the whole state.
   TickCount state_check_interval = 1;
+  /// Lets tests take memory snapshots of logic nodes, at the cost of keeping every message.
+  bool records_logic_events = false;
+  /// Returns the one-way delay between two logic nodes.
+  std::function<Duration(NodeId, NodeId)> get_peer_delay = [](NodeId /*source*/, NodeId /*destination*/) {
+    return 200us;
+  };
   /// Called once for each site and each player, with its index in the scenario.
   std::function<void(std::size_t, EdgeSettings&)> configure_edge;
   std::function<void(std::size_t, PlayerOptions&)> configure_player;

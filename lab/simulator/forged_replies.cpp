@@ -1,6 +1,7 @@
 #include "simulator/forged_replies.h"
 
 #include "logic/consensus/peer_messages.h"
+#include "logic/peer_envelope.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -36,6 +37,24 @@ std::optional<Bytes> forge_position_reply(ByteView message, TimePoint reply_time
                          .known_generations = request.known_generations,
                          .request_time = request_time};
   });
+}
+
+Bytes shift_timestamps(Bytes peer_envelope, Duration shift) {
+  if (shift == Duration{}) {
+    return peer_envelope;
+  }
+  PeerEnvelope envelope = decode_message<PeerEnvelope>(peer_envelope).value();
+  auto message = envelope.kind == EnvelopeKind::consensus ? decode_peer_message(envelope.body) : std::nullopt;
+  if (!message) {
+    return peer_envelope;
+  }
+  message->send_time += shift;
+  if (auto* reply = std::get_if<PositionReply>(&message->body)) {
+    reply->request_time += shift;
+  }
+  const Bytes body = encode_message(*message);
+  envelope.body = body;
+  return encode_message(envelope);
 }
 
 }  // namespace twinrender

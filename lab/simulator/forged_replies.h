@@ -13,5 +13,7 @@ namespace twinrender {
 /// Answers a PositionRequest with an empty log, so that the rejoin gate accepts any log that the node has.
 [[nodiscard]] std::optional<Bytes> forge_position_reply(ByteView message, TimePoint reply_time,
                                                         const std::vector<Member>& members);
+/// Adds shift to the readings of monotonic clocks with which peers compare their clocks.
+[[nodiscard]] Bytes shift_timestamps(Bytes peer_envelope, Duration shift);
 
 }  // namespace twinrender

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "history/quorum_rules.h"
+
 namespace twinrender {
 namespace {
 
@@ -58,25 +60,36 @@ bool OutageMonitor::is_voter(const SimulatedLogicNode& node) const {
   return std::ranges::any_of(voter_sets_, [&](VoterSet voters) { return (voters >> (node.get_id() - 1) & 1U) != 0; });
 }
 
+bool OutageMonitor::can_pass_gate(VoterSet partners, VoterSet voters) const {
+  VoterSet ready_nodes = 0;
+  for (const auto& node : logic_nodes_) {
+    ready_nodes |= node->is_ready() ? 1U << (node->get_id() - 1) : 0;
+  }
+  return can_pass_rejoin_gate(std::popcount(voters), std::popcount(partners & voters),
+                              std::popcount(partners & voters & ready_nodes));
+}
+
 bool OutageMonitor::has_quorum(VoterSet voters) const {
   absl::InlinedVector<VoterSet, 16> partners(logic_nodes_.size());
   for (std::size_t index = 0; index < logic_nodes_.size(); ++index) {
     SimulatedLogicNode& node = *logic_nodes_[index];
-    bool reaches_all_voters = true;
     for (const auto& other : logic_nodes_) {
       if (answers_peers(*other) && context_.network.can_exchange(node.get_endpoint(), other->get_endpoint())) {
         partners[index] |= 1U << (other->get_id() - 1);
-      } else if (is_voter(*other)) {
-        reaches_all_voters = false;
       }
     }
+    const auto opens_gate = std::bind_front(&OutageMonitor::can_pass_gate, this, partners[index]);
     if (!node.can_write() || node.is_isolated() || node.is_diverged() || node.is_disputed() ||
-        (!reaches_all_voters && node.get_disk_contents() != DiskContents::intact)) {
+        node.get_id() == forking_leader_id_ ||
+        (node.is_in_required_gate() && !std::ranges::all_of(voter_sets_, opens_gate))) {
       partners[index] = 0;
     }
   }
+  const std::size_t voter_count = std::popcount(voters);
+  const std::size_t quorum_size =
+      std::max(get_expected_quorum_size(voter_count), forking_leader_id_ != 0 ? voter_count - 1 - voter_count % 2 : 0);
   for (VoterSet group = voters; group > 0; group = (group - 1) & voters) {
-    bool is_quorum = 2 * std::popcount(group) > std::popcount(voters);
+    bool is_quorum = std::cmp_greater_equal(std::popcount(group), quorum_size);
     for (std::size_t index = 0; is_quorum && index < logic_nodes_.size(); ++index) {
       is_quorum = (group >> index & 1U) == 0 || (partners[index] & group) == group;
     }

@@ -8,9 +8,9 @@ namespace twinrender {
 
 /// Derives from the injected faults when the logic tier has no quorum and when an edge has failed.
 ///
-/// A quorum is a majority of usable voters that can all exchange messages. A voter is usable if it runs, is not paused,
-/// can write and holds this cluster's world. After a power loss or a loss of data it must also have caught up, or
-/// reach every other voter, as the rejoin gate requires. Whether the quorum elects a leader is irrelevant.
+/// A quorum consists of usable voters that can all exchange messages. A voter is usable if it runs, is not paused, can
+/// write and holds this cluster's world. If a fault has sent it to the rejoin gate, it must also reach the voters that
+/// the gate requires. Whether the quorum elects a leader is irrelevant.
 class OutageMonitor {
  public:
   struct QuorumLoss {
@@ -30,6 +30,10 @@ class OutageMonitor {
   /// During a change of membership, each set that may be in effect needs a quorum.
   void set_voter_sets(std::vector<VoterSet> voter_sets) { voter_sets_ = std::move(voter_sets); }
 
+  /// A leader that was rolled back or cloned is faulty until its branches are resolved. So many of the other voters are
+  /// then needed that two branches cannot both seem committed. 0 ends that.
+  void set_forking_leader(NodeId id) { forking_leader_id_ = id; }
+
   /// A recorded interval spans only the samples that saw it, so it is never longer than the true one.
   void take_sample(Duration time);
   /// Takes a sample if no voter runs, since a restart of the whole tier may be shorter than the sampling interval.
@@ -39,12 +43,14 @@ class OutageMonitor {
 
  private:
   [[nodiscard]] bool has_quorum(VoterSet voters) const;
+  [[nodiscard]] bool can_pass_gate(VoterSet partners, VoterSet voters) const;
   [[nodiscard]] bool is_voter(const SimulatedLogicNode& node) const;
   [[nodiscard]] bool has_failed(const SimulatedEdge& edge) const;
 
   SimulationContext& context_;
   const LogicNodeList& logic_nodes_;
   std::vector<VoterSet> voter_sets_;
+  NodeId forking_leader_id_ = 0;
   const EdgeList& edges_;
   std::vector<QuorumLoss> quorum_losses_;
   std::vector<FaultRecord> edge_failures_;

@@ -8,8 +8,6 @@
 namespace twinrender {
 namespace {
 
-constexpr Duration peer_delay = 200us;
-
 bool is_snapshot_chunk(ByteView message) {
   const PeerEnvelope envelope = decode_message<PeerEnvelope>(message).value();
   const auto decoded = envelope.kind == EnvelopeKind::consensus ? decode_peer_message(envelope.body) : std::nullopt;
@@ -36,7 +34,8 @@ void PeerLinks::send_message(SimulatedLogicNode& destination, Bytes message) {
   if (try_forge_reply(destination, message, has_path) || !has_path || network.draw_loss()) {
     return;
   }
-  const Duration delay = peer_delay + enqueue_message(destination, message);
+  const Duration delay =
+      context_.get_peer_delay(source_.get_id(), destination.get_id()) + enqueue_message(destination, message);
   if (network.draw_duplicate()) {
     deliver_after(context_, delay + network.draw_jitter(), source_.get_id(), destination, message);
   }
@@ -59,7 +58,8 @@ bool PeerLinks::try_forge_reply(SimulatedLogicNode& destination, ByteView messag
                                          : forge_position_reply(envelope.body, reply_time, source_.get_seed_members());
   if (reply) {
     envelope.body = *reply;
-    deliver_after(context_, peer_delay, destination.get_id(), source_, encode_message(envelope));
+    deliver_after(context_, context_.get_peer_delay(destination.get_id(), source_.get_id()), destination.get_id(),
+                  source_, encode_message(envelope));
   }
   return reply.has_value();
 }

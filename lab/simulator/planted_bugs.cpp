@@ -6,6 +6,27 @@
 
 namespace twinrender {
 
+SafetyRule get_disabled_rule(PlantedBug bug) {
+  switch (bug) {
+    case PlantedBug::old_disk_skips_gate:
+      return SafetyRule::gate;
+    case PlantedBug::majority_quorum:
+      return SafetyRule::quorum_overlap;
+    case PlantedBug::no_joint_quorum:
+      return SafetyRule::joint_quorum;
+    case PlantedBug::no_append_hash:
+      return SafetyRule::append_hash;
+    case PlantedBug::no_reply_hash:
+      return SafetyRule::reply_hash;
+    case PlantedBug::longest_branch_wins:
+      return SafetyRule::branches;
+    case PlantedBug::no_confirmation:
+      return SafetyRule::confirmation;
+    default:
+      return SafetyRule::none;
+  }
+}
+
 void plant_bug(PlantedBug bug, EdgeSettings& settings) {
   if (bug == PlantedBug::no_lease_expiry) {
     settings.lease_durations = {24h, 24h};

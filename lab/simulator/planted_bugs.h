@@ -12,7 +12,14 @@ enum class PlantedBug : std::uint8_t {
   no_input_deduplication,
   acknowledge_before_commit,  ///< PeerLinks plants it with forge_append_reply().
   no_rejoin_gate,             ///< PeerLinks plants it with forge_position_reply().
-  old_disk_skips_gate,        ///< SimulatedLogicNode plants it with SafetyRule::gate.
+  /// Each of these disables a SafetyRule.
+  old_disk_skips_gate,
+  majority_quorum,
+  no_joint_quorum,
+  no_append_hash,
+  no_reply_hash,
+  longest_branch_wins,
+  no_confirmation,
   switch_to_older_tick,
   no_lease_expiry,
 };
@@ -22,10 +29,17 @@ inline constexpr auto planted_bug_names = std::to_array<std::pair<std::string_vi
     {"acknowledge_before_commit", PlantedBug::acknowledge_before_commit},
     {"no_rejoin_gate", PlantedBug::no_rejoin_gate},
     {"old_disk_skips_gate", PlantedBug::old_disk_skips_gate},
+    {"majority_quorum", PlantedBug::majority_quorum},
+    {"no_joint_quorum", PlantedBug::no_joint_quorum},
+    {"no_append_hash", PlantedBug::no_append_hash},
+    {"no_reply_hash", PlantedBug::no_reply_hash},
+    {"longest_branch_wins", PlantedBug::longest_branch_wins},
+    {"no_confirmation", PlantedBug::no_confirmation},
     {"switch_to_older_tick", PlantedBug::switch_to_older_tick},
     {"no_lease_expiry", PlantedBug::no_lease_expiry},
 });
 
+[[nodiscard]] SafetyRule get_disabled_rule(PlantedBug bug);
 /// Changes settings if that is how bug is planted.
 void plant_bug(PlantedBug bug, EdgeSettings& settings);
 

@@ -20,24 +20,10 @@ Step create_membership_step(SimulatedCluster& cluster, std::function<bool(const 
     if (is_done(consensus.get_members())) {
       return consensus.get_status().is_membership_settled;
     }
-    leader->execute([&] { request_change(consensus, leader->read_clock()); });
-    return false;
-  };
-}
-
-/// Passes the leader to start_request, and then to is_done until that returns true. Starts again if that node stops.
-Step create_request_step(SimulatedCluster& cluster, std::function<void(LogicNode&)> start_request,
-                         std::function<bool(LogicNode&)> is_done) {
-  return [&cluster, start_request = std::move(start_request), is_done = std::move(is_done),
-          node = static_cast<SimulatedLogicNode*>(nullptr), crash_count = std::uint64_t{0}]() mutable {
-    if (node != nullptr && node->get_crash_count() == crash_count && !node->get_status().is_halted) {
-      return node->is_responsive() && is_done(node->get_node());
-    }
-    node = cluster.find_leader();
-    if (node != nullptr) {
-      crash_count = node->get_crash_count();
-      node->execute([&] { start_request(node->get_node()); });
-    }
+    leader->execute([leader, request_change] {
+      leader->call_node(
+          [request_change](LogicNode& node, TimePoint now) { request_change(node.get_consensus(), now); });
+    });
     return false;
   };
 }
@@ -188,26 +174,38 @@ Procedure roll_out_rules(SimulatedCluster& cluster, const Game& game) {
 }
 
 Step create_backup_step(SimulatedCluster& cluster, std::shared_ptr<Backup> backup) {
-  return create_request_step(cluster, &LogicNode::request_backup,
-                             [&cluster, result = std::move(backup)](LogicNode& node) {
-                               const std::optional<Backup> taken = node.take_backup();
-                               if (taken) {
-                                 cluster.get_context().trace.log("a backup of tick={} is taken", taken->tick);
-                                 *result = *taken;
-                               }
-                               return taken.has_value();
-                             });
+  return [&cluster, result = std::move(backup), node = static_cast<SimulatedLogicNode*>(nullptr),
+          crash_count = std::uint64_t{0}]() mutable {
+    if (node == nullptr || node->get_crash_count() != crash_count || node->get_status().is_halted) {
+      node = cluster.find_leader();
+      if (node != nullptr) {
+        crash_count = node->get_crash_count();
+        node->execute([leader = node] {
+          leader->call_node([](LogicNode& logic, TimePoint /*now*/) { logic.request_backup(); });
+        });
+      }
+      return false;
+    }
+    const auto take_backup = [](LogicNode& logic, TimePoint /*now*/) { return logic.take_backup(); };
+    const std::optional<Backup> taken = node->is_responsive() ? node->call_node(take_backup) : std::nullopt;
+    if (taken) {
+      cluster.get_context().trace.log("a backup of tick={} is taken", taken->tick);
+      *result = *taken;
+    }
+    return taken.has_value();
+  };
 }
 
 Procedure restore_backup(SimulatedCluster& cluster, std::shared_ptr<const Backup> backup) {
   const auto request_restore = [&cluster, backup, restore_id = cluster.get_context().random() | 1U] {
     if (SimulatedLogicNode* leader = cluster.is_backup_restore_expected() ? cluster.find_leader() : nullptr) {
-      OperatorRequests& requests = *leader->get_node().find_operator_requests();
-      if (!requests.continue_restore(restore_id, leader->read_clock() + operator_request_lifetime)) {
-        const auto refusal =
-            requests.stage_restore(leader->read_clock(), {restore_id, true, encode_backup(*backup)}, *backup);
-        check_invariant(!refusal, "the restore is refused: {}", refusal.value_or(""));
-      }
+      leader->call_node([backup, restore_id](LogicNode& node, TimePoint now) {
+        OperatorRequests& requests = *node.find_operator_requests();
+        if (!requests.continue_restore(restore_id, now + operator_request_lifetime)) {
+          const auto refusal = requests.stage_restore(now, {restore_id, true, encode_backup(*backup)}, *backup);
+          check_invariant(!refusal, "the restore is refused: {}", refusal.value_or(""));
+        }
+      });
     }
     return !cluster.is_backup_restore_expected();
   };
@@ -225,8 +223,9 @@ Procedure restore_backup(SimulatedCluster& cluster, std::shared_ptr<const Backup
     }
     const ReplicaStatus status = leader->get_node().get_replica_status();
     const RestorePartCommand command{.restore_count = status.restore_count, .step = RestoreStep::release};
-    leader->get_node().find_operator_requests()->add_command(leader->read_clock(), command,
-                                                             leader->read_clock() + operator_request_lifetime);
+    leader->call_node([command](LogicNode& node, TimePoint now) {
+      node.find_operator_requests()->add_command(now, command, now + operator_request_lifetime);
+    });
     return status.replaced_world_tick == 0;
   };
   return {create_action_step([&cluster, backup] { cluster.expect_backup_restore(backup->tick); }), request_restore,

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "history/quorum_rules.h"
 #include "logic/consensus/membership.h"
 #include "protocol/datagram.h"
 #include "protocol/time.h"
@@ -60,6 +61,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
                     &RandomFaults::abandon_command,
                     &RandomFaults::replace_voters,
                     &RandomFaults::resume_replaced_voter,
+                    &RandomFaults::roll_back_voter,
                     &RandomFaults::restore_cold_copy,
                     &RandomFaults::restore_live_backup,
                     &RandomFaults::upgrade_rules};
@@ -70,9 +72,9 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
     const auto kind = draw_element(kinds);
     cluster_.schedule_at(draw_time(0s, last_start_time), [this, kind] { (this->*kind)(); });
   }
-  // Only this fault exposes a skipped rejoin gate, since independent ones rarely coincide in that way.
+  // Only this fault exposes most missing safety rules, since independent ones rarely coincide in that way.
   if (random_.draw_bernoulli(0.5)) {
-    cluster_.schedule_at(draw_time(1s, last_start_time - 2s), [this] { roll_back_voter_beside_lagging_minority(); });
+    cluster_.schedule_at(draw_time(0s, last_start_time - 3s), [this] { roll_back_voter(); });
   }
   // These need seconds of preparation, so they start early. Their own generator leaves the other seeds' draws alone.
   SeededRandom early_random(SeededRandom(random)(), 1);
@@ -146,10 +148,14 @@ void RandomFaults::fail_disk() {
   });
 }
 
+std::size_t RandomFaults::get_spare_voter_count() const {
+  const std::size_t voter_count = cluster_.get_scenario().logic_voters;
+  return voter_count - get_expected_quorum_size(voter_count);
+}
+
 bool RandomFaults::try_reserve_data_loss(SimulatedLogicNode& node) {
   const std::size_t weight = has_voter(cluster_.get_members(), node.get_id()) ? 1 : 0;
-  if (data_loss_count_ + weight > cluster_.get_scenario().logic_voters / 2 ||
-      node.get_disk_contents() == DiskContents::foreign) {
+  if (data_loss_count_ + weight > get_data_loss_count_max() || node.get_disk_contents() == DiskContents::foreign) {
     return false;
   }
   crash_logic_node(node);
@@ -226,7 +232,7 @@ void RandomFaults::diverge_replica_without_majority() {
   std::erase_if(voters, [&](const Member& voter) { return voter.id == node.get_id(); });
   std::ranges::shuffle(voters, random_);
   const Duration duration = std::min(draw_time(1s, 6s), fault_end_time - cluster_.get_time());
-  for (const Member& voter : std::span(voters).first(cluster_.get_scenario().logic_voters / 2)) {
+  for (const Member& voter : std::span(voters).first(get_spare_voter_count())) {
     schedule_end(duration,
                  start_logic_fault(cluster_, *cluster_.get_logic_nodes()[voter.id - 1], draw_element(process_faults)));
   }
@@ -364,7 +370,7 @@ void RandomFaults::restart_logic_tier() {
 /// The lagging nodes and one that has lost data could elect a leader without the latest commits.
 void RandomFaults::restart_logic_tier_behind_minority() {
   const Duration lag = draw_time(50ms, 900ms);
-  for (std::size_t count = cluster_.get_scenario().logic_voters / 2; count > 0; --count) {
+  for (std::size_t count = get_spare_voter_count(); count > 0; --count) {
     schedule_end(lag, start_logic_fault(cluster_, draw_logic_node(), FaultAction::isolate));
   }
   schedule_end(lag, [this] { restart_logic_tier(); });

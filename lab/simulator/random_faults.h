@@ -10,7 +10,8 @@ inline constexpr std::size_t random_fault_count_max = 14;
 
 /// Injects overlapping random faults into a cluster that plays generate_random_scenario(), and ends them all by
 /// fault_end_time. It stays within the limits under which the promises hold:
-/// - fewer than half of the voters have lost data and not caught up yet;
+/// - fewer than half of the voters have lost data and not caught up yet, and none beside a clone or a memory snapshot;
+/// - with three voters, a return to a memory snapshot is detectable;
 /// - one site with room for all players is healthy;
 /// - a site is healthy while it has a duplicate;
 /// - the operator runs one procedure at a time. It may end after fault_end_time.
@@ -37,7 +38,7 @@ class RandomFaults {
   void reset_connections();
   void step_wall_clock();
   void disturb_logic_clock();
-  void roll_back_voter_beside_lagging_minority();
+  void roll_back_voter();
   void resume_replaced_voter();
   void disturb_player();
   void replay_datagrams();
@@ -67,12 +68,23 @@ class RandomFaults {
   [[nodiscard]] Procedure draw_backup_restore();
   /// Starts the retired node again for some time, with its disk and its old configuration.
   [[nodiscard]] Procedure draw_removed_voter_return(SimulatedLogicNode& node);
+  struct Rollback;
+  [[nodiscard]] std::shared_ptr<Rollback> draw_rollback();
+  /// Returns false if the limit or the node's state forbids it.
+  [[nodiscard]] bool try_save_machine(Rollback& rollback);
+  void return_to_saved_machine(Rollback& rollback);
+  /// Separates the lagging voters, the rolled-back machine and joining_count holders from the other logic nodes.
+  void partition_rolled_back_voter(Rollback& rollback, std::size_t joining_count);
+  void end_rollback(const std::shared_ptr<Rollback>& rollback);
   /// Half of the time, restarts as many edges as the limit allows.
   void restart_edges();
   /// Does nothing while another procedure runs.
   void try_start_procedure(Procedure procedure);
   /// Returns false if the limit forbids that node loses its data. Otherwise it counts as lost until it has caught up.
   [[nodiscard]] bool try_reserve_data_loss(SimulatedLogicNode& node);
+  [[nodiscard]] std::size_t get_data_loss_count_max() const { return (cluster_.get_scenario().logic_voters - 1) / 2; }
+  /// Returns how many voters a quorum can spare.
+  [[nodiscard]] std::size_t get_spare_voter_count() const;
   [[nodiscard]] SimulatedDevice& draw_player();
 
   /// Calls fail with the source or the destination of the next attempt that is in phase.

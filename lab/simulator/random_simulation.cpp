@@ -98,6 +98,7 @@ ClusterOptions draw_options(const SimulationSettings& settings, SeededRandom& ra
           .snapshot_interval_entry_count = 20 + random() % 600,
           .entry_size_limit_min =
               random.draw_bernoulli(0.3) ? small_entry_size_limit : LogicSettings{}.entry_size_limit_min,
+          .records_logic_events = true,
           .log_stream = settings.log_stream,
           .player_restart_count_max = random_fault_count_max};
 }
@@ -126,6 +127,7 @@ SimulationResult run_random_simulation(const SimulationSettings& settings) {
     result.failure = error.what();
   }
   if (cluster) {
+    std::ranges::for_each(cluster->get_logic_nodes(), &SimulatedLogicNode::log_status);
     result.trace_hash = cluster->get_context().trace.get_hash();
     result.event_counts = cluster->get_context().trace.get_event_counts();
     result.simulated_s = to_seconds(cluster->get_time());

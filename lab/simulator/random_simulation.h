@@ -12,7 +12,7 @@ namespace twinrender {
 
 struct SimulationSettings {
   std::uint64_t seed = 1;
-  std::size_t voter_count = 3;
+  std::size_t voter_count = 4;
   PlantedBug planted_bug = PlantedBug::none;
   /// Receives one line for each fault, election, attempt and gap.
   std::ostream* log_stream = nullptr;

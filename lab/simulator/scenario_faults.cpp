@@ -53,7 +53,9 @@ void terminate_edge(SimulatedCluster& cluster, SimulatedEdge& edge, std::functio
 }
 
 void terminate_logic_node(SimulatedCluster& cluster, SimulatedLogicNode& node, std::function<void()> handle_exit) {
-  node.execute([&node] { node.get_node().get_consensus().transfer_leadership(node.read_clock()); });
+  node.execute([&node] {
+    node.call_node([](LogicNode& logic, TimePoint now) { logic.get_consensus().transfer_leadership(now); });
+  });
   stop_when(
       cluster, node, logic_stop_timeout, [&node] { return node.get_status().leader_id != node.get_id(); },
       std::move(handle_exit));
@@ -232,9 +234,10 @@ void request_membership(SimulatedCluster& cluster, const Member& member, bool sh
     bool is_accepted = false;
     if (SimulatedLogicNode* leader = cluster.find_leader()) {
       leader->execute([&] {
-        Consensus& consensus = leader->get_node().get_consensus();
-        const TimePoint now = leader->read_clock();
-        is_accepted = !(should_include ? consensus.add_member(now, member) : consensus.remove_member(now, member.id));
+        is_accepted = leader->call_node([member, should_include](LogicNode& node, TimePoint now) {
+          Consensus& consensus = node.get_consensus();
+          return !(should_include ? consensus.add_member(now, member) : consensus.remove_member(now, member.id));
+        });
       });
     }
     return is_accepted;

@@ -82,6 +82,8 @@ SimulatedCluster::SimulatedCluster(Scenario scenario, const Game& game, ClusterO
       session_checker_(context_.ledger),
       cluster_checkers_(invariant_checker_, session_checker_),
       checkers_(history_checker_, cluster_checkers_) {
+  context_.records_logic_events = options_.records_logic_events;
+  context_.get_peer_delay = options_.get_peer_delay;
   context_.planted_bug = options_.planted_bug;
   create_logic_nodes();
   create_edges();
@@ -144,15 +146,13 @@ std::unique_ptr<SimulatedLogicNode> SimulatedCluster::create_logic_node(NodeId i
                                               handle_crash);
 }
 
-SimulatedLogicNode& SimulatedCluster::start_duplicate_voter(SimulatedLogicNode& node, const MachineImage& image) {
+SimulatedLogicNode& SimulatedCluster::create_duplicate_voter(SimulatedLogicNode& node) {
   context_.trace.log("{} gets a duplicate", node.get_name());
   context_.trace.count_event("duplicate voters");
-  SimulatedLogicNode& duplicate = *duplicate_voters_.emplace_back(create_logic_node(node.get_id(), false, image.clock));
+  SimulatedLogicNode& duplicate =
+      *duplicate_voters_.emplace_back(create_logic_node(node.get_id(), false, draw_clock()));
   duplicate.install_game(node.get_installed_game());
-  duplicate.replace_disk(image.files);
-  duplicate.restore_record(image.record);
   node.set_duplicate(&duplicate);
-  schedule_at(get_time(), [&duplicate] { duplicate.start(); });
   return duplicate;
 }
 

@@ -75,8 +75,10 @@ class SimulatedCluster {
   /// address is a violation.
   SimulatedEdge& start_duplicate_edge(const SimulatedEdge& edge);
 
-  /// Starts a second process with the id of node, on a machine that continues from image. No edge connects to it.
-  SimulatedLogicNode& start_duplicate_voter(SimulatedLogicNode& node, const MachineImage& image);
+  /// Returns a second machine with the id of node, an empty disk and no process. No edge connects to it.
+  SimulatedLogicNode& create_duplicate_voter(SimulatedLogicNode& node);
+  /// See OutageMonitor::set_forking_leader().
+  void set_forking_leader(NodeId id) { outage_monitor_->set_forking_leader(id); }
 
   /// Returns the members in the operator's configuration file.
   [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }

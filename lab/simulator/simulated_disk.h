@@ -45,7 +45,6 @@ class SimulatedDisk final : public Disk {
   /// Drops all pending operations and replaces the contents: with an earlier copy for an old disk, or with {}.
   void restore_files(Files files);
 
- private:
   struct PendingOperation {
     TimePoint completion_time;
     std::uint64_t sequence = 0;
@@ -60,6 +59,19 @@ class SimulatedDisk final : public Disk {
     }
   };
 
+  /// The contents and the pending operations.
+  struct State {
+    Files files;
+    std::array<Queue, disk_queue_count> queues;
+  };
+
+  [[nodiscard]] State get_state() const { return {files_, queues_}; }
+  void restore_state(const State& state) {
+    files_ = state.files;
+    queues_ = state.queues;
+  }
+
+ private:
   void execute_operation(const DiskOperation& operation);
   void tear_operation(DiskOperation operation);
 

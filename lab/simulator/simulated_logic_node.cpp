@@ -1,6 +1,12 @@
 #include "simulator/simulated_logic_node.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "history/quorum_rules.h"
 #include "protocol/errors.h"
+#include "simulator/forged_replies.h"
 
 namespace twinrender {
 namespace {
@@ -21,11 +27,7 @@ SimulatedLogicNode::SimulatedLogicNode(SimulationContext& context, NodeClock clo
       disk_([this] { return read_clock(); }, context.random()),
       peer_links_(context, *this),
       installed_game_(&context.game) {
-  settings_.consensus.position_record = &disk_record_;
-  if (context.planted_bug == PlantedBug::old_disk_skips_gate) {
-    settings_.consensus.disabled_rule = SafetyRule::gate;
-  }
-  settings_.consensus.read_wall_clock_offset = [this] { return get_clock().get_wall_clock_offset(); };
+  settings_.consensus.disabled_rule = get_disabled_rule(context.planted_bug);
   set_disk_stalled(false);
 }
 
@@ -47,6 +49,18 @@ void SimulatedLogicNode::crash_on_expected_error(const auto& action) {
 
 ConsensusStatus SimulatedLogicNode::get_status() {
   return node_ ? node_->get_consensus().get_status() : ConsensusStatus{};
+}
+
+void SimulatedLogicNode::log_status() {
+  if (node_) {
+    const ConsensusStatus status = get_status();
+    const ConsensusDiagnostics diagnostics = node_->get_consensus().get_diagnostics(read_clock());
+    get_context().trace.log(
+        "{}: term={} leader_id={} is_caught_up={} applied_index={} last_index={} gate_passage={} awaited_voter_ids={} "
+        "forked_peer_ids={}",
+        get_name(), status.term, status.leader_id, status.is_caught_up, status.applied_index, status.last_index,
+        fmt::underlying(diagnostics.gate_passage), diagnostics.awaited_voter_ids, diagnostics.forked_peer_ids);
+  }
 }
 
 void SimulatedLogicNode::set_disk_stalled(bool is_stalled) {
@@ -75,7 +89,6 @@ void SimulatedLogicNode::cut_power() {
   crash();
   get_context().trace.log("{} has lost power", get_name());
   disk_record_.reboot_machine();
-  disk_contents_ = disk_contents_ == DiskContents::intact ? DiskContents::unproven : disk_contents_;
 }
 
 void SimulatedLogicNode::replace_disk(SimulatedDisk::Files files, DiskContents contents) {
@@ -90,22 +103,76 @@ void SimulatedLogicNode::restore_record(const SimulatedPositionRecord& record) {
   disk_record_ = record;
 }
 
-void SimulatedLogicNode::restore_clocks(const MachineImage& image) {
-  get_clock() = image.clock;
-  rewind_monotonic_clock(image.time);
+std::shared_ptr<const MemorySnapshot> SimulatedLogicNode::take_memory_snapshot() {
+  if (!history_ || !is_responsive()) {
+    return nullptr;
+  }
+  get_context().trace.log("{} has a memory snapshot at last_index={}", get_name(), observed_status_.last_index);
+  const auto connection_ids = std::views::keys(connections_);
+  return std::make_shared<MemorySnapshot>(MemorySnapshot{*history_,
+                                                         disk_.get_state(),
+                                                         disk_record_,
+                                                         {connection_ids.begin(), connection_ids.end()},
+                                                         get_clock(),
+                                                         read_clock(),
+                                                         hidden_time_,
+                                                         get_status()});
+}
+
+void SimulatedLogicNode::revert_to_snapshot(std::shared_ptr<const MemorySnapshot> snapshot, ResumedClocks clocks) {
+  crash();
+  get_clock() = snapshot->clock;
+  hidden_time_ = snapshot->hidden_time;
+  const Duration age = read_clock() - snapshot->time;
+  get_context().trace.log("{} returns to a memory snapshot with age_ms={} clocks={}", get_name(), age / 1ms,
+                          fmt::underlying(clocks));
+  if (clocks == ResumedClocks::lost_time) {
+    rewind_monotonic_clock(snapshot->time);
+  } else if (clocks == ResumedClocks::undetectable) {
+    get_clock().step_monotonic_clock(-age);
+    get_clock().step_wall_clock(-age);
+    hidden_time_ += age;
+  }
+  disk_contents_ = DiskContents::own;
+  replayed_snapshot_ = std::move(snapshot);
+  start();
+}
+
+void SimulatedLogicNode::replay_process(const MemorySnapshot& snapshot) {
+  const ProcessHistory& history = snapshot.history;
+  history_ = history;
+  history_->sent_byte_count = 0;
+  disk_.restore_files(history.files);
+  disk_record_ = history.record;
+  replayed_wall_clock_offset_ = history.wall_clock_offset;
+  create_node(history.start_time, history.settings, *history.game);
+  for (const ProcessHistory::Event& event : history.events) {
+    replayed_wall_clock_offset_ = event.wall_clock_offset;
+    event.apply(*node_, event.time);
+  }
+  replayed_wall_clock_offset_.reset();
+  check_invariant(history_->sent_byte_count == history.sent_byte_count,
+                  "the replay of {} has sent_byte_count={}, expected {}", get_name(), history_->sent_byte_count,
+                  history.sent_byte_count);
+  disk_.restore_state(snapshot.disk);
+  disk_record_ = snapshot.record;
+  for (const ConnectionId connection_id : snapshot.connection_ids) {
+    last_connection_id_ = std::max(last_connection_id_, connection_id);
+    handle_edge_disconnect(connection_id);
+  }
 }
 
 void SimulatedLogicNode::rewind_monotonic_clock(TimePoint time) {
   get_context().trace.count_event("clocks lost time");
   get_context().trace.log("{} has lost_time_ms={}", get_name(), (read_clock() - time) / 1ms);
   get_clock().step_monotonic_clock(time - read_clock());
-  has_unnoticed_lost_time_ = is_running();
-  disk_contents_ = disk_contents_ == DiskContents::intact ? DiskContents::unproven : disk_contents_;
+  may_take_gate_ = true;
 }
 
 void SimulatedLogicNode::step_wall_clock(Duration step) {
   get_context().trace.log("{} has a wall clock step_ms={}", get_name(), step / 1ms);
   SimulatedServer::step_wall_clock(step);
+  may_take_gate_ = true;
 }
 
 void SimulatedLogicNode::corrupt_disk() {
@@ -117,20 +184,35 @@ void SimulatedLogicNode::corrupt_disk() {
 void SimulatedLogicNode::diverge_at_next_input() {
   get_context().trace.log("{} diverges at the next input", get_name());
   game_.value().diverge_at_next_input();
+  history_.reset();
 }
 
 void SimulatedLogicNode::handle_start() {
+  if (const auto snapshot = std::exchange(replayed_snapshot_, nullptr)) {
+    replay_process(*snapshot);
+    return;
+  }
   LogicSettings settings = settings_;
   settings_.consensus.should_bootstrap = false;
   settings.consensus.random_seed = get_context().random.draw<std::uint32_t>();
+  if (get_context().records_logic_events) {
+    history_ = {settings,     installed_game_, disk_.get_files(),
+                disk_record_, read_clock(),    get_clock().get_wall_clock_offset()};
+  }
+  has_stored_log_ = false;
+  crash_on_expected_error([&] { create_node(read_clock(), settings, *installed_game_); });
+}
+
+void SimulatedLogicNode::create_node(TimePoint now, LogicSettings settings, const Game& game) {
+  settings.consensus.position_record = &disk_record_;
+  settings.consensus.read_wall_clock_offset = [this] {
+    return replayed_wall_clock_offset_.value_or(get_clock().get_wall_clock_offset());
+  };
   PeerSender& peer_sender = *this;
   MessageSender& edge_sender = *this;
-  game_.emplace(*installed_game_, get_context().ledger);
-  has_stored_log_ = false;
-  crash_on_expected_error([&] {
-    node_ = std::make_unique<LogicNode>(read_clock(), settings, *game_, disk_, peer_sender, edge_sender);
-    has_stored_log_ = get_status().last_index > 0;
-  });
+  game_.emplace(game, get_context().ledger);
+  node_ = std::make_unique<LogicNode>(now, settings, *game_, disk_, peer_sender, edge_sender);
+  has_stored_log_ = get_status().last_index > 0;
 }
 
 void SimulatedLogicNode::handle_crash() {
@@ -140,19 +222,19 @@ void SimulatedLogicNode::handle_crash() {
   disk_.cut_power();
   connections_.clear();
   observed_status_ = {};
-  has_unnoticed_lost_time_ = false;
-  disk_contents_ = disk_contents_ == DiskContents::intact ? DiskContents::unproven : disk_contents_;
+  history_.reset();
+  may_take_gate_ = true;
+  is_in_gate_ = true;
   crash_observer_();
 }
 
 void SimulatedLogicNode::handle_timer() {
   crash_on_expected_error([this] {
-    const TimePoint now = read_clock();
     while (const std::optional<DiskCompletion> completion = disk_.take_completion()) {
-      node_->handle_disk_completion(now, *completion);
+      call_node([done = *completion](LogicNode& node, TimePoint now) { node.handle_disk_completion(now, done); });
     }
-    if (now >= node_->get_deadline()) {
-      node_->handle_timeout(now);
+    if (read_clock() >= node_->get_deadline()) {
+      call_node([](LogicNode& node, TimePoint now) { node.handle_timeout(now); });
     }
   });
 }
@@ -169,14 +251,25 @@ void SimulatedLogicNode::finish_event() {
     get_context().trace.log("{}: term={} is_ready_leader={} is_caught_up={} applied_index={}", get_name(), status.term,
                             status.is_ready_leader, status.is_caught_up, status.applied_index);
   }
-  has_unnoticed_lost_time_ = has_unnoticed_lost_time_ && status.is_caught_up;
-  if (status.is_caught_up && !has_unnoticed_lost_time_) {
+  if (status.is_caught_up) {
     check_invariant(disk_contents_ != DiskContents::foreign, "{} serves on the data of another cluster", get_name());
-    disk_contents_ = DiskContents::intact;
+    disk_contents_ = DiskContents::own;
   }
+  track_gate(status);
   check_divergence(status, previous);
   if (status.applied_index != previous.applied_index) {
     observer_(*this, node_->get_statistics().applied_tick);
+  }
+}
+
+void SimulatedLogicNode::track_gate(const ConsensusStatus& status) {
+  const Duration now = get_context().scheduler.get_time();
+  may_take_gate_ |= now - std::exchange(event_time_, now) > pause_without_gate_max;
+  const bool is_in_gate =
+      !status.is_caught_up && node_->get_consensus().get_diagnostics(read_clock()).gate_passage == GatePassage::waiting;
+  if (std::exchange(is_in_gate_, is_in_gate) && !is_in_gate) {
+    gate_last_index_ = status.last_index;
+    may_take_gate_ = status.is_clock_suspect;
   }
 }
 
@@ -200,6 +293,13 @@ void SimulatedLogicNode::check_divergence(const ConsensusStatus& status, const C
 }
 
 void SimulatedLogicNode::send_to_peer(const Member& peer, Bytes message) {
+  if (history_) {
+    history_->sent_byte_count += message.size();
+  }
+  if (replayed_wall_clock_offset_) {
+    return;
+  }
+  message = shift_timestamps(std::move(message), hidden_time_);
   // A foreign disk may name nodes that do not exist.
   if (peer.id <= peers_.size()) {
     if (SimulatedLogicNode* duplicate = peers_[peer.id - 1]->duplicate_) {
@@ -210,8 +310,10 @@ void SimulatedLogicNode::send_to_peer(const Member& peer, Bytes message) {
 }
 
 void SimulatedLogicNode::handle_peer_message(NodeId sender_id, Bytes message) {
-  execute([this, sender_id, data = std::move(message)] {
-    crash_on_expected_error([&] { node_->handle_peer_message(read_clock(), sender_id, data); });
+  execute([this, sender_id, data = shift_timestamps(std::move(message), -hidden_time_)] {
+    crash_on_expected_error([&] {
+      call_node([sender_id, data](LogicNode& node, TimePoint now) { node.handle_peer_message(now, sender_id, data); });
+    });
   });
 }
 
@@ -228,17 +330,17 @@ void SimulatedLogicNode::send_message(ConnectionId connection_id, Bytes message)
 
 void SimulatedLogicNode::handle_edge_message(ConnectionId connection_id, Bytes message) {
   execute([this, connection_id, data = std::move(message)] {
-    if (get_context().planted_bug == PlantedBug::no_input_deduplication) {
-      node_->handle_edge_message(read_clock(), connection_id, renumber_applied_inputs(data, node_->get_sessions()));
-    } else {
-      node_->handle_edge_message(read_clock(), connection_id, data);
-    }
+    const bool renumbers_inputs = get_context().planted_bug == PlantedBug::no_input_deduplication;
+    call_node([connection_id, request = renumbers_inputs ? renumber_applied_inputs(data, node_->get_sessions()) : data](
+                  LogicNode& node, TimePoint now) { node.handle_edge_message(now, connection_id, request); });
   });
 }
 
 void SimulatedLogicNode::handle_edge_disconnect(ConnectionId connection_id) {
   connections_.erase(connection_id);
-  execute([this, connection_id] { node_->handle_edge_disconnect(connection_id); });
+  execute([this, connection_id] {
+    call_node([connection_id](LogicNode& node, TimePoint /*now*/) { node.handle_edge_disconnect(connection_id); });
+  });
 }
 
 }  // namespace twinrender

@@ -4,10 +4,9 @@
 
 #include "logic/logic_node.h"
 #include "simulator/feed_link.h"
+#include "simulator/memory_snapshot.h"
 #include "simulator/observed_game.h"
 #include "simulator/peer_links.h"
-#include "simulator/simulated_disk.h"
-#include "simulator/simulated_position_record.h"
 #include "simulator/simulated_server.h"
 
 namespace twinrender {
@@ -18,18 +17,9 @@ using LogicNodeList = std::vector<std::unique_ptr<SimulatedLogicNode>>;
 
 /// What a node's data directory holds, as far as the injected faults tell.
 enum class DiskContents : std::uint8_t {
-  unproven,  ///< The node's own data, but the node has not caught up since a power loss or a replacement.
-  intact,    ///< The node has caught up, and has not stopped since.
+  own,  ///< The node's own data of any age, or none.
   corrupt,
   foreign,  ///< The data of another cluster.
-};
-
-/// What a memory snapshot of a logic node's machine holds, apart from the process.
-struct MachineImage {
-  SimulatedDisk::Files files;
-  SimulatedPositionRecord record;
-  NodeClock clock;
-  TimePoint time;
 };
 
 /// Hosts a LogicNode. crash() ends only the process. An error with which the node stops is a crash if a fault of the
@@ -45,10 +35,18 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
                      const LogicNodeList& peers, TickObserver observer, CrashObserver crash_observer);
 
   [[nodiscard]] NodeId get_id() const { return settings_.consensus.node_id; }
-  /// Requires is_running(). Change the node only from inside execute().
+  /// Requires is_running(). Change the node only through call_node().
   [[nodiscard]] LogicNode& get_node() { return *node_; }
+  /// Returns call(LogicNode&, TimePoint). Requires is_running(). A replay repeats call, so it must own its captures.
+  auto call_node(const auto& call) {
+    if (history_) {
+      history_->events.push_back({read_clock(), get_clock().get_wall_clock_offset(), call});
+    }
+    return call(*node_, read_clock());
+  }
   /// Returns a default status unless is_running().
   [[nodiscard]] ConsensusStatus get_status();
+  void log_status();
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
   [[nodiscard]] const std::vector<Member>& get_seed_members() const { return settings_.consensus.seed_members; }
   [[nodiscard]] std::uint64_t get_snapshot_interval_entry_count() const {
@@ -66,17 +64,25 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   /// Crashes the machine, which loses the PositionRecord.
   void cut_power();
   /// These crash the process first, and leave the PositionRecord as it is.
-  void replace_disk(SimulatedDisk::Files files, DiskContents contents = DiskContents::unproven);
+  void replace_disk(SimulatedDisk::Files files, DiskContents contents = DiskContents::own);
   void corrupt_disk();
-  [[nodiscard]] MachineImage save_machine() { return {disk_.get_files(), disk_record_, get_clock(), read_clock()}; }
-  /// These two require a stopped process. The wall clock does not return to the image's time.
+  [[nodiscard]] const SimulatedPositionRecord& get_record() const { return disk_record_; }
+  /// Requires a stopped process.
   void restore_record(const SimulatedPositionRecord& record);
-  void restore_clocks(const MachineImage& image);
+  /// Returns null unless the process runs, SimulationContext::records_logic_events was set at its start, and it was not
+  /// told to diverge.
+  [[nodiscard]] std::shared_ptr<const MemorySnapshot> take_memory_snapshot();
+  /// Replaces the process and the disk. snapshot may be that of another object with the same id.
+  void revert_to_snapshot(std::shared_ptr<const MemorySnapshot> snapshot, ResumedClocks clocks);
   /// The process must not have read a later time.
   void rewind_monotonic_clock(TimePoint time);
   void step_wall_clock(Duration step) override;
   [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
   [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
+  /// Returns whether a start, a long pause or a fault of the clocks has sent the node to the rejoin gate, where it is.
+  [[nodiscard]] bool is_in_required_gate() const { return may_take_gate_ && is_in_gate_; }
+  /// Returns whether the node has applied an entry that it received after its last gate.
+  [[nodiscard]] bool is_ready() const { return !is_in_gate_ && observed_status_.applied_index > gate_last_index_; }
   /// Returns whether the node found a log at its last start.
   [[nodiscard]] bool has_stored_log() const { return has_stored_log_; }
   /// Makes every write take longer than an election timeout.
@@ -117,7 +123,10 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   void send_to_peer(const Member& peer, Bytes message) override;
   void send_message(ConnectionId connection_id, Bytes message) override;
   void check_divergence(const ConsensusStatus& status, const ConsensusStatus& previous);
+  void track_gate(const ConsensusStatus& status);
   void crash_on_expected_error(const auto& action);
+  void create_node(TimePoint now, LogicSettings settings, const Game& game);
+  void replay_process(const MemorySnapshot& snapshot);
 
   LogicSettings settings_;
   const LogicNodeList& peers_;
@@ -126,10 +135,18 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   CrashObserver crash_observer_;
   SimulatedDisk disk_;
   SimulatedPositionRecord disk_record_;
-  DiskContents disk_contents_ = DiskContents::unproven;
+  DiskContents disk_contents_ = DiskContents::own;
   bool has_stored_log_ = false;
-  /// These two describe the time since the process started.
-  bool has_unnoticed_lost_time_ = false;
+  bool may_take_gate_ = true;
+  bool is_in_gate_ = true;
+  std::uint64_t gate_last_index_ = 0;
+  Duration event_time_{};
+  std::optional<ProcessHistory> history_;
+  /// These two are set during a replay.
+  std::shared_ptr<const MemorySnapshot> replayed_snapshot_;
+  std::optional<Duration> replayed_wall_clock_offset_;
+  /// How far the peers' view of the monotonic clock is ahead of it. See ResumedClocks::undetectable.
+  Duration hidden_time_{};
   std::uint64_t event_count_ = 0;
   bool is_disk_stalled_ = false;
   bool is_disk_blocked_ = false;

@@ -27,6 +27,9 @@ struct SimulationContext {
   bool is_quorum_present = true;
   /// A restore stops the whole logic tier, so no peer message outlasts it.
   std::size_t restore_count = 0;
+  /// These three are copies from ClusterOptions.
+  bool records_logic_events = false;
+  std::function<Duration(NodeId, NodeId)> get_peer_delay;
   PlantedBug planted_bug = PlantedBug::none;
 };
 

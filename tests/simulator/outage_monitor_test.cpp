@@ -1,4 +1,4 @@
-#include "support/simulated_street.h"
+#include "simulator/voter_faults.h"
 
 namespace twinrender {
 namespace {
@@ -54,24 +54,38 @@ TEST_F(OutageMonitorTest, voter_counts_after_a_power_loss_only_once_it_can_reach
   EXPECT_TRUE(losses[0].includes_restart);
 }
 
-TEST_F(OutageMonitorTest, voter_with_an_intact_disk_counts_from_its_restart) {
-  get_voter(0).crash();
-  get_voter(1).crash();
-  get_voter(1).start();
-  EXPECT_TRUE(run_for_one_second().empty());
-}
-
-TEST_F(OutageMonitorTest, voter_counts_from_the_end_of_a_long_pause_although_an_edge_has_died) {
+TEST_F(OutageMonitorTest, voter_counts_from_the_end_of_a_short_pause) {
   run_for_one_second();
   get_voter(0).crash();
   get_voter(1).pause();
-  cluster.get_sites().back()->crash();
-  cluster.advance_time(3s);
+  cluster.advance_time(2s);
   get_voter(1).resume();
 
   const auto& losses = run_for_one_second();
   ASSERT_EQ(losses.size(), 1);
-  EXPECT_LE(losses[0].end_time, 4s);
+  EXPECT_LE(losses[0].end_time, 3s);
+}
+
+TEST(OutageMonitor, one_of_four_voters_counts_from_its_restart_beside_a_dead_one) {
+  SimulatedCluster cluster(create_handover_scenario(4), get_tiny_game());
+  cluster.advance_time(1s);
+  cluster.get_logic_nodes()[0]->crash();
+  cluster.get_logic_nodes()[1]->crash();
+  cluster.get_logic_nodes()[1]->start();
+  cluster.advance_time(1s);
+  EXPECT_TRUE(cluster.get_outages().get_quorum_losses().empty());
+}
+
+TEST(OutageMonitor, five_voters_lose_their_quorum_with_the_second_voter_and_six_with_the_third) {
+  for (const std::size_t voter_count : {5, 6}) {
+    SimulatedCluster cluster(create_handover_scenario(voter_count), get_tiny_game());
+    for (std::size_t index = 0; index < voter_count - 3; ++index) {
+      EXPECT_TRUE(cluster.get_context().is_quorum_present);
+      cluster.get_logic_nodes()[index]->pause();
+      cluster.advance_time(100ms);
+    }
+    EXPECT_FALSE(cluster.get_context().is_quorum_present);
+  }
 }
 
 TEST_F(OutageMonitorTest, restart_of_all_voters_between_two_samples_is_an_outage_of_zero_length) {

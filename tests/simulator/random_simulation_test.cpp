@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "support/known_issue.h"
-
 namespace twinrender {
 namespace {
 
@@ -27,21 +25,7 @@ TEST_P(RandomSeeds, keep_every_promise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
-                         testing::Combine(testing::Values(3, 5), testing::Range<std::uint64_t>(0, 4)));
-
-void expect_known_seed_failure(std::uint64_t seed, std::string_view failure_prefix) {
-  const std::string failure = run_random_simulation({seed, 3}).failure;
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(failure, ""));
-  EXPECT_TRUE(failure.starts_with(failure_prefix)) << failure;
-}
-
-TEST(SeedKnownIssue, an_input_just_after_a_restore_is_acknowledged) {
-  expect_known_seed_failure(15501306, "inputs: p6");
-}
-
-TEST(SeedKnownIssue, frames_resume_within_their_limit) {
-  expect_known_seed_failure(15000434, "recovery: p2");
-}
+                         testing::Combine(testing::Values(3, 4, 5, 6), testing::Range<std::uint64_t>(0, 4)));
 
 class PlantedBugs : public testing::TestWithParam<std::pair<std::string_view, PlantedBug>> {};
 
@@ -67,6 +51,8 @@ TEST(RandomSimulation, reaches_every_rare_event) {
       "clocks lost time"};
   missing_events.insert({"elections on slow disks", "crashes in snapshot copies"});
   missing_events.insert({"duplicate voters", "removed voters returned", "edges restarted in restores"});
+  missing_events.insert({"clones", "undetectable rollbacks of leaders", "undetectable rollbacks of followers",
+                         "rollbacks beside membership changes"});
   for (std::uint64_t seed = 1; seed <= 100 && !missing_events.empty(); ++seed) {
     for (const auto& [name, count] : run_random_simulation({.seed = seed}).event_counts) {
       missing_events.erase(name);
