@@ -115,7 +115,7 @@ struct RevertedFollower : ThreeVoters {
 };
 
 /// Whether the wall clock is corrected after the revert.
-class MemorySnapshot : public testing::TestWithParam<bool> {
+class LostTime : public testing::TestWithParam<bool> {
  protected:
   void revert_clocks() {
     cluster.follower.lost_time = RevertedFollower::commit_duration;
@@ -125,14 +125,14 @@ class MemorySnapshot : public testing::TestWithParam<bool> {
   RevertedFollower cluster;
 };
 
-TEST_P(MemorySnapshot, of_a_stopped_process_awaits_all_voters) {
+TEST_P(LostTime, of_a_stopped_process_awaits_all_voters) {
   cluster.commit_without_other_voter();
   revert_clocks();
   cluster.restart_with_files(cluster.follower_id, cluster.files);
   cluster.expect_no_progress_without_leader();
 }
 
-TEST_P(MemorySnapshot, of_a_running_process_awaits_all_voters) {
+TEST_P(LostTime, of_a_running_process_awaits_all_voters) {
   // The first process is the snapshot, and a restart stands for its continuation.
   const SimulatedDisk disk = cluster.follower.disk;
   std::unique_ptr<Consensus> process = std::move(cluster.follower.consensus);
@@ -149,7 +149,7 @@ TEST_P(MemorySnapshot, of_a_running_process_awaits_all_voters) {
   cluster.expect_no_progress_without_leader();
 }
 
-INSTANTIATE_TEST_SUITE_P(All, MemorySnapshot, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(All, LostTime, testing::Bool());
 
 TEST(WallClockStep, beside_a_dead_voter_costs_no_election) {
   for (const std::uint64_t seed : get_seed_range(30)) {

@@ -33,7 +33,18 @@ TestCluster::Node::Node(TestCluster& owner, NodeId node_id)
   }
 }
 
+void TestCluster::Node::call_consensus(ConsensusCall call) {
+  const auto shared_call = std::make_shared<const ConsensusCall>(std::move(call));
+  if (cluster.settings_.records_calls) {
+    process.calls.emplace_back(read_clock(), shared_call);
+  }
+  (*shared_call)(*consensus, read_clock());
+}
+
 void TestCluster::Node::send_to_peer(const Member& peer, Bytes message) {
+  if (is_replaying) {
+    return;
+  }
   const NetworkConditions& conditions = cluster.network;
   const auto draw = [&](int percent) { return static_cast<int>(cluster.random() % 100) < percent; };
   if (observe_message) {
@@ -153,6 +164,9 @@ void TestCluster::start_node(NodeId id) {
   node.applied_count = node.state_hash = node.remaining_part_count = 0;
   node.history_size_at_start = history_.size();
   node.settings.random_seed = random();
+  if (settings_.records_calls) {
+    node.process = {node.settings, node.disk.get_files(), node.read_clock()};
+  }
   node.consensus = std::make_unique<Consensus>(node.read_clock(), node.settings, node.disk, node, node);
 }
 
@@ -184,6 +198,29 @@ void TestCluster::restart_all_nodes() {
   }
 }
 
+MemorySnapshot TestCluster::take_memory_snapshot(NodeId id) {
+  const Node& node = get_node(id);
+  check_invariant(settings_.records_calls && node.consensus, "node {} has no recorded process", id);
+  return {node.process, node.disk, now_, node.lost_time};
+}
+
+void TestCluster::restore_memory_snapshot(const MemorySnapshot& snapshot, Duration lost_time) {
+  const ProcessHistory& process = snapshot.process;
+  stop_node(process.settings.node_id);
+  Node& node = get_node(process.settings.node_id);
+  node.applied_count = node.state_hash = node.remaining_part_count = node.history_size_at_start = 0;
+  node.disk.restore_files(process.start_files);
+  node.is_replaying = true;
+  node.consensus = std::make_unique<Consensus>(process.start_time, process.settings, node.disk, node, node);
+  for (const auto& [time, call] : process.calls) {
+    (*call)(*node.consensus, time);
+  }
+  node.is_replaying = false;
+  node.process = process;
+  node.disk = snapshot.disk;
+  node.lost_time = snapshot.lost_time + std::min(lost_time, now_ - snapshot.time);
+}
+
 void TestCluster::assume_history(std::uint64_t entry_count) {
   for (std::uint64_t hash = 0; submitted_count_ < entry_count;) {
     hash = extend_hash(hash, ++submitted_count_);
@@ -194,6 +231,15 @@ void TestCluster::assume_history(std::uint64_t entry_count) {
 void TestCluster::isolate_node(NodeId id) {
   for (const NodeId other_id : get_node_ids()) {
     network.blocked_links.insert({{id, other_id}, {other_id, id}});
+  }
+}
+
+void TestCluster::connect_only(const std::vector<NodeId>& ids) {
+  network.blocked_links.clear();
+  for (const NodeId id : get_node_ids()) {
+    if (std::ranges::count(ids, id) == 0) {
+      isolate_node(id);
+    }
   }
 }
 
@@ -315,12 +361,16 @@ void TestCluster::run_next_event(TimePoint end_time) {
 void TestCluster::run_node_event(Node& node) {
   try {
     if (node.consensus->get_deadline() <= node.read_clock()) {
-      node.consensus->handle_timeout(node.read_clock());
+      node.call_consensus(&Consensus::handle_timeout);
     } else if (const std::optional<DiskCompletion> completion = node.disk.take_completion()) {
-      node.consensus->handle_disk_completion(node.read_clock(), *completion);
+      node.call_consensus([completion = *completion](Consensus& consensus, TimePoint now) {
+        consensus.handle_disk_completion(now, completion);
+      });
     } else {
-      const auto [sender_id, message] = std::move(node.inbox.extract(node.inbox.begin()).mapped());
-      node.consensus->handle_message(node.read_clock(), sender_id, message);
+      node.call_consensus(
+          [received = std::move(node.inbox.extract(node.inbox.begin()).mapped())](Consensus& consensus, TimePoint now) {
+            consensus.handle_message(now, received.first, received.second);
+          });
     }
   } catch (const DiskError& error) {
     node.disk_error = error.what();
@@ -347,7 +397,8 @@ void TestCluster::submit_entries() {
     if (submits_entries && node.consensus && node.resume_time <= now_ && node.consensus->get_status().is_ready_leader) {
       Bytes entry = encode_message(++submitted_count_);
       entry.resize(settings_.entry_size);
-      node.consensus->submit_entry(node.read_clock(), std::move(entry));
+      node.call_consensus(
+          [entry = std::move(entry)](Consensus& consensus, TimePoint now) { consensus.submit_entry(now, entry); });
     }
   }
 }

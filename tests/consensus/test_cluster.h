@@ -31,6 +31,8 @@ struct ClusterSettings {
   bool keeps_records = false;
   ConsensusBug planted_bug = ConsensusBug::none;
   SafetyRule disabled_rule = SafetyRule::none;
+  /// Required by take_memory_snapshot().
+  bool records_calls = false;
 };
 
 struct NetworkConditions {
@@ -54,6 +56,23 @@ struct IngressConditions {
   int fault_percent = 0;
 };
 
+using ConsensusCall = std::function<void(Consensus&, TimePoint)>;
+
+/// Everything that one process has received. Consensus is deterministic, so a replay reproduces its memory.
+struct ProcessHistory {
+  ConsensusSettings settings;
+  SimulatedDisk::Files start_files;
+  TimePoint start_time;
+  std::vector<std::pair<TimePoint, std::shared_ptr<const ConsensusCall>>> calls;
+};
+
+struct MemorySnapshot {
+  ProcessHistory process;
+  SimulatedDisk disk;
+  TimePoint time;
+  Duration lost_time{};
+};
+
 /// Consensus nodes in virtual time. Every ready leader gets one entry per tick. Running it throws SafetyViolation as
 /// soon as a node applies anything but the common history.
 class TestCluster {
@@ -75,12 +94,16 @@ class TestCluster {
       return apply_time_per_entry * static_cast<std::int64_t>(applied_count);
     }
     [[nodiscard]] TimePoint read_clock() const { return cluster.now_ - lost_time; }
+    /// Makes a call that a memory snapshot includes.
+    void call_consensus(ConsensusCall call);
 
     TestCluster& cluster;
     ConsensusSettings settings;
     SimulatedDisk disk;
     SimulatedPositionRecord record;
     std::unique_ptr<Consensus> consensus;
+    ProcessHistory process;
+    bool is_replaying = false;
     /// How far the monotonic clock is behind the cluster's time.
     Duration lost_time{};
     Duration wall_clock_offset{};
@@ -121,10 +144,16 @@ class TestCluster {
   void restart_with_files(NodeId id, SimulatedDisk::Files files);
   void restart_with_foreign_files(NodeId id, SimulatedDisk::Files files);
   void restart_all_nodes();
+  /// The node must be running, and its wall clock must never have stepped.
+  [[nodiscard]] MemorySnapshot take_memory_snapshot(NodeId id);
+  /// Replaces the process and the disk. All clocks lose lost_time, and the rest of the snapshot's age equals a pause.
+  void restore_memory_snapshot(const MemorySnapshot& snapshot, Duration lost_time = {});
   /// Declares that the entries numbered 1 to entry_count were applied before this cluster was created.
   void assume_history(std::uint64_t entry_count);
   void pause_node(NodeId id, Duration duration) { get_node(id).resume_time = now_ + duration; }
   void isolate_node(NodeId id);
+  /// Unblocks the links among ids, and blocks all others.
+  void connect_only(const std::vector<NodeId>& ids);
 
   void run_for(Duration duration);
   /// Returns false on timeout.
