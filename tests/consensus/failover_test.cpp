@@ -174,7 +174,7 @@ TEST_P(Failover, completes_on_disks_that_take_half_a_second) {
   EXPECT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 15s));
 }
 
-INSTANTIATE_TEST_SUITE_P(VoterCount, Failover, testing::Values(3, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(VoterCount, Failover, testing::Values(3, 4, 5, 6), testing::PrintToStringParamName());
 
 TEST(CommitNotice, learner_applies_one_network_delay_after_the_leader_despite_its_slow_disk) {
   TestCluster cluster({.voter_count = 5, .learner_count = 1});

@@ -119,9 +119,10 @@ class Consensus::Implementation {
       const auto* request = std::get_if<PositionRequest>(&message->body);
       if (request != nullptr && context.log.get_last_index() == 0) {
         PositionReply reply = make_position_reply(context, request->nonce);
-        // The sender may be foreign. This node learns the generations in its own gate, which has not begun.
+        // The sender may be foreign. This node learns the generations and terms in its own gate, which has not begun.
         reply.known_generations = request->known_generations;
         reply.request_time = message->send_time;
+        reply.stored_term = request->fence_term;
         context.channel.send_message(sender_id, std::move(reply));
       }
       recovery.handle_message(now, sender_id, *message);
@@ -224,6 +225,9 @@ class Consensus::Implementation {
 
   void answer_position_request(TimePoint now, NodeId sender_id, Duration send_time, const PositionRequest& request) {
     learn_generations(now, request.known_generations);
+    if (!context.fork_detector.is_forked(sender_id)) {
+      participant ? participant->advance_term(now, request.fence_term) : context.store.advance_term(request.fence_term);
+    }
     PositionReply reply = make_position_reply(context, request.nonce);
     reply.has_recovered = is_in_raft() && recovery.can_vote();
     reply.is_ready = recovery.is_ready();

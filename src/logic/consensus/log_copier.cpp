@@ -120,16 +120,15 @@ void LogCopier::send_request(TimePoint now) {
 
 void LogCopier::store_entries(const EntryBatch& batch, const CopyReply& reply) {
   const MemoryLog& log = context_.log;
-  if (batch.entries.empty() || batch.previous.index != previous_index_ ||
-      !log.has_entry(batch.previous, batch.previous_hash)) {
-    has_failed_ = true;
-    return;
-  }
   const std::optional<LogPosition> divergence = find_divergence(log, batch);
-  if (divergence && reply.last_position.term <= log.get_last_position().term) {
+  if (divergence && reply.last_position.term == log.get_last_position().term) {
     // Only an election can choose between the branches. The later term deposes their leader.
     context_.store.advance_term(log.get_last_position().term + 1);
     target_ = log.get_last_position();
+    return;
+  }
+  if (batch.entries.empty() || batch.previous.index != previous_index_ || divergence == batch.previous) {
+    has_failed_ = true;
     return;
   }
   for (const EntryView& entry : batch.entries) {

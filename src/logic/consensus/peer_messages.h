@@ -113,8 +113,12 @@ struct PositionRequest {
   Nonce nonce = 0;
   GenerationTable known_generations;
   CommitSummary commits;
+  /// The receiver must leave all earlier terms. See RejoinGate.
+  Term fence_term = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.nonce, self.known_generations, self.commits); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.nonce, self.known_generations, self.commits, self.fence_term);
+  }
 };
 
 struct PositionReply {
@@ -143,13 +147,15 @@ struct PositionReply {
   NodeId changing_voter_id = 0;
   /// No leader has extended the log since a bootstrap, a recovery or an upgrade, so its last entry has no hash.
   bool is_founding_log = false;
+  /// The sender will never acknowledge an entry in an earlier term. 0 while it stores a term.
+  Term stored_term = 0;
 
   /// The most up-to-date log has the highest rank.
   [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
           self.start_id, self.is_ready, self.known_generations, self.request_time, self.commits, self.is_forked,
-          self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log);
+          self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log, self.stored_term);
   }
 };
 

@@ -65,8 +65,9 @@ void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, Append
     if (reply.rejected_index == 0 && context_.is_enabled(SafetyRule::reply_hash) &&
         (reply.last_index > context_.log.get_last_index() ||
          do_hashes_conflict(context_.log.find_hash(reply.last_index), reply.last_hash))) {
-      // The peer acknowledges the entries of another process that has led this term.
-      reply.last_index = 0;
+      // The peer has entries that this node has forgotten, so it was rolled back or cloned.
+      step_down(now);
+      return;
     }
     reply.last_index = std::max(reply.last_index, match_index);
   }
@@ -88,7 +89,10 @@ void RaftLeader::handle_timeout(TimePoint now) {
     if (has_commit_quorum(has_replied)) {
       quorum_contact_time_ = now;
     }
-    has_lost_quorum_ = now > quorum_contact_time_ + reply_timeout;
+    if (now > quorum_contact_time_ + reply_timeout && core_.get_role() == RaftCore::Role::leader) {
+      // The library would continue to lead with a majority.
+      step_down(now);
+    }
   }
 }
 

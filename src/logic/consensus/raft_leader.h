@@ -34,8 +34,6 @@ class RaftLeader {
 
   /// Returns the index of this term's barrier.
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
-  /// True if only a majority replies, with which the library would continue to lead.
-  [[nodiscard]] bool has_lost_quorum() const { return has_lost_quorum_; }
   /// See ConsensusStatus::is_membership_settled.
   [[nodiscard]] bool is_membership_settled() const;
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
@@ -45,6 +43,7 @@ class RaftLeader {
   void transfer_leadership(TimePoint now, NodeId transferee_id = 0);
 
  private:
+  void step_down(TimePoint now) { core_.advance_term(now, context_.store.get_term() + 1); }
   [[nodiscard]] bool has_commit_quorum(absl::FunctionRef<bool(NodeId)> is_counted) const;
   [[nodiscard]] LogIndex get_stored_index(NodeId id) const;
   [[nodiscard]] bool is_responsive(TimePoint now, NodeId id) const;
@@ -62,7 +61,6 @@ class RaftLeader {
   TimePoint heartbeat_time_;
   /// The last check that found replies of a quorum since the previous such check.
   TimePoint quorum_contact_time_;
-  bool has_lost_quorum_ = false;
   std::map<NodeId, TimePoint> reply_times_;
   std::map<NodeId, bool> can_peer_vote_;  ///< From each peer's last reply.
   /// The last entry sent to each peer since it last rejected a request.

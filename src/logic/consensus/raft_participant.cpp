@@ -83,6 +83,13 @@ void RaftParticipant::handle_message(TimePoint now, NodeId sender_id, PeerMessag
   }
 }
 
+void RaftParticipant::advance_term(TimePoint now, Term term) {
+  if (term > term_) {
+    core_.advance_term(now, term);
+    update_role(now);
+  }
+}
+
 void RaftParticipant::discard_unconfirmed_entries() {
   const LogIndex index = std::max(confirmed_index_, context_.log.get_commit_index());
   if (index < context_.log.get_last_index() && index > context_.log.get_base_index()) {
@@ -96,12 +103,12 @@ void RaftParticipant::handle_append_request(TimePoint now, NodeId sender_id, Ter
     context_.channel.send_message(sender_id, AppendReply{});
     return;
   }
-  if (contradicts_commits(context_.log, request.batch)) {
-    context_.fork_detector.add_forked_peer(now, sender_id, true);
-    return;
-  }
   check_invariant(!leader_ || term > term_, "nodes {} and {} both lead term {}", leader_id_, sender_id, term);
   if (context_.is_enabled(SafetyRule::append_hash) && !check_branch(now, sender_id, term, request)) {
+    return;
+  }
+  if (contradicts_commits(context_.log, request.batch)) {
+    context_.fork_detector.add_forked_peer(now, sender_id, true);
     return;
   }
   skip_compacted_entries(request.batch, context_.log.get_snapshot_position());
@@ -128,12 +135,12 @@ bool RaftParticipant::check_branch(TimePoint now, NodeId sender_id, Term term, c
   if (!divergence) {
     return true;
   }
-  if (divergence->index <= log.get_commit_index()) {
-    context_.fork_detector.add_forked_peer(now, sender_id, true);
-  } else if (log.get_last_position().term == term) {
+  if (log.get_last_position().term == term) {
     // The leader has been rolled back or cloned. The later term deposes it, and an election chooses a branch.
-    core_.advance_term(now, term + 1);
+    advance_term(now, term + 1);
     context_.channel.send_message(sender_id, AppendReply{});
+  } else if (divergence->index <= log.get_commit_index()) {
+    context_.fork_detector.add_forked_peer(now, sender_id, true);
   } else if (log.has_position(*divergence)) {
     // The sender's election has ruled out this log's branch, but the library sees no conflict between equal terms.
     copy_source_ = {sender_id, {term, divergence->index}};
@@ -186,16 +193,20 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
     copy_source_ = {sender_id, request.last_position};
     return;
   }
-  if (request.is_pre_vote && term > term_ + 1 && context_.is_enabled(SafetyRule::pre_vote_term)) {
+  if (request.is_pre_vote && term > 0 && context_.is_enabled(SafetyRule::pre_vote_term)) {
     // The reply waits until the term is durable. The rejoin gate therefore finds the term before any forgotten vote.
-    core_.advance_term(now, term - 1);
-    update_role(now);
+    advance_term(now, term - 1);
   }
   if (request.is_pre_vote && term == term_ + 1 && election_timer_.can_postpone() &&
       std::pair(request.last_position, context_.settings.node_id) >
           std::pair(context_.log.get_last_position(), sender_id)) {
     // Of two simultaneous pre-votes, the one with the shorter log or else the higher id discards its replies.
     nonce_ = context_.random();
+  }
+  if (!request.is_pre_vote && term == term_ && voted_hash_ && voted_hash_ != request.last_hash &&
+      context_.is_enabled(SafetyRule::reply_hash)) {
+    // The library would repeat its vote for a clone of the candidate.
+    return;
   }
   answered_request_ = request;
   if (const MemoryLog& log = context_.log;
@@ -212,6 +223,11 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
 void RaftParticipant::handle_vote_reply(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply) {
   if (reply.nonce != nonce_ || core_.get_role() != RaftCore::Role::candidate) {
     return;
+  }
+  // After the commit of a removal, the removed voter need not reply.
+  if (const LogTail& tail = reply.tail; !tail.hashes.empty() && tail.hashes.front() != 0 &&
+                                        tail.hashes.front() == context_.log.find_hash(tail.get_commit_index())) {
+    context_.store.advance_commit_index(tail.get_commit_index());
   }
   if (reply.is_pre_vote == core_.is_in_pre_vote() && term == term_ + (reply.is_pre_vote ? 1 : 0)) {
     if (reply.candidate_hash == context_.log.get_last_hash() || !context_.is_enabled(SafetyRule::reply_hash)) {
@@ -287,7 +303,7 @@ bool RaftParticipant::must_stop() const {
   // The library makes a sole voter leader without a new term, so that must happen through a restart.
   const bool is_deposed_sole_voter = core_.get_role() != RaftCore::Role::leader &&
                                      is_sole_voter(context_.log.get_latest_members(), context_.settings.node_id);
-  return copy_source_ || (is_voter() && !can_vote_) || is_deposed_sole_voter || (leader_ && leader_->has_lost_quorum());
+  return copy_source_ || (is_voter() && !can_vote_) || is_deposed_sole_voter;
 }
 
 void RaftParticipant::update_role(TimePoint now) {
@@ -301,6 +317,7 @@ void RaftParticipant::update_role(TimePoint now) {
     term_ = context_.store.get_term();
     votes_.clear_replies();
     announced_commits_ = {};
+    voted_hash_.reset();
     leader_id_ = 0;
     election_timer_.handle_new_term();
     if (core_.get_role() == RaftCore::Role::candidate) {
@@ -340,6 +357,7 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                         [&](VoteReply& reply) {
                           if (reply.is_granted) {
                             election_timer_.handle_granted_vote(now, reply.is_pre_vote, get_vote_latency());
+                            voted_hash_ = reply.is_pre_vote ? voted_hash_ : answered_request_.last_hash;
                           }
                           reply.nonce = answered_request_.nonce;
                           reply.candidate_hash = answered_request_.last_hash;

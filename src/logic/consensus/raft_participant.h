@@ -27,6 +27,8 @@ class RaftParticipant {
   /// Removes the uncommitted entries that this node appended as leader after the last voter's message. No commit can
   /// depend on them, and after lost time their positions may be in use. The owner must then destroy this object.
   void discard_unconfirmed_entries();
+  /// Leaves the current term, if term is later.
+  void advance_term(TimePoint now, Term term);
   void report_snapshot(TimePoint now) { core_.report_snapshot(now); }
 
   /// Returns nullptr unless this node leads.
@@ -58,6 +60,8 @@ class RaftParticipant {
   bool can_vote_;
   Nonce nonce_;
   VoteRequest answered_request_;
+  /// The last hash of the log that got this node's vote in term_.
+  std::optional<EntryHash> voted_hash_;
   RaftCore core_;
   std::unique_ptr<RaftLeader> leader_;
   /// The last term in which this node found a successor. The cooldown applies only in later terms.

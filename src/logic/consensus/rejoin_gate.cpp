@@ -29,6 +29,7 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   reply.start_id = context.settings.random_seed;
   reply.is_log_suspect = is_log_suspect(context);
   reply.changing_voter_id = context.find_changing_voter();
+  reply.stored_term = context.store.is_term_durable() ? context.store.get_term() : 0;
   reply.is_founding_log = log.get_last_hash() == 0;
   reply.known_generations = context.known_generations;
   reply.commits = context.fork_detector.summarize_commits();
@@ -120,8 +121,10 @@ void RejoinGate::send_requests() {
     // Only a learner can reveal that a sole voter has moved, and the old machine's configuration may list none.
     receivers = context_.log.get_latest_members();
   }
+  PositionRequest request = context_.make_position_request(first_nonce_ + round_);
+  request.fence_term = fence_term_;
   // A node that has replied is asked again, because its membership may change while another one stays silent.
-  context_.channel.send_to_seeds_and_members(receivers, context_.make_position_request(first_nonce_ + round_));
+  context_.channel.send_to_seeds_and_members(receivers, request);
 }
 
 bool RejoinGate::is_forked_peer(NodeId id, const CommitSummary& commits) const {
@@ -170,8 +173,8 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
   if (result.passage == GatePassage::new_commit) {
     result.ready_position = leader_start_;
   } else if (result.passage == GatePassage::quorum) {
-    result.ready_position = {term_ + 1, 0};
-    result.term += context_.is_enabled(SafetyRule::gate_term) ? 1 : 0;
+    result.ready_position = {fence_term_, 0};
+    result.term = std::max(result.term, fence_term_);
   }
   return result;
 }
@@ -187,7 +190,15 @@ GatePassage RejoinGate::choose_passage(TimePoint now) {
   if (has_voter(voters, context_.settings.node_id)) {
     const std::optional<Duration> delay = find_quorum_delay();
     quorum_time_ = delay ? std::min(quorum_time_, now) : quorum_time_;
-    return delay && now >= quorum_time_ + *delay ? GatePassage::quorum : GatePassage::waiting;
+    if (!delay || now < quorum_time_ + *delay) {
+      return GatePassage::waiting;
+    }
+    if (fence_term_ != 0 || !context_.is_enabled(SafetyRule::gate_term)) {
+      return GatePassage::quorum;
+    }
+    fence_term_ = term_ + 1;
+    send_requests();
+    return GatePassage::waiting;
   }
   // A learner that gets all replies needs no second pass when it is promoted.
   const auto has_recovered = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).has_recovered; };
@@ -203,14 +214,21 @@ std::array<Membership, 2> RejoinGate::list_voter_sets() const {
   return sets;
 }
 
+bool RejoinGate::has_stored_fence_term(NodeId id) const {
+  return id == context_.settings.node_id || (replies_.contains(id) && replies_.at(id).stored_term >= fence_term_);
+}
+
 bool RejoinGate::are_enough_ready(const Membership& voters) const {
-  return !has_voter_quorum(
-      voters, [this](NodeId id) { return !replies_.contains(id) || !replies_.at(id).is_ready || is_contradicted(id); });
+  return !has_voter_quorum(voters, [this](NodeId id) {
+    return !has_stored_fence_term(id) || !replies_.at(id).is_ready || is_contradicted(id);
+  });
 }
 
 bool RejoinGate::have_enough_replied(const Membership& voters) const {
   const std::vector<NodeId> silent_ids = list_silent_voters();
-  const auto is_silent = [&](NodeId id) { return std::ranges::count(silent_ids, id) > 0; };
+  const auto is_silent = [&](NodeId id) {
+    return std::ranges::count(silent_ids, id) > 0 || !has_stored_fence_term(id);
+  };
   if (!context_.is_enabled(SafetyRule::gate_ready_count)) {
     return has_voter_quorum(voters, std::not_fn(is_silent));
   }

@@ -12,7 +12,9 @@ namespace twinrender {
 ///   that can still commit. A candidate with a forgotten vote of this node asked for it before the new entry existed,
 ///   so the quorum that stored the entry rejects that candidate.
 /// - Of four or more voters, every quorum includes a ready one that has replied, or all but one have replied. A quorum
-///   had stored the term before each forgotten vote, so the node abstains up to the highest term plus one.
+///   had stored the term before each forgotten vote, so the node abstains up to the highest term plus one. In a second
+///   round, those voters store that term before they reply. No leader can then complete a quorum with a forgotten
+///   acknowledgement of this node.
 ///
 /// Voters can lose and regain their data in turn, so replies from different times can all lack an entry that always
 /// existed. If another voter is recovering, only a round of requests that began after all had started therefore counts.
@@ -67,6 +69,7 @@ class RejoinGate {
   [[nodiscard]] GatePassage choose_passage(TimePoint now);
   /// Returns the voters of the best log, before and after its uncommitted change. Each count must hold in both.
   [[nodiscard]] std::array<Membership, 2> list_voter_sets() const;
+  [[nodiscard]] bool has_stored_fence_term(NodeId id) const;
   [[nodiscard]] bool are_enough_ready(const Membership& voters) const;
   [[nodiscard]] bool have_enough_replied(const Membership& voters) const;
   /// Returns how long a passage that needs an election or tolerates fewer faults waits for a better one, if there is
@@ -100,6 +103,8 @@ class RejoinGate {
   /// Since when find_quorum_delay() has had a result.
   TimePoint quorum_time_ = never;
   Term term_;
+  /// 0 until the second round. It never changes, so that concurrent gates do not raise each other's terms without end.
+  Term fence_term_ = 0;
   std::map<NodeId, PositionReply> replies_;
   /// The latest leader's term, and its last index in its first reply.
   LogPosition leader_start_;
