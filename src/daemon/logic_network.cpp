@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
+#include "logic/peer_envelope.h"
+
 namespace twinrender {
 namespace {
 
@@ -10,6 +14,16 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration unused_peer_timeout = 10s;
 /// Anyone can open a connection, so its failure is logged at most this often.
 constexpr Duration rejection_log_interval = 1s;
+
+/// Returns the last tick that the sender of message has confirmed with other voters of this cluster, or 0. A sole voter
+/// confirms by itself, and so does its old machine.
+Tick read_quorum_tick(ByteView message, const Consensus& consensus) {
+  const std::optional<PeerEnvelope> envelope = decode_message<PeerEnvelope>(message);
+  return envelope && envelope->cluster_id == consensus.get_status().cluster_id &&
+                 std::ranges::count_if(consensus.get_members(), &Member::is_voter) > 1
+             ? envelope->report.confirmed_state.tick
+             : Tick{0};
+}
 
 }  // namespace
 
@@ -44,11 +58,11 @@ void LogicNetwork::connect_to_peer(TimePoint now, const Member& peer) {
           .handle_open =
               [this](Connection& connection) {
                 log_.log_event("peer_connected", {{"peer_id", connection.get_peer_node_id()}});
-                handle_open(connection);
+                add_peer_connection(connection, true);
               },
           .handle_message =
-              [this, id = peer.id](ByteView message) { receiver_->handle_peer_message(Clock::now(), id, message); },
-          .handle_close = [this](Connection& connection) { remove_peer_connection(connection); },
+              [this, &outgoing](ByteView message) { handle_message(*outgoing.dialer->find_connection(), message); },
+          .handle_close = [this](Connection& connection) { remove_peer_connection(connection, true); },
           .handle_failure =
               [this, peer](const std::string& reason) {
                 log_.log_event("peer_unreachable",
@@ -58,57 +72,45 @@ void LogicNetwork::connect_to_peer(TimePoint now, const Member& peer) {
 }
 
 void LogicNetwork::send_to_peer(const Member& peer, Bytes message) {
+  const TimePoint now = Clock::now();
   // A peer that is no member may have no known address. It is reachable through the connection that it dialed.
   if (!peer.address.empty()) {
-    connect_to_peer(Clock::now(), peer);
+    connect_to_peer(now, peer);
   }
-  if (const std::vector<Connection*>& connections = peer_connections_[peer.id]; !connections.empty()) {
+  if (Connection* connection = select_connection(now, peer.id)) {
     // An entry or a commit index must not wait while this node applies a tick.
-    connections.back()->send_message_now(std::move(message));
+    connection->send_message_now(std::move(message));
   }
 }
 
 void LogicNetwork::handle_open(Connection& connection) {
-  if (const NodeId peer_id = connection.get_peer_node_id(); peer_id != 0) {
-    peer_connections_[peer_id].push_back(&connection);
-    close_duplicate_connections(peer_id);
+  if (connection.get_peer_node_id() != 0) {
+    add_peer_connection(connection, false);
   } else {
     edges_.adopt_connection(connection);
   }
 }
 
 void LogicNetwork::handle_message(Connection& connection, ByteView message) {
-  receiver_->handle_peer_message(Clock::now(), connection.get_peer_node_id(), message);
+  const TimePoint now = Clock::now();
+  const NodeId peer_id = connection.get_peer_node_id();
+  peers_[peer_id].selector.record_confirmed_tick(now, connection.get_peer_process_id(),
+                                                 read_quorum_tick(message, receiver_->get_consensus()));
+  if (const Connection& selected = *select_connection(now, peer_id);
+      selected.get_peer_process_id() == connection.get_peer_process_id()) {
+    receiver_->handle_peer_message(now, peer_id, message);
+  } else {
+    log_rejection(connection, fmt::format("another process runs as node {}, connected from {}", peer_id,
+                                          selected.get_peer_address()));
+  }
 }
 
 void LogicNetwork::handle_close(Connection& connection, const std::string& reason) {
   if (!connection.has_opened()) {
     log_rejection(connection, reason);
   } else {
-    remove_peer_connection(connection);
+    remove_peer_connection(connection, false);
   }
-}
-
-void LogicNetwork::close_duplicate_connections(NodeId peer_id) {
-  const auto outgoing = outgoing_connections_.find(peer_id);
-  const Connection* dialed =
-      outgoing != outgoing_connections_.end() ? outgoing->second.dialer->find_connection() : nullptr;
-  if (dialed == nullptr) {
-    return;
-  }
-  const auto is_original = [&](const Connection* connection) {
-    return connection->get_peer_process_id() == dialed->get_peer_process_id();
-  };
-  std::vector<Connection*>& connections = peer_connections_[peer_id];
-  for (Connection* connection : connections) {
-    if (!is_original(connection)) {
-      const std::string reason =
-          fmt::format("another process runs as node {} at address {}", peer_id, outgoing->second.address);
-      log_rejection(*connection, reason);
-      connection->close(reason);
-    }
-  }
-  std::erase_if(connections, std::not_fn(is_original));
 }
 
 void LogicNetwork::log_rejection(const Connection& connection, const std::string& reason) {
@@ -118,8 +120,25 @@ void LogicNetwork::log_rejection(const Connection& connection, const std::string
   }
 }
 
-void LogicNetwork::remove_peer_connection(Connection& connection) {
-  std::erase(peer_connections_[connection.get_peer_node_id()], &connection);
+void LogicNetwork::add_peer_connection(Connection& connection, bool is_dialed) {
+  PeerConnections& peer = peers_[connection.get_peer_node_id()];
+  peer.connections.push_back(&connection);
+  peer.selector.add_connection(connection.get_peer_process_id(), is_dialed);
+}
+
+void LogicNetwork::remove_peer_connection(Connection& connection, bool is_dialed) {
+  PeerConnections& peer = peers_[connection.get_peer_node_id()];
+  if (std::erase(peer.connections, &connection) > 0) {
+    peer.selector.remove_connection(connection.get_peer_process_id(), is_dialed);
+  }
+}
+
+Connection* LogicNetwork::select_connection(TimePoint now, NodeId peer_id) {
+  const PeerConnections& peer = peers_[peer_id];
+  const auto newest_first = peer.connections | std::views::reverse;
+  const auto selected =
+      std::ranges::find(newest_first, peer.selector.select_process(now), &Connection::get_peer_process_id);
+  return selected == newest_first.end() ? nullptr : *selected;
 }
 
 }  // namespace twinrender

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "daemon/edge_connections.h"
+#include "daemon/peer_process_selector.h"
 #include "logic/logic_node.h"
 #include "runtime/tls/dialer.h"
 
@@ -29,22 +30,29 @@ class LogicNetwork final : public PeerSender, public ConnectionHandler {
     TimePoint use_time;
   };
 
+  struct PeerConnections {
+    /// The open ones, whichever side dialed, oldest first.
+    std::vector<Connection*> connections;
+    /// The node exchanges messages with one process. The others stay connected, so that their progress is known.
+    PeerProcessSelector selector;
+  };
+
   void connect_to_peer(TimePoint now, const Member& peer);
   void handle_open(Connection& connection) override;
   void handle_message(Connection& connection, ByteView message) override;
   void handle_close(Connection& connection, const std::string& reason) override;
-  /// Closes the connections of each process that claims peer_id while another one answers at the peer's address.
-  void close_duplicate_connections(NodeId peer_id);
   void log_rejection(const Connection& connection, const std::string& reason);
-  void remove_peer_connection(Connection& connection);
+  void add_peer_connection(Connection& connection, bool is_dialed);
+  void remove_peer_connection(Connection& connection, bool is_dialed);
+  /// Returns the newest connection of the selected process, or null.
+  [[nodiscard]] Connection* select_connection(TimePoint now, NodeId peer_id);
 
   LocalNode& local_node_;
   EventLog& log_;
   EdgeConnections& edges_;
   LogicNode* receiver_ = nullptr;
   std::map<NodeId, OutgoingConnection> outgoing_connections_;
-  /// The open connections to each peer, whichever side dialed. Messages use the last, which is the newest.
-  std::map<NodeId, std::vector<Connection*>> peer_connections_;
+  std::map<NodeId, PeerConnections> peers_;
   TimePoint rejection_log_time_ = distant_past;
 };
 
