@@ -34,8 +34,7 @@ Status parse_status(const std::string& address, const std::string& body, const c
 AdminClient::AdminClient(std::string address, std::string secret, Duration timeout)
     : address_(std::move(address)), secret_(std::move(secret)), timeout_(timeout) {}
 
-std::string AdminClient::send_request(const std::string& path, std::optional<std::string_view> body,
-                                      const char* content_type) const {
+httplib::Client AdminClient::create_http_client() const {
   const auto [host, port] = split_address(address_);
   httplib::Client client(host, port);
   client.set_connection_timeout(timeout_);
@@ -43,6 +42,17 @@ std::string AdminClient::send_request(const std::string& path, std::optional<std
   client.set_write_timeout(timeout_);
   client.set_tcp_nodelay(true);
   client.set_bearer_token_auth(secret_);
+  return client;
+}
+
+std::string AdminClient::send_request(const std::string& path, std::optional<std::string_view> body,
+                                      const char* content_type) const {
+  httplib::Client client = create_http_client();
+  return send_request(client, path, body, content_type);
+}
+
+std::string AdminClient::send_request(httplib::Client& client, const std::string& path,
+                                      std::optional<std::string_view> body, const char* content_type) const {
   // The library would copy a whole body after it has connected, which can outlast the server's timeout for the header.
   const auto write_body = [text = body.value_or("")](std::size_t offset, std::size_t size, httplib::DataSink& sink) {
     return sink.write(text.data() + offset, size);
@@ -64,9 +74,12 @@ std::string AdminClient::send_request(const std::string& path, std::optional<std
 }
 
 void AdminClient::send_command(const char* path, const json& body) const {
+  // Both requests share a connection, so that the time to resolve and connect does not count against the lifetime.
+  httplib::Client client = create_http_client();
+  client.set_keep_alive(true);
   json request = body;
-  request["request_time_ns"] = std::strtoll(send_request(admin_paths::request_time).c_str(), nullptr, 10);
-  std::ignore = send_request(path, format_json(request));
+  request["request_time_ns"] = std::strtoll(send_request(client, admin_paths::request_time).c_str(), nullptr, 10);
+  std::ignore = send_request(client, path, format_json(request));
 }
 
 bool AdminClient::is_ready() const {

@@ -5,6 +5,10 @@
 
 #include "daemon/node_status.h"
 
+namespace httplib {
+class Client;
+}  // namespace httplib
+
 namespace twinrender {
 
 /// The node did not answer, or refused the request. The message names the address and the cause.
@@ -62,6 +66,10 @@ class AdminClient {
   /// Sends GET, or POST if there is a body. Returns the reply's body.
   [[nodiscard]] std::string send_request(const std::string& path, std::optional<std::string_view> body = {},
                                          const char* content_type = "application/json") const;
+  [[nodiscard]] std::string send_request(httplib::Client& client, const std::string& path,
+                                         std::optional<std::string_view> body = {},
+                                         const char* content_type = "application/json") const;
+  [[nodiscard]] httplib::Client create_http_client() const;
 
   std::string address_;
   std::string secret_;

@@ -71,7 +71,8 @@ AdminServer::AdminServer(const Address& bind_address, const std::string& secret,
                   bind_address,
                   thread_count,
                   secret,
-                  {admin_paths::liveness, admin_paths::readiness, admin_paths::metrics}},
+                  {admin_paths::liveness, admin_paths::readiness, admin_paths::metrics},
+                  admin_paths::request_time},
                  [&](httplib::Server& server) { add_routes(server, routes); }) {}
 
 }  // namespace twinrender

@@ -37,6 +37,7 @@ class RequestStream final : public httplib::Stream {
       : descriptor_(descriptor), stop_descriptor_(stop_descriptor), received_(received) {}
 
   void set_write_timeout(Duration timeout) { write_timeout_ = timeout; }
+  [[nodiscard]] bool has_unread_bytes() const { return !received_.empty(); }
   [[nodiscard]] bool is_readable() const override {
     return !received_.empty() || wait_for_event(POLLIN, socket_timeout);
   }
@@ -173,11 +174,13 @@ class HttpServer::Implementation : private RoutedServer {
  public:
   Implementation(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
       : secret_(settings.secret),
+        keep_alive_request_start_(fmt::format("GET {} HTTP/1.1\r\n", settings.keep_alive_path)),
         header_reader_(socket_timeout, std::bind_front(&Implementation::queue_request, this)),
         acceptor_(io_context_, settings.address_name, settings.bind_address,
                   std::bind_front(&HttpHeaderReader::read_header, &header_reader_)),
         request_threads_(settings.thread_count) {
     asio::local::connect_pair(stop_reader_, stop_writer_);
+    set_keep_alive_timeout(socket_timeout / 1s);
     set_exception_handler(handle_exception);
     set_pre_routing_handler([this, settings](const Request& request, Response& response) {
       if (!is_authorized(settings, request)) {
@@ -217,16 +220,24 @@ class HttpServer::Implementation : private RoutedServer {
       setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_size_max, sizeof unsent_size_max);
       received = remove_range_fields(received);
       RequestStream stream(socket.native_handle(), stop_reader_.native_handle(), received);
+      const bool is_last_request = !received.starts_with(keep_alive_request_start_);
       bool is_closed = false;
-      process_request(stream, true, is_closed, [&](Request& request) {
+      bool is_trusted = false;
+      const bool has_replied = process_request(stream, is_last_request, is_closed, [&](Request& request) {
         normalize_request(request);
-        stream.set_write_timeout(has_secret(request, secret_) ? authorized_write_timeout : socket_timeout);
+        is_trusted = has_secret(request, secret_);
+        stream.set_write_timeout(is_trusted ? authorized_write_timeout : socket_timeout);
       });
       --request_count_;
+      if (has_replied && is_trusted && !is_last_request && !is_closed && !stream.has_unread_bytes()) {
+        asio::post(io_context_,
+                   [this, socket = std::move(socket)]() mutable { header_reader_.read_header(std::move(socket)); });
+      }
     });
   }
 
   std::string secret_;
+  std::string keep_alive_request_start_;
   asio::io_context io_context_;
   /// Closing the writer ends the transfers in progress.
   asio::local::stream_protocol::socket stop_reader_{io_context_};

@@ -26,6 +26,8 @@ struct HttpSettings {
   /// status 401 before it reads the body.
   std::string secret;
   std::set<std::string> public_paths;
+  /// After a GET of this path with the secret, the connection takes another request. Any other request ends it.
+  std::string keep_alive_path;
 };
 
 inline constexpr std::size_t request_body_size_max = 64U << 10U;

@@ -52,6 +52,15 @@ class AdminApiTest : public testing::Test {
     return text;
   }
 
+  static void forward_bytes(asio::ip::tcp::socket& source, asio::ip::tcp::socket& destination) {
+    std::array<char, 4096> buffer{};
+    std::error_code error;
+    while (const std::size_t size = source.read_some(asio::buffer(buffer), error)) {
+      asio::write(destination, asio::buffer(buffer, size), error);
+    }
+    std::ignore = destination.shutdown(asio::socket_base::shutdown_send, error);
+  }
+
   asio::io_context io_context;
   const EdgeStatus status{.site = {"<script>", {-37.8, 145}, resolve_address("[::1]:7000")},
                           .statistics = {.feed_lag = 12ms, .outgoing_overlap_count = 3},
@@ -84,6 +93,21 @@ TEST_F(AdminApiTest, a_request_that_has_waited_has_no_effect) {
   const json body{{"sessions_per_s", 5}, {"request_time_ns", time_ns - 1s / 1ns}};
   EXPECT_THAT(client.Post(admin_paths::start_drain, body.dump(), "application/json")->body, HasSubstr("no effect"));
   EXPECT_EQ(drain_rate, 0);
+}
+
+TEST_F(AdminApiTest, a_command_needs_no_connection_after_its_request_time) {
+  // The relay accepts one connection, as if a second one took longer than the request's lifetime.
+  asio::ip::tcp::acceptor acceptor(io_context, {asio::ip::address_v4::loopback(), 0});
+  const AdminClient client(fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port()), "secret", 60s);
+  const std::jthread relay([&] {
+    asio::ip::tcp::socket downstream = acceptor.accept();
+    acceptor.close();
+    asio::ip::tcp::socket upstream = send_text("");
+    const std::jthread replies([&] { forward_bytes(upstream, downstream); });
+    forward_bytes(downstream, upstream);
+  });
+  EXPECT_NO_THROW(client.start_drain(5));
+  EXPECT_EQ(drain_rate, 5);
 }
 
 TEST_F(AdminApiTest, the_secret_is_checked_before_the_body_and_the_limit_applies_after_decompression) {
