@@ -18,7 +18,7 @@ options=(-qq -o APT::Architecture=arm64 -o APT::Architectures=arm64 -o "APT::San
   -o "Dir::State::Lists=$PWD/lists" -o Dir::State::status=/dev/null -o "Dir::Cache=$PWD")
 apt-get "${options[@]}" update
 apt-get "${options[@]}" download libssl-dev libssl3 libabsl-dev libabsl20220623 libfmt-dev libfmt9 libhwy-dev libhwy1 \
-  libisal-dev libisal2 liblz4-dev liblz4-1 libopenh264-dev libopenh264-7
+  libprotozero-dev libisal-dev libisal2 liblz4-dev liblz4-1 libopenh264-dev libopenh264-7
 for package in *.deb; do
   dpkg-deb --extract "$package" root
 done

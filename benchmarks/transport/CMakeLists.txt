@@ -1,2 +1,2 @@
-add_executable(transport_benchmark protocol_benchmark.cpp udp_benchmark.cpp)
+add_executable(transport_benchmark message_benchmark.cpp protocol_benchmark.cpp udp_benchmark.cpp)
 target_link_libraries(transport_benchmark PRIVATE twinrender_udp benchmark::benchmark_main)

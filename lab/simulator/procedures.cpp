@@ -2,6 +2,7 @@
 
 #include "logic/consensus/membership.h"
 #include "logic/consensus/storage_format.h"
+#include "logic/state/format_migration.h"
 #include "protocol/errors.h"
 #include "simulator/scenario_faults.h"
 
@@ -91,7 +92,8 @@ Tick find_tick_max(const SimulatedDisk::Files& files) {
     for (const LogRecord& record : segment.records) {
       if (const auto* stored = std::get_if<EntryRecord>(&record);
           stored != nullptr && stored->entry.kind == EntryKind::command) {
-        tick = std::max(tick, decode_message<TickEntry>(stored->entry.data).value_or(TickEntry{}).tick);
+        Bytes commands;
+        tick = std::max(tick, decode_entry(stored->entry.data, commands).value_or(TickEntry{}).tick);
       }
     }
   }

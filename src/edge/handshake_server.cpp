@@ -69,18 +69,21 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
   const auto& [credentials, plaintext] = *opened;
   const SessionToken& token = credentials.token;
   HandshakeReply reply{.prefix = *decode_message<HandshakePrefix>(plaintext)};
+  // Only the prefix is readable if the client has no version as recent as this edge's oldest.
+  std::optional<HandshakeRequest> request = decode_message<HandshakeRequest>(plaintext);
+  const std::optional<ProtocolVersion> version = client_protocol_versions.negotiate_version(
+      {.min = request ? request->version_min : ProtocolVersion{}, .max = reply.prefix.version});
+  reply.prefix.version = version.value_or(client_protocol_versions.max);
   if (*now_unix_s_ >= token.expiry_unix_s) {
     // The sender has proved that it holds the token's key, and learns nothing of the site.
-    reply.prefix.version = client_protocol_version;
     reply.status.unavailability = AttemptReason::token_expired;
     send_reply(recent, routing_id, credentials, reply, plaintext.size());
     return false;
   }
   record_token(token);
 
-  // The reply to another version carries this edge's version, which the client reports as incompatible.
-  if (std::exchange(reply.prefix.version, client_protocol_version) == client_protocol_version) {
-    std::optional<HandshakeRequest> request = decode_message<HandshakeRequest>(plaintext);
+  // Without a common version, the reply's is outside the client's range, and the client reports that.
+  if (version) {
     if (!request) {
       return false;
     }

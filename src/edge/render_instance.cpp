@@ -233,8 +233,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .has_send_backlog = downlink_.has_backlog(),
                       .are_paths_long = context_.are_paths_long || !view.stalls.suspected_boundary_gaps.is_empty(),
                       .lateness_ms = view.lateness_ms,
-                      .is_preparing = pipeline_.get_phase() == StreamPhase::loading ||
-                                      pipeline_.get_phase() == StreamPhase::warming_up};
+                      .phase = pipeline_.get_phase(),
+                      .ready_delay_ms = pipeline_.get_ready_delay_ms()};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

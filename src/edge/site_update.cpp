@@ -21,9 +21,15 @@ double compute_radius_m(const Projection& projection, const SiteList& servers) {
                                        : std::numeric_limits<double>::infinity();
 }
 
+std::size_t get_encoded_size(const SiteDescriptor& server) {
+  static const std::size_t empty_size = encode_message(DownlinkMessage{SiteUpdate{}}).size();
+  return encode_message(DownlinkMessage{SiteUpdate{.sites = {server}}}).size() - empty_size;
+}
+
 void append_page(SiteUpdate update, EncodedSiteUpdate& encoded) {
   // Only the last checksum covers the stalls, so that their changes do not restart a client's paging.
-  const Bytes content = update.is_last_page ? encode_message(update) : encode_message(update.sites);
+  const Bytes content =
+      encode_message(DownlinkMessage{update.is_last_page ? update : SiteUpdate{.sites = update.sites}});
   update.checksum =
       crc32_gzip_refl(encoded.pages.empty() ? 0 : encoded.pages.back().checksum, content.data(), content.size());
   encoded.pages.push_back({update.checksum, encode_message(DownlinkMessage{update})});
@@ -43,7 +49,8 @@ EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers
 
   EncodedSiteUpdate encoded;
   // The margin keeps the omitted site outside the radius when the client rounds its distance differently.
-  SiteUpdate update{.center = center,
+  SiteUpdate update{.checksum = std::numeric_limits<std::uint32_t>::max(),
+                    .center = center,
                     .radius_m = radius_m - 1,
                     .stalls = stalls,
                     .hotspots = hotspots,
@@ -52,12 +59,12 @@ EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers
   const std::size_t empty_page_size = encode_message(DownlinkMessage{update}).size();
   std::size_t page_size = empty_page_size;
   for (SiteDescriptor& server : covered_servers) {
-    const std::size_t server_size = encode_message(server).size();
+    const std::size_t server_size = get_encoded_size(server);
     if (page_size + server_size > stream_plaintext_size_max) {
       append_page(update, encoded);
       update.is_first_page = false;
       update.sites.erase(update.sites.begin(), update.sites.end() - 1);
-      page_size = empty_page_size + encode_message(update.sites.back()).size();
+      page_size = empty_page_size + get_encoded_size(update.sites.back());
     }
     page_size += server_size;
     update.sites.push_back(std::move(server));

@@ -54,6 +54,9 @@ struct PeerEnvelope {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.clock, self.kind, self.body, self.cluster_id, self.report, self.is_clock_first_hand);
   }
+  static constexpr std::size_t fixed_field_count = 2;
 };
+template <>
+inline constexpr Encoding message_encoding<PeerEnvelope> = Encoding::tagged;
 
 }  // namespace twinrender

@@ -17,9 +17,8 @@ const TickEvents* Replica::apply_entry(ByteView encoding) {
   if (halt_) {
     return nullptr;
   }
-  migrated_entry_ = migrate_entry(encoding);
-  const std::optional<TickEntry> entry = decode_message<TickEntry>(migrated_entry_ ? *migrated_entry_ : encoding);
-  check_invariant(entry && entry->version >= tick_entry_layout_version && entry->version <= tick_entry_version,
+  const std::optional<TickEntry> entry = decode_entry(encoding, migrated_commands_);
+  check_invariant(entry && entry->version <= tick_entry_version,
                   "the entry after tick={} is malformed or its version is not from 2 to {}", state_.get_tick(),
                   tick_entry_version);
   check_tick(entry->tick);

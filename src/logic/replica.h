@@ -59,7 +59,7 @@ class Replica {
   DisputeTracker disputes_;
   std::optional<LoadLimits> limits_;
   std::optional<ReplicaHalt> halt_;
-  std::optional<Bytes> migrated_entry_;
+  Bytes migrated_commands_;
   std::optional<bool> has_migration_passed_;
 };
 

@@ -6,8 +6,8 @@ namespace twinrender {
 
 /// An entry is applied as the release that wrote its version applied it.
 inline constexpr std::uint8_t tick_entry_version = 8;
-/// The first version with the current layout. Older entries are migrated to it.
-inline constexpr std::uint8_t tick_entry_layout_version = 5;
+/// The first version with the tagged encoding. decode_entry() also reads the older ones.
+inline constexpr std::uint8_t tagged_entry_version_min = 8;
 
 /// Bounds the inputs of an entry, and those that wait for one.
 inline constexpr std::size_t entry_input_size_max = 2U << 20U;
@@ -54,7 +54,10 @@ struct TickEntry {
     visit(self.version, self.tick, self.clock_epoch, self.commands, self.limits, self.rules_version, self.checkpoint,
           self.indexed_inputs);
   }
+  static constexpr std::size_t fixed_field_count = 1;
 };
+template <>
+inline constexpr Encoding message_encoding<TickEntry> = Encoding::tagged;
 
 inline constexpr std::size_t command_batch_size = 32;
 

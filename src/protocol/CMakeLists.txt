@@ -1,4 +1,5 @@
 twinrender_add_module(protocol OpenSSL::Crypto PkgConfig::isal fmt::fmt absl::flat_hash_map absl::inlined_vector)
+target_include_directories(twinrender_protocol SYSTEM PRIVATE ${protozero_directory})
 target_compile_definitions(twinrender_protocol PUBLIC TWINRENDER_DISTINCT_INTEGERS)
 
 # Intel's library uses VAES, which OpenSSL 3.0 does not, and saves about 2.5 µs per frame at each end. It exists only for

@@ -13,6 +13,7 @@ struct Address {
 
   auto operator<=>(const Address&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.ip, self.port); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 }  // namespace twinrender

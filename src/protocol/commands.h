@@ -26,19 +26,21 @@ struct InputCommand {
   Bytes payload;
   IncarnationNumber incarnation_number = 0;
 
-  /// Inputs are nearly all of the log, so the numbers are encoded in a few bytes. The payload comes last.
+  /// Inputs are nearly all of the log, so the numbers are encoded in a few bytes. The record ends with the payload,
+  /// so another field needs another command.
   template <typename Self>
   static void visit_fields(Self& self, auto& visit) {
     Varint encoded_sequence{self.sequence};
     Varint unconfirmed_count{self.sequence - self.confirmed_sequence};
     Varint encoded_incarnation{self.incarnation_number};
-    visit(self.session_id, encoded_incarnation, encoded_sequence, unconfirmed_count, self.payload);
+    visit(self.session_id, encoded_incarnation, encoded_sequence, unconfirmed_count, Remainder(self.payload));
     if constexpr (!std::is_const_v<Self>) {
       self.incarnation_number = static_cast<IncarnationNumber>(encoded_incarnation.value);
       self.sequence = encoded_sequence.value;
       self.confirmed_sequence = encoded_sequence.value - unconfirmed_count.value;
     }
   }
+  static constexpr std::size_t fixed_field_count = 5;
 };
 
 /// Valid only if epoch exceeds every earlier epoch of the session, and the session's incarnation is incarnation_id or
@@ -154,6 +156,8 @@ struct ReportStallsCommand {
 using Command =
     std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand, RegisterSiteCommand,
                  RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand, ReportStallsCommand>;
+template <>
+inline constexpr Encoding message_encoding<Command> = Encoding::delimited;
 
 /// The result of a committed RegisterSiteCommand: the last registration that took effect.
 struct SiteLease {

@@ -11,19 +11,20 @@
 #include "protocol/input_deferral.h"
 #include "protocol/input_digest.h"
 #include "protocol/log_position.h"
+#include "protocol/protocol_versions.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
 
-inline constexpr std::uint8_t feed_protocol_version = 6;
+inline constexpr ProtocolVersions feed_protocol_versions{.min = 7, .max = 7};
 
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;
 
 /// Every message from an edge. It restates the connection's whole state, so a node needs no handshake.
 struct FeedRequest {
-  std::uint8_t protocol_version = feed_protocol_version;
+  ProtocolVersions protocol_versions = feed_protocol_versions;
   std::int32_t view_range_cm = 0;  ///< Defines the grid, so it must equal the node's.
   BootId boot_id = 0;
   /// A new nonzero value requests a snapshot and the ticks after it.
@@ -45,11 +46,14 @@ struct FeedRequest {
   std::uint64_t seen_cluster_id = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.protocol_version, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
+    visit(self.protocol_versions, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
           self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch),
           Compact(self.visible_entity_count_max), self.seen_position, self.seen_cluster_id);
   }
+  static constexpr std::size_t fixed_field_count = 3;
 };
+template <>
+inline constexpr Encoding message_encoding<FeedRequest> = Encoding::tagged;
 
 /// A member of the logic tier.
 struct FeedNode {
@@ -105,11 +109,12 @@ struct FeedInput {
   ByteView payload;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.unconfirmed_count, self.payload); }
+  static constexpr std::size_t fixed_field_count = 3;
 };
 
-/// A cell's column and row are near 0, so each is encoded as a Varint of its zigzag code.
+/// Calls visit(column, row). A cell's are near 0, so each is encoded as a Varint of its zigzag code.
 template <typename Key>
-void visit_cell_key(Key& key, auto& visit) {
+void visit_cell_key(Key& key, auto&& visit) {
   const auto encode_index = [](std::uint32_t index) { return Varint{index << 1U ^ (0 - (index >> 31U))}; };
   Varint column = encode_index(key >> 32U);
   Varint row = encode_index(key);
@@ -126,9 +131,9 @@ struct CellChange {
   ByteView edits;  ///< See world/cell_edits.h.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit_cell_key(self.cell_key, visit);
-    visit(self.edits);
+    visit_cell_key(self.cell_key, [&](Varint& column, Varint& row) { visit(column, row, self.edits); });
   }
+  static constexpr std::size_t fixed_field_count = 3;
 };
 
 /// A session at the end of a tick in which its instances on the edge changed.
@@ -148,9 +153,10 @@ struct SessionSnapshot {
     for (Tick previous_tick = 0; const Tick tick : self.inputs.unconfirmed_ticks) {
       tick_distances.push_back({tick - std::exchange(previous_tick, tick)});
     }
-    visit(self.session_id, self.epochs, Compact(self.inputs.input_sequence), self.inputs.input_digest, tick_distances,
-          self.incarnation_id, Compact(self.incarnation_number), self.incarnation_start);
-    visit_cell_key(self.avatar_cell_key, visit);
+    visit_cell_key(self.avatar_cell_key, [&](Varint& column, Varint& row) {
+      visit(self.session_id, self.epochs, Compact(self.inputs.input_sequence), self.inputs.input_digest, tick_distances,
+            self.incarnation_id, Compact(self.incarnation_number), self.incarnation_start, column, row);
+    });
     if constexpr (!std::is_const_v<Self>) {
       self.inputs.unconfirmed_ticks.clear();
       for (Tick tick = 0; const Varint distance : tick_distances) {
@@ -158,6 +164,7 @@ struct SessionSnapshot {
       }
     }
   }
+  static constexpr std::size_t fixed_field_count = 10;
 };
 
 /// A change of the site directory.
@@ -195,22 +202,26 @@ struct FeedUpdate {
           self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id,
           self.position);
   }
+  static constexpr std::size_t fixed_field_count = 1;
 };
 
 using FeedResponse = std::variant<FeedPong, FeedUpdate>;
+template <>
+inline constexpr Encoding message_encoding<FeedResponse> = Encoding::tagged;
 
 /// Calls visit(Record&, ByteView encoding) for each of the concatenated records. Returns false, after the records
-/// before it, at the first one that is malformed.
+/// before it, at the first one that is malformed, or has an unknown type unless should_skip_unknown_types.
 template <typename Record>
-[[nodiscard]] bool visit_records(ByteView records, auto&& visit) {
-  Record record;
+[[nodiscard]] bool visit_records(ByteView records, auto&& visit, bool should_skip_unknown_types = false) {
   while (!records.empty()) {
+    Record record;
     WireReader reader(records);
     reader(record);
-    if (!reader.is_valid()) {
+    if (reader.is_valid()) {
+      visit(record, records.first(records.size() - reader.get_remainder().size()));
+    } else if (reader.get_status() == DecodeStatus::malformed || !should_skip_unknown_types) {
       return false;
     }
-    visit(record, records.first(records.size() - reader.get_remainder().size()));
     records = reader.get_remainder();
   }
   return true;

@@ -4,24 +4,25 @@
 #include "protocol/commands.h"
 #include "protocol/handover.h"
 #include "protocol/history_id.h"
+#include "protocol/protocol_versions.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
 
-/// Rises only with a change that appending fields cannot express.
-inline constexpr std::uint16_t client_protocol_version = 7;
+inline constexpr ProtocolVersions client_protocol_versions{.min = 8, .max = 8};
 
 /// Requests are padded to this size and replies never exceed them, so an unvalidated address gets no more than it sent.
-inline constexpr std::size_t handshake_plaintext_size = 192;
+inline constexpr std::size_t handshake_plaintext_size = 256;
 /// An attach request is padded to this size, which has room for Admission::site_id.
-inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 1;
+inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 5;
 
 struct AddressCookie {
   Duration issue_time{};
   std::uint64_t value = 0;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.issue_time, self.value); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// Marks the renewal cookie of a client that gets no timely reply. Its issue_time is the tick time at which the client
@@ -30,11 +31,13 @@ inline constexpr std::uint64_t tick_time_cookie_value = 0;
 
 /// The same in every protocol version. A reply repeats the request's tag and send_time.
 struct HandshakePrefix {
-  std::uint16_t version = client_protocol_version;
+  /// In a request, the client's highest. In a reply, the negotiated one, or the edge's highest if there is none.
+  ProtocolVersion version = client_protocol_versions.max;
   std::uint32_t tag = 0;
   Duration send_time{};
 
   static void visit_fields(auto& self, auto& visit) { visit(self.version, self.tag, self.send_time); }
+  static constexpr std::size_t fixed_field_count = 3;
 };
 
 /// Idempotent for one epoch.
@@ -92,11 +95,16 @@ struct HandshakeRequest {
   std::optional<CloseRequest> close;
   /// The client has ended with session_rolled_back, this many refreshes after its last frame.
   std::optional<std::uint32_t> rollback_missed_count;
+  ProtocolVersion version_min = client_protocol_versions.min;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close, self.rollback_missed_count);
+    visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close, self.rollback_missed_count,
+          self.version_min);
   }
+  static constexpr std::size_t fixed_field_count = 1;
 };
+template <>
+inline constexpr Encoding message_encoding<HandshakeRequest> = Encoding::tagged;
 
 /// What a client must agree with in order to decode a site's frames.
 struct StreamFormat {
@@ -134,11 +142,15 @@ struct SiteStatus {
   /// lateness, for clients that have no better choice.
   std::uint16_t lateness_ms = 0;
   HistoryId history_id;  ///< At state_tick.
+  /// How long a further join or recovery would wait for its renderer. 0 if one is ready for it.
+  std::uint32_t join_load_delay_ms = 0;
+  std::uint32_t recovery_load_delay_ms = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
           self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format,
-          Compact(self.lateness_ms), self.history_id);
+          Compact(self.lateness_ms), self.history_id, Compact(self.join_load_delay_ms),
+          Compact(self.recovery_load_delay_ms));
   }
 };
 
@@ -179,6 +191,9 @@ struct HandshakeReply {
   std::optional<AttachReply> attach;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.status, self.attach); }
+  static constexpr std::size_t fixed_field_count = 1;
 };
+template <>
+inline constexpr Encoding message_encoding<HandshakeReply> = Encoding::tagged;
 
 }  // namespace twinrender

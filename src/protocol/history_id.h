@@ -15,6 +15,7 @@ struct RestoreRecord {
   static void visit_fields(auto& self, auto& visit) {
     visit(Compact(self.restore_tick), self.backup_cluster_id, Compact(self.backup_tick));
   }
+  static constexpr std::size_t fixed_field_count = 3;
 };
 
 /// Identifies the history of a world. It changes when a cluster is created, when a backup is restored, and when a

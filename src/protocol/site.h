@@ -16,6 +16,7 @@ struct GeoPosition {
 
   bool operator==(const GeoPosition&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.latitude, self.longitude); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// Returns false for NaN too.
@@ -77,6 +78,7 @@ struct SiteDescriptor {
 
   bool operator==(const SiteDescriptor&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.id, self.position, self.address); }
+  static constexpr std::size_t fixed_field_count = 3;
 };
 
 using SiteList = std::vector<SiteDescriptor>;

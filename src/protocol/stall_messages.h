@@ -42,6 +42,7 @@ struct CoarsePosition {
 
   bool operator==(const CoarsePosition&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.latitude, self.longitude); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// The lengths of the gaps that one cause makes. All are 0 if it does not recur.
@@ -62,6 +63,7 @@ struct GapProfile {
 
   bool operator==(const GapProfile&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.quantiles_ms); }
+  static constexpr std::size_t fixed_field_count = 1;
 };
 
 /// A circle of hotspot_radius_m in which gaps recur. Only its edge and that edge's clients know it.
@@ -71,6 +73,7 @@ struct Hotspot {
 
   bool operator==(const Hotspot&) const = default;
   static void visit_fields(auto& self, auto& visit) { visit(self.center, self.gaps); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// From a client: one gap, or one exposure_interval.
@@ -84,6 +87,7 @@ struct StallReport {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.position, self.is_near_boundary, self.gap_ms, self.has_clean_history);
   }
+  static constexpr std::size_t fixed_field_count = 4;
 };
 
 /// The sum of some StallReports.
@@ -92,6 +96,7 @@ struct GapSample {
   std::vector<std::uint8_t> gaps_ms;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.exposure_s, self.gaps_ms); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// From the log to one edge.

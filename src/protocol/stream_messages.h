@@ -53,6 +53,7 @@ struct PoseSample {
   Duration sample_time{};  ///< On the client's clock.
 
   static void visit_fields(auto& self, auto& visit) { visit(self.pose, self.sample_time); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 struct FrameRequest {
@@ -62,6 +63,7 @@ struct FrameRequest {
   PoseSample pose;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.tick, self.state_lag, self.pose); }
+  static constexpr std::size_t fixed_field_count = 3;
 };
 
 /// Part of every update, and sent alone when an input is created, so that it does not wait for the next tick.
@@ -71,6 +73,7 @@ struct InputBatch {
   absl::InlinedVector<ByteView, 4> payloads;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.confirmed_sequence, self.payloads); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// Unacknowledged inputs that need not start with the oldest.
@@ -79,6 +82,7 @@ struct InputRange {
   std::uint8_t skipped_count = 0;  ///< The payloads start this many inputs later than InputBatch says.
 
   static void visit_fields(auto& self, auto& visit) { visit(self.batch, self.skipped_count); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// Takes the place of the StreamRelease that closes a session, if inputs are pending. The instance closes the session
@@ -88,6 +92,7 @@ struct FinalInputs {
   InputSequence last_sequence = 0;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.range, self.last_sequence); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// Part of every update, and sent alone when a frame cannot be decoded, so that recovery does not wait for a tick.
@@ -96,6 +101,7 @@ struct FrameFeedback : DecoderFeedback {
     visit(Compact(self.decoded_tick), CompactBefore(self.long_term_tick, self.decoded_tick), Compact(self.blocked_tick),
           Compact(self.failed_tick));
   }
+  static constexpr std::size_t fixed_field_count = 4;
 };
 
 /// Sent once per tick. It asks for a frame and renews the instance's lease.
@@ -139,6 +145,7 @@ struct StreamUpdate {
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
           Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent);
   }
+  static constexpr std::size_t fixed_field_count = 22;
 };
 
 /// True for frame_rate evenly spaced ticks per second. They are the same in every instance of a session, and differ
@@ -162,6 +169,7 @@ struct PoseHistory {
   std::vector<ViewPose> poses;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.poses); }
+  static constexpr std::size_t fixed_field_count = 1;
 };
 
 struct RepeatedRequest {
@@ -170,6 +178,7 @@ struct RepeatedRequest {
   std::uint8_t missing_shard_count = std::numeric_limits<std::uint8_t>::max();
 
   static void visit_fields(auto& self, auto& visit) { visit(self.request, self.missing_shard_count); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// Repeats the requests of overdue frames, since either a request or its frame may have been lost.
@@ -184,6 +193,7 @@ struct ResendRequest {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.requests, self.send_time, self.round_trip_ms, self.extra_shard_count_max);
   }
+  static constexpr std::size_t fixed_field_count = 4;
 };
 
 struct StreamRelease {
@@ -201,6 +211,8 @@ struct PathChallenge {
 
 using UplinkMessage = std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge,
                                    AttemptSummary, FrameFeedback, Freeze, InputRange, FinalInputs>;
+template <>
+inline constexpr Encoding message_encoding<UplinkMessage> = Encoding::tagged;
 
 /// How far an instance is from its frames.
 enum class StreamPhase : std::uint8_t {
@@ -238,17 +250,24 @@ struct StreamStatus {
   /// Many of the worker's sessions report StreamUpdate::is_path_long, so its network is likely to cause rare delays.
   bool are_paths_long = false;
   std::uint16_t lateness_ms = 0;  ///< See SiteStatus.
-  /// The instance has the state for its first frame, but its renderer still loads or warms up.
-  bool is_preparing = false;
+  StreamPhase phase{};
+  /// While is_preparing(), the expected time until the first frame, or 0 if the edge has no estimate.
+  std::uint32_t ready_delay_ms = 0;
+
+  [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.echoed_time, Compact(self.clock.epoch), Compact(self.clock.tick_time), Compact(self.state_tick),
           Compact(self.feed_delay), Compact(self.site_instance_count), self.pressure, self.has_pose_history,
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
-          self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.is_preparing);
+          self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
+          Compact(self.ready_delay_ms));
   }
+  static constexpr std::size_t fixed_field_count = 20;
 };
+template <>
+inline constexpr Encoding message_encoding<StreamStatus> = Encoding::delimited;
 
 struct FrameHeader {
   Tick tick = 0;
@@ -278,7 +297,10 @@ struct FrameHeader {
           CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum, self.is_session_resumed,
           self.edge_delay_ms);
   }
+  static constexpr std::size_t fixed_field_count = 12;
 };
+template <>
+inline constexpr Encoding message_encoding<FrameHeader> = Encoding::delimited;
 
 /// A frame's payload is a FrameHeader, a StreamStatus, a signature and the encoded image. The signature is empty unless
 /// the client has asked for it. The payload travels as erasure-coded shards.
@@ -295,6 +317,7 @@ struct FrameShard {
     visit(Compact(self.tick), Compact(self.payload_size), self.index, self.shard_count, self.data, self.send_time_ms,
           self.block_index);
   }
+  static constexpr std::size_t fixed_field_count = 7;
 };
 
 /// The variant index, the other fields of FrameShard and the length of its data take at most 20 bytes.
@@ -342,5 +365,7 @@ struct StreamEnd {
 };
 
 using DownlinkMessage = std::variant<FrameShard, StreamStatus, SiteUpdate, PathChallenge, StreamEnd>;
+template <>
+inline constexpr Encoding message_encoding<DownlinkMessage> = Encoding::tagged;
 
 }  // namespace twinrender

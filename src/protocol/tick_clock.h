@@ -11,6 +11,7 @@ struct TickClockReading {
   Duration tick_time{};
 
   static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.tick_time); }
+  static constexpr std::size_t fixed_field_count = 2;
 };
 
 /// About 36 years. A larger tick from the network is malformed, since it could overflow time arithmetic.

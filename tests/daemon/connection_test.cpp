@@ -298,7 +298,7 @@ TEST_F(ConnectionTest, both_sides_reject_another_cluster_with_the_same_keys) {
 }
 
 TEST_F(ConnectionTest, another_protocol_version_is_rejected) {
-  server_node->protocol_version = connection_protocol_version + 1;
+  server_node->protocol_versions = {connection_protocol_versions.max + 1, connection_protocol_versions.max + 2};
   start_client(get_files(edge_role), 0);
   expect_rejection(client, "protocol_version");
 }

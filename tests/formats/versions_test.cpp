@@ -4,13 +4,9 @@
 
 #include "formats/layout_writer.h"
 #include "logic/backup/backup_file.h"
-#include "logic/consensus/peer_messages.h"
 #include "logic/consensus/storage_format.h"
-#include "logic/peer_envelope.h"
 #include "protocol/datagram.h"
 #include "protocol/handshake_messages.h"
-#include "protocol/stream_messages.h"
-#include "runtime/tls/connection.h"
 #include "support/logic_script.h"
 #include "world/state_hash.h"
 
@@ -37,20 +33,14 @@ std::vector<Format> list_formats() {
   constexpr std::size_t backup_version_offset = 4;
   constexpr std::size_t record_version_offset = 12;
   std::vector<Format> formats{
-      {"client_protocol", std::to_string(client_protocol_version),
-       describe_layout<DatagramHeader, SessionCredentials, HandshakeRequest, HandshakeReply, UplinkMessage,
-                       DownlinkMessage, FrameHeader>()},
-      {"feed_protocol", std::to_string(feed_protocol_version),
-       describe_layout<FeedRequest, FeedResponse, Command, FeedInput, CellChange>() + std::to_string(sizeof(Entity))},
-      // Logic nodes also exchange entries and snapshots.
-      {"connection_protocol", std::to_string(connection_protocol_version),
-       describe_layout<PeerEnvelope, PeerMessage, Command>() + std::to_string(tick_entry_version) +
-           describe_snapshot().version},
+      {"client_protocol", std::to_string(client_protocol_versions.max),
+       describe_layout<DatagramHeader, SessionCredentials>()},
+      {"feed_protocol", std::to_string(feed_protocol_versions.max),
+       describe_layout<FeedInput, CellChange>() + std::to_string(sizeof(Entity))},
       {"storage_records", std::to_string(encode_log_record(1, SegmentHeader{}).at(record_version_offset)),
        describe_layout<LogRecord, SnapshotView, IdentityFile>()},
       {"intact_disk_record", std::to_string(intact_disk_record_version),
        describe_layout<RecordFreshness>() + std::to_string(sizeof(DiskState))},
-      {"log_entry", std::to_string(tick_entry_version), describe_layout<TickEntry, Command>()},
       describe_snapshot(),
       {"backup", std::to_string(encode_backup({}).at(backup_version_offset)), describe_layout<Backup>()}};
   Format program{"program", PROGRAM_VERSION};

@@ -17,7 +17,7 @@ class FeedServerTest : public testing::Test, public LogicScript, public MessageS
   }
 
   static FeedRequest make_request(BootId boot_id, SubscriptionId subscription_id, std::uint64_t update_count = 0) {
-    return {feed_protocol_version, 15'000, boot_id, subscription_id, update_count};
+    return {feed_protocol_versions, 15'000, boot_id, subscription_id, update_count};
   }
 
   void send_ticks(std::size_t tick_count) {
@@ -139,8 +139,9 @@ TEST_F(FeedServerTest, rejects_inconsistent_requests) {
   ASSERT_TRUE(server.handle_request({}, 1, make_request(10, 0)));
   EXPECT_FALSE(server.handle_request({}, 1, make_request(11, 0)));
   EXPECT_FALSE(server.handle_request({}, 1, make_request(10, 0, 1)));
-  EXPECT_FALSE(server.handle_request({}, 1, {feed_protocol_version + 1, 15'000, 10}));
-  EXPECT_FALSE(server.handle_request({}, 1, {feed_protocol_version, 14'000, 10}));
+  EXPECT_FALSE(
+      server.handle_request({}, 1, {{feed_protocol_versions.max + 1, feed_protocol_versions.max + 2}, 15'000, 10}));
+  EXPECT_FALSE(server.handle_request({}, 1, {feed_protocol_versions, 14'000, 10}));
 }
 
 }  // namespace

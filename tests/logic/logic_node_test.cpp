@@ -138,7 +138,8 @@ TEST_F(LogicNodeTest, counts_and_drops_malformed_messages) {
   leader.handle_peer_message(now, 9, Bytes(5));
   leader.handle_peer_message(now, 9, Bytes(40, 0xFF));
   run_for(50ms);
-  EXPECT_EQ(leader.get_statistics().malformed_message_count, request.size() + 4);
+  // The prefix that ends after the fixed fields is a request without commands.
+  EXPECT_EQ(leader.get_statistics().malformed_message_count, request.size() + 3);
   EXPECT_EQ(get_sequence(), 1U);
 }
 

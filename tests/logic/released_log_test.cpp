@@ -38,7 +38,7 @@ TEST(ReleasedLog, version_5_with_an_expiry_and_a_restore_replays_to_the_same_has
   std::map<Tick, Bytes> entries;
   for (const std::string_view text : version_5_entries) {
     const Bytes entry = parse_hex(text);
-    entries[decode_message<TickEntry>(entry).value().tick] = entry;
+    entries[decode_message<Tick>(ByteView(entry).subspan(1)).value()] = entry;
   }
   const MarkerGame game;
   Replica replica(game);

@@ -91,8 +91,10 @@ TEST_F(SequencerTest, accepts_commands_again_when_their_entry_is_gone) {
 
 TEST_F(SequencerTest, inputs_beyond_the_size_limit_wait_in_order_and_other_commands_do_not) {
   sequencer.set_limits({.entry_size = static_cast<std::uint32_t>(2 * encode_commands({make_tap(1, 2)}).size())});
-  EXPECT_EQ(seal_commands({make_tap(1, 2), make_tap(2, 1), make_tap(1, 3), make_tap(1, 4), DetachCommand{2, 1}}),
-            encode_commands({make_tap(1, 2), DetachCommand{2, 1}}));
+  // It is longer than a tap.
+  const DetachCommand detach{2, 1, std::numeric_limits<IncarnationId>::max()};
+  EXPECT_EQ(seal_commands({make_tap(1, 2), make_tap(2, 1), make_tap(1, 3), make_tap(1, 4), detach}),
+            encode_commands({make_tap(1, 2), detach}));
   apply_commands({make_tap(1, 2)});
   sequencer.retire_entry(2);
   EXPECT_EQ(seal_commands({make_tap(1, 3), make_tap(1, 5)}), encode_commands({make_tap(2, 1), make_tap(1, 3)}));

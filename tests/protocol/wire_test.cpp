@@ -64,7 +64,7 @@ TEST(Wire, length_is_leb128_and_view_points_into_input) {
 
 TEST(Wire, impossible_length_and_unknown_alternative_are_rejected) {
   EXPECT_FALSE(decode_message<std::vector<std::string>>(Bytes{0xFF, 0xFF, 0xFF, 0xFF, 0x0F, 0}));
-  EXPECT_FALSE(decode_message<Bytes>(Bytes{0x80, 0x80, 0x80, 0x80, 0x80, 0}));
+  EXPECT_FALSE(decode_message<Bytes>(Bytes{0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0}));
   EXPECT_FALSE((decode_message<std::variant<std::uint8_t, float>>(Bytes{2, 0, 0, 0, 0})));
 }
 

@@ -302,7 +302,7 @@ TEST(WorldVersion, damaged_update_is_rejected_or_stays_usable) {
   ReplicaSet replicas;
   replicas.run_tick({make_join(1, 0), make_join(2, 0, {9000, 0})});
   const WorldVersionPointer base = replicas.versions[0];
-  replicas.run_tick({make_tap(1, 1), make_join(3, 0, {100, 0}), CloseCommand{2, 1}});
+  replicas.run_tick({make_tap(1, 1), make_join(3, 0, {100, 0}), make_join(4, 0), CloseCommand{2, 1}});
   std::size_t rejected_count = 0;
   for (std::size_t bit = 0; bit < replicas.messages[0].size() * 8; ++bit) {
     Bytes message = replicas.messages[0];

@@ -28,7 +28,8 @@ std::int64_t get_time_ns(void* should_throw) {
   return (std::chrono::steady_clock::now().time_since_epoch() + 1000h).count();
 }
 
-/// Relays handshakes between one client and an edge, each of which then sees the other with the next protocol version.
+/// Relays handshakes between one client and an edge, each of which then sees the other with an earlier protocol
+/// version.
 class VersionRelay {
  public:
   VersionRelay(const EdgeConfig& edge, const SessionCredentials& credentials)
@@ -39,7 +40,7 @@ class VersionRelay {
       std::optional<OpenedHandshake> opened = open_handshake(credentials_, datagram);
       ASSERT_TRUE(opened) << "a stream has started";
       HandshakePrefix prefix = *decode_message<HandshakePrefix>(opened->plaintext);
-      ++prefix.version;
+      --prefix.version;
       std::ranges::copy(encode_message(prefix), opened->plaintext.begin());
       reply_count += source == edge_ ? 1 : 0;
       client_ = source == edge_ ? client_ : source;

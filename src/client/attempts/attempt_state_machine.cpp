@@ -327,7 +327,7 @@ bool AttemptStateMachine::should_switch_without_refresh(TimePoint now) const {
 }
 
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
-  const bool is_preparing = attempt_->twin->get_status().is_preparing;
+  const bool is_preparing = attempt_->twin->get_status().is_preparing();
   if (is_preparing || attempt_->twin->get_decode_queue()->is_creating_decoder()) {
     deadline = std::max(deadline, now + timeout);
   }

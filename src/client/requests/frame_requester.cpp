@@ -251,7 +251,7 @@ void FrameRequester::send_pose_history(TimePoint now, Stream& stream) {
   // A replacement does not wait for the history, whose repeats would fill a slow uplink. A join's is nearly empty.
   if (role == StreamRole::replacement &&
       (attempts_.get_source() != nullptr || attempts_.get_queueing_delay() > Duration{})) {
-    const bool is_lost = status.is_preparing && TimePoint(status.echoed_time) >= pose_history_time_;
+    const bool is_lost = status.is_preparing() && TimePoint(status.echoed_time) >= pose_history_time_;
     if (stream.get_stream_epoch() <= pose_history_epoch_ && !is_lost) {
       return;
     }

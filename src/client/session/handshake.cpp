@@ -51,7 +51,7 @@ std::optional<OpenedReply> open_handshake_reply(ClientContext& context, ByteView
     return std::nullopt;
   }
   context.settings.credentials = opened->credentials;
-  if (prefix->version != client_protocol_version) {
+  if (!client_protocol_versions.has_version(prefix->version)) {
     return OpenedReply{{*prefix, {.unavailability = AttemptReason::incompatible}}, OutageReason::wrong_protocol};
   }
   std::optional<HandshakeReply> reply = decode_message<HandshakeReply>(opened->plaintext);

@@ -237,7 +237,10 @@ struct PeerMessage {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sender_address, self.term, self.body, self.cluster_id, self.send_time, self.generation, self.commits);
   }
+  static constexpr std::size_t fixed_field_count = 2;
 };
+template <>
+inline constexpr Encoding message_encoding<PeerMessage> = Encoding::tagged;
 
 /// Returns nothing if message is malformed or contradicts itself.
 [[nodiscard]] std::optional<PeerMessage> decode_peer_message(ByteView message);

@@ -9,7 +9,7 @@ FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageS
 
 bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                 Duration unconfirmed_clock_lead) {
-  if (request.protocol_version != feed_protocol_version) {
+  if (!feed_protocol_versions.negotiate_version(request.protocol_versions)) {
     return false;
   }
   if (request.view_range_cm != state_.get_entities().get_grid().get_view_range_cm()) {

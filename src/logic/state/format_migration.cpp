@@ -1,41 +1,78 @@
 #include "logic/state/format_migration.h"
 
-#include "logic/tick_entry.h"
-
 namespace twinrender {
 namespace {
 
-// Version 2 has no incarnations, site owners or rules versions. Each record below decodes into the current one and
-// leaves the newer fields at their defaults.
+// Each record below names the fields of a released positional layout, so fields that the current struct gets later do
+// not affect it. It decodes into that struct and leaves the newer fields at their defaults.
 
-struct Version2Input {
+template <typename Current, auto... members>
+struct StoredRecord {
+  Current command;
+
+  static void visit_fields(StoredRecord& self, WireReader& visit) { visit(self.command.*members...); }
+};
+
+template <bool has_incarnation>
+struct StoredInput {
   InputCommand command;
 
-  static void visit_fields(Version2Input& self, WireReader& visit) {
-    Varint sequence;
+  static void visit_fields(StoredInput& self, WireReader& visit) {
+    InputCommand& input = self.command;
+    visit(input.session_id);
+    if constexpr (has_incarnation) {
+      visit(Compact(input.incarnation_number));
+    }
     Varint unconfirmed_count;
-    visit(self.command.session_id, sequence, unconfirmed_count, self.command.payload);
-    self.command.sequence = sequence.value;
-    self.command.confirmed_sequence = sequence.value - unconfirmed_count.value;
+    visit(Compact(input.sequence), unconfirmed_count, input.payload);
+    input.confirmed_sequence = input.sequence - unconfirmed_count.value;
   }
 };
 
-template <typename Current, auto... members>
-struct Version2Record {
-  Current command;
+using StoredRenew = StoredRecord<RenewCommand, &RenewCommand::session_id>;
+using StoredRemoveSite = StoredRecord<RemoveSiteCommand, &RemoveSiteCommand::site_id>;
 
-  static void visit_fields(Version2Record& self, WireReader& visit) { visit(self.command.*members...); }
+/// Version 2 has no incarnations, site owners or rules versions.
+using Version2Command = std::variant<
+    StoredInput<false>,
+    StoredRecord<AttachCommand, &AttachCommand::session_id, &AttachCommand::epoch, &AttachCommand::source_epoch,
+                 &AttachCommand::boot_id, &AttachCommand::join_payload, &AttachCommand::request_tick>,
+    StoredRecord<DetachCommand, &DetachCommand::session_id, &DetachCommand::epoch>, StoredRenew,
+    StoredRecord<CloseCommand, &CloseCommand::session_id, &CloseCommand::epoch>,
+    StoredRecord<RegisterSiteCommand, &RegisterSiteCommand::site>, StoredRemoveSite>;
+
+/// Its positions are discarded.
+struct Version3StallReport {
+  ReportStallsCommand command;
+
+  static void visit_fields(Version3StallReport& self, WireReader& visit) {
+    CoarsePosition site_position;
+    std::vector<Hotspot> hotspots;
+    visit(self.command.boot_id, self.command.request_tick, site_position, self.command.boundary_sample,
+          self.command.interior_sample, hotspots);
+  }
 };
 
-using Version2Command = std::variant<
-    Version2Input,
-    Version2Record<AttachCommand, &AttachCommand::session_id, &AttachCommand::epoch, &AttachCommand::source_epoch,
-                   &AttachCommand::boot_id, &AttachCommand::join_payload, &AttachCommand::request_tick>,
-    Version2Record<DetachCommand, &DetachCommand::session_id, &DetachCommand::epoch>,
-    Version2Record<RenewCommand, &RenewCommand::session_id>,
-    Version2Record<CloseCommand, &CloseCommand::session_id, &CloseCommand::epoch>,
-    Version2Record<RegisterSiteCommand, &RegisterSiteCommand::site>,
-    Version2Record<RemoveSiteCommand, &RemoveSiteCommand::site_id>>;
+using Version4StallReport =
+    StoredRecord<ReportStallsCommand, &ReportStallsCommand::boot_id, &ReportStallsCommand::request_tick,
+                 &ReportStallsCommand::boundary_sample, &ReportStallsCommand::interior_sample>;
+
+/// Versions 3 to 7 differ only in the report of stalls.
+template <typename StoredStallReport>
+using Version3Command = std::variant<
+    StoredInput<true>,
+    StoredRecord<AttachCommand, &AttachCommand::session_id, &AttachCommand::epoch, &AttachCommand::source_epoch,
+                 &AttachCommand::boot_id, &AttachCommand::join_payload, &AttachCommand::request_tick,
+                 &AttachCommand::incarnation_id, &AttachCommand::replaced_incarnation_id>,
+    StoredRecord<DetachCommand, &DetachCommand::session_id, &DetachCommand::epoch, &DetachCommand::incarnation_id>,
+    StoredRenew,
+    StoredRecord<CloseCommand, &CloseCommand::session_id, &CloseCommand::epoch, &CloseCommand::incarnation_id>,
+    StoredRecord<RegisterSiteCommand, &RegisterSiteCommand::site, &RegisterSiteCommand::boot_id,
+                 &RegisterSiteCommand::request_tick>,
+    StoredRemoveSite, StoredRecord<AdvanceClockCommand, &AdvanceClockCommand::clock_epoch, &AdvanceClockCommand::tick>,
+    StoredRecord<RestorePartCommand, &RestorePartCommand::restore_id, &RestorePartCommand::restore_count,
+                 &RestorePartCommand::offset, &RestorePartCommand::step, &RestorePartCommand::data>,
+    StoredStallReport>;
 
 struct Version2Session : Session {
   static void visit_fields(Version2Session& self, WireReader& visit) {
@@ -56,55 +93,46 @@ std::optional<std::vector<Session>> convert_sessions(WireReader& reader) {
   return sessions ? std::optional(std::vector<Session>(sessions->begin(), sessions->end())) : std::nullopt;
 }
 
-/// Version 3 differs only in this record, whose positions are discarded.
-struct Version3StallReport {
-  ReportStallsCommand command;
-
-  static void visit_fields(Version3StallReport& self, WireReader& visit) {
-    CoarsePosition site_position;
-    std::vector<Hotspot> hotspots;
-    visit(self.command.boot_id, self.command.request_tick, site_position, self.command.boundary_sample,
-          self.command.interior_sample, hotspots);
-  }
-};
-
-using Version3Command =
-    std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand, RegisterSiteCommand,
-                 RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand, Version3StallReport>;
-
 template <typename StoredCommand>
-std::optional<Bytes> migrate_commands(TickEntry entry) {
-  Bytes commands;
-  const auto write_command = [&](const auto& record) {
-    if constexpr (requires { record.command; }) {
-      WireWriter{commands}(Command(record.command));
-    } else {
-      WireWriter{commands}(Command(record));
-    }
-  };
-  const bool is_valid = visit_records<StoredCommand>(
-      entry.commands, [&](const StoredCommand& record, ByteView) { std::visit(write_command, record); });
-  entry.commands = commands;
-  return is_valid ? std::optional(encode_message(entry)) : std::nullopt;
+bool try_migrate_commands(ByteView records, Bytes& commands) {
+  commands.clear();
+  return visit_records<StoredCommand>(records, [&](StoredCommand& stored, ByteView) {
+    WireWriter{commands}(std::visit([](auto& record) { return Command(std::move(record.command)); }, stored));
+  });
 }
 
 }  // namespace
 
-std::optional<Bytes> migrate_entry(ByteView encoding) {
+std::optional<TickEntry> decode_entry(ByteView encoding, Bytes& migrated_commands) {
+  TickEntry entry;
   WireReader reader(encoding);
-  TickEntry entry{.version = tick_entry_layout_version};
-  std::uint8_t version = 0;
-  reader(version, entry.tick, entry.clock_epoch, entry.commands, entry.limits.entry_size, entry.limits.deferred_share);
-  if (version >= 3) {
-    reader(entry.rules_version, entry.checkpoint);
+  reader(entry.version);
+  if (entry.version >= tagged_entry_version_min) {
+    return decode_message<TickEntry>(encoding);
   }
-  if (!reader.is_valid() || version < 2 || version >= tick_entry_layout_version) {
+  reader(entry.tick, entry.clock_epoch, entry.commands, entry.limits.entry_size, entry.limits.deferred_share);
+  if (entry.version >= 5) {
+    reader(entry.limits.mean_entry_size);
+  }
+  if (entry.version >= 3) {
+    bool has_checkpoint = false;
+    reader(entry.rules_version, has_checkpoint);
+    if (has_checkpoint) {
+      Checkpoint& checkpoint = entry.checkpoint.emplace();
+      reader(checkpoint.tick, checkpoint.state_hash);
+    }
+  }
+  if (entry.version >= 5) {
+    reader(entry.indexed_inputs);
+  }
+  const auto try_migrate = entry.version == 2   ? try_migrate_commands<Version2Command>
+                           : entry.version == 3 ? try_migrate_commands<Version3Command<Version3StallReport>>
+                                                : try_migrate_commands<Version3Command<Version4StallReport>>;
+  if (!reader.is_valid() || entry.version < 2 || !try_migrate(entry.commands, migrated_commands)) {
     return std::nullopt;
   }
-  if (version == 4) {
-    return encode_message(entry);
-  }
-  return version == 2 ? migrate_commands<Version2Command>(entry) : migrate_commands<Version3Command>(entry);
+  entry.commands = migrated_commands;
+  return entry;
 }
 
 std::optional<std::vector<Session>> read_sessions(WireReader& reader, std::uint32_t snapshot_version) {

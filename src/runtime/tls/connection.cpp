@@ -6,10 +6,10 @@
 #include <asio/write.hpp>
 #include <sstream>
 
-#include "protocol/wire.h"
 #include "runtime/system_random.h"
 #include "runtime/timer_grid.h"
 #include "runtime/tls/certificates.h"
+#include "runtime/tls/hello.h"
 
 namespace twinrender {
 namespace {
@@ -24,17 +24,6 @@ constexpr std::size_t peer_queue_size_max = 2 * logic_message_size_max;
 /// Timers expire on this grid, so that hundreds of connections share their wake-ups.
 constexpr Duration liveness_granularity = 50ms;
 constexpr int liveness_checks_per_timeout = 8;
-
-struct Hello {
-  std::uint32_t protocol_version = 0;
-  std::uint64_t node_id = 0;
-  std::string cluster_name;
-  std::uint64_t process_id = 0;
-
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.protocol_version, self.node_id, self.cluster_name, self.process_id);
-  }
-};
 
 std::string describe_node(std::uint64_t node_id) {
   return node_id == 0 ? "an edge" : fmt::format("logic node {}", node_id);
@@ -149,8 +138,8 @@ void Connection::handle_read(std::error_code read_error, std::size_t size) {
   try {
     tls_.decrypt(ByteView(read_buffer_).first(size), received_plaintext_);
     if (tls_.is_established() && !std::exchange(has_sent_hello_, true)) {
-      queue_frame(FrameType::hello,
-                  encode_message(Hello{node_.protocol_version, node_.node_id, node_.cluster_name, node_.process_id}));
+      queue_frame(FrameType::hello, encode_message(Hello{node_.protocol_versions.max, node_.protocol_versions.min,
+                                                         node_.node_id, node_.cluster_name, node_.process_id}));
     }
     if (!has_opened_) {
       flush();
@@ -199,13 +188,15 @@ void Connection::handle_frame(const ConnectionFrame& frame) {
 }
 
 void Connection::handle_hello(const ConnectionFrame& frame) {
-  // The version comes first, since the other fields depend on it.
-  const std::optional<std::uint32_t> version = decode_message<std::uint32_t>(frame.payload);
-  if (frame.type == FrameType::hello && version && *version != node_.protocol_version) {
-    throw ConnectionError(
-        fmt::format("the peer has protocol_version={}, and this node has {}", *version, node_.protocol_version));
-  }
   const std::optional<Hello> hello = decode_message<Hello>(frame.payload);
+  if (const auto version_max = decode_message<ProtocolVersion>(frame.payload);
+      frame.type == FrameType::hello && version_max) {
+    const ProtocolVersions versions{hello ? hello->protocol_version_min : *version_max, *version_max};
+    if (!node_.protocol_versions.negotiate_version(versions)) {
+      throw ConnectionError(fmt::format("the peer has protocol_version={}, and this node has {}",
+                                        versions.format_range(), node_.protocol_versions.format_range()));
+    }
+  }
   if (frame.type != FrameType::hello || !hello) {
     throw ConnectionError("the first frame is not a hello");
   }

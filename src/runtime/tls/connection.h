@@ -6,13 +6,14 @@
 #include <asio/steady_timer.hpp>
 #include <functional>
 
+#include "protocol/protocol_versions.h"
 #include "protocol/time.h"
 #include "runtime/tls/framing.h"
 #include "runtime/tls/tls_session.h"
 
 namespace twinrender {
 
-inline constexpr std::uint32_t connection_protocol_version = 8;
+inline constexpr ProtocolVersions connection_protocol_versions{.min = 8, .max = 8};
 /// Bound the messages that a logic node and an edge send.
 inline constexpr std::size_t logic_message_size_max = 512U << 20U;
 inline constexpr std::size_t edge_message_size_max = 16U << 20U;
@@ -33,7 +34,7 @@ struct LocalNode {
   std::uint64_t process_id;
   /// A connection opens only if the peer's is equal.
   std::string cluster_name;
-  std::uint32_t protocol_version = connection_protocol_version;
+  ProtocolVersions protocol_versions = connection_protocol_versions;
   /// A connection closes if it takes this long to establish, or receives nothing for this long.
   Duration idle_timeout = 2s;
   /// Takes the arguments of Connection's constructor. A replacement may return a subclass.

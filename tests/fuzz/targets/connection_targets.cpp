@@ -9,6 +9,7 @@
 #include "protocol/errors.h"
 #include "protocol/wire.h"
 #include "runtime/tls/connection.h"
+#include "runtime/tls/hello.h"
 #include "support/temporary_directory.h"
 
 namespace twinrender {
@@ -115,8 +116,8 @@ std::vector<Bytes> create_connection_seeds() {
   const Bytes heartbeat = encode_frame(FrameType::heartbeat, true);
   std::vector<Bytes> seeds;
   for (const std::uint64_t node_id : {std::uint64_t{0}, dialed_node_id}) {
-    const Bytes hello =
-        encode_frame(FrameType::hello, connection_protocol_version, node_id, std::string(), std::uint64_t{1});
+    const Bytes hello = encode_frame(
+        FrameType::hello, Hello{connection_protocol_versions.max, connection_protocol_versions.min, node_id, {}, 1});
     for (const LinkEmulation& conditions : std::initializer_list<LinkEmulation>{
              {0s, 1000}, {1ns, Limits::denorm_min()}, {Duration::max(), Limits::max()}, {Duration::min(), -1}}) {
       const Bytes emulation = encode_frame(FrameType::extension, conditions);

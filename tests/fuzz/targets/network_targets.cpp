@@ -3,6 +3,7 @@
 #include "fuzz/fuzz_target.h"
 #include "fuzz/targets/packet_cipher.h"
 #include "logic/consensus/peer_messages.h"
+#include "logic/peer_envelope.h"
 #include "protocol/stream_messages.h"
 #include "support/logic_script.h"
 #include "support/scripted_player.h"
@@ -284,9 +285,8 @@ std::vector<Bytes> create_peer_seeds() {
            VoteReply{1, true, true}, TransferRequest{{2, 9}}, RouteProbe{{2, 3, 2, 1}, 3, 9}, PositionRequest{1},
            PositionReply{1, {2, 9}, 5, members}, CopyRequest{1}, CopyReply{1, {2, 9}, 5, batch},
            CopyReply{1, {2, 9}, 5, SnapshotChunk{5, 0, true, data}}}) {
-    // The envelope of LogicNode: a clock reading, the kind and the body.
-    WireWriter{messages.emplace_back()}(TickClockReading{}, std::uint8_t{0},
-                                        encode_message(PeerMessage{"logic-1:1", 2, body}));
+    const Bytes message = encode_message(PeerMessage{"logic-1:1", 2, body});
+    messages.push_back(encode_message(PeerEnvelope{.body = message}));
   }
   return create_scripts(messages);
 }
