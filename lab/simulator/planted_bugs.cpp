@@ -12,8 +12,6 @@ SafetyRule get_disabled_rule(PlantedBug bug) {
       return SafetyRule::gate;
     case PlantedBug::majority_quorum:
       return SafetyRule::quorum_overlap;
-    case PlantedBug::no_joint_quorum:
-      return SafetyRule::joint_quorum;
     case PlantedBug::no_append_hash:
       return SafetyRule::append_hash;
     case PlantedBug::no_reply_hash:

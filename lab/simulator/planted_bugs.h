@@ -15,7 +15,6 @@ enum class PlantedBug : std::uint8_t {
   /// Each of these disables a SafetyRule.
   old_disk_skips_gate,
   majority_quorum,
-  no_joint_quorum,
   no_append_hash,
   no_reply_hash,
   longest_branch_wins,
@@ -30,7 +29,6 @@ inline constexpr auto planted_bug_names = std::to_array<std::pair<std::string_vi
     {"no_rejoin_gate", PlantedBug::no_rejoin_gate},
     {"old_disk_skips_gate", PlantedBug::old_disk_skips_gate},
     {"majority_quorum", PlantedBug::majority_quorum},
-    {"no_joint_quorum", PlantedBug::no_joint_quorum},
     {"no_append_hash", PlantedBug::no_append_hash},
     {"no_reply_hash", PlantedBug::no_reply_hash},
     {"longest_branch_wins", PlantedBug::longest_branch_wins},

@@ -23,6 +23,8 @@ struct RandomFaults::Rollback {
   std::vector<SimulatedLogicNode*> lagging_voters;
   std::vector<SimulatedLogicNode*> holders;
   bool is_partitioned = true;
+  /// If false, the rolled-back side still receives.
+  bool is_two_way = true;
   bool reaches_edges = false;
   std::shared_ptr<const MemorySnapshot> snapshot;
   SimulatedLogicNode* clone = nullptr;
@@ -59,6 +61,7 @@ std::shared_ptr<RandomFaults::Rollback> RandomFaults::draw_rollback() {
         draw_element(std::array{old_disk, memory_snapshot, memory_snapshot, memory_snapshot, clone, clone});
     rollback->clocks = draw_element(std::array{running, lost_time, undetectable, undetectable, undetectable});
     rollback->is_partitioned = random_.draw_bernoulli(0.85);
+    rollback->is_two_way = random_.draw_bernoulli(0.7);
   } else {
     rollback->kind = draw_element(std::array{old_disk, memory_snapshot});
     rollback->clocks = draw_element(std::array{running, lost_time});
@@ -166,7 +169,7 @@ void RandomFaults::partition_rolled_back_voter(Rollback& rollback, std::size_t j
     std::ranges::transform(cluster_.get_sites(), std::back_inserter(endpoints[1]), &SimulatedEdge::get_endpoint);
   }
   if (rollback.is_partitioned) {
-    std::exchange(rollback.end_partition, block_paths(endpoints[0], endpoints[1], true))();
+    std::exchange(rollback.end_partition, block_paths(endpoints[0], endpoints[1], rollback.is_two_way))();
   }
 }
 

@@ -116,7 +116,8 @@ std::shared_ptr<const MemorySnapshot> SimulatedLogicNode::take_memory_snapshot()
                                                          get_clock(),
                                                          read_clock(),
                                                          hidden_time_,
-                                                         get_status()});
+                                                         get_status(),
+                                                         gate_last_index_});
 }
 
 void SimulatedLogicNode::revert_to_snapshot(std::shared_ptr<const MemorySnapshot> snapshot, ResumedClocks clocks) {
@@ -156,6 +157,8 @@ void SimulatedLogicNode::replay_process(const MemorySnapshot& snapshot) {
                   history.sent_byte_count);
   disk_.restore_state(snapshot.disk);
   disk_record_ = snapshot.record;
+  is_in_gate_ = false;
+  gate_last_index_ = snapshot.gate_last_index;
   for (const ConnectionId connection_id : snapshot.connection_ids) {
     last_connection_id_ = std::max(last_connection_id_, connection_id);
     handle_edge_disconnect(connection_id);

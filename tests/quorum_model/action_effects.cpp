@@ -184,12 +184,15 @@ class ActionExecutor {
     state_.elections[state_.election_count++] = {process_.term, node_bit_, process_.last_entry, node_bit_};
   }
 
-  /// A voter repeats its vote for the same node, also if a clone or a rollback has changed the candidate's log.
   void handle_vote_request(std::uint8_t election_index) {
     Election& election = state_.elections[election_index];
     raise_term(election.term);
-    const bool can_vote = process_.vote == absent || (process_.vote != Process::abstention &&
-                                                      state_.elections[process_.vote].candidate == election.candidate);
+    const auto is_same_request = [&](const Election& other) {
+      return other.candidate == election.candidate &&
+             (other.last_entry == election.last_entry || settings_.defect == Defect::vote_is_repeated_for_another_log);
+    };
+    const bool can_vote = process_.vote == absent ||
+                          (process_.vote != Process::abstention && is_same_request(state_.elections[process_.vote]));
     if (can_vote && rules_.is_log_electable(election.last_entry, process_)) {
       process_.vote = election_index;
       election.grants |= node_bit_;
@@ -262,7 +265,7 @@ void discard_obsolete_state(const Settings& settings, State& state) {
                                             : settings.defect == Defect::vote_without_hash);
     };
     if (!can_win || std::ranges::none_of(processes, can_become_candidate)) {
-      election = {election.term, election.candidate};
+      election = {election.term, election.candidate, election.last_entry};
     }
   }
   for (Process& process : processes) {

@@ -33,7 +33,11 @@ bool ProtocolRules::is_joint_quorum(NodeSet nodes, const Process& process) const
 
 bool ProtocolRules::can_commit(EntryId entry) const {
   const EntryId change = state_.get_membership_entry(entry);
-  const EntryId committed_entry = state_.entries[change].is_committed ? change : 0;
+  const Entry& changed = state_.entries[change];
+  // The old voters have elected the leader of a later term, and a removed voter receives no entries.
+  const bool is_inherited_removal =
+      changed.term < state_.entries[entry].term && (changed.voters & ~state_.entries[changed.parent].voters) == 0;
+  const EntryId committed_entry = changed.is_committed || is_inherited_removal ? change : 0;
   return is_joint_quorum(state_.entries[entry].acknowledgers,
                          {.last_entry = entry, .committed_entry = committed_entry});
 }

@@ -15,6 +15,7 @@ enum class Defect : std::uint8_t {
   append_overwrites_branch,
   acknowledgement_without_hash,
   vote_without_hash,
+  vote_is_repeated_for_another_log,
   snapshot_discards_suffix,
   longest_branch_wins,
   branches_refuse_votes,

@@ -71,6 +71,7 @@ std::vector<Search> list_sampled_searches(std::uint64_t seed_count) {
       {"clones_of_4", create_long_schedules(4, Faults::clones)},
       {"clones_of_6", create_long_schedules(6, Faults::clones)},
       {"clones_of_4_to_7", with_membership_changes(create_long_schedules(5, Faults::clones), 4, 7)},
+      {"clones_of_4_to_5", with_membership_changes(create_long_schedules(5, Faults::clones), 4, 5)},
       {"restarts_of_3_to_5", with_membership_changes(create_long_schedules(3, Faults::restarts), 3, 5)},
       {"successive_rollbacks_of_4", create_long_schedules(4, Faults::successive_rollbacks)},
       {"successive_rollbacks_of_6", create_long_schedules(6, Faults::successive_rollbacks)},

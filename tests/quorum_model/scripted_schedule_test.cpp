@@ -96,6 +96,21 @@ TEST_F(ScriptedSchedule, pre_vote_bounds_the_term_of_a_forgotten_vote) {
   EXPECT_EQ(run_with_defect(Defect::pre_vote_without_term), Violation::loss);
 }
 
+/// A leader and its clone remove different voters, and both campaign in the next term.
+TEST_F(ScriptedSchedule, voter_does_not_repeat_its_vote_for_another_log) {
+  settings = {
+      .voter_count = 5, .voter_count_min = 4, .entry_count_max = 4, .election_count_max = 2, .dead_node_count = -1};
+  add_actions(copy_memory, {0});
+  add_actions(propose, {0}, 0b01111);
+  add_actions(propose, {5}, 0b11101);
+  add_election(0, {1, 2, 3, 4}, 0);
+  add_election(5, {1, 2, 3, 4}, 1);
+  add_appends({1, 2}, 3);
+  add_appends({3, 4}, 4);
+  EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+  EXPECT_EQ(run_with_defect(Defect::vote_is_repeated_for_another_log), Violation::loss);
+}
+
 /// The guarantee excludes a memory snapshot from a time with three voters.
 TEST_F(ScriptedSchedule, clone_from_three_voters_and_a_lagging_voter_fork_four_voters) {
   settings = {.voter_count = 3, .voter_count_max = 4};

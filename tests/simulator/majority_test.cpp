@@ -1,7 +1,7 @@
 // While a majority of the voters runs, the players see no outage.
 #include "simulator/procedures.h"
 #include "simulator/scenario_faults.h"
-#include "support/simulated_street.h"
+#include "simulator/voter_faults.h"
 
 namespace twinrender {
 namespace {
@@ -28,13 +28,15 @@ TEST_F(RunningMajority, replaces_a_leader_whose_disk_is_blocked) {
   expect_no_outage();
 }
 
-TEST_F(RunningMajority, includes_a_voter_that_restarts_just_before_the_leader_dies) {
-  SimulatedLogicNode& follower = get_follower();
-  SimulatedLogicNode& leader = *cluster.find_leader();
-  follower.crash();
-  follower.start();
-  leader.cut_power();
-  expect_no_outage();
+TEST(RunningQuorum, includes_one_of_four_voters_that_restarts_just_before_the_leader_dies) {
+  SimulatedCluster cluster(create_handover_scenario(4), get_tiny_game(), {.snapshot_interval_entry_count = 30});
+  cluster.advance_time(2s);
+  const std::vector<SimulatedLogicNode*> voters = list_nodes_from_leader(cluster);
+  voters[1]->crash();
+  voters[1]->start();
+  voters[0]->cut_power();
+  EXPECT_TRUE(have_promises_held_to_end(cluster));
+  EXPECT_TRUE(cluster.get_outages().get_quorum_losses().empty());
 }
 
 TEST_F(RunningMajority, ignores_wall_clock_steps_beside_a_dead_voter) {

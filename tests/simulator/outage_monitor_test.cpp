@@ -113,16 +113,17 @@ TEST_F(OutageMonitorTest, blocked_leader_disk_is_no_outage) {
   EXPECT_TRUE(run_for_one_second().empty());
 }
 
-TEST_F(OutageMonitorTest, paused_leader_excludes_no_voter_from_a_dispute) {
+TEST(OutageMonitor, paused_leader_excludes_no_voter_from_a_dispute) {
+  SimulatedCluster cluster(create_handover_scenario(4), get_tiny_game());
   SimulatedLogicNode& leader = *cluster.find_leader();
-  SimulatedLogicNode& follower = get_voter(leader.get_id() % 3);
+  SimulatedLogicNode& follower = *list_nodes_from_leader(cluster)[1];
   follower.crash();
   leader.diverge_at_next_input();
   ASSERT_TRUE(cluster.run_until([&] { return leader.is_disputed(); }, 5s));
   leader.pause();
   leader.isolate();
   follower.start();
-  run_for_one_second();
+  cluster.advance_time(1s);
   EXPECT_TRUE(cluster.get_context().is_quorum_present);
 }
 

@@ -30,9 +30,12 @@ INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
 class PlantedBugs : public testing::TestWithParam<std::pair<std::string_view, PlantedBug>> {};
 
 TEST_P(PlantedBugs, are_detected) {
+  // A quorum of four or six voters is a majority.
+  const std::size_t voter_count = GetParam().second == PlantedBug::majority_quorum ? 5 : 4;
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
-    if (!run_random_simulation({.seed = seed, .planted_bug = GetParam().second}).failure.empty()) {
-      EXPECT_EQ(run_random_simulation({.seed = seed}).failure, "") << "seed=" << seed << " also fails without the bug";
+    if (!run_random_simulation({seed, voter_count, GetParam().second}).failure.empty()) {
+      EXPECT_EQ(run_random_simulation({seed, voter_count}).failure, "")
+          << "seed=" << seed << " also fails without the bug";
       return;
     }
   }
