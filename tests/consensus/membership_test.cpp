@@ -2,6 +2,7 @@
 
 #include "consensus/seed_range.h"
 #include "consensus/test_cluster.h"
+#include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -35,17 +36,17 @@ TEST(Membership, empty_learner_rejoins_while_a_voter_is_down) {
 }
 
 TEST(Membership, dead_voter_is_replaced_and_no_longer_awaited) {
-  TestCluster cluster({.voter_count = 5});
+  TestCluster cluster({.voter_count = 6});
   cluster.run_for(1s);
   cluster.stop_node(1);
   cluster.start_node(2);
-  ASSERT_TRUE(cluster.wait_for_progress({3, 4, 5}, 1s));
-  cluster.start_node(6);
-  EXPECT_FALSE(cluster.add_member(TestCluster::make_member(6, true), 1s));
+  ASSERT_TRUE(cluster.wait_for_progress({2, 3, 4, 5, 6}, 1s));
+  cluster.start_node(7);
+  EXPECT_FALSE(cluster.add_member(TestCluster::make_member(7, true), 1s));
   EXPECT_TRUE(cluster.is_caught_up(2));
   ASSERT_TRUE(cluster.remove_member(1, 1s));
-  ASSERT_TRUE(cluster.add_member(TestCluster::make_member(6, true), 1s));
-  const std::vector<NodeId> ids{2, 3, 4, 5, 6};
+  ASSERT_TRUE(cluster.add_member(TestCluster::make_member(7, true), 1s));
+  const std::vector<NodeId> ids{2, 3, 4, 5, 6, 7};
   ASSERT_TRUE(cluster.wait_for_progress(ids, 1s));
 
   for (const NodeId id : ids) {
@@ -55,7 +56,7 @@ TEST(Membership, dead_voter_is_replaced_and_no_longer_awaited) {
   ASSERT_TRUE(cluster.wait_for_progress(ids, 1s));
   cluster.stop_node(2);
   cluster.stop_node(3);
-  EXPECT_TRUE(cluster.wait_for_progress({4, 5, 6}, 1s));
+  EXPECT_TRUE(cluster.wait_for_progress({4, 5, 6, 7}, 1s));
 }
 
 TEST(Membership, cluster_grows_from_one_voter_and_shrinks_to_another) {
@@ -120,7 +121,7 @@ TEST_F(InterruptedPromotion, loses_nothing_if_the_new_voter_could_lead_a_forgetf
 
 // The leader of a forgotten term would otherwise have left entries on the new voter that the next one mistakes for its
 // own.
-TEST(Membership, provisional_voter_elects_no_leader_whose_term_one_disk_can_forget) {
+TEST(Membership, uncommitted_voter_elects_no_leader_whose_term_one_disk_can_forget) {
   for (const std::uint64_t seed : get_seed_range(50)) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     TestCluster cluster({.seed = seed, .voter_count = 2, .learner_count = 1});
@@ -144,7 +145,7 @@ TEST(Membership, provisional_voter_elects_no_leader_whose_term_one_disk_can_forg
   }
 }
 
-TEST(Membership, provisional_voter_commits_no_entry_from_before_its_promotion) {
+TEST(Membership, uncommitted_voter_commits_no_entry_from_before_its_promotion) {
   // The learner acknowledges those entries before or after the promotion.
   for (const Duration learner_latency : {1ms, 40ms}) {
     TestCluster cluster({.voter_count = 2, .learner_count = 1});
@@ -212,7 +213,7 @@ TEST(Membership, refused_changes_name_the_reason) {
   cluster.run_for(1s);
   const TimePoint now = cluster.get_time();
   Consensus& leader = *cluster.get_node(cluster.get_leader_id()).consensus;
-  EXPECT_THAT(leader.remove_member(now, live_id), Optional(HasSubstr("no majority")));
+  EXPECT_THAT(leader.remove_member(now, live_id), Optional(HasSubstr("no quorum")));
   EXPECT_THAT(leader.add_member(now, {live_id, "other:1"}), Optional(HasSubstr("has address")));
   EXPECT_THAT(leader.add_member(now, {live_id, "other:1"}), Optional(testing::Not(HasSubstr("remove"))));
   EXPECT_THAT(leader.add_member(now, {9, "logic-1:1"}), Optional(HasSubstr("has address")));
@@ -244,20 +245,36 @@ TEST(SettledRemoval, power_loss_of_all_nodes_does_not_wait_for_the_removed_voter
 }
 
 TEST(Membership, removal_does_not_count_a_voter_that_replies_with_a_blocked_disk) {
-  for (const NodeId voter_count : {3, 5}) {
+  for (const NodeId voter_count : {3, 4, 5, 6}) {
     TestCluster cluster({.voter_count = voter_count});
     cluster.run_for(1s);
     const auto get_id = [&, leader_id = cluster.get_leader_id()](NodeId offset) {
       return (leader_id + offset - 1) % voter_count + 1;
     };
-    for (NodeId offset = 1; offset <= voter_count / 2; ++offset) {
+    for (NodeId offset = 1; offset <= voter_count - get_quorum_size(voter_count); ++offset) {
       cluster.get_node(get_id(offset)).disk.set_blocked(true);
     }
     cluster.run_for(1s);
     EXPECT_THAT(cluster.get_node(get_id(0)).consensus->remove_member(cluster.get_time(), get_id(voter_count - 1)),
-                Optional(HasSubstr("no majority")));
+                Optional(HasSubstr("no quorum")));
     EXPECT_TRUE(cluster.wait_for_progress({get_id(0)}, 100ms));
     EXPECT_TRUE(cluster.remove_member(get_id(1), 1s));
+  }
+}
+
+TEST(Membership, removal_completes_if_another_voter_dies_before_it_commits) {
+  for (const NodeId voter_count : {4, 5}) {
+    for (const NodeId dead_offset : {0, 2}) {
+      TestCluster cluster({.voter_count = voter_count});
+      cluster.run_for(1s);
+      const auto get_id = [&, leader_id = cluster.get_leader_id()](NodeId offset) {
+        return (leader_id + offset - 1) % voter_count + 1;
+      };
+      ASSERT_EQ(cluster.get_node(get_id(0)).consensus->remove_member(cluster.get_time(), get_id(1)), std::nullopt);
+      cluster.stop_node(get_id(dead_offset));
+      ASSERT_TRUE(cluster.wait_for_progress({get_id(3)}, 1s)) << cluster.describe_nodes();
+      EXPECT_EQ(cluster.get_node(get_id(3)).consensus->get_members().size(), voter_count - 1);
+    }
   }
 }
 
@@ -277,7 +294,7 @@ TEST(Membership, is_not_settled_while_a_change_is_uncommitted) {
 }
 
 TEST(Membership, learner_joins_beside_a_dead_voter_after_more_node_ids_than_a_cluster_can_have_members) {
-  TestCluster cluster({.keeps_records = true});
+  TestCluster cluster({});
   constexpr NodeId last_id = 75;
   for (NodeId id = 4; id < last_id; ++id) {
     cluster.start_node(id);
@@ -311,7 +328,7 @@ TEST(Membership, leader_is_removed_despite_slow_disks_and_links) {
 TEST(Membership, death_during_the_promotion_of_a_learner_that_missed_a_voter_stops_no_commit) {
   for (Duration delay{}; delay < 200ms; delay += 5ms) {
     SCOPED_TRACE(testing::Message() << "delay_ms=" << delay / 1ms);
-    TestCluster cluster({.keeps_records = true});
+    TestCluster cluster({});
     cluster.run_for(1s);
     const NodeId leader_id = cluster.get_leader_id();
     ASSERT_TRUE(cluster.add_member(TestCluster::make_member(4, false), 1s));
@@ -335,7 +352,7 @@ TEST(Membership, death_during_the_promotion_of_a_learner_that_missed_a_voter_sto
 
 TEST(MovedNode, announces_its_address_to_a_learner_that_missed_its_start) {
   for (const NodeId moved_id : {1, 4}) {
-    TestCluster cluster({.learner_count = 2, .keeps_records = true});
+    TestCluster cluster({.learner_count = 2});
     cluster.run_for(1s);
     TestCluster::Node& node = cluster.get_node(moved_id);
     node.settings.seed_members.at(moved_id - 1).address = "moved:1";

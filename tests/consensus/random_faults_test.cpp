@@ -5,6 +5,7 @@
 
 #include "consensus/seed_range.h"
 #include "consensus/test_cluster.h"
+#include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -13,13 +14,14 @@ namespace {
 /// Injects random faults within the documented limits, then requires progress.
 class FaultInjector {
  public:
-  FaultInjector(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug, NodeId learner_count_min = 0)
+  FaultInjector(std::uint64_t seed, NodeId voter_count, ConsensusBug planted_bug, NodeId learner_count_min = 0,
+                SafetyRule disabled_rule = SafetyRule::none)
       : settings_({.seed = seed,
                    .voter_count = voter_count,
                    .learner_count = learner_count_min + seed % 2,
                    .snapshot_interval_entry_count = 10 + seed % 7 * 40,
-                   .keeps_records = seed % 3 != 0,
-                   .planted_bug = planted_bug}),
+                   .planted_bug = planted_bug,
+                   .disabled_rule = disabled_rule}),
         cluster_(settings_),
         rollback_count_max_((voter_count - 1) / 2),
         extra_id_(voter_count + learner_count_min + 2) {}
@@ -81,14 +83,14 @@ class FaultInjector {
         [&] { roll_back_disk(id); },
         [&] { roll_back_disk(id); },
         [&] { roll_back_beside_lagging_minority(); },
-        [&] { return_to_stale_record(); },
+        [&] { return_to_old_machine(); },
         [&] { node.wall_clock_offset += draw_duration(2s) - 1s; },
         [&] { cluster_.restart_all_nodes(); },
         [&] { start_on_foreign_disk(id); },
         [&] { node.disk.set_blocked(true); },
         [&] { node.ingress = {1ns + draw_duration(100us), draw_duration(200ms)}; },
         [&] { halt_node(id); },
-        [&] { reboot_machine(id); },
+        [&] { cluster_.start_node(id); },
         [&] { change_membership(); },
         [&] { change_membership(); },
         [&] { transfer_leadership(); }};
@@ -113,11 +115,6 @@ class FaultInjector {
     if (const std::unique_ptr<Consensus>& consensus = cluster_.get_node(id).consensus) {
       consensus->halt(cluster_.get_node(id).read_clock());
     }
-  }
-
-  void reboot_machine(NodeId id) {
-    cluster_.get_node(id).record.reboot_machine();
-    cluster_.start_node(id);
   }
 
   void degrade_network() {
@@ -146,50 +143,46 @@ class FaultInjector {
 
   void roll_back_beside_lagging_minority() {
     end_faults();
-    const NodeId id = 1 + draw_number(get_odd_voter_count());
+    const NodeId id = 1 + draw_number(settings_.voter_count);
     old_files_[id] = cluster_.get_node(id).disk.get_files();
     commit_and_isolate_holders(id, draw_duration(600ms));
     roll_back_disk(id);
   }
 
   /// The node runs on another machine in between, or its machine returns to a memory snapshot.
-  void return_to_stale_record() {
+  void return_to_old_machine() {
     end_faults();
-    const NodeId id = 1 + draw_number(get_odd_voter_count());
+    const NodeId id = 1 + draw_number(settings_.voter_count);
     TestCluster::Node& node = cluster_.get_node(id);
     const SimulatedDisk::Files files = node.disk.get_files();
-    const SimulatedPositionRecord record = node.record;
     const bool is_snapshot = draw_number(2) == 0;
     if (!is_snapshot) {
-      reboot_machine(id);
+      cluster_.start_node(id);
       (void)cluster_.wait_for_progress({id}, draw_duration(500ms));
     }
     const Duration duration = 250ms + draw_duration(350ms);
     commit_and_isolate_holders(id, duration);
     if (claim_rollback(id)) {
       cluster_.stop_node(id);
-      node.record = record;
       node.lost_time += is_snapshot ? duration : 0s;
       node.wall_clock_offset += is_snapshot ? duration : 0s;
       cluster_.restart_with_files(id, files);
     }
   }
 
-  [[nodiscard]] NodeId get_odd_voter_count() const {
-    return std::min<NodeId>(2 * rollback_count_max_ + 1, settings_.voter_count);
-  }
-
-  /// The worst case for the gate: if id forgets the commits of duration, it and the nodes that lag form a majority.
+  /// The worst case for the gate: the commits of duration have no more holders than a quorum, and only id and the
+  /// fewest others that a quorum needs remain reachable.
   void commit_and_isolate_holders(NodeId id, Duration duration) {
-    const NodeId voter_count = get_odd_voter_count();
+    const NodeId voter_count = settings_.voter_count;
+    const NodeId spare_count = voter_count - get_quorum_size(voter_count);
     const auto get_id = [&](NodeId offset) { return (id - 1 + offset) % voter_count + 1; };
-    for (NodeId offset = 1; offset <= rollback_count_max_; ++offset) {
+    for (NodeId offset = 1; offset <= spare_count; ++offset) {
       cluster_.isolate_node(get_id(offset));
     }
     cluster_.run_for(duration);
     cluster_.network = {};
-    for (NodeId offset = rollback_count_max_ + 1; offset < voter_count; ++offset) {
-      cluster_.isolate_node(get_id(offset));
+    for (NodeId offset = 1; offset <= std::max<NodeId>(spare_count, 1); ++offset) {
+      cluster_.isolate_node(get_id(voter_count - offset));
     }
   }
 
@@ -309,12 +302,14 @@ TEST_P(RandomFaults, lose_no_applied_entry_and_end_in_progress_with_distant_vote
 }
 
 TEST_P(RandomFaults, expose_each_planted_bug) {
-  for (const ConsensusBug bug : {ConsensusBug::acknowledge_before_commit}) {
-    const auto seeds = get_seed_range(30);
-    const auto violation_count = std::ranges::count_if(
-        seeds, [&](std::uint64_t seed) { return find_failure(seed, GetParam(), bug).starts_with("safety"); });
-    fmt::print("planted bug {}: {} of {} seeds violate safety\n", static_cast<int>(bug), violation_count, seeds.size());
-    EXPECT_GT(violation_count, 0);
+  for (const auto& planted :
+       {std::pair(ConsensusBug::none, SafetyRule::gate), {ConsensusBug::acknowledge_before_commit, SafetyRule::none}}) {
+    EXPECT_TRUE(std::ranges::any_of(get_seed_range(30),
+                                    [&](std::uint64_t seed) {
+                                      FaultInjector injector(seed, GetParam(), planted.first, 0, planted.second);
+                                      return find_failure(injector).starts_with("safety");
+                                    }))
+        << "bug=" << static_cast<int>(planted.first);
   }
 }
 
@@ -325,10 +320,9 @@ TEST_P(RandomFaults, repeat_exactly_from_a_seed) {
   EXPECT_EQ(first.get_sent_byte_count(), second.get_sent_byte_count());
 }
 
-// The extra node's promotion is then provisional.
-TEST(RandomFaultsOfFourVoters, lose_no_applied_entry_and_end_in_progress) {
+TEST(RandomFaultsOfFourOrFiveVoters, lose_no_applied_entry_and_end_in_progress) {
   for (const std::uint64_t seed : get_seed_range(100)) {
-    EXPECT_EQ(find_failure(seed, 4, ConsensusBug::none), "")
+    EXPECT_EQ(find_failure(seed, 4, ConsensusBug::none) + find_failure(seed, 5, ConsensusBug::none), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }
 }
@@ -345,7 +339,7 @@ TEST_P(RandomFaultsOfEvenVoters, lose_no_applied_entry_with_half_of_the_disks_du
 
 INSTANTIATE_TEST_SUITE_P(VoterCount, RandomFaultsOfEvenVoters, testing::Values(2, 4),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(VoterCount, RandomFaults, testing::Values(3, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(VoterCount, RandomFaults, testing::Values(3, 6), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace twinrender

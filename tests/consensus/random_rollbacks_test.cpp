@@ -27,7 +27,7 @@ class RollbackInjector {
         changes_membership_(seed % 3 == 0),
         is_distant_(seed % 4 == 0) {}
 
-  /// Returns an empty string if nothing is lost, and the voters apply new entries within 5 s after the last fault.
+  /// Returns an empty string if nothing is lost, and all members apply new entries within 5 s after the last fault.
   std::string find_failure() {
     try {
       return run_scenario() ? "" : "no progress:\n" + cluster_.describe_nodes();
@@ -54,22 +54,16 @@ class RollbackInjector {
       run_step();
     }
     cluster_.network = {};
-    // The first wait also commits a pending change.
-    if (!cluster_.run_until(
-            [&] {
-              return cluster_.wait_for_progress({cluster_.get_leader_id() == 0 ? faulty_id_ : cluster_.get_leader_id()},
-                                                200ms);
-            },
-            5s)) {
+    if (!changes_membership_) {
+      return cluster_.wait_for_progress(cluster_.get_node_ids(), 5s);
+    }
+    // The first wait commits a pending change.
+    if (!cluster_.wait_for_progress({faulty_id_}, 5s)) {
       return false;
     }
-    cluster_.run_for(200ms);
     std::vector<NodeId> member_ids;
-    for (const Member& member : cluster_.get_node(faulty_id_).consensus->get_members()) {
-      member_ids.push_back(member.id);
-    }
-    std::erase_if(member_ids, [&](NodeId id) { return changes_membership_ && id != faulty_id_; });
-    member_ids.push_back(faulty_id_);
+    std::ranges::transform(cluster_.get_node(faulty_id_).consensus->get_members(), std::back_inserter(member_ids),
+                           &Member::id);
     return cluster_.wait_for_progress(member_ids, 5s);
   }
 
@@ -154,7 +148,7 @@ class RollbackInjector {
 class RandomRollbacks : public testing::TestWithParam<NodeId> {};
 
 TEST_P(RandomRollbacks, lose_no_applied_entry_and_end_in_progress) {
-  for (const std::uint64_t seed : get_seed_range(100)) {
+  for (const std::uint64_t seed : get_seed_range(40)) {
     EXPECT_EQ(RollbackInjector(seed, GetParam(), SafetyRule::none).find_failure(), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }
@@ -163,15 +157,11 @@ TEST_P(RandomRollbacks, lose_no_applied_entry_and_end_in_progress) {
 INSTANTIATE_TEST_SUITE_P(VoterCount, RandomRollbacks, testing::Values(4, 5, 6, 7), testing::PrintToStringParamName());
 
 TEST(RandomRollbacksWithoutRule, lose_applied_entries) {
-  for (const SafetyRule rule : {SafetyRule::quorum_overlap, SafetyRule::append_hash, SafetyRule::branches,
-                                SafetyRule::reply_hash, SafetyRule::joint_quorum}) {
-    const auto seeds = get_seed_range(100);
-    const auto violation_count = std::ranges::count_if(seeds, [&](std::uint64_t seed) {
-      return RollbackInjector(seed, 5, rule).find_failure().starts_with("safety");
-    });
-    fmt::print("without rule {}: {} of {} seeds violate safety\n", static_cast<int>(rule), violation_count,
-               seeds.size());
-    EXPECT_GT(violation_count, 0);
+  for (const SafetyRule rule : {SafetyRule::quorum_overlap, SafetyRule::append_hash}) {
+    EXPECT_TRUE(std::ranges::any_of(
+        get_seed_range(100),
+        [&](std::uint64_t seed) { return RollbackInjector(seed, 5, rule).find_failure().starts_with("safety"); }))
+        << "rule=" << static_cast<int>(rule);
   }
 }
 

@@ -56,53 +56,49 @@ TEST(RejoinOfFive, every_voter_restarts_in_turn_while_one_is_dead) {
   }
 }
 
-TEST(RejoinOfFive, replies_of_a_majority_do_not_suffice_without_a_new_commit) {
-  TestCluster cluster({.voter_count = 5});
+TEST(RejoinOfSix, replies_of_a_quorum_do_not_suffice_without_a_new_commit) {
+  TestCluster cluster({.voter_count = 6});
   cluster.run_for(1s);
-  const NodeId dead_id = cluster.get_leader_id() % 5 + 1;
-  const NodeId first_id = dead_id % 5 + 1;
-  cluster.stop_node(dead_id);
-  cluster.restart_with_files(first_id, {});
-  cluster.restart_with_files(first_id % 5 + 1, {});
+  cluster.stop_node(1);
+  cluster.stop_node(2);
+  cluster.start_node(3);
+  cluster.start_node(4);
   cluster.run_for(3s);
-  EXPECT_FALSE(cluster.is_caught_up(first_id));
-  EXPECT_THAT(cluster.get_node(first_id).consensus->get_awaited_voter_ids(), ElementsAre(dead_id));
+  EXPECT_FALSE(cluster.is_caught_up(3));
+  EXPECT_THAT(cluster.get_node(3).consensus->get_awaited_voter_ids(), ElementsAre(1, 2));
 }
 
-// No more than two voters lack their data at once, but the first hears from each other holder while it is empty.
-TEST(RejoinOfFive, replies_of_successive_empty_disks_do_not_suffice) {
-  TestCluster cluster({.voter_count = 5});
+// No more than two voters lack their data at once, but voter 1 hears from two other holders while each is old.
+TEST(RejoinOfSix, replies_of_successive_old_disks_do_not_suffice) {
+  TestCluster cluster({.voter_count = 6});
   cluster.run_for(1s);
-  const auto get_id = [leader_id = cluster.get_leader_id()](NodeId offset) { return (leader_id + offset - 1) % 5 + 1; };
-  const NodeId first_id = get_id(1);
-  const NodeId second_id = get_id(0);
-  const NodeId third_id = get_id(2);
-  const auto unblock_link = [&](NodeId id, NodeId other_id) {
-    cluster.network.blocked_links.erase({id, other_id});
-    cluster.network.blocked_links.erase({other_id, id});
+  std::map<NodeId, SimulatedDisk::Files> old_files;
+  for (const NodeId id : {1, 2, 3}) {
+    old_files[id] = cluster.get_node(id).disk.get_files();
+  }
+  cluster.connect_only({1, 2, 3, 4});
+  cluster.run_for(600ms);
+  const auto connect_star = [&](NodeId center_id, std::initializer_list<NodeId> ids) {
+    cluster.connect_only({});
+    for (const NodeId id : ids) {
+      cluster.network.blocked_links.erase({center_id, id});
+      cluster.network.blocked_links.erase({id, center_id});
+    }
   };
-  cluster.isolate_node(get_id(3));
-  cluster.isolate_node(get_id(4));
-  cluster.run_for(300ms);
+  connect_star(1, {2, 5, 6});
+  cluster.restart_with_files(1, old_files[1]);
+  cluster.restart_with_files(2, old_files[2]);
+  cluster.run_for(500ms);
+  connect_star(2, {3, 5, 6});
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_node(2).applied_count + 2 >= cluster.get_history_size(); }, 1s));
 
-  cluster.network = {};
-  cluster.isolate_node(third_id);
-  unblock_link(second_id, third_id);
-  cluster.restart_with_files(first_id, {});
-  cluster.restart_with_files(second_id, {});
-  const Consensus& second = *cluster.get_node(second_id).consensus;
-  ASSERT_TRUE(cluster.run_until([&] { return second.get_awaited_voter_ids().empty(); }, 1s));
-  cluster.isolate_node(second_id);
-  unblock_link(second_id, third_id);
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_caught_up(second_id); }, 1s));
-
-  cluster.network = {};
-  cluster.isolate_node(second_id);
-  cluster.restart_with_files(third_id, {});
+  connect_star(1, {3, 5, 6});
+  cluster.restart_with_files(3, old_files[3]);
   cluster.run_for(3s);
-  EXPECT_THAT(cluster.get_node(first_id).consensus->get_awaited_voter_ids(), ElementsAre(second_id));
+  EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre(2, 4));
   cluster.network = {};
-  EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3, 4, 5}, 1s));
+  EXPECT_TRUE(cluster.wait_for_progress(cluster.get_node_ids(), 1s));
 }
 
 class RejoinWithoutGate : public Rejoin {

@@ -44,7 +44,7 @@ class RevertedLeader : public testing::Test {
     EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
   }
 
-  TestCluster cluster{{.snapshot_interval_entry_count = 1800, .keeps_records = true}};
+  TestCluster cluster{{.snapshot_interval_entry_count = 1800}};
   NodeId leader_id;
   NodeId follower_id;
   NodeId other_id;
@@ -54,7 +54,6 @@ TEST_F(RevertedLeader, replaces_its_entries_after_a_reboot) {
   take_snapshot({follower_id, other_id});
   revert_to_snapshot();
   cluster.run_for(50ms);
-  cluster.get_node(leader_id).record.reboot_machine();
   cluster.start_node(leader_id);
   expect_progress();
 }

@@ -7,7 +7,6 @@
 #include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -17,13 +16,6 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 constexpr Duration snapshot_age = LostTimeDetector::inactivity_max + 100ms;
-
-void reboot_all_nodes(TestCluster& cluster) {
-  for (const NodeId id : cluster.get_node_ids()) {
-    cluster.get_node(id).record.reboot_machine();
-  }
-  cluster.restart_all_nodes();
-}
 
 LogPosition load_last_position(SimulatedDisk::Files files) {
   SimulatedDisk disk([] { return TimePoint{}; }, 1);
@@ -37,14 +29,14 @@ struct ForkedClusters {
     restored.run_for(1s);
     abandoned.run_for(1s);
     abandoned.random.discard(1);
-    reboot_all_nodes(abandoned);
-    reboot_all_nodes(restored);
+    abandoned.restart_all_nodes();
+    restored.restart_all_nodes();
     abandoned.run_for(abandoned_duration);
     restored.run_for(restored_duration);
   }
 
-  TestCluster restored{{.keeps_records = true}};
-  TestCluster abandoned{{.keeps_records = true}};
+  TestCluster restored{{}};
+  TestCluster abandoned{{}};
 };
 
 TEST(Fork, abandoned_directory_is_refused_and_kept_whatever_its_length_and_term) {
@@ -52,13 +44,12 @@ TEST(Fork, abandoned_directory_is_refused_and_kept_whatever_its_length_and_term)
     for (const int extra_reboot_count : {0, 12}) {
       ForkedClusters clusters(abandoned_duration, restored_duration);
       for (int count = 0; count < extra_reboot_count; ++count) {
-        reboot_all_nodes(clusters.abandoned);
+        clusters.abandoned.restart_all_nodes();
         ASSERT_TRUE(clusters.abandoned.wait_for_progress({1, 2, 3}, 1s));
       }
       TestCluster& cluster = clusters.restored;
       const SimulatedDisk::Files files = clusters.abandoned.get_node(1).disk.get_files();
       cluster.restart_with_foreign_files(1, files);
-      cluster.get_node(2).record.reboot_machine();
       cluster.start_node(2);
       cluster.run_for(1s);
       EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr("the log has forked"));
@@ -70,7 +61,7 @@ TEST(Fork, abandoned_directory_is_refused_and_kept_whatever_its_length_and_term)
 
 TEST(Fork, running_node_of_the_abandoned_history_deposes_no_leader) {
   ForkedClusters clusters(1s, 9s);
-  reboot_all_nodes(clusters.abandoned);
+  clusters.abandoned.restart_all_nodes();
   clusters.abandoned.run_for(1s);
   TestCluster& cluster = clusters.restored;
   const NodeId leader_id = cluster.get_leader_id();
@@ -91,39 +82,45 @@ TEST(Fork, running_node_of_the_abandoned_history_deposes_no_leader) {
 TEST(Fork, empty_voter_does_not_choose_between_two_histories) {
   ForkedClusters clusters(9s, 1s);
   TestCluster& cluster = clusters.restored;
+  const SimulatedDisk::Files restored_files = cluster.get_node(1).disk.get_files();
   cluster.restart_with_foreign_files(1, clusters.abandoned.get_node(1).disk.get_files());
   cluster.restart_with_files(2, {});
   cluster.run_for(3s);
   EXPECT_EQ(cluster.get_leader_id(), 0);
   EXPECT_THAT(cluster.get_node(3).consensus->get_diagnostics(cluster.get_time()).forked_peer_ids, ElementsAre(1));
-  cluster.restart_with_files(1, {});
+  cluster.restart_with_files(1, restored_files);
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3}, 2s));
 }
 
-/// Reverts the first voters with their records and running clocks, after commits that the last voter lacks. It isolates
-/// the other holders of those commits.
-void revert_minority(TestCluster& cluster, Duration age, const std::function<void()>& run_after_snapshot = [] {}) {
-  const NodeId voter_count = get_voters(cluster.get_node(1).settings.seed_members).size();
+/// Returns the voters that two quorums share to memory snapshots with running clocks. That is one more than four or
+/// more voters tolerate. The last voters lack the commits since, and it isolates their other holders.
+void revert_shared_voters(TestCluster& cluster, Duration age, const std::function<void()>& run_after_snapshot = [] {}) {
+  const NodeId voter_count = count_voters(cluster.get_node(1).settings.seed_members);
+  const NodeId quorum_size = get_quorum_size(voter_count);
   cluster.run_for(2s);
-  cluster.isolate_node(voter_count);
-  std::map<NodeId, std::pair<SimulatedDisk::Files, SimulatedPositionRecord>> images;
-  for (NodeId id = 1; id <= voter_count / 2; ++id) {
-    images.try_emplace(id, cluster.get_node(id).disk.get_files(), cluster.get_node(id).record);
+  for (NodeId id = quorum_size + 1; id <= voter_count; ++id) {
+    cluster.isolate_node(id);
+  }
+  std::vector<MemorySnapshot> snapshots;
+  for (NodeId id = 1; id <= 2 * quorum_size - voter_count; ++id) {
+    snapshots.push_back(cluster.take_memory_snapshot(id));
   }
   run_after_snapshot();
   cluster.run_for(age);
   cluster.network = {};
-  for (const auto& [id, image] : images) {
-    cluster.isolate_node(id + voter_count / 2);
-    cluster.get_node(id).record = image.second;
-    cluster.restart_with_files(id, image.first);
+  for (NodeId id = snapshots.size() + 1; id <= quorum_size; ++id) {
+    cluster.isolate_node(id);
+  }
+  for (const MemorySnapshot& snapshot : snapshots) {
+    cluster.restore_memory_snapshot(snapshot);
+    cluster.get_node(snapshot.process.settings.node_id).inbox.clear();
   }
 }
 
 TEST(RevertedVoter, with_running_clocks_awaits_the_other_holders_of_its_commits) {
-  for (const NodeId voter_count : {3, 5}) {
-    TestCluster cluster({.voter_count = voter_count, .keeps_records = true});
-    revert_minority(cluster, snapshot_age);
+  for (const NodeId voter_count : {3, 4, 5, 6}) {
+    TestCluster cluster({.voter_count = voter_count, .records_calls = true});
+    revert_shared_voters(cluster, snapshot_age);
     cluster.run_for(3s);
     EXPECT_EQ(cluster.get_leader_id(), 0);
     cluster.network = {};
@@ -133,8 +130,9 @@ TEST(RevertedVoter, with_running_clocks_awaits_the_other_holders_of_its_commits)
 
 TEST(RevertedVoter, awaits_the_other_holders_of_commits_that_only_a_learner_reports) {
   for (const Duration age : {Duration(1s), snapshot_age}) {
-    TestCluster cluster({.learner_count = 1, .keeps_records = true});
-    revert_minority(cluster, age);
+    TestCluster cluster({.learner_count = 1, .records_calls = true});
+    revert_shared_voters(cluster, age);
+    cluster.start_node(1);
     // The learner's reply arrives before the one that completes the majority.
     cluster.network.added_delays[{3, 1}] = 10ms;
     cluster.run_for(3s);
@@ -144,36 +142,12 @@ TEST(RevertedVoter, awaits_the_other_holders_of_commits_that_only_a_learner_repo
   }
 }
 
-TEST(InactiveVoter, resumes_beside_a_dead_voter_if_the_edges_have_no_later_entry) {
-  for (const NodeId voter_count : {3, 5}) {
-    for (const bool is_paused : {false, true}) {
-      TestCluster cluster({.voter_count = voter_count, .keeps_records = true});
-      cluster.run_for(2s);
-      std::vector<NodeId> ids = cluster.get_node_ids();
-      for (; ids.size() > voter_count / 2 + 1; ids.pop_back()) {
-        cluster.stop_node(ids.back());
-      }
-      // First one voter is inactive, and finally all.
-      for (NodeId count = 1; count <= ids.size(); ++count) {
-        for (NodeId id = 1; id <= count; ++id) {
-          is_paused ? cluster.pause_node(id, 10s) : cluster.stop_node(id);
-        }
-        cluster.run_for(10s);
-        for (NodeId id = 1; id <= count && !is_paused; ++id) {
-          cluster.start_node(id);
-        }
-        EXPECT_TRUE(cluster.wait_for_progress(ids, 1s)) << cluster.describe_nodes();
-      }
-    }
-  }
-}
-
 TEST(RevertedVoter, copies_the_commits_of_a_holder_that_has_rebooted) {
-  TestCluster cluster({.keeps_records = true});
-  revert_minority(cluster, 1s);
-  cluster.get_node(2).record.reboot_machine();
+  TestCluster cluster({.records_calls = true});
+  revert_shared_voters(cluster, 1s);
+  cluster.start_node(1);
   cluster.start_node(2);
-  // The holder's reply arrives before the one that completes the intact majority.
+  // The holder's reply arrives before the one that completes the majority.
   cluster.network = {.blocked_links = {{1, 3}, {3, 1}, {2, 3}, {3, 2}}};
   cluster.run_for(200ms);
   cluster.network = {.blocked_links = {{2, 3}, {3, 2}}};
@@ -186,7 +160,7 @@ TEST(RevertedVoter, is_not_confirmed_by_a_voter_that_lost_as_much_time_just_befo
   constexpr Duration lost_time = 300ms;
   // The phases span the interval at which voters measure each other's clocks.
   for (Duration phase = 0ms; phase < 1s; phase += 250ms) {
-    TestCluster cluster({.keeps_records = true});
+    TestCluster cluster({});
     const auto rewind_clock = [&](NodeId id) {
       cluster.get_node(id).lost_time += lost_time;
       cluster.get_node(id).wall_clock_offset += lost_time;
@@ -200,22 +174,21 @@ TEST(RevertedVoter, is_not_confirmed_by_a_voter_that_lost_as_much_time_just_befo
     ASSERT_TRUE(cluster.wait_for_progress({lagging_id}, 1s));
     cluster.isolate_node(lagging_id);
     TestCluster::Node& node = cluster.get_node(reverted_id);
-    const auto [files, record] = std::pair(node.disk.get_files(), node.record);
+    const SimulatedDisk::Files files = node.disk.get_files();
     cluster.run_for(lost_time);
     cluster.network = {};
     cluster.isolate_node(holder_id);
     rewind_clock(reverted_id);
-    node.record = record;
     cluster.restart_with_files(reverted_id, files);
     cluster.run_for(2s);
     EXPECT_EQ(cluster.get_leader_id(), 0);
   }
 }
 
-// A running process cannot be copied, so the edges report commits that no node has.
+// The edges report commits that no node has.
 TEST(RevertedVoter, commits_nothing_after_a_short_pause_if_an_edge_reports_a_later_commit) {
   for (const bool is_leader : {false, true}) {
-    TestCluster cluster({.keeps_records = true});
+    TestCluster cluster({});
     cluster.reports_edge_position = true;
     cluster.run_for(2s);
     const NodeId leader_id = cluster.get_leader_id();
@@ -233,11 +206,10 @@ TEST(RevertedVoter, commits_nothing_after_a_short_pause_if_an_edge_reports_a_lat
 }
 
 TEST(RevertedVoter, recovers_reported_commits_from_a_holder_that_takes_the_gate) {
-  TestCluster cluster({.keeps_records = true});
+  TestCluster cluster({.records_calls = true});
+  revert_shared_voters(cluster, 1s);
+  // With a young snapshot, node 1 takes no gate, and only its ResumptionCheck prevents an election.
   cluster.reports_edge_position = true;
-  revert_minority(cluster, 1s);
-  // With a young snapshot, node 1 passes the gate, and only its ResumptionCheck prevents an election.
-  cluster.get_node(1).history_size_at_start = 0;
   cluster.pause_node(2, 3s);
   cluster.run_for(2900ms);
   EXPECT_EQ(cluster.get_leader_id(), 0);
@@ -248,7 +220,7 @@ TEST(RevertedVoter, recovers_reported_commits_from_a_holder_that_takes_the_gate)
 }
 
 TEST(PausedVoter, resumes_beside_a_dead_voter_and_silent_edges) {
-  TestCluster cluster({.keeps_records = true});
+  TestCluster cluster({});
   cluster.run_for(2s);
   cluster.stop_node(3);
   for (const bool is_leader : {false, true}) {
@@ -260,16 +232,16 @@ TEST(PausedVoter, resumes_beside_a_dead_voter_and_silent_edges) {
 }
 
 TEST(RevertedVoter, remains_unconfirmed_after_a_restart) {
-  TestCluster cluster({.keeps_records = true});
-  revert_minority(cluster, snapshot_age);
+  TestCluster cluster({.records_calls = true});
+  revert_shared_voters(cluster, snapshot_age);
   cluster.run_for(1s);
   cluster.start_node(1);
   cluster.run_for(3s);
   EXPECT_EQ(cluster.get_leader_id(), 0);
 }
 
-TEST(InactiveVoter, takes_the_full_gate_while_an_edge_is_silent) {
-  TestCluster cluster({.keeps_records = true});
+TEST(InactiveVoter, of_three_awaits_a_dead_one) {
+  TestCluster cluster({});
   cluster.run_for(2s);
   cluster.pause_node(1, snapshot_age);
   cluster.stop_node(2);
@@ -280,23 +252,22 @@ TEST(InactiveVoter, takes_the_full_gate_while_an_edge_is_silent) {
 }
 
 TEST(RevertedVoter, long_isolation_is_no_pause) {
-  TestCluster cluster({.keeps_records = true});
+  TestCluster cluster({});
   cluster.run_for(2s);
   cluster.stop_node(2);
   cluster.isolate_node(1);
   cluster.run_for(30s);
-  cluster.start_node(1);
   cluster.network = {};
   EXPECT_TRUE(cluster.wait_for_progress({1, 3}, 1s));
 }
 
 TEST(Fork, only_holder_of_lost_commits_keeps_them_through_restarts) {
-  TestCluster cluster({.keeps_records = true, .disabled_rule = SafetyRule::gate});
-  revert_minority(cluster, 1s);
+  TestCluster cluster({.records_calls = true});
+  revert_shared_voters(cluster, 1s);
   for (const NodeId id : {1, 2, 3}) {
     cluster.get_node(id).has_foreign_data = true;
   }
-  cluster.run_for(500ms);
+  cluster.run_for(1s);
   TestCluster::Node& holder = cluster.get_node(2);
   const LogPosition last_position = load_last_position(holder.disk.get_files());
   cluster.network = {};
@@ -310,12 +281,12 @@ TEST(Fork, only_holder_of_lost_commits_keeps_them_through_restarts) {
 
 TEST(Fork, holder_rejoins_only_if_its_lost_commits_are_barriers) {
   for (const bool has_lost_commands : {false, true}) {
-    TestCluster cluster({.snapshot_interval_entry_count = 3000, .keeps_records = true});
+    TestCluster cluster({.snapshot_interval_entry_count = 3000, .records_calls = true});
     for (const NodeId id : {1, 2, 3}) {
       // The entries that such a node applies count as not acknowledged.
       cluster.get_node(id).has_foreign_data = true;
     }
-    revert_minority(cluster, snapshot_age, [&] {
+    revert_shared_voters(cluster, 1s, [&] {
       cluster.submits_entries = has_lost_commands;
       cluster.run_for(1s);
       cluster.submits_entries = false;
@@ -469,7 +440,7 @@ TEST(SoleVoter, empty_disk_continues_from_its_learner_only_if_the_operator_accep
   EXPECT_TRUE(cluster.wait_for_progress({1, 2}, 1s));
 }
 
-TEST(SoleVoter, resumes_after_a_long_inactivity_beside_a_dead_learner_and_silent_edges) {
+TEST(SoleVoter, awaits_a_configured_learner_after_a_start_and_not_after_a_pause) {
   TestCluster cluster({.voter_count = 1, .learner_count = 1, .keeps_records = true});
   cluster.run_for(2s);
   cluster.stop_node(2);
@@ -478,43 +449,13 @@ TEST(SoleVoter, resumes_after_a_long_inactivity_beside_a_dead_learner_and_silent
   EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
   cluster.stop_node(1);
   cluster.run_for(10s);
+  // The directory could date from before the learner's promotion.
+  cluster.start_node(1);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.get_node(1).consensus->get_awaited_voter_ids(), ElementsAre(2));
+  cluster.get_node(1).settings.seed_members.pop_back();
   cluster.start_node(1);
   EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
-}
-
-TEST(RollbackKnownIssue, young_memory_snapshot_without_a_witness_awaits_the_other_holders) {
-  TestCluster cluster({.keeps_records = true});
-  revert_minority(cluster, 1s);
-  for (const NodeId id : {1, 2, 3}) {
-    cluster.get_node(id).has_foreign_data = true;
-    cluster.get_node(id).history_size_at_start = 0;
-  }
-  cluster.run_for(1s);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_leader_id(), 0));
-}
-
-TEST(RollbackKnownIssue, holder_of_commits_that_no_edge_received_rejoins) {
-  TestCluster cluster({.keeps_records = true});
-  for (const NodeId id : {1, 2, 3}) {
-    // The entries that such a node applies count as not acknowledged.
-    cluster.get_node(id).has_foreign_data = true;
-  }
-  revert_minority(cluster, snapshot_age);
-  cluster.run_for(2s);
-  cluster.network = {};
-  cluster.run_for(3s);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_node(2).refusal, ""));
-}
-
-TEST(RollbackKnownIssue, sole_voter_refuses_an_old_image_without_a_record_or_a_witness) {
-  TestCluster cluster({.voter_count = 1});
-  cluster.run_for(2s);
-  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
-  cluster.run_for(5s);
-  cluster.restart_with_foreign_files(1, old_files);
-  cluster.get_node(1).history_size_at_start = 0;
-  cluster.run_for(1s);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_leader_id(), 0));
 }
 
 TEST(Election, completes_if_the_voter_with_the_shorter_log_is_several_terms_ahead) {

@@ -2,6 +2,7 @@
 
 #include "consensus/seed_range.h"
 #include "consensus/test_cluster.h"
+#include "logic/consensus/log_store.h"
 #include "logic/consensus/peer_messages.h"
 
 namespace twinrender {
@@ -10,10 +11,7 @@ namespace {
 /// Three voters, of which one has been isolated for so long that it needs a snapshot.
 struct LaggingCluster : TestCluster {
   LaggingCluster(std::uint64_t seed, std::size_t snapshot_size, bool was_leader = false)
-      : TestCluster({.seed = seed,
-                     .snapshot_interval_entry_count = 10,
-                     .snapshot_size = snapshot_size,
-                     .keeps_records = true}) {
+      : TestCluster({.seed = seed, .snapshot_interval_entry_count = 10, .snapshot_size = snapshot_size}) {
     run_for(1s);
     lagging_id = was_leader ? get_leader_id() : get_leader_id() % 3 + 1;
     isolate_node(lagging_id);
@@ -52,17 +50,22 @@ void kill_source_of_slow_copy(TestCluster& cluster, NodeId id) {
   node.inbox.clear();
 }
 
-TEST(SnapshotCopy, crash_at_any_step_leaves_the_disk_intact) {
+TEST(SnapshotCopy, crash_at_any_step_keeps_the_earlier_log_or_the_snapshot) {
   for (const bool was_leader : {false, true}) {
     for (Duration delay{}; delay < 100ms; delay += 500us) {
       SCOPED_TRACE(testing::Message() << "was_leader=" << was_leader << " delay_us=" << delay / 1us);
       LaggingCluster cluster(delay / 500us, 16, was_leader);
       TestCluster::Node& node = cluster.get_node(cluster.lagging_id);
+      const LogPosition earlier_position = LogStore(node.disk).get_log().get_last_position();
       node.disk.set_latency(1ms, 40ms);
       ASSERT_TRUE(cluster.run_until([&] { return node.restored_snapshot_count > 0; }, 1s));
       cluster.run_for(delay);
-      cluster.stop_node(cluster.other_id);
       cluster.restart_with_files(cluster.lagging_id, node.disk.get_files());
+      const LogStore store(node.disk);
+      EXPECT_GE(store.get_log().get_last_position(), earlier_position);
+      EXPECT_EQ(store.get_missing_files(), "");
+      ASSERT_TRUE(cluster.wait_for_progress({cluster.lagging_id}, 1s));
+      cluster.stop_node(cluster.other_id);
       ASSERT_TRUE(cluster.wait_for_progress({cluster.leader_id, cluster.lagging_id}, 2s));
     }
   }
@@ -101,7 +104,7 @@ TEST(SnapshotCopy, finishes_on_a_slow_link_while_a_partitioned_voter_campaigns) 
 TEST(SnapshotCopy, finishes_while_a_removed_voter_campaigns) {
   for (const bool knows_removal : {true, false}) {
     SCOPED_TRACE(testing::Message() << "knows_removal=" << knows_removal);
-    TestCluster cluster({.snapshot_size = std::size_t{1} << 20U, .keeps_records = true});
+    TestCluster cluster({.snapshot_size = std::size_t{1} << 20U});
     cluster.run_for(1s);
     const NodeId lagging_id = cluster.get_leader_id() % 3 + 1;
     const NodeId removed_id = lagging_id % 3 + 1;

@@ -80,6 +80,7 @@ class Consensus::Implementation {
     }
     if (previous_time != distant_past && now > previous_time + LostTimeDetector::inactivity_max &&
         context.store.get_identity().cluster_id != 0) {
+      context.has_unchecked_pause = true;
       // The node has appended nothing since, so it has no entries to discard.
       participant.reset();
       return_to_gate(now);

@@ -38,7 +38,8 @@ class ElectionTimer {
     lease_end_ = distant_past;
   }
 
-  /// A retry discards the votes that are in flight, but not the pre-votes, so those need no vote_latency.
+  /// A retry that wins its pre-vote discards the votes in flight. It discards no pre-votes, so those need no
+  /// vote_latency.
   void schedule_retry(TimePoint now, std::uint64_t random_value, Duration vote_latency = {}) {
     const Duration interval = get_retry_interval(vote_latency);
     deadline_ = now + interval + interval * rank_ * 2 / 3 + Duration(random_value % (interval / 4).count());
@@ -51,7 +52,7 @@ class ElectionTimer {
   [[nodiscard]] bool is_leader_alive(TimePoint now) const { return now < lease_end_; }
 
  private:
-  static constexpr Duration election_timeout = 130ms;
+  static constexpr Duration election_timeout = 125ms;
   static constexpr Duration rank_interval = 15ms;
   /// Shorter than election_timeout by more than two ticks: the first candidate's peers may have heard the leader later.
   static constexpr Duration leader_lease = 90ms;

@@ -141,7 +141,8 @@ struct PositionReply {
   /// The sender's committed entries contradict those of the request.
   bool is_forked = false;
   Duration write_latency{};  ///< Of the sender's log.
-  /// The sender has a reason to think that it has forgotten entries, such as an empty, damaged or copied directory.
+  /// The sender has a reason to think that it has forgotten entries, such as a long pause, or an empty, damaged or
+  /// copied directory.
   bool is_log_suspect = false;
   /// The one of members that an uncommitted change adds or removes, or 0.
   NodeId changing_voter_id = 0;

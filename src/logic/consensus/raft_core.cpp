@@ -171,6 +171,10 @@ void RaftCore::receive_message(TimePoint now, NodeId sender_id, Term term, const
 void RaftCore::receive_message(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply) {
   // The library reads its candidate state in every role.
   if (get_role() == Role::candidate) {
+    if (reply.is_granted && !reply.is_pre_vote && term == store_.get_term()) {
+      // The pre-vote of a retry has not left the term, so its late votes still count.
+      raft_->candidate_state.in_pre_vote = false;
+    }
     raft_message message{.type = RAFT_REQUEST_VOTE_RESULT};
     message.request_vote_result = {message_version, term, reply.is_granted, reply.is_pre_vote};
     receive(now, sender_id, message);
@@ -251,10 +255,6 @@ RaftCore::Role RaftCore::get_role() const {
     return Role::leader;
   }
   return raft_->state == RAFT_CANDIDATE ? Role::candidate : Role::follower;
-}
-
-bool RaftCore::is_in_pre_vote() const {
-  return get_role() == Role::candidate && raft_->candidate_state.in_pre_vote;
 }
 
 LogIndex RaftCore::get_match_index(NodeId peer_id) const {

@@ -63,7 +63,6 @@ class RaftCore {
 
   [[nodiscard]] std::vector<Output> take_outputs();
   [[nodiscard]] Role get_role() const;
-  [[nodiscard]] bool is_in_pre_vote() const;
   /// Only for a leader. Returns 0 for an unknown peer.
   [[nodiscard]] LogIndex get_match_index(NodeId peer_id) const;
 

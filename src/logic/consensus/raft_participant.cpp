@@ -229,9 +229,9 @@ void RaftParticipant::handle_vote_reply(TimePoint now, NodeId sender_id, Term te
                                         tail.hashes.front() == context_.log.find_hash(tail.get_commit_index())) {
     context_.store.advance_commit_index(tail.get_commit_index());
   }
-  if (reply.is_pre_vote == core_.is_in_pre_vote() && term == term_ + (reply.is_pre_vote ? 1 : 0)) {
+  if (term == term_ + (reply.is_pre_vote ? 1 : 0)) {
     if (reply.candidate_hash == context_.log.get_last_hash() || !context_.is_enabled(SafetyRule::reply_hash)) {
-      votes_.add_reply(sender_id, reply);
+      (reply.is_pre_vote ? pre_votes_ : votes_).add_reply(sender_id, reply);
     }
   } else if (!reply.is_granted) {
     // It may have a later term.
@@ -242,9 +242,12 @@ void RaftParticipant::handle_vote_reply(TimePoint now, NodeId sender_id, Term te
 void RaftParticipant::release_votes(TimePoint now) {
   // A candidate that could still forget its own vote must not lead.
   if (core_.get_role() == RaftCore::Role::candidate && context_.store.is_term_durable()) {
-    const Term term = term_ + (core_.is_in_pre_vote() ? 1 : 0);
-    for (const auto& [voter_id, reply] : votes_.take_winning_replies()) {
-      core_.receive_message(now, voter_id, term, reply);
+    std::map<NodeId, VoteReply> replies = votes_.take_winning_replies();
+    if (replies.empty()) {
+      replies = pre_votes_.take_winning_replies();
+    }
+    for (const auto& [voter_id, reply] : replies) {
+      core_.receive_message(now, voter_id, term_ + (reply.is_pre_vote ? 1 : 0), reply);
     }
     update_role(now);
   }
@@ -258,7 +261,7 @@ void RaftParticipant::handle_timeout(TimePoint now) {
     election_timer_.schedule_retry(now, context_.random());
     // The library cannot handle a disk completion as candidate.
     if (is_voter() && context_.store.is_log_durable()) {
-      votes_.clear_replies();
+      pre_votes_.clear_replies();
       core_.start_election(now);
     }
   }
@@ -315,6 +318,7 @@ void RaftParticipant::update_role(TimePoint now) {
   }
   if (context_.store.get_term() != term_) {
     term_ = context_.store.get_term();
+    pre_votes_.clear_replies();
     votes_.clear_replies();
     announced_commits_ = {};
     voted_hash_.reset();
@@ -325,6 +329,7 @@ void RaftParticipant::update_role(TimePoint now) {
     }
   }
   if (is_leader && !leader_) {
+    pre_votes_.clear_replies();
     leader_ = std::make_unique<RaftLeader>(now, context_, core_);
     leader_id_ = context_.settings.node_id;
     election_timer_ = {};

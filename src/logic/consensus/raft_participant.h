@@ -69,6 +69,7 @@ class RaftParticipant {
   TimePoint search_cooldown_end_ = distant_past;
   ElectionTimer election_timer_;
   Term term_;
+  VoteTally pre_votes_{context_};  ///< For the term after term_.
   VoteTally votes_{context_};
   NodeId leader_id_ = 0;
   /// The commits that the leader of term_ has announced. A notice may arrive before a relayed entry.

@@ -190,6 +190,7 @@ void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result
   context_.generation = result.generation;
   context_.add_generations({{context_.settings.node_id, result.generation}});
   context_.lost_time_detector.accept_lost_time();
+  context_.has_unchecked_pause = false;
   context_.store.advance_term(result.term);
   if (result.recovery_position.index == 0) {
     bootstrap_log();

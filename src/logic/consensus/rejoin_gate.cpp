@@ -16,7 +16,7 @@ bool are_forked(const CommitSummary& first, const CommitSummary& second) {
 /// A torn last write is no reason, since any power loss can leave one.
 bool is_log_suspect(const ConsensusContext& context) {
   const LogStore& store = context.store;
-  return context.lost_time_detector.is_suspect() ||
+  return context.lost_time_detector.is_suspect() || context.has_unchecked_pause ||
          (!context.has_participated && (context.log.get_last_index() == 0 || store.is_copy() ||
                                         store.has_lost_entries() || !store.get_missing_files().empty()));
 }
